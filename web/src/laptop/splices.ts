@@ -25,9 +25,21 @@ export function makeSplices(
     pieces += Math.sign(inserted.length) + replica.idsBetween(at, at + deleted, section).length;
   }
   const make = () => {
+    // Inserts come first, so that each is placed after its neighbour even if that is to go.
     const shifts = new Map<Section, number>();
-    for (const { section, at, deleted, inserted } of splices) {
+    for (const { section, at, inserted } of splices) {
       const shift = shifts.get(section) ?? 0;
+      for (let done = 0; done < inserted.length; ) {
+        let part = inserted.slice(done, done + Protocol.MAX_TRANSACTION_LENGTH);
+        if (!part.isWellFormed()) part = part.slice(0, -1);
+        replica.insert(author, at + shift + done, part, epochSeconds, section);
+        done += part.length;
+      }
+      shifts.set(section, shift + inserted.length);
+    }
+    shifts.clear();
+    for (const { section, at, deleted, inserted } of splices) {
+      const shift = (shifts.get(section) ?? 0) + inserted.length;
       const start = at + shift;
       for (let rest = deleted; rest > 0; ) {
         const near = start + Math.min(rest, Protocol.MAX_TRANSACTION_RANGES);
@@ -35,13 +47,7 @@ export function makeSplices(
         replica.delete(author, start, end, epochSeconds, section);
         rest -= end - start;
       }
-      for (let done = 0; done < inserted.length; ) {
-        let part = inserted.slice(done, done + Protocol.MAX_TRANSACTION_LENGTH);
-        if (!part.isWellFormed()) part = part.slice(0, -1);
-        replica.insert(author, start + done, part, epochSeconds, section);
-        done += part.length;
-      }
-      shifts.set(section, shift + inserted.length - deleted);
+      shifts.set(section, shift - deleted);
     }
   };
   if (length <= Protocol.MAX_TRANSACTION_LENGTH && pieces <= Protocol.MAX_TRANSACTION_RANGES)

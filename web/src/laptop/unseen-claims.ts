@@ -25,7 +25,10 @@ export function mergedClaim(
     ...edits.flatMap((edit) => (edit.kind === "annotation" ? rangesIn(edit.body) : [])),
     ...concurrentWith(replica, new Set(edits.map(({ author }) => author)), isWithdrawn),
   ];
-  if (unseen.length === 0) return undefined;
+  const hadMore = edits.some(
+    (edit) => edit.kind === "annotation" && claimIn(edit.body)?.more === true,
+  );
+  if (unseen.length === 0 && !hadMore) return undefined;
   // One range for each author, from the first such step to the last. It may mark too much.
   const spans = new Map<string, [string, string, number, number]>();
   for (const [user, nonce, ...ends] of unseen) {
@@ -34,6 +37,7 @@ export function mergedClaim(
   }
   return JSON.stringify({
     unseen: [...spans.values()].slice(-MAX_AUTHORS),
+    more: hadMore || spans.size > MAX_AUTHORS || undefined,
     steps,
     reason: "too-soon",
   });
@@ -71,9 +75,14 @@ function concurrentWith(
 }
 
 function rangesIn(body: string): Ranges[] {
+  return (claimIn(body)?.unseen.filter(Array.isArray) ?? []) as Ranges[];
+}
+
+function claimIn(body: string): { unseen: unknown[]; more?: unknown } | undefined {
   try {
-    return JSON.parse(body).unseen.filter(Array.isArray);
+    const said = JSON.parse(body);
+    return Array.isArray(said.unseen) ? said : undefined;
   } catch {
-    return [];
+    return undefined;
   }
 }

@@ -2,7 +2,6 @@ import { expect, test } from "vitest";
 import { Rebase } from "../../src/laptop/rebase";
 import { typing } from "../../src/page/review/edit-effects";
 import { Author } from "../../src/text";
-import { knownBug } from "../known-bug";
 import { Reviewer } from "./support/reviewer";
 
 const SUCCESSOR = Author.of("ana", "0000000000000002");
@@ -63,17 +62,33 @@ test("an edit that missed changes to forty sentences marks them all", () => {
   expect(marksOf(ana).join(" ").match(/Count/g)).toHaveLength(40);
 });
 
-knownBug("an edit that missed changes by seventeen people marks them all", /but got 16/, () => {
-  const polls = Array.from({ length: 17 }, (_, index) => `Poll ${index} is `);
-  const { desk, ana } = withDraft(`Results. ${polls.join("in. ")}in.`);
-  const others: Reviewer[] = [];
-  for (const [index, poll] of polls.entries())
-    others.push(
-      new Reviewer(`stringer${index}`).receive(desk, ...others).rewrite(`${poll}[|not ]`),
-    );
-  claim(ana.receive(...others), others, 17 * "PollCount".length);
+test.each([false, true])(
+  "an edit that missed changes by seventeen people marks them all",
+  (isClone) => {
+    const polls = Array.from({ length: 17 }, (_, index) => `Poll ${index} is `);
+    const { desk, ana } = withDraft(`Results. ${polls.join("in. ")}in.`);
+    const others: Reviewer[] = [];
+    for (const [index, poll] of polls.entries())
+      others.push(
+        new Reviewer(`stringer${index}`).receive(desk, ...others).rewrite(`${poll}[|not ]`),
+      );
+    claim(ana.receive(...others), others, 17 * "PollCount".length);
 
-  for (const poll of polls) ana.splice(ana.text.indexOf(poll), "Poll".length, "Count");
+    for (const poll of polls) ana.splice(ana.text.indexOf(poll), "Poll".length, "Count");
+    if (isClone) rebase(ana);
 
-  expect(marksOf(ana).join(" ").match(/Count/g)).toHaveLength(17);
+    expect(marksOf(ana).join(" ").match(/Count/g)).toHaveLength(17);
+  },
+);
+
+test("the claim that a cloned Java laptop writes marks its sentence", () => {
+  const { ana } = withDraft("He said he would go. It rained.");
+  ana.replica.insert(Author.of("cleo", "0000000000000001"), "He ".length, "never ", 0);
+  const claim =
+    '{"unseen":[["cleo","0000000000000001",0,6]],"more":false,"steps":4,"reason":"too-soon"}';
+
+  ana.replica.annotate(SUCCESSOR, false, claim);
+  ana.replica.insert(SUCCESSOR, "He never said he would".length, " not", 0);
+
+  expect(marksOf(ana)).toEqual(["He never said he would not go."]);
 });

@@ -1,8 +1,8 @@
 import {
-  type Author,
+  Author,
   type Caret,
   type Edit,
-  type History,
+  encodeBatch,
   type Id,
   type IdRange,
   type Replica,
@@ -16,13 +16,20 @@ import { type Character, charactersOf } from "../rebase";
 import { makeSplices, type Splice } from "../splices";
 import { standingHandIns } from "../story-state";
 import { IdNumbering } from "./id-numbering";
-import { type Note, Remakes, spellNotes } from "./remakes";
+import { Mending } from "./mending";
+import { idsIn, MENDING, type Note, Remakes, rangesOf, spellNotes } from "./remakes";
 import { TypedDigests } from "./typed-digests";
 import { VisibleText } from "./visible-text";
 import { Withdrawal } from "./withdrawal";
 
 /** How far back to look for a copy that has not been deleted since. */
 const MAX_DELETED_COPIES = 1_000;
+const MAX_STEPS_COMPARED = 1 << 20;
+/** How many passages of colleagues' on each side of the user's own have their order noted. */
+const NEIGHBOURS = 4;
+
+/** A note that has yet to be given its writer. */
+type Remark = Omit<Note, "writer">;
 
 /**
  * Takes out of a replica the steps that the cluster has lost and that this laptop cannot send, and
@@ -31,7 +38,11 @@ const MAX_DELETED_COPIES = 1_000;
  * Only the user's own words, deletes, fields and comments are made again. Colleagues' are left to
  * their own laptops, so the text changes. The new author also writes `Remakes` notes. With those a
  * colleague who returns later puts their words between the same characters as before, and another
- * laptop of this user does not bring the same words twice. It costs O(story).
+ * laptop of this user does not bring the same words twice. If nothing is lost, it makes the
+ * changes that a `Mending` finds instead.
+ *
+ * The new author's nonce is a hash of all that it writes. So two laptops that do the same make the very
+ * same edits, which the story then has once. It costs O(story).
  */
 export class Recovery {
   readonly withdrawal: Withdrawal;
@@ -40,65 +51,102 @@ export class Recovery {
   /** Others' words that went, a passage on each line. */
   leftOutWords = "";
 
+  readonly successor: Author;
+
   readonly #before: Replica;
-  readonly #after: Replica;
-  readonly #successor: Author;
+  readonly #user: string;
+  /** How many steps of each author are left after the withdrawal. */
+  readonly #left: Version;
+  /** With those that are withdrawn, which may be all that links two forms. */
   readonly #remakes: Remakes;
+  readonly #standingNotes: readonly Note[];
   readonly #visible: VisibleText;
   readonly #digests: TypedDigests;
   /** The steps here that an earlier recovery has given up or deleted. */
   readonly #settled = new Map<Author, Uint8Array>();
   // These two are by offsets in the text that is left after the withdrawal.
-  readonly #toDelete: Set<number>;
-  readonly #toInsert = new Map<number, Character[]>();
+  #toDelete = new Set<number>();
+  #toInsert = new Map<number, Character[]>();
   /** Characters that are left out, each with the one to be typed again that came just before it. */
   readonly #predecessors = new Map<Id, Id>();
-  readonly #notes: Note[] = [];
+  readonly #notes: Remark[] = [];
   readonly #copies = new IdNumbering();
+  readonly #planned = new Set<string>();
+  #misplaced: Set<string> | undefined;
+  readonly #passages: Id[][] = [];
 
   /** @param lost for some authors, the step from which theirs go */
-  constructor(replica: Replica, lost: Version, successor: Author, epochSeconds: number) {
+  constructor(replica: Replica, lost: Version, user: string) {
     const edits = replica.history.lacking(() => 0, Infinity);
     this.withdrawal = new Withdrawal(edits, lost);
+    const draft = this.withdrawal.remainder();
     this.#before = replica;
-    this.#after = this.withdrawal.remainder();
-    this.#successor = successor;
-    this.#remakes = new Remakes(this.#after.history);
-    this.#visible = new VisibleText(this.#after);
+    this.#user = user;
+    this.#left = draft.history.version();
+    this.#remakes = new Remakes(replica.history);
+    this.#standingNotes = new Remakes(draft.history).notes;
+    this.#visible = new VisibleText(draft);
     this.#digests = new TypedDigests(replica.history);
-    this.#toDelete = surplusOf(this.#after.history, this.#remakes, this.#visible, successor.user);
-    const own = edits.filter(
-      ({ author, end }) =>
-        author.user === successor.user && this.withdrawal.has({ author, number: end - 1 }),
-    );
-    this.#findSettled();
-    this.#planSteps(own);
-    const newer = new Withdrawal(edits, this.#earlierWriters());
-    for (const section of SECTIONS) this.#planInserts(section, newer);
-    makeSplices(this.#after, this.#splices(), successor, epochSeconds);
-    this.#redoFieldsAndComments(own, epochSeconds);
+    const users = edits.filter(({ author }) => author.user === user);
+    const own = users.filter(({ author, end }) => this.withdrawal.has({ author, number: end - 1 }));
+    if (lost.size === 0) {
+      const mending = new Mending(draft, this.#remakes, this.#visible, user);
+      [this.#toDelete, this.#toInsert] = [mending.toDelete, mending.toInsert];
+    } else {
+      this.#findSettled();
+      this.#planSteps(own);
+      const newer = new Withdrawal(edits, this.#earlierWriters());
+      this.#planInserts(edits, newer);
+      this.#noteOrder();
+    }
+    const isMending = lost.size === 0 && this.#toDelete.size > 0;
+    const splices = this.#splices(draft, isMending ? 1 : 0);
     this.#noteWhatIsLeftOut();
-    this.#repeatWithdrawnNotes();
-    for (const body of spellNotes(this.#notes)) this.#after.annotate(successor, false, body);
-    const now = new VisibleText(this.#after);
-    this.changes = SECTIONS.flatMap((section) => this.#changesIn(section, now));
-    replica.become(this.#after);
+    // Not the present time, which no other laptop would share.
+    const seconds = users.reduce((last, { stamp }) => Math.max(last, stamp?.epochSeconds ?? 0), 0);
+    const write = (into: Replica, author: Author) => {
+      if (isMending) into.annotate(author, false, MENDING);
+      makeSplices(into, splices, author, seconds);
+      const ofComments = this.#redoFieldsAndComments(into, author, own, seconds);
+      const notes = [...this.#notes, ...ofComments, ...this.#withdrawnNotes()];
+      for (const body of spellNotes(notes)) into.annotate(author, false, body);
+    };
+    const placeholder = this.#unusedAuthor(0n);
+    write(draft, placeholder);
+    const written = draft.history.editsOf(placeholder, 0, draft.history.count(placeholder));
+    this.successor = this.#unusedAuthor(hashOf(encodeBatch(written)));
+    const after = this.withdrawal.remainder();
+    write(after, this.successor);
+    const now = new VisibleText(after);
+    this.changes = SECTIONS.flatMap((section) => this.#changesIn(section, after, now));
+    replica.become(after);
   }
 
   /** The same place in the text, for a caret from before, if its character is back in some form. */
   follow(caret: Caret): Caret {
-    return caret.left ? { left: this.#formNow(caret.left) } : caret;
+    const { left } = caret;
+    return left ? { left: this.#formNow(left, this.successor) } : caret;
   }
 
-  #formNow(step: Id): Id {
-    if (!this.withdrawal.has(step)) return step;
+  #formNow(step: Id, successor: Author): Id {
     const number = this.#copies.get(step);
-    if (number !== undefined) return { author: this.#successor, number };
-    return this.#remakes.formsOf(step)[1] ?? step;
+    if (number !== undefined) return { author: successor, number };
+    const forms = this.#remakes.formsOf(step);
+    const shown = forms.find((form) => this.#visible.offsetOf(form) !== undefined);
+    return shown ?? (this.#isLeft(step) ? step : forms.find((form) => this.#isLeft(form))) ?? step;
+  }
+
+  #isLeft({ author, number }: Id): boolean {
+    return number < (this.#left.get(author) ?? 0);
+  }
+
+  #unusedAuthor(nonce: bigint): Author {
+    const author = Author.of(this.#user, BigInt.asUintN(64, nonce).toString(16).padStart(16, "0"));
+    return this.#before.history.count(author) === 0 ? author : this.#unusedAuthor(nonce + 1n);
   }
 
   #findSettled(): void {
-    for (const note of this.#remakes.notes) {
+    for (const note of this.#standingNotes) {
       if (note.fate !== "given-up" && !this.#isProvenDelete(note)) continue;
       const { author, from, to } = note.steps;
       const flags = this.#settled.get(author) ?? new Uint8Array(this.#before.history.count(author));
@@ -109,7 +157,7 @@ export class Recovery {
   /** Without the proof, anybody could destroy words that they never saw and no history will have. */
   #isProvenDelete({ writer, steps, fate, step }: Note): boolean {
     if (fate !== "deleted") return false;
-    return writer.user === this.#successor.user || step === this.#digests.through(steps);
+    return writer.user === this.#user || step === this.#digests.through(steps);
   }
 
   #isSettled({ author, number }: Id): boolean {
@@ -119,16 +167,33 @@ export class Recovery {
   /** Gives up the user's withdrawn steps, and deletes again what they deleted. */
   #planSteps(own: readonly Edit[]): void {
     for (const steps of this.#withdrawnRanges()) {
-      if (steps.author.user === this.#successor.user) this.#note(steps, "given-up");
+      if (steps.author.user === this.#user) this.#note(steps, "given-up");
     }
     for (const edit of own) {
-      if (edit.kind !== "delete") continue;
-      const { author, from, to } = edit.target;
-      for (let number = from; number < to; number++) {
-        for (const offset of this.#offsetsOfForms({ author, number })) this.#toDelete.add(offset);
+      if (edit.kind !== "delete" || this.#remakes.menders.has(edit.author)) continue;
+      for (const [steps] of this.#runsOfForms([...idsIn(edit.target)])) {
+        for (const offset of this.#visible.offsetsOf([...idsIn(steps)])) this.#toDelete.add(offset);
+        if (!this.#isLeft({ author: steps.author, number: steps.to - 1 }))
+          this.#note(steps, "deleted", this.#digests.through(steps));
       }
-      if (this.withdrawal.has({ author, number: to - 1 }))
-        this.#note(edit.target, "deleted", this.#digests.through(edit.target));
+    }
+  }
+
+  /**
+   * Every form of `characters`, in runs, each with the index of the character that it begins at. Notes
+   * name them all, since another laptop may have one form and know of no other.
+   */
+  *#runsOfForms(characters: readonly Id[]): Generator<[IdRange, number]> {
+    const forms = characters.map((character) => this.#remakes.formsOf(character));
+    for (let rank = 0; forms.some(({ length }) => length > rank); rank++) {
+      for (let from = 0, to = 1; from < forms.length; from = to++) {
+        const first = forms[from]?.[rank];
+        if (!first) continue;
+        const { author, number } = first;
+        const goesOn = (next?: Id) => next?.author === author && next.number === number + to - from;
+        while (goesOn(forms[to]?.[rank])) to++;
+        yield [{ author, from: number, to: number + to - from }, from];
+      }
     }
   }
 
@@ -138,35 +203,97 @@ export class Recovery {
    * nothing.
    */
   #earlierWriters(): Version {
-    const isAboutWithdrawn = ({ steps: { author, to } }: Note) =>
+    const isAboutWithdrawn = ({ fate, steps: { author, to } }: Note) =>
+      fate !== "in-order" &&
       this.withdrawal.has({ author, number: Math.min(to, this.#before.history.count(author)) - 1 });
-    return new Map(this.#remakes.notes.filter(isAboutWithdrawn).map(({ writer }) => [writer, 0]));
+    return new Map(this.#standingNotes.filter(isAboutWithdrawn).map(({ writer }) => [writer, 0]));
   }
 
-  /** Each character goes after the nearest one on its left that the new text has in some form. */
-  #planInserts(section: Section, newer: Withdrawal): void {
-    const visible = this.#visible;
+  /** A *passage* is all between two characters that the cluster has kept, which are its *bounds*. */
+  #planInserts(edits: readonly Edit[], newer: Withdrawal): void {
     const earliest = this.#earliestOffsets();
-    let afterOld = visible.startOf(section);
-    let afterAny = afterOld;
-    let lastOwn: Id | undefined;
-    let isInPassage = false;
+    for (const section of SECTIONS) {
+      let left: Id | undefined;
+      let passage: Character[] = [];
+      for (const character of this.#charactersInEither(section, edits)) {
+        if (this.withdrawal.has(character) || newer.has(character)) {
+          passage.push(character);
+          continue;
+        }
+        if (passage.length > 0) {
+          this.#planPassage(section, left, passage, character, newer, earliest);
+          passage = [];
+        }
+        left = character;
+      }
+      this.#planPassage(section, left, passage, undefined, newer, earliest);
+    }
+  }
+
+  /** The old text, and in their places the characters whose deletes are withdrawn. */
+  *#charactersInEither(section: Section, edits: readonly Edit[]): Generator<Character> {
+    const revived: { character: Character; position: number; offset: number }[] = [];
+    for (const edit of edits) {
+      if (edit.kind !== "delete" || this.#isLeft({ author: edit.author, number: edit.end - 1 }))
+        continue;
+      for (const id of idsIn(edit.target)) {
+        const offset = this.#visible.offsetOf(id);
+        if (offset === undefined || !this.#visible.isIn(section, offset)) continue;
+        const position = this.#before.placeAfter(id)?.position ?? 0;
+        revived.push({ character: { ...id, text: "" }, position, offset });
+      }
+    }
+    revived.sort((a, b) => b.offset - a.offset);
+    let at = 0;
     for (const character of charactersOf(this.#before, section)) {
-      const wasInPassage = isInPassage;
-      isInPassage = false;
+      for (let next = revived.at(-1); next && next.position <= at; next = revived.at(-1)) {
+        yield next.character;
+        revived.pop();
+      }
+      yield character;
+      at += character.text.length;
+    }
+    for (const { character } of revived.reverse()) yield character;
+  }
+
+  /**
+   * Each character goes after the nearest one on its left that the new text has in some form. Others'
+   * notes count only between the bounds, where their writers could as well have typed.
+   */
+  #planPassage(
+    section: Section,
+    left: Id | undefined,
+    passage: readonly Character[],
+    right: Id | undefined,
+    newer: Withdrawal,
+    earliest: Map<Author, Map<number, number>>,
+  ): void {
+    const visible = this.#visible;
+    const start = left ? (visible.offsetOf(left) as number) + 1 : visible.startOf(section);
+    const end = right ? (visible.offsetOf(right) as number) : visible.endOf(section);
+    let [afterOld, afterAny] = [start, start];
+    let lastOwn: Id | undefined;
+    let isLeavingOut = false;
+    for (const character of passage) {
+      const wasLeavingOut = isLeavingOut;
+      isLeavingOut = false;
       if (!this.withdrawal.has(character)) {
         afterAny = (visible.offsetOf(character) as number) + 1;
-        if (!newer.has(character)) afterOld = afterAny;
         continue;
       }
+      const isOld = !newer.has(character);
       const least = earliest.get(character.author)?.get(character.number) ?? 0;
-      if (least > afterOld && visible.isIn(section, least - 1))
-        [afterOld, afterAny] = [least, least];
-      const [form] = this.#offsetsOfForms(character);
-      if (form !== undefined && visible.isIn(section, form)) {
-        [afterOld, afterAny] = [form + 1, form + 1];
-      } else if (character.author.user === this.#successor.user && !this.#isSettled(character)) {
-        if (!newer.has(character)) afterAny = afterOld;
+      if (isOld && afterOld < least && least <= end) [afterOld, afterAny] = [least, least];
+      const forms = this.#remakes.formsOf(character);
+      const [form] = visible.offsetsOf(forms);
+      if (form !== undefined) {
+        if (isOld && start <= form && form < end) [afterOld, afterAny] = [form + 1, form + 1];
+      } else if (
+        character.author.user === this.#user &&
+        !this.#isSettled(character) &&
+        this.#plan(forms)
+      ) {
+        if (isOld) afterAny = afterOld;
         const letters = this.#toInsert.get(afterAny) ?? [];
         letters.push(character);
         this.#toInsert.set(afterAny, letters);
@@ -175,17 +302,70 @@ export class Recovery {
         if (lastOwn) this.#predecessors.set(character, lastOwn);
         lastOwn = undefined;
         if (this.#isSettled(character)) continue;
-        if (this.leftOutWords && !wasInPassage) this.leftOutWords += "\n";
+        if (this.leftOutWords && !wasLeavingOut) this.leftOutWords += "\n";
         this.leftOutWords += character.text;
-        isInPassage = true;
+        isLeavingOut = true;
       }
     }
+    const old = passage.filter(
+      (each) =>
+        (this.#remakes.isCopy(each) ? !this.#isMisplaced(each) : !newer.has(each)) &&
+        this.withdrawal.has(each),
+    );
+    if (old.length > 0) this.#passages.push(old);
+  }
+
+  /** False if another of these forms is to be copied already. */
+  #plan([original, ...others]: readonly Id[]): boolean {
+    if (!original || others.length === 0) return true;
+    const key = `${original.author.key} ${original.number}`;
+    const isNew = !this.#planned.has(key);
+    this.#planned.add(key);
+    return isNew;
+  }
+
+  /** Whether an earlier crossing has left a copy in the old text out of order. */
+  #isMisplaced(character: Id): boolean {
+    this.#misplaced ??= this.#findMisplaced();
+    return this.#misplaced.has(`${character.author.key} ${character.number}`);
+  }
+
+  #findMisplaced(): Set<string> {
+    const shown = new VisibleText(this.#before);
+    const misplaced = new Set<string>();
+    // The notes may be anybody's, and name any number of steps.
+    let budget = MAX_STEPS_COMPARED;
+    for (const row of this.#remakes.rows()) {
+      const forms: Id[] = [];
+      for (const steps of row.characters) {
+        if (steps.to - steps.from > budget) continue;
+        budget -= steps.to - steps.from;
+        for (const step of idsIn(steps)) forms.push(...this.#remakes.formsOf(step));
+      }
+      const offsets = shown.offsetsOf(forms.filter((form) => this.withdrawal.has(form)));
+      if (offsets.some((offset, index) => offset < (offsets[index - 1] ?? 0)))
+        for (const { author, number } of forms) misplaced.add(`${author.key} ${number}`);
+    }
+    return misplaced;
+  }
+
+  /** The laptop is about to forget this order, and a `Mending` may need it. */
+  #noteOrder(): void {
+    const isOwn = this.#passages.map((passage) =>
+      passage.some(({ author }) => author.user === this.#user),
+    );
+    // Passages become one if all that is between them is deleted.
+    const isNearOwn = (index: number) =>
+      isOwn.slice(Math.max(0, index - NEIGHBOURS), index + NEIGHBOURS + 1).includes(true);
+    const row = this.#passages.filter((_, index) => isNearOwn(index)).flat();
+    const originals = row.map((character) => this.#remakes.formsOf(character)[0] as Id);
+    for (const steps of row.length > 1 ? rangesOf(originals) : []) this.#note(steps, "in-order");
   }
 
   /** For characters that earlier recoveries left out, the place after the copies that precede them. */
   #earliestOffsets(): Map<Author, Map<number, number>> {
     const earliest = new Map<Author, Map<number, number>>();
-    for (const { writer, steps, fate, step } of this.#remakes.notes) {
+    for (const { writer, steps, fate, step } of this.#standingNotes) {
       if (fate !== "preceded") continue;
       let offset: number | undefined;
       for (let back = 0; offset === undefined && back <= MAX_DELETED_COPIES; back++)
@@ -198,17 +378,17 @@ export class Recovery {
   }
 
   /** Also notes which of the successor's steps each copy will be. */
-  #splices(): Splice[] {
+  #splices(text: Replica, firstStep: number): Splice[] {
     const splices: Splice[] = [];
-    let steps = 0;
+    let steps = firstStep;
     for (const section of SECTIONS) {
       let offset = this.#visible.startOf(section);
       let at = 0;
       // The empty string stands for the place at the end.
-      for (const { length } of [...this.#after.textOf(section), ""]) {
+      for (const { length } of [...text.textOf(section), ""]) {
         const letters = this.#toInsert.get(offset);
         if (letters) {
-          const inserted = letters.map(({ text }) => text).join("");
+          const inserted = letters.map((letter) => letter.text).join("");
           splices.push({ section, at, deleted: 0, inserted });
           this.#noteCopies(letters, steps);
           steps += letters.length;
@@ -219,7 +399,6 @@ export class Recovery {
             last?.section === section && !last.inserted && last.at + last.deleted === at;
           if (joins) splices[splices.length - 1] = { ...last, deleted: last.deleted + length };
           else splices.push({ section, at, deleted: length, inserted: "" });
-          steps++;
         }
         at += length;
         offset++;
@@ -229,69 +408,81 @@ export class Recovery {
   }
 
   #noteCopies(originals: readonly Id[], firstStep: number): void {
-    for (let from = 0, to = 1; from < originals.length; to++) {
-      const { author, number } = originals[from] as Id;
-      const next = originals[to];
-      if (next?.author === author && next.number === number + to - from) continue;
-      const steps = { author, from: number, to: number + to - from };
-      this.#note(steps, "copied", firstStep + from);
-      this.#copies.put(steps, firstStep + from);
-      from = to;
+    for (const [steps, index] of this.#runsOfForms(originals)) {
+      this.#note(steps, "copied", firstStep + index);
+      this.#copies.put(steps, firstStep + index);
     }
   }
 
-  #redoFieldsAndComments(own: readonly Edit[], epochSeconds: number): void {
+  /** Returns the notes of the comments' copies. */
+  #redoFieldsAndComments(
+    into: Replica,
+    successor: Author,
+    own: readonly Edit[],
+    epochSeconds: number,
+  ): Remark[] {
     const { history } = this.#before;
     const handIns = standingHandIns(history);
+    const notes: Remark[] = [];
     for (const edit of own) {
       const isStanding =
         edit.kind === "field" && (history.field(edit.name) === edit || handIns.includes(edit));
       if (isStanding && !this.#isSettled(edit))
-        this.#after.setField(this.#successor, edit.name, edit.value, epochSeconds);
+        into.setField(successor, edit.name, edit.value, epochSeconds);
       const comment = edit.kind === "annotation" && decodeComment(edit.body);
       // The Java laptop gives up comments without copying them.
-      if (comment && this.#remakes.formsOf(edit).length === 1) {
-        const body = encodeComment(comment, (id) => this.#formNow(id));
-        this.#noteCopies([edit], this.#after.annotate(this.#successor, false, body).number);
+      if (comment && !this.#remakes.formsOf(edit).some((form) => this.#isLeft(form))) {
+        const body = encodeComment(comment, (id) => this.#formNow(id, successor));
+        const step = into.annotate(successor, false, body).number;
+        for (const [steps] of this.#runsOfForms([edit])) {
+          this.#copies.put(steps, step);
+          notes.push({ steps, fate: "copied", step });
+        }
       }
     }
+    return notes;
   }
 
   #noteWhatIsLeftOut(): void {
     if (this.#toInsert.size === 0) return;
     for (const steps of this.#withdrawnRanges()) {
-      if (steps.author.user !== this.#successor.user) this.#note(steps, "left-out");
+      if (steps.author.user !== this.#user) this.#note(steps, "left-out");
     }
     for (const [{ author, number }, letter] of this.#predecessors)
       this.#note({ author, from: number, to: number + 1 }, "preceded", this.#copies.get(letter));
   }
 
   /** A second restore can take back an earlier recovery, whose notes other laptops still need. */
-  #repeatWithdrawnNotes(): void {
-    const { history } = this.#before;
-    for (const note of new Remakes(history).notes) {
-      const { writer, steps, fate, step } = note;
-      const last = { author: writer, number: history.count(writer) - 1 };
-      if (writer.user !== this.#successor.user || !this.withdrawal.has(last)) continue;
-      if (fate === "given-up" || fate === "deleted") this.#note(steps, fate, step);
-      if (fate === "copied") this.#noteCopiesOfCopies(note);
-    }
+  #withdrawnNotes(): Remark[] {
+    const spell = ({ author, from, to }: IdRange) => `${author.key} ${from} ${to}`;
+    const rows = this.#remakes.rows().filter(({ writer }) => this.#isOwnAndWithdrawn(writer));
+    const notes = this.#remakes.notes.filter(
+      ({ writer, fate }) =>
+        (fate === "given-up" || fate === "deleted") && this.#isOwnAndWithdrawn(writer),
+    );
+    // Each only once, or they would double with every restore.
+    const distinctRows = new Map(
+      rows.map(({ characters }) => [characters.map(spell).join(), characters]),
+    );
+    const distinctNotes = new Map(
+      notes.map((note) => [`${note.fate} ${spell(note.steps)} ${note.step}`, note]),
+    );
+    return [
+      ...[...distinctRows.values()].flatMap((characters, index) =>
+        characters.map((steps): Remark => ({ steps, fate: "in-order", step: index + 1 })),
+      ),
+      ...distinctNotes.values(),
+    ];
   }
 
-  #noteCopiesOfCopies({ writer, steps, step }: Note): void {
-    const copyOf = (number: number) =>
-      this.#copies.get({ author: writer, number: step + number - steps.from });
-    for (let from = steps.from, to = from + 1; from < steps.to; to++) {
-      const first = copyOf(from);
-      if (first !== undefined && to < steps.to && copyOf(to) === first + to - from) continue;
-      if (first !== undefined) this.#note({ author: steps.author, from, to }, "copied", first);
-      from = to;
-    }
+  #isOwnAndWithdrawn(writer: Author): boolean {
+    const last = { author: writer, number: this.#before.history.count(writer) - 1 };
+    return writer.user === this.#user && this.withdrawal.has(last);
   }
 
-  #changesIn(section: Section, now: VisibleText): SectionChange[] {
+  #changesIn(section: Section, after: Replica, now: VisibleText): SectionChange[] {
     const changes: SectionChange[] = [];
-    const texts = [...this.#after.textOf(section)];
+    const texts = [...after.textOf(section)];
     let [index, at, deleted] = [0, 0, 0];
     const advanceTo = (next: number) => {
       const inserted = next > index ? texts.slice(index, next).join("") : "";
@@ -301,7 +492,7 @@ export class Recovery {
     };
     for (const character of charactersOf(this.#before, section)) {
       const number = this.#copies.get(character);
-      const form = number === undefined ? character : { author: this.#successor, number };
+      const form = number === undefined ? character : { author: this.successor, number };
       const next = (now.offsetOf(form) ?? -1) - now.startOf(section);
       if (next < index) deleted += character.text.length;
       else advanceTo(next);
@@ -316,43 +507,17 @@ export class Recovery {
       .filter(({ from, to }) => from < to);
   }
 
-  #offsetsOfForms(character: Id): number[] {
-    return this.#visible.offsetsOf(this.#remakes.formsOf(character));
-  }
-
   #note(steps: IdRange, fate: Note["fate"], step = 0): void {
-    this.#notes.push({ writer: this.#successor, steps, fate, step });
+    this.#notes.push({ steps, fate, step });
   }
 }
 
-/**
- * Whether a recovery of `user`'s has crossed with another, or with the lost steps themselves, and the
- * text therefore has characters that another recovery would delete.
- */
-export function hasSurplus(replica: Replica, remakes: Remakes, user: string): boolean {
-  if (remakes.notesBy(user).length === 0) return false;
-  return surplusOf(replica.history, remakes, new VisibleText(replica), user).size > 0;
-}
-
-/**
- * Every laptop keeps the same form of a character, the first that is visible, so they never delete
- * all of them between them.
- */
-function surplusOf(
-  history: History,
-  remakes: Remakes,
-  visible: VisibleText,
-  user: string,
-): Set<number> {
-  const surplus = new Set<number>();
-  for (const { steps, fate } of remakes.notesBy(user)) {
-    const { author, from, to } = steps;
-    const kept = fate === "deleted" ? 0 : 1;
-    if (remakes.timesCopied(author) + Number(history.count(author) > from) <= kept) continue;
-    for (let number = from; number < to; number++) {
-      for (const offset of visible.offsetsOf(remakes.formsOf({ author, number })).slice(kept))
-        surplus.add(offset);
-    }
+/** Two 32-bit hashes. If they collide, the user's laptops are taken for clones, and rebase. */
+function hashOf(bytes: Uint8Array): bigint {
+  let [high, low] = [0x811c9dc5, 0x9e3779b9];
+  for (const byte of bytes) {
+    high = Math.imul(high ^ byte, 0x01000193);
+    low = Math.imul((low ^ (low >>> 15)) + byte, 0x85ebca6b);
   }
-  return surplus;
+  return (BigInt(high >>> 0) << 32n) | BigInt(low >>> 0);
 }

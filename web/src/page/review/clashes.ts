@@ -137,6 +137,12 @@ export class Clashes {
   #claimedBy(one: Effect, lists: Map<Author, Effect[]>): Clash[] {
     const claim = this.#annotations.claimOn(one);
     if (!claim) return [];
+    if (claim.hasMore) {
+      return [...lists]
+        .flatMap(([author, list]) => (author === one.author ? [] : list))
+        .filter((other) => !had(this.#story, other, one))
+        .map((other) => ({ one, other, reason: claim.reason }));
+    }
     return claim.ranges.flatMap(({ author, from, to }) => {
       const list = author === one.author ? [] : (lists.get(author) ?? []);
       const start = firstWhere(list, ({ step }) => step >= from);

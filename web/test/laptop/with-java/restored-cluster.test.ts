@@ -296,7 +296,7 @@ test.each([
 test("a colleague's notes are not all read again whenever he adds one", async () => {
   const [ana, ben] = [await arrive("ana"), await arrive("ben")];
   const steps = { author: Author.of("dev", "0".repeat(16)), from: 0, to: 1 };
-  const [body = ""] = spellNotes([{ writer: steps.author, steps, fate: "left-out", step: 0 }]);
+  const [body = ""] = spellNotes([{ steps, fate: "left-out", step: 0 }]);
   const readings = vi.spyOn(Remakes.prototype, "notesBy");
 
   for (let sent = 1; sent <= 20; sent++) {

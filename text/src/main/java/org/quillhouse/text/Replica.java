@@ -272,6 +272,12 @@ public final class Replica {
     return left == null || history.areCharacters(left.author(), left.number(), left.number() + 1);
   }
 
+  /// The position after a character, which may be deleted. If it is in another section, that is at
+  /// an end of this one or beyond.
+  public int positionAfter(Section section, Id character) {
+    return order.positionAfter(order.key(character)) - order.pieces().start(section);
+  }
+
   public int positionOf(Caret caret) {
     checkArgument(knows(caret), "the caret's character has not arrived");
     // A caret in another section lies beyond the body.

@@ -63,12 +63,10 @@ final class LocalStory {
 
   private final UnsavedEdits unsavedEdits;
   private final LostSteps lostSteps;
+  private final MendingWatch mendingWatch;
 
   /// Each is moved by itself, so their order does not matter.
   private final Set<MovingCaret> carets = Collections.newSetFromMap(new WeakHashMap<>(2));
-
-  /// The authors whose steps, if they come back after all, may double words that were recovered.
-  private List<Author> givenUpAuthors = List.of();
 
   private @Nullable Subscription subscription;
   private @Nullable StoryWatcher watcher;
@@ -96,6 +94,7 @@ final class LocalStory {
     lostSteps =
         new LostSteps(
             context.settings().user(), context.clock(), context.random(), this::resubscribe);
+    mendingWatch = new MendingWatch(context, stored, this::resubscribe);
   }
 
   String story() {
@@ -166,6 +165,11 @@ final class LocalStory {
   boolean hasEditsToSend() {
     return unsavedEdits.unsavedCount() > 0
         || (subscription != null && subscription.unacknowledgedBytes() > 0);
+  }
+
+  /// Whether a recovery that was sent may yet turn out to have crossed with another.
+  boolean mayNeedMending() {
+    return mendingWatch.isWaiting() && whyNotSaving() == null && whyClosed() == null;
   }
 
   long unchangedSinceMillis() {
@@ -260,22 +264,12 @@ final class LocalStory {
       stored.recordStreamed(batch);
       apply(edits);
       for (Edit edit : edits) {
-        if (mayBringSurplus(edit)) {
-          removeSurplus();
+        if (mendingWatch.mayMatter(edit)) {
+          mendIfNeeded();
           return;
         }
       }
     }
-  }
-
-  /// Finding out means reading every note, so not just anybody may set that off.
-  private boolean mayBringSurplus(Edit edit) {
-    if (!Remakes.isRemake(edit)) {
-      return givenUpAuthors.contains(edit.author());
-    }
-    String writer = edit.author().user();
-    return writer.equals(context.settings().user())
-        || givenUpAuthors.stream().anyMatch(author -> author.user().equals(writer));
   }
 
   /// Says whether saved `edits` have other content than this laptop's own under the same ids. Then
@@ -309,6 +303,7 @@ final class LocalStory {
   /// Takes in what the cluster has lost, just before the subscription goes live. That may replace
   /// the subscription.
   void onCaughtUp(List<Id> firstLacked) {
+    mendingWatch.onCaughtUp();
     History history = stored.replica().history();
     var lacked = new HashMap<Author, Integer>();
     firstLacked.forEach(step -> lacked.put(step.author(), step.number()));
@@ -335,28 +330,21 @@ final class LocalStory {
       }
       recover(lacked);
     } else {
-      removeSurplus();
+      mendIfNeeded();
     }
   }
 
-  private void removeSurplus() {
-    if (lostSteps.phase() == LostSteps.Phase.NONE) {
-      var remakes = new Remakes(stored.replica().history());
-      givenUpAuthors = remakes.authorsNotedBy(context.settings().user());
-      if (stored.hasSurplus(remakes, context.settings().user())) {
-        recover(Map.of());
-      }
+  private void mendIfNeeded() {
+    if (lostSteps.phase() == LostSteps.Phase.NONE && mendingWatch.look()) {
+      recover(Map.of());
     }
   }
 
   private void recover(Map<Author, Integer> lost) {
-    CurrentAuthor current = owner.authorOf(story);
-    current.giveUp();
-    Author author = current.forNextEdit(stored::stepsOf);
-    // The user's next edit is numbered, and this author's steps may not be.
-    current.giveUp();
+    // Its steps may be withdrawn, and an author's edits must all come together.
+    owner.authorOf(story).giveUp();
     Replica before = stored.replica();
-    List<TextSplice> changes = stored.recover(lost, author, this::offerNow);
+    List<TextSplice> changes = stored.recover(lost, context.settings().user(), this::offerNow);
     carets.forEach(caret -> caret.follow(before, stored.replica(), changes));
     if (unsavedEdits.unsavedCount() > 0) {
       context.folderIndex().markUnsaved(copy);
@@ -401,6 +389,7 @@ final class LocalStory {
     if (stored.settle()) {
       context.listener().onSaved(story, unsavedEdits.saved());
     }
+    mendingWatch.onProgress();
     owner.onChange(this);
   }
 

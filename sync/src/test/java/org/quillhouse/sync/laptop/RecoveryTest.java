@@ -329,6 +329,29 @@ class RecoveryTest {
     assertThat(desk.agreedText(ana, other)).isEqualTo("Verdict: not guilty.");
   }
 
+  /// Each laptop is cut off between making its words again and sending them.
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theLaterOfTwoRecoveriesThatCrossedPutsTheWordsInOrder(boolean anaIsFirst) {
+    desk.script(0, "Tally 7. ");
+    ben.typeAfter("Verdict: ", "not ");
+    ana.typeAfter("not ", "guilty ");
+    ben.typeAfter("guilty ", "at all");
+    desk.restore();
+    ana.recoverWithoutSending("Tally");
+    ben.recoverWithoutSending("Tally");
+    Person first = anaIsFirst ? ana : ben;
+    Person later = anaIsFirst ? ben : ana;
+    desk.agreedText(first);
+    first.laptop.offline();
+
+    later.cutPowerAndOpenNothing();
+    later.laptop.online();
+    desk.pass(3_000);
+
+    assertThat(desk.saved().text()).isEqualTo("Verdict: not guilty at all.");
+  }
+
   static IntStream seeds() {
     return IntStream.range(0, Integer.getInteger("recoveries", 25));
   }

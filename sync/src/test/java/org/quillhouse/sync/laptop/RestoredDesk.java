@@ -80,6 +80,17 @@ final class RestoredDesk {
       pass(20);
     }
 
+    /// Is online just until a recovery has taken `lostWords` off the screen.
+    void recoverWithoutSending(String lostWords) {
+      fixture.syncMillis = 100;
+      laptop.online();
+      for (int waited = 0; waited < 10_000 && screen.indexOf(lostWords) >= 0; waited += 5) {
+        pass(5);
+      }
+      laptop.offline();
+      pass(500);
+    }
+
     /// It starts again offline.
     void cutPower() {
       cutPowerAndOpenNothing();

@@ -163,13 +163,9 @@ public final class PersistentReplica {
     }
   }
 
-  public boolean hasSurplus(Remakes remakes, String user) {
-    return Recovery.hasSurplus(replica, remakes, user);
-  }
-
-  /// Withdraws the steps from `lost` on and all that builds on them, and has `author` make the
-  /// user's again. Returns what that did to the body.
-  public List<TextSplice> recover(Map<Author, Integer> lost, Author author, Runnable onDurable) {
+  /// Withdraws the steps from `lost` on and all that builds on them, and makes `user`'s again. With
+  /// none, it makes a [Mending]. Returns what that did to the body.
+  public List<TextSplice> recover(Map<Author, Integer> lost, String user, Runnable onDurable) {
     List<Edit> all = replica.history().lacking(Version.EMPTY, Integer.MAX_VALUE);
     var withdrawal = new Withdrawal(all, lost);
     // The unsaved edits after a withdrawn one go too. None of them has been saved before it.
@@ -179,8 +175,8 @@ public final class PersistentReplica {
       unsavedEdits.stepsFrom(edit).forEach((by, step) -> seeds.merge(by, step, Math::min));
       withdrawal = new Withdrawal(all, seeds);
     }
-    var recovery =
-        new Recovery(replica, withdrawal, author, Math.max(0, clock.epochMillis() / 1000));
+    var recovery = new Recovery(replica, withdrawal, user);
+    Author author = recovery.successor();
     List<TextSplice> changes = recovery.changes();
     if (!lost.isEmpty()) {
       keepText();

@@ -17,8 +17,8 @@ import org.quillhouse.text.history.Version;
 ///
 /// Changing only the ids would move words, since where a character goes depends on who typed it
 /// (R2). So the edits are made afresh from the difference between the two texts, and the text on
-/// the screen does not change. Annotations are not made again: they may name the ids. It costs
-/// O(story).
+/// the screen does not change. Annotations are not made again: they may name the ids. An
+/// [UnseenClaim] keeps merged sentences marked. It costs O(story).
 final class Rebase {
   private final Replica before;
   private final Map<Author, Integer> withdrawn;
@@ -46,6 +46,9 @@ final class Rebase {
     for (Section section : Section.values()) {
       findSplices(section, splices);
     }
+    long steps = splices.stream().mapToLong(it -> it.deleted() + it.insertedCharacters()).sum();
+    UnseenClaim.of(before.history(), withdrawn, steps)
+        .ifPresent(claim -> after.apply(new Edit.Annotation(author, 0, null, false, claim)));
     TextSplice.makeAll(after, splices, author, epochSeconds);
     for (String name : before.history().fields().keySet()) {
       Edit.Field field = before.history().field(name);

@@ -2,11 +2,18 @@ package org.quillhouse.sync.laptop.store;
 
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.quillhouse.sync.protocol.ValueCodecs;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
@@ -34,11 +41,23 @@ public final class Remakes {
     /// The writer placed its copies without these steps of another user's.
     LEFT_OUT,
     /// This character, which was left out, came just after what is now the writer's `step`.
-    PRECEDED
+    PRECEDED,
+    /// These characters came next in the writer's row number `step`.
+    IN_ORDER
   }
 
   private static final String PREFIX = "remade ";
   private static final int NOTES_PER_ANNOTATION = 64;
+
+  /// Only false notes give one character more forms than this.
+  private static final int MAX_FORMS = 64;
+
+  /// The first step of an author whose deletes take out forms, and say nothing of what a person
+  /// wants.
+  static final String MENDING = PREFIX + "AA==";
+
+  /// Lost characters, in the order in which the writer's laptop had them.
+  record Row(Author writer, List<IdRange> characters) {}
 
   record Note(Author writer, IdRange steps, Fate fate, int step) {
     Note(Author writer, IdRange steps, Fate fate) {
@@ -48,13 +67,19 @@ public final class Remakes {
 
   private final List<Note> notes = new ArrayList<>();
 
-  /// By the author of the originals, and then by the writer of the copies.
+  private final Set<Author> menders = new HashSet<>();
+
+  // Each is by the author at one end of a link, and then by the author at the other.
   private final Map<Author, SortedMap<Author, IdNumbering>> copies = new HashMap<>();
+  private final Map<Author, SortedMap<Author, IdNumbering>> originals = new HashMap<>();
 
   public Remakes(History history) {
     for (Edit.Annotation annotation : history.nonTextEdits.annotations()) {
       if (isRemake(annotation)) {
         read(annotation).forEach(this::add);
+        if (annotation.number() == 0 && annotation.body().equals(MENDING)) {
+          menders.add(annotation.author());
+        }
       }
     }
   }
@@ -66,45 +91,120 @@ public final class Remakes {
   /// Whether a note is about any of `history`'s steps from these on.
   public boolean speakOf(Map<Author, Integer> firstSteps, History history) {
     return notes.stream()
+        .filter(note -> note.fate() != Fate.IN_ORDER)
         .map(Note::steps)
         .anyMatch(steps ->
             Math.max(steps.from(), firstSteps.getOrDefault(steps.author(), Integer.MAX_VALUE))
                 < Math.min(steps.to(), history.count(steps.author())));
   }
 
-  /// The authors whose characters `user` has copied or deleted.
-  public List<Author> authorsNotedBy(String user) {
-    return notesBy(user).stream().map(note -> note.steps().author()).distinct().toList();
+  /// For the authors whom `user`'s notes name, the end of the steps that they name.
+  public Map<Author, Integer> stepsNotedBy(String user) {
+    var ends = new HashMap<Author, Integer>();
+    notesBy(user).forEach(note -> ends.merge(note.steps().author(), note.steps().to(), Math::max));
+    return ends;
+  }
+
+  public List<Author> writersOf(String user) {
+    return Stream.concat(notes.stream().map(Note::writer), menders.stream())
+        .filter(writer -> writer.user().equals(user))
+        .distinct()
+        .toList();
   }
 
   List<Note> notes() {
     return notes;
   }
 
-  /// What `user` has copied or deleted.
   List<Note> notesBy(String user) {
-    return notes.stream()
-        .filter(note -> note.writer().user().equals(user))
-        .filter(note -> note.fate() == Fate.COPIED || note.fate() == Fate.DELETED)
+    return notes.stream().filter(note -> note.writer().user().equals(user)).toList();
+  }
+
+  boolean isMender(Author author) {
+    return menders.contains(author);
+  }
+
+  /// The longest first, since a mending goes by the first that is out of order.
+  List<Row> rows() {
+    var rows = new LinkedHashMap<Map.Entry<Author, Integer>, Row>();
+    for (Note note : notes) {
+      if (note.fate() == Fate.IN_ORDER) {
+        rows.computeIfAbsent(
+                Map.entry(note.writer(), note.step()),
+                _ -> new Row(note.writer(), new ArrayList<>()))
+            .characters()
+            .add(note.steps());
+      }
+    }
+    return rows.values().stream()
+        .sorted(
+            Comparator.comparingLong(
+                row -> -row.characters().stream().mapToLong(IdRange::length).sum()))
         .toList();
   }
 
-  /// The step itself and then its copies, in an order that all replicas agree on.
-  List<Id> formsOf(Author author, int step) {
-    var forms = new ArrayList<>(List.of(new Id(author, step)));
-    copies
-        .getOrDefault(author, new TreeMap<>())
-        .forEach((writer, numbering) -> {
-          int number = numbering.get(author, step);
-          if (number != IdNumbering.NONE) {
-            forms.add(new Id(writer, number));
-          }
-        });
+  /// All the *forms* of a step: the original, its copies, and theirs. Originals come first, and
+  /// then the order is by id, so all replicas agree on it.
+  List<Id> formsOf(Id step) {
+    var forms = new ArrayList<>(List.of(step));
+    for (int next = 0; next < forms.size() && forms.size() < MAX_FORMS; next++) {
+      List<Id> found = linked(copies, forms.get(next));
+      found.addAll(linked(originals, forms.get(next)));
+      for (Id form : found) {
+        if (forms.size() < MAX_FORMS && !forms.contains(form)) {
+          forms.add(form);
+        }
+      }
+    }
+    forms.sort(
+        Comparator.comparing(this::isCopy).thenComparing(Id::author).thenComparingInt(Id::number));
     return forms;
   }
 
-  int timesCopied(Author author) {
-    return copies.getOrDefault(author, new TreeMap<>()).size();
+  boolean isCopy(Id step) {
+    return !linked(originals, step).isEmpty();
+  }
+
+  static List<Id> idsIn(IdRange range) {
+    return IntStream.range(range.from(), range.to())
+        .mapToObj(n -> new Id(range.author(), n))
+        .toList();
+  }
+
+  /// Joins ids that follow each other.
+  static List<IdRange> rangesOf(List<Id> ids) {
+    var ranges = new ArrayList<IdRange>();
+    for (Id id : ids) {
+      boolean adjoins =
+          !ranges.isEmpty()
+              && ranges.getLast().to() == id.number()
+              && ranges.getLast().author().equals(id.author());
+      ranges.add(
+          new IdRange(
+              id.author(), adjoins ? ranges.removeLast().from() : id.number(), id.number() + 1));
+    }
+    return ranges;
+  }
+
+  private static List<Id> linked(Map<Author, SortedMap<Author, IdNumbering>> links, Id step) {
+    var found = new ArrayList<Id>();
+    links
+        .getOrDefault(step.author(), Collections.emptySortedMap())
+        .forEach((author, numbering) -> {
+          int number = numbering.get(step.author(), step.number());
+          if (number != IdNumbering.NONE) {
+            found.add(new Id(author, number));
+          }
+        });
+    return found;
+  }
+
+  private static void link(
+      Map<Author, SortedMap<Author, IdNumbering>> links, IdRange from, IdRange to) {
+    links
+        .computeIfAbsent(from.author(), _ -> new TreeMap<>())
+        .computeIfAbsent(to.author(), _ -> new IdNumbering())
+        .put(from, to.from());
   }
 
   /// The bodies of the annotations that carry `notes`.
@@ -129,10 +229,9 @@ public final class Remakes {
   private void add(Note note) {
     notes.add(note);
     if (note.fate() == Fate.COPIED) {
-      copies
-          .computeIfAbsent(note.steps().author(), _ -> new TreeMap<>())
-          .computeIfAbsent(note.writer(), _ -> new IdNumbering())
-          .put(note.steps(), note.step());
+      var copy = new IdRange(note.writer(), note.step(), note.step() + note.steps().length());
+      link(copies, note.steps(), copy);
+      link(originals, copy, note.steps());
     }
   }
 
@@ -161,7 +260,7 @@ public final class Remakes {
       case GIVEN_UP -> isOwn;
       case COPIED -> isOwn && note.step() <= annotation.number() - note.steps().length();
       case PRECEDED -> note.step() < annotation.number();
-      case DELETED, LEFT_OUT -> true;
+      case DELETED, LEFT_OUT, IN_ORDER -> true;
     };
   }
 }

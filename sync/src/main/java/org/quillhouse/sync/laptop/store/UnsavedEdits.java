@@ -85,6 +85,11 @@ public final class UnsavedEdits {
     return counts != null && Math.max(from, counts.acknowledged) < Math.min(to, counts.made);
   }
 
+  /// Whether any of the author's steps are unacknowledged or owed.
+  public boolean awaits(Author author) {
+    return owed.containsKey(author) || isUnacknowledged(author, 0, Integer.MAX_VALUE);
+  }
+
   /// Whether an earlier author has steps that are not acknowledged. This one's may refer to those,
   /// and a node would take that for a reference to whatever a clone has saved under the same ids.
   boolean mustWait(Author author) {

@@ -1,5 +1,6 @@
 package org.quillhouse.sync.laptop.store;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ final class Withdrawal {
       if (edit.transactionSteps() > 0) {
         transactions.put(edit.author(), edit);
       }
-      if (!has(edit.author(), edit.number()) && buildsOnIt(edit)) {
+      if (!has(edit.author(), edit.number()) && referencesOf(edit).stream().anyMatch(this::has)) {
         Edit first = transactions.getOrDefault(edit.author(), edit);
         boolean isInside = edit.number() < first.number() + first.transactionSteps();
         firstSteps.put(edit.author(), isInside ? first.number() : edit.number());
@@ -42,18 +43,34 @@ final class Withdrawal {
     return step >= firstStep(author);
   }
 
-  /// An edit of the same author's comes after whatever it refers to, and goes with it anyway.
-  private boolean buildsOnIt(Edit edit) {
-    CausalStamp stamp = edit.stamp();
-    if (stamp != null && stamp.saw().stream().anyMatch(id -> has(id.author(), id.number()))) {
-      return true;
+  boolean has(Id step) {
+    return has(step.author(), step.number());
+  }
+
+  /// For each author, how many steps `writer`'s first `steps` build on.
+  static Map<Author, Integer> pastOf(List<Edit> edits, Author writer, int steps) {
+    var seen = new HashMap<>(Map.of(writer, steps));
+    for (Edit edit : edits.reversed()) {
+      if (edit.number() < seen.getOrDefault(edit.author(), 0)) {
+        referencesOf(edit).forEach(id -> seen.merge(id.author(), id.number() + 1, Math::max));
+      }
     }
+    return seen;
+  }
+
+  /// The latest steps that `edit` needs, apart from the one before it.
+  private static List<Id> referencesOf(Edit edit) {
+    CausalStamp stamp = edit.stamp();
+    var steps = new ArrayList<Id>(stamp == null ? List.of() : stamp.saw());
     Id target =
         switch (edit) {
           case Edit.Insert insert -> insert.parent();
           case Edit.Delete delete -> new Id(delete.target().author(), delete.target().to() - 1);
           case Edit.Field _, Edit.SignOff _, Edit.Annotation _ -> null;
         };
-    return target != null && has(target.author(), target.number());
+    if (target != null) {
+      steps.add(target);
+    }
+    return steps;
   }
 }

@@ -8,12 +8,10 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.trials.KnownBug;
 
 /// Promise 27 for a Java laptop that was cloned with its memory.
 class RebaseMarksTest {
   @Test
-  @KnownBug("a claim that the edit had not seen Cleo's")
   void anEditThatIsMadeAgainStillClashesWithOneThatItHadNotSeen() {
     var ana = new Author("ana", 1);
     var clone = new Replica();
@@ -27,5 +25,9 @@ class RebaseMarksTest {
     assertThat(remade)
         .as("a claim that the edit had not seen Cleo's")
         .anyMatch(edit -> edit instanceof Edit.Annotation claim && claim.body().contains("cleo"));
+    // `remade-edits.test.ts` shows that a browser marks the sentence for these very bytes.
+    assertThat(((Edit.Annotation) remade.getFirst()).body())
+        .isEqualTo(
+            "{\"unseen\":[[\"cleo\",\"0000000000000001\",0,6]],\"more\":false,\"steps\":4,\"reason\":\"too-soon\"}");
   }
 }

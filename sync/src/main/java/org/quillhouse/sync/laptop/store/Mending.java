@@ -1,0 +1,298 @@
+package org.quillhouse.sync.laptop.store;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.laptop.store.Remakes.Fate;
+import org.quillhouse.sync.laptop.store.Remakes.Note;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.IdRange;
+import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Version;
+
+/// What must change for a text to agree with one user's own notes. It is nothing, unless a recovery
+/// has crossed with another, or with the lost steps themselves.
+///
+/// The rule is that a character is shown in one form, or in none once a person has deleted it, and
+/// in the order in which the user's laptop had it. A laptop deletes and moves only its own user's
+/// characters, and those that she had deleted. It costs O(story).
+public final class Mending {
+  /// A character with this many forms is not moved again, so that false notes cannot keep it
+  /// moving.
+  private static final int MAX_FORMS_TO_MOVE = 24;
+
+  /// A visible character of a row.
+  ///
+  /// @param end where a character goes that is to follow it: after whatever its author typed on
+  private record Placed(Id form, int offset, int end, boolean isMovable) {}
+
+  // By offsets in the text.
+  final BitSet toDelete = new BitSet();
+  final TreeMap<Integer, List<Letter>> toInsert = new TreeMap<>();
+
+  private final Set<Author> doubledAuthors = new HashSet<>();
+  private final Replica replica;
+  private final History history;
+  private final Remakes remakes;
+  private final VisibleText visible;
+  private final String user;
+  private final Map<Id, Map<Author, Integer>> pasts = new HashMap<>();
+  private @Nullable List<Edit> allEdits;
+  private @Nullable Map<Id, List<Id>> deletes;
+  private @Nullable Set<Id> parents;
+
+  public Mending(Replica replica, Remakes remakes, String user) {
+    this.replica = replica;
+    this.remakes = remakes;
+    this.user = user;
+    history = replica.history();
+    visible = new VisibleText(replica);
+    for (Note note : remakes.notesBy(user)) {
+      if (note.fate() == Fate.COPIED || note.fate() == Fate.DELETED) {
+        Remakes.idsIn(note.steps()).forEach(step -> dropSurplus(step, note.fate() == Fate.DELETED));
+      }
+    }
+    var moved = new BitSet();
+    for (Remakes.Row row : remakes.rows()) {
+      if (row.writer().user().equals(user)) {
+        passagesOf(row).forEach(passage -> putInOrder(passage, moved));
+      }
+    }
+  }
+
+  public boolean isNeeded() {
+    return !toDelete.isEmpty();
+  }
+
+  /// The authors of characters that the history has in more than one form.
+  public Set<Author> doubledAuthors() {
+    return doubledAuthors;
+  }
+
+  /// Every laptop keeps the first visible form, so they never delete all of them between them.
+  private void dropSurplus(Id step, boolean isDeleted) {
+    List<Id> forms = remakes.formsOf(step).stream().filter(this::isHere).toList();
+    if (forms.size() > 1) {
+      forms.forEach(form -> doubledAuthors.add(form.author()));
+    }
+    List<Integer> offsets = visible.offsetsOf(forms);
+    boolean mayBeDeleted = !offsets.isEmpty() && offsets.size() < forms.size();
+    int kept = isDeleted || (mayBeDeleted && wasDeleted(forms)) ? 0 : 1;
+    offsets.stream().skip(kept).forEach(toDelete::set);
+  }
+
+  private boolean isHere(Id character) {
+    return history.areCharacters(character.author(), character.number(), character.number() + 1);
+  }
+
+  /// Whether a person deleted the last form that they saw. Whoever deletes a double means no more.
+  private boolean wasDeleted(List<Id> forms) {
+    return forms.stream()
+        .flatMap(form -> deletesOf(form).stream())
+        .filter(deletion -> !remakes.isMender(deletion.author()))
+        .anyMatch(deletion -> forms.stream().allMatch(form -> isGoneFor(deletion, form)));
+  }
+
+  private boolean isGoneFor(Id deletion, Id form) {
+    return !hadSeen(deletion, form)
+        || deletesOf(form).stream()
+            .anyMatch(each -> !remakes.isMender(each.author()) || hadSeen(deletion, each));
+  }
+
+  private boolean hadSeen(Id step, Id other) {
+    Map<Author, Integer> past =
+        pasts.computeIfAbsent(
+            step, _ -> Withdrawal.pastOf(edits(), step.author(), step.number() + 1));
+    return other.number() < past.getOrDefault(other.author(), 0);
+  }
+
+  private List<Id> deletesOf(Id form) {
+    if (deletes == null) {
+      deletes = new HashMap<>();
+      for (Edit edit : edits()) {
+        if (edit instanceof Edit.Delete delete && delete.target().author().user().equals(user)) {
+          for (Id target : Remakes.idsIn(delete.target())) {
+            deletes
+                .computeIfAbsent(target, _ -> new ArrayList<>())
+                .add(new Id(edit.author(), edit.number()));
+          }
+        }
+      }
+    }
+    return deletes.getOrDefault(form, List.of());
+  }
+
+  /// Splits a row at each character that its writer had in the text and placed its copies by.
+  /// Nothing is moved past those, so no colleague's note can draw words away from their place.
+  private List<List<Placed>> passagesOf(Remakes.Row row) {
+    Map<Integer, Placed> byOffset = placedIn(row);
+    List<Integer> sorted = List.copyOf(new TreeSet<>(byOffset.keySet()));
+    if (sorted.equals(List.copyOf(byOffset.keySet()))) {
+      return List.of();
+    }
+    IntPredicate isInTheWay = obstaclesFor(row.writer());
+    var passages = new ArrayList<List<Placed>>();
+    var numbers = new HashMap<Integer, Integer>();
+    int next = Integer.MAX_VALUE;
+    for (int offset : sorted) {
+      while (next < offset && !isInTheWay.test(next)) {
+        next++;
+      }
+      if (next != offset) {
+        passages.add(new ArrayList<>());
+      }
+      numbers.put(offset, passages.size() - 1);
+      next = offset + 1;
+    }
+    for (Placed placed : byOffset.values()) {
+      int end = placed.end();
+      while (!placed.isMovable()
+          && !byOffset.containsKey(end)
+          && !isInTheWay.test(end)
+          && visible.characterAt(end) instanceof Id following
+          && following.author().equals(placed.form().author())) {
+        end++;
+      }
+      passages
+          .get(numbers.getOrDefault(placed.offset(), 0))
+          .add(new Placed(placed.form(), placed.offset(), end, placed.isMovable()));
+    }
+    return passages;
+  }
+
+  /// By offset, in the row's order.
+  private Map<Integer, Placed> placedIn(Remakes.Row row) {
+    List<Id> steps = row.characters().stream().flatMap(ids -> Remakes.idsIn(ids).stream()).toList();
+    var taken = new BitSet();
+    steps.forEach(step -> visible.offsetsOf(remakes.formsOf(step)).forEach(taken::set));
+    var byOffset = new LinkedHashMap<Integer, Placed>();
+    for (Id step : steps) {
+      List<Id> forms = remakes.formsOf(step);
+      Id form = forms.stream().filter(each -> visible.offsetOf(each) >= 0).findFirst().orElse(null);
+      boolean isMovable =
+          form != null
+              && form.author().user().equals(user)
+              && remakes.isCopy(form)
+              && forms.size() < MAX_FORMS_TO_MOVE;
+      form = form == null ? standInFor(step, taken) : form;
+      if (form != null) {
+        int offset = visible.offsetOf(form);
+        byOffset.putIfAbsent(offset, new Placed(form, offset, offset + 1, isMovable));
+      }
+    }
+    return byOffset;
+  }
+
+  /// For an original that came back and was deleted, what its author typed on from it.
+  private @Nullable Id standInFor(Id step, BitSet taken) {
+    for (Section section : Section.values()) {
+      int position = isHere(step) ? replica.positionAfter(section, step) : -1;
+      int offset = visible.startOf(section) + position;
+      if (0 <= position
+          && position < replica.length(section)
+          && visible.characterAt(offset) instanceof Id form
+          && form.author().equals(step.author())
+          && form.number() > step.number()
+          && !taken.get(offset)) {
+        return form;
+      }
+    }
+    return null;
+  }
+
+  private IntPredicate obstaclesFor(Author writer) {
+    Map<Author, Integer> seen = Withdrawal.pastOf(edits(), writer, Integer.MAX_VALUE);
+    // A writer of notes alone has no stamp to say what it had.
+    boolean isUnstamped =
+        edits().stream().noneMatch(edit -> edit.author().equals(writer) && edit.stamp() != null);
+    return offset -> {
+      Id character = visible.characterAt(offset);
+      return character == null
+          || ((isUnstamped || character.number() < seen.getOrDefault(character.author(), 0))
+              && !remakes.isCopy(character));
+    };
+  }
+
+  /// Moves the user's copies among the rest. A passage that overlaps a move waits for next time.
+  private void putInOrder(List<Placed> all, BitSet moved) {
+    if (all.stream().anyMatch(placed -> moved.get(placed.offset()))) {
+      return;
+    }
+    List<Placed> passage = all.stream().filter(placed -> !toDelete.get(placed.offset())).toList();
+    // For each, the first offset of those after it that this laptop cannot move.
+    var limits = new int[passage.size()];
+    for (int i = passage.size() - 1, limit = Integer.MAX_VALUE; i >= 0; i--) {
+      limits[i] = limit;
+      limit = passage.get(i).isMovable() ? limit : Math.min(limit, passage.get(i).offset());
+    }
+    var moves = new LinkedHashMap<Placed, Integer>();
+    int after = 0;
+    int first = Integer.MAX_VALUE;
+    for (int i = 0; i < passage.size(); i++) {
+      Placed placed = passage.get(i);
+      if (!placed.isMovable() || (after <= placed.offset() && placed.offset() < limits[i])) {
+        after = Math.max(after, placed.end());
+        first = Math.min(first, placed.offset());
+      } else if (after <= limits[i] || placed.offset() < after) {
+        moves.put(placed, after);
+      } else {
+        // The rest are out of order among themselves, so it only keeps behind those that come
+        // before.
+        after = placed.end();
+      }
+    }
+    // What was typed beside a copy would stay behind, so the colleague's laptop has to move
+    // instead.
+    if (moves.isEmpty() || moves.keySet().stream().anyMatch(each -> isTypedBeside(each.form()))) {
+      return;
+    }
+    passage.forEach(placed -> moved.set(placed.offset()));
+    for (Map.Entry<Placed, Integer> move : moves.entrySet()) {
+      Id form = move.getKey().form();
+      var typed =
+          (Edit.Insert) history.firstEditOf(form.author(), form.number(), form.number() + 1);
+      toInsert
+          .computeIfAbsent(move.getValue() == 0 ? first : move.getValue(), _ -> new ArrayList<>())
+          .add(new Letter(remakes.formsOf(form).getFirst(), typed.text().codePointAt(0)));
+      toDelete.set(move.getKey().offset());
+    }
+  }
+
+  private boolean isTypedBeside(Id form) {
+    if (parents == null) {
+      parents = new HashSet<>();
+      for (Edit edit : edits()) {
+        if (edit instanceof Edit.Insert insert
+            && insert.parent() instanceof Id parent
+            && remakes.isCopy(parent)
+            && !remakes.isCopy(new Id(edit.author(), edit.number()))
+            && !visible
+                .offsetsOf(Remakes.idsIn(new IdRange(edit.author(), edit.number(), edit.end())))
+                .isEmpty()) {
+          parents.add(parent);
+        }
+      }
+    }
+    return parents.contains(form);
+  }
+
+  private List<Edit> edits() {
+    if (allEdits == null) {
+      allEdits = history.lacking(Version.EMPTY, Integer.MAX_VALUE);
+    }
+    return allEdits;
+  }
+}

@@ -1,0 +1,207 @@
+package org.quillhouse.sync.laptop.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.IdRange;
+import org.quillhouse.text.history.Version;
+
+/// Promise 24, when laptops recover without seeing each other's notes. The twin of
+/// `recovery-fuzz.test.ts`. For a long run, give `-Dcrossings=20000`.
+class CrossingRecoveriesTest {
+  private static final List<String> USERS = List.of("ana", "ben", "cleo", "ana", "ben");
+
+  /// Each letter is different, so one that is lost, doubled, moved or back from the dead shows.
+  private static final class Desk {
+    final List<Replica> laptops = new ArrayList<>();
+    final Set<String> deleted = new HashSet<>();
+    Replica cluster = new Replica();
+    private int letters;
+    private int era;
+
+    Desk() {
+      restore();
+      USERS.forEach(_ -> laptops.add(pull(new Replica(), cluster)));
+    }
+
+    void restore() {
+      cluster = new Replica();
+      cluster.insert(new Author("robot", 1), 0, "[.]", 0);
+      era++;
+    }
+
+    void edit(int who, int at, boolean deletes) {
+      Replica laptop = laptops.get(who);
+      var author = new Author(USERS.get(who), 10L * era + who);
+      String text = laptop.text();
+      int from = at % (text.length() + 1);
+      if (!deletes) {
+        laptop.insert(author, from, Character.toString(0x4e00 + letters++), 0);
+      } else if (from < text.length()
+          && text.indexOf(text.charAt(from)) == text.lastIndexOf(text.charAt(from))) {
+        // Whoever deletes a double does not mean the letter to go.
+        laptop.delete(author, from, from + 1, 0);
+        deleted.add(text.substring(from, from + 1));
+      }
+    }
+
+    /// The laptop catches up, and recovers or mends. What it makes is not yet sent.
+    void look(int who, boolean hasOffered) {
+      String user = USERS.get(who);
+      Replica laptop = pull(laptops.get(who), cluster);
+      var lacked = new HashMap<>(laptop.history().version().counts());
+      lacked.entrySet().removeIf(it -> it.getValue() <= cluster.history().count(it.getKey()));
+      lacked.replaceAll((author, _) -> cluster.history().count(author));
+      if (!new Remakes(laptop.history()).speakOf(lacked, laptop.history())) {
+        lacked.keySet().removeIf(author -> author.user().equals(user));
+        if (!lacked.isEmpty() && !hasOffered) {
+          // It waits for colleagues first, and meanwhile sends what it can.
+          send(who);
+          look(who, true);
+          return;
+        }
+      }
+      var recovery = new Recovery(laptop, new Withdrawal(editsOf(laptop), lacked), user);
+      var shown = new StringBuilder(laptop.text());
+      recovery
+          .changes()
+          .forEach(it -> shown.replace(it.at(), it.at() + it.deleted(), it.inserted()));
+      assertThat(shown).hasToString(recovery.replica().text());
+      laptops.set(who, recovery.replica());
+    }
+
+    void send(int who) {
+      editsOf(laptops.get(who)).stream()
+          .filter(edit -> edit.author().user().equals(USERS.get(who)))
+          .forEach(cluster::apply);
+    }
+
+    /// Every laptop returns. For three rounds, some act at the same moment.
+    String settle(Random random) {
+      var all = new ArrayList<>(IntStream.range(0, USERS.size()).boxed().toList());
+      Collections.shuffle(all, random);
+      int together = 1 + random.nextInt(all.size());
+      for (long round = 0, steps = -1; steps != cluster.history().steps(); round++) {
+        assertThat(round).as("rounds of mending").isLessThan(20);
+        steps = cluster.history().steps();
+        int size = round < 3 ? together : 1;
+        for (int from = 0; from < all.size(); from += size) {
+          List<Integer> group = all.subList(from, Math.min(all.size(), from + size));
+          group.forEach(who -> look(who, false));
+          group.forEach(this::send);
+        }
+      }
+      return cluster.text();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void howeverRecoveriesCrossEachLetterIsThereOnceAndInOrder(boolean restoresAgain) {
+    var failures = new ArrayList<String>();
+    for (int seed = 0; seed < Integer.getInteger("crossings", 300); seed++) {
+      var random = new Random(seed * 0x9e3779b97f4a7c15L);
+      var desk = new Desk();
+      boolean takesTurns = random.nextBoolean();
+      for (int acts = random.nextInt(30); acts > 0; acts--) {
+        int who = random.nextInt(USERS.size());
+        if (takesTurns || random.nextInt(4) > 0) {
+          pull(desk.laptops.get(who), desk.cluster);
+        }
+        desk.edit(who, random.nextInt(1_000), random.nextInt(5) == 0);
+        desk.send(who);
+      }
+      var expected = new ArrayList<>(lettersOf(desk.cluster.text()));
+      desk.restore();
+      // Letters that were typed unaware of each other may end in either order. A restore that comes
+      // before a crossing is mended can still misplace some: see the README's known issues.
+      boolean keepsOrder = takesTurns;
+      for (int events = random.nextInt(restoresAgain ? 20 : 30); events > 0; events--) {
+        int who = random.nextInt(USERS.size());
+        switch (random.nextInt(restoresAgain ? 8 : 6)) {
+          case 0, 1, 2 -> desk.look(who, false);
+          case 3, 4 -> desk.send(who);
+          case 5 -> desk.edit(who, random.nextInt(1_000), true);
+          case 6 -> {
+            desk.settle(random);
+            desk.restore();
+          }
+          default -> {
+            desk.restore();
+            keepsOrder = false;
+          }
+        }
+      }
+
+      var text = new ArrayList<>(lettersOf(desk.settle(random)));
+
+      expected.removeAll(desk.deleted);
+      if (!keepsOrder) {
+        Collections.sort(text);
+        Collections.sort(expected);
+      }
+      if (!text.equals(expected)) {
+        failures.add(
+            "seed %d: %s, not %s"
+                .formatted(seed, String.join("", text), String.join("", expected)));
+      }
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void twoLaptopsOfOneUserThatDoTheSameMakeTheSameEdits() {
+    var desk = new Desk();
+    desk.edit(1, 0, false);
+    pull(desk.laptops.get(0), desk.laptops.get(1));
+    desk.edit(0, 1, false);
+    pull(desk.laptops.get(3), desk.laptops.get(0));
+
+    List.of(0, 3).forEach(who -> desk.look(who, false));
+    List.of(0, 3).forEach(desk::send);
+
+    assertThat(desk.cluster.text()).isEqualTo("丁[.]");
+  }
+
+  @Test
+  void aFalseNoteDoesNotMoveWordsThatAreMadeAgain() {
+    var desk = new Desk();
+    var eve = new Author("eve", 1);
+    desk.edit(0, 1, false);
+    desk.cluster.insert(eve, 3, "!", 0);
+    var lie =
+        new Remakes.Note(eve, new IdRange(new Author("ana", 10), 0, 1), Remakes.Fate.PRECEDED);
+    desk.cluster.apply(
+        new Edit.Annotation(eve, 1, null, false, Remakes.spell(List.of(lie)).getFirst()));
+
+    desk.look(0, false);
+
+    assertThat(desk.laptops.getFirst().text()).isEqualTo("[一.]!");
+  }
+
+  private static List<String> lettersOf(String text) {
+    return text.chars().mapToObj(Character::toString).toList();
+  }
+
+  private static List<Edit> editsOf(Replica replica) {
+    return replica.history().lacking(Version.EMPTY, Integer.MAX_VALUE);
+  }
+
+  private static Replica pull(Replica into, Replica from) {
+    editsOf(from).forEach(into::apply);
+    return into;
+  }
+}
