@@ -8,7 +8,7 @@ for 10 s.
 
 **Fix.** `HostAddresses` answers with the last address that was found, and looks the name up again for
 the next dial. For a laptop that starts with no network, the `quillhouse` command has the JDK remember
-a failure for 1 s. The library leaves that setting, `networkaddress.cache.negative.ttl`, to its program.
+a failure for 1 s. The library [does without that setting](bug-the-library-remembered-a-failed-name.md).
 
 **Test.** `DiallerTest`. The command's setting has none.
 

@@ -8,13 +8,11 @@ Ana's steps, which she had never seen. After a restore Ana's laptop dropped all 
 
 **Fix.** Such a note carries a digest of what the author had typed up to there, and counts only if
 that is right. So it can take only words that its writer saw, and could have deleted. A guess can
-take a few letters beyond those. A false note can still misplace words that are made again, as an
-edit could. They are kept, and [marked](bug-remade-sentences-were-not-marked.md).
+take a few letters beyond those.
 
 **Test.** "nobody can cancel lost words", in `RecoveryTest` and `recovery.test.ts`.
 
-**Still open.** A false "preceded" note turns "He is not guilty." into "He is guilty.not ". The test "a
-false note does not move words that are made again", in `recovery.test.ts`, is expected to fail.
+A false note could also [move words](bug-a-false-note-moved-words.md).
 
 **Cost.** The note's format. A laptop that has only part of the deleted characters makes them again,
 and the deleter's laptop then deletes them.

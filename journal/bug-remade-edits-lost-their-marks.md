@@ -17,6 +17,5 @@ of its twin" now forces that order, by holding back the clone's offers.
 **Cost.** Both can mark more sentences than they need to. A rebase reads the text once more. Speed was
 not measured. No format changed.
 
-**Still open.** A claim names 16 authors at most (`remade-edits.test.ts`). A cloned Java laptop writes
-no claim (`RebaseMarksTest`). No fix was tried for either. The second would change what the simulator's
-clones send, so the planted bugs would need checking with it.
+Two more cases were fixed later: [a Java clone](bug-a-java-clones-sentence-was-not-marked.md), and
+[more than 16 authors](bug-a-claim-named-only-16-authors.md).

@@ -30,8 +30,5 @@ Each catch-up looks through the story's annotations. Not measured.
 | A rebase, as for a clone, with no notes | A colleague's "not" would land outside the words that it was typed in, and a user's second laptop would double them. |
 | Waiting longer | A colleague may be away for days. |
 
-**Still open.** Two recoveries at the same moment cannot see each other's notes. Words of two users that
-stood side by side may then change places, which `recovery.test.ts` shows as a known bug. Each laptop
-waits a random time, so "the same moment" is about one round trip in two seconds, or until a laptop that
-was cut off just then returns. If the two laptops are one user's, her words are there twice until either
-sees that and deletes the surplus, which is a known bug there too.
+Two recoveries at the same moment cannot see each other's notes, and
+[are mended afterwards](bug-crossing-recoveries-swapped-words.md).

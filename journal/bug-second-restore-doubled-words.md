@@ -11,7 +11,5 @@ that the new copies were of the characters which it had.
 
 **Cost.** More notes. Not measured.
 
-**Still open.** Of 450 such runs, one still doubled a letter and one brought a deleted letter back.
-Deleting one copy of a character does not delete a copy that another laptop made unaware of it
-(`recovery.test.ts`). Deleting them all would be worse: a laptop cannot tell that delete from the
-removal of a double, and the word would be lost.
+Of 450 such runs, one still doubled a letter and one brought a deleted letter back. Both were
+[fixed later](bug-crossing-recoveries-doubled-words.md).

@@ -122,6 +122,8 @@ The README's known issues say which are still open.
 - [A cloned browser hung for good at Sign off](bug-clone-hung-at-sign-off.md)
 - [A cloned browser's edits lost their marks](bug-clone-lost-its-marks.md)
 - [A clone's merged sentence, and those of a large edit, were not marked](bug-remade-edits-lost-their-marks.md)
+- [A cloned Java laptop's merged sentence was not marked](bug-a-java-clones-sentence-was-not-marked.md)
+- [An edit that had missed seventeen people's changes marked only sixteen](bug-a-claim-named-only-16-authors.md)
 - [The editor refused changes to a user's own letters](bug-editor-refused-a-users-own-letters.md)
 - [On Android, Backspace or Enter was lost when a colleague typed at that moment](bug-android-lost-keys-beside-a-colleague.md)
 - [A rolling upgrade left a browser with a blank page](bug-upgrade-left-a-blank-page.md)
@@ -148,6 +150,9 @@ The README's known issues say which are still open.
 - [A reporter's note could destroy a colleague's lost words](bug-a-note-destroyed-lost-words.md)
 - [Every laptop read all notes of recoveries whenever one arrived](bug-every-note-was-read-for-each-new-one.md)
 - [A second restore doubled the words of a user who has two laptops](bug-second-restore-doubled-words.md)
+- [Two recoveries at the same moment swapped colleagues' words](bug-crossing-recoveries-swapped-words.md) (partly open)
+- [One user's two laptops doubled her words, or brought a deleted one back](bug-crossing-recoveries-doubled-words.md)
+- [A colleague's false note moved words that were made again](bug-a-false-note-moved-words.md)
 - [A Java laptop brought lost words back only in stories that were opened again](bug-java-laptop-recovered-only-open-stories.md)
 - [An unrelated desk at the same address was sent every story](bug-another-desk-was-sent-every-story.md)
 - [An unrelated desk was sent a story that was open, or had unsaved edits](bug-another-desk-was-sent-open-stories.md)
@@ -168,6 +173,7 @@ The README's known issues say which are still open.
 - [A read was forgotten when its node joined or left the shard](bug-a-read-was-forgotten-when-its-shard-moved.md)
 - [After a cut, dead connections stopped their laptops' downloads](bug-dead-connections-stopped-downloads.md)
 - [A Java laptop that knew its server by name needed 10 s after a heal](bug-a-java-laptop-waited-for-dns-after-a-heal.md)
+- [A program that started without DNS needed 10 s to connect after a heal](bug-the-library-remembered-a-failed-name.md)
 - [An idle robot used up its own rate limit](bug-an-idle-robot-used-up-its-rate-limit.md)
 - [Users were told "the desk is busy" with no fault](bug-users-were-told-the-desk-is-busy-with-no-fault.md)
 - [A silent standby was kept for up to seven seconds](bug-a-silent-standby-was-kept-for-seven-seconds.md)

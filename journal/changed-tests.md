@@ -273,3 +273,4 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | --- | --- |
 | Promise 7 needs a match that was answered within 5 s, where 7 s passed if no later poll differed. A sign-off in `tooLate` must reach every customer. | Meant to be stricter. Awaits a second reader. |
 | Embargoes are compared with what nodes' clocks read, since [three rounds](promise-checks.md#browsers-sign-ins-clocks-disks-and-upgrades) set them wrong. | Meant to be the same while clocks are right. Awaits a second reader. |
+| `recovery.test.ts` gives `Recovery` a user in place of an author and a time. Its four known bugs are tests with the same assertions, as are those of `remade-edits.test.ts` and `RebaseMarksTest`, which has moved to `sync`. | Awaits a second reader. |

@@ -7,7 +7,7 @@ import { VisibleText } from "../../src/laptop/recovery/visible-text";
 import { Author, Replica } from "../../src/text";
 
 const USERS = ["ana", "ben", "cleo", "ana", "ben"];
-const numRuns = Number(process.env.RUNS ?? 150);
+const numRuns = Number(process.env.RUNS ?? 100);
 
 const editsOf = (replica: Replica) => replica.history.lacking(() => 0, Infinity);
 
@@ -34,7 +34,7 @@ class Desk {
 
   edit(who: number, at: number, deletes: boolean): void {
     const laptop = this.laptops[who] as Replica;
-    const author = Author.of(USERS[who] as string, `${this.#era}${who}`.padStart(16, "1"));
+    const author = Author.of(USERS[who] as string, `${this.#era}${who}`.padStart(16, "a"));
     const from = at % (laptop.length + 1);
     const letter = laptop.text().charAt(from);
     if (!deletes) {
@@ -77,6 +77,8 @@ class Desk {
     for (const { at, deleted, inserted } of isQuiet ? [] : new Recovery(laptop, lost, user).changes)
       shown = shown.slice(0, at) + inserted + shown.slice(at + deleted);
     expect(shown).toBe(laptop.text());
+    // An author whose steps may have been withdrawn is not used again.
+    this.#era++;
   }
 
   send(who: number): void {

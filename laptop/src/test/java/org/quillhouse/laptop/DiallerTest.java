@@ -3,14 +3,20 @@ package org.quillhouse.laptop;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.Security;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.sync.Receiver;
 
 class DiallerTest {
@@ -48,6 +54,44 @@ class DiallerTest {
     addresses.find("desk", found -> answers.add(found.orElseThrow()));
 
     assertThat(answers).containsExactly(LOOPBACK, LOOPBACK, moved);
+  }
+
+  /// In a JVM of its own, which reads names from a file and remembers a failure for ever.
+  @Test
+  void aNameThatCouldNotBeFoundAtTheStartIsFoundAsSoonAsItIsPublished(@TempDir Path folder)
+      throws Exception {
+    Path hosts = Files.createFile(folder.resolve("hosts"));
+    Process program =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Djdk.net.hosts.file=" + hosts,
+                "-cp",
+                System.getProperty("java.class.path"),
+                StartedWithoutDns.class.getName(),
+                hosts.toString())
+            .redirectErrorStream(true)
+            .start();
+
+    String output = new String(program.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+    assertThat(output).contains("found: [false, false, true, true]");
+  }
+
+  static final class StartedWithoutDns {
+    private StartedWithoutDns() {}
+
+    static void main(String[] arguments) throws IOException {
+      Security.setProperty("networkaddress.cache.negative.ttl", "-1");
+      var addresses = new HostAddresses(Dialler::lookUp, Runnable::run);
+      var found = new ArrayList<Boolean>();
+      // Unlike DNS, such a file minds the case of a name.
+      String entry = "127.0.0.1 desk.example Desk.example dEsk.example DEsk.example\n";
+      for (int dial = 0; dial < 4; dial++) {
+        Files.writeString(Path.of(arguments[0]), dial < 2 ? "" : entry);
+        addresses.find("desk.example", address -> found.add(address.isPresent()));
+      }
+      System.out.println("found: " + found);
+    }
   }
 
   private static final class Outcome implements Receiver {

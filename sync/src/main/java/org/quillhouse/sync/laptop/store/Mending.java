@@ -162,8 +162,7 @@ public final class Mending {
       while (!placed.isMovable()
           && !byOffset.containsKey(end)
           && !isInTheWay.test(end)
-          && visible.characterAt(end) instanceof Id following
-          && following.author().equals(placed.form().author())) {
+          && isBy(end, placed.form().author())) {
         end++;
       }
       passages
@@ -171,6 +170,11 @@ public final class Mending {
           .add(new Placed(placed.form(), placed.offset(), end, placed.isMovable()));
     }
     return passages;
+  }
+
+  private boolean isBy(int offset, Author author) {
+    Id character = visible.characterAt(offset);
+    return character != null && character.author().equals(author);
   }
 
   /// By offset, in the row's order.
@@ -201,9 +205,10 @@ public final class Mending {
     for (Section section : Section.values()) {
       int position = isHere(step) ? replica.positionAfter(section, step) : -1;
       int offset = visible.startOf(section) + position;
+      Id form = visible.characterAt(offset);
       if (0 <= position
           && position < replica.length(section)
-          && visible.characterAt(offset) instanceof Id form
+          && form != null
           && form.author().equals(step.author())
           && form.number() > step.number()
           && !taken.get(offset)) {
@@ -275,8 +280,8 @@ public final class Mending {
     if (parents == null) {
       parents = new HashSet<>();
       for (Edit edit : edits()) {
-        if (edit instanceof Edit.Insert insert
-            && insert.parent() instanceof Id parent
+        Id parent = edit instanceof Edit.Insert insert ? insert.parent() : null;
+        if (parent != null
             && remakes.isCopy(parent)
             && !remakes.isCopy(new Id(edit.author(), edit.number()))
             && !visible

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
@@ -102,7 +103,9 @@ final class Recovery {
     long seconds =
         edits.stream()
             .filter(edit -> edit.author().user().equals(user))
-            .mapToLong(edit -> edit.stamp() instanceof CausalStamp stamp ? stamp.epochSeconds() : 0)
+            .map(Edit::stamp)
+            .filter(Objects::nonNull)
+            .mapToLong(CausalStamp::epochSeconds)
             .max()
             .orElse(0);
     write(draft, placeholder, isMending, splices, seconds);

@@ -81,6 +81,8 @@ class CrossingRecoveriesTest {
           .forEach(it -> shown.replace(it.at(), it.at() + it.deleted(), it.inserted()));
       assertThat(shown).hasToString(recovery.replica().text());
       laptops.set(who, recovery.replica());
+      // An author whose steps may have been withdrawn is not used again.
+      era++;
     }
 
     void send(int who) {
