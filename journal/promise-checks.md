@@ -3,7 +3,7 @@
 A reviewer who wrote none of the product repeats one check of [the promises](../docs/promises.md),
 against their wording at dde8ae29, and every run is recorded here. At dde8ae29 no run lost a saved
 edit, but **promises 7, 15, 19 and 25 were broken**. At 8c8e7de8 one run of a larger check broke none.
-Three later runs show that a refilling disk is still too slow for promise 7.
+In three later runs a refilling disk was too slow for promise 7. Its fix has had only a short run.
 
 The check is [`trials/promises`](../trials/promises/README.md), and shares no code with the product. It starts each node
 as a process in its own network namespace, with TLS and HAProxy. In each round it causes one fault,
@@ -217,8 +217,10 @@ to 24 laptops, on cores that other work kept 83 to 100% busy. So they say little
 | b5f1d778 | 5 | 3 | 6 | 9, by a wrong rule of the driver: see below |
 | fb53cbfd | 2202 | 6 | 12 | 7: that refill took 6.1 s. 16, by the driver: see below. |
 | d69b271f | 2203 | 6 | 16 | 7: that refill took 9.6 s |
+| 299d2fa9 | 2204 | 6 | 8 | none |
 
-- **The refill after `upgrade` missed the five seconds in all four runs.** Every node has just restarted then,
+- **The refill after `upgrade` missed the five seconds in all four runs before [its fix](bug-refilling-a-disk-takes-over-five-seconds.md).**
+  With the fix it took 3.1 s, in one run. Every node has just restarted then,
   and the time counts from the moment that the empty one listens. There were only a few hundred small stories.
 - The driver first required every key to go beside the character left of the caret. But a caret on a deleted
   character stays there, and colleagues' words can come in before it. The rule now holds only after the
