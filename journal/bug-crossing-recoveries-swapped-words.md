@@ -17,7 +17,8 @@ placed its copies.
 
 **Cost.** A new kind of note. A recovery builds the story twice, and is followed by one more catch-up.
 Each catch-up of a story that the user has recovered compares all her copies. A mending reloads the page.
-Speed was not measured.
+A recovery of 8,000 edits in two million characters took 3.4 s in Node.js, against 1.8 s before (one run
+each, on a busy machine).
 
 | Also considered | Why not |
 | --- | --- |

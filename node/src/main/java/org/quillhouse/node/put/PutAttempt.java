@@ -252,11 +252,11 @@ public final class PutAttempt {
     }
     List<Splice> splices = TextDiff.between(text, wanted);
     memory.reserveForComparing(story.length(section), splices.size());
-    var author = new Author(user, random.nextLong());
+    var planner = new Author(user, random.nextLong());
     List<Edit> plan =
-        new PlanBuilder(story, section, author, memory)
+        new PlanBuilder(story, section, planner, memory)
             .build(splices, clock.instant().getEpochSecond());
-    proposal = new Proposal(putLog.turn() + 1, author, plan.getLast().end());
+    proposal = new Proposal(putLog.turn() + 1, planner, plan.getLast().end());
     byte[] packed = Batch.pack(plan);
     memory.reserveForProposing(packed);
     var change = new PutLog.Change(proposal.steps(), changeFrom(text));
