@@ -19,19 +19,25 @@ and "a key that waits because the tab stands still" in `standby.test.ts`.
 **Cost.** A node that cannot carry 250 offers a second lets them wait up to 250 ms before it sheds. A
 laptop with unsaved keys runs a timer ten times a second. Neither was measured.
 
-**Not shown.** The fix was made without a run at full size. A busy node that really keeps a key for
-500 ms is still reported, so a machine that is full enough will still break OWN_SHARE.
+**That did not cure it.** We then ran the full size's load for each core on ten cores
+([the command](../docs/testing.md#the-fault-run)), where calm rounds drew 1,593 and 2,213 refusals.
 
-**Small fault runs afterwards.** With 6 nodes and 200 laptops, `saturation`, `flood` and `desk-cut`
-broke no promise. `attack` breaks OWN_SHARE on a crowded machine, before this fix (dde8ae29) and after.
-The 32 cores were shared with other work, and the last two pairs ran side by side.
+- **Nodes were not shedding load that they could carry.** The cores were 85 to 96% busy, and the gap was
+  mostly 0 or 1 ms, which holds no key back. With shedding turned off there were 3,106 and 296.
+- **No node had refused anything.** The Java laptop made the event up, for any key that a busy node
+  had kept for 500 ms. A `refused` event means that edits must be sent again, and these need not be.
 
-| Load average | Refusals before | Refusals after | Save p99 before, s | Save p99 after, s |
-| --: | --: | --: | --: | --: |
-| 57 to 67 | 0 | 0 | 0.2 | 0.2 |
-| 100 | not run | 50 | not run | 0.5 |
-| 100 | 2,450 | 2,962 | 2.2 | 2.9 |
-| 185 | 2,351 | 2,215 | 2.1 | 5.9 |
+**The second fix.** A delay is reported as one, by `LaptopListener.onDelayed`. The editor already said
+"Saving is delayed". This makes no save quicker. So that OWN_SHARE still sees an attack that only
+slows people, it now also fails on any honest save over 10 s. On those ten cores `attack` then had no
+refusal in 210,617 edits, and its slowest save took 2.4 s.
 
-So the fix shows no gain there. Saves were slower in both pairs, which is too few to tell cost from noise.
-In the last, 42 of 3,661 reads got no text, against 3 of 3,926 before.
+**Its test.** `CrowdedMachineTest.usersWhoAreSlowedHearOfADelayAndOfNoRefusal`.
+
+**Its cost.** `quillhouse laptops` says nothing of a delay. `bench saturation` met "saved or refused
+within 2 s" by these events, and will now miss it.
+
+**Are saves slower than at dde8ae29?** Two crowded runs had suggested so. These ran in turn on the ten
+cores, two calm rounds each, while other work filled the rest of the machine.
+
+@@TABLE@@

@@ -45,6 +45,11 @@ final class SaveWaiters implements LaptopListener {
   }
 
   @Override
+  public void onDelayed(String story, String reason) {
+    Callbacks.tell(listener, it -> it.onDelayed(story, reason));
+  }
+
+  @Override
   public void onLink(@Nullable String node) {
     Callbacks.tell(listener, it -> it.onLink(node));
   }

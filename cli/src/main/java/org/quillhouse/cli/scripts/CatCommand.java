@@ -15,7 +15,8 @@ public final class CatCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     StoryTarget target = options.target();
     var deadline =
-        new Deadline(target, options.timeout, "no node could give the story's text in time");
+        new Deadline(
+            target::trouble, options.timeout, "no node could give the story's text in time");
     Optional<StoryTarget.Answer> answer = target.ask("text");
     while (answer.isEmpty()) {
       deadline.pause(1000);

@@ -21,7 +21,7 @@ public final class ScriptLaptop implements AutoCloseable {
   private volatile @Nullable String refusal;
 
   ScriptLaptop(StoryTarget target, Duration timeout) throws InterruptedException, IOException {
-    deadline = new Deadline(target, timeout, "not known to be saved; run it again");
+    deadline = new Deadline(target::trouble, timeout, "not known to be saved; run it again");
     pool = target.newPool();
     try {
       laptop = deadline.await(pool.start(TempFolder.folder(), target.options(), new Refusals()));
@@ -70,6 +70,11 @@ public final class ScriptLaptop implements AutoCloseable {
       } else {
         refusal = reason;
       }
+    }
+
+    @Override
+    public void onDelayed(String story, String reason) {
+      deadline.onRefused(reason);
     }
 
     @Override

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -72,11 +73,11 @@ record StoryTarget(String story, LaptopOptions options, @Nullable Path ca) {
   /// Asks each server in turn for `/api/stories/STORY/what`, until one answers with a status below
   /// 500.
   Optional<Answer> ask(String what) throws InterruptedException {
-    return ask(what, new ArrayList<>());
+    return ask(what, _ -> {});
   }
 
-  /// Adds to `troubles` what was wrong with each server that gave no answer.
-  private Optional<Answer> ask(String what, List<String> troubles) throws InterruptedException {
+  /// Tells `troubles` what was wrong with each server that gave no answer.
+  private Optional<Answer> ask(String what, Consumer<String> troubles) throws InterruptedException {
     int misconfigured = 0;
     HttpClient http = NodeClient.builder(ca).build();
     try {
@@ -91,14 +92,14 @@ record StoryTarget(String story, LaptopOptions options, @Nullable Path ca) {
           if (answer.status() < 500) {
             return Optional.of(answer);
           }
-          troubles.add(server + " answered " + answer.status());
+          troubles.accept(server + " answered " + answer.status());
         } catch (IOException e) {
           // Any other node will do, but waiting will not mend a certificate or a URL.
           String mistake = mistakeIn(server, e);
           if (mistake != null && ++misconfigured == options.servers().size()) {
             throw new SetupException(mistake, e);
           }
-          troubles.add(mistake != null ? mistake : server + " " + describe(e));
+          troubles.accept(mistake != null ? mistake : server + " " + describe(e));
         }
       }
     } finally {
@@ -140,10 +141,11 @@ record StoryTarget(String story, LaptopOptions options, @Nullable Path ca) {
 
   /// Why no server answers, or nothing if one does.
   ///
+  /// @param onEach hears of each server that gives no answer, before the next is asked
   /// @throws SetupException if waiting cannot help
-  String trouble() throws InterruptedException {
+  String trouble(Consumer<String> onEach) throws InterruptedException {
     var troubles = new ArrayList<String>();
-    Optional<Answer> answer = ask("homes", troubles);
+    Optional<Answer> answer = ask("homes", onEach.andThen(troubles::add));
     failIfSignedOut(answer);
     return answer.isPresent() ? "" : String.join("; ", troubles.stream().limit(3).toList());
   }

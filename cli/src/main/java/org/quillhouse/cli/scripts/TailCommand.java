@@ -28,7 +28,8 @@ public final class TailCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException, IOException {
     StoryTarget target = options.target();
-    var deadline = new Deadline(target, options.timeout, "no node could give the story in time");
+    var deadline =
+        new Deadline(target::trouble, options.timeout, "no node could give the story in time");
     Path folder = TempFolder.folder();
     LaptopPool pool = target.newPool();
     Laptop laptop = deadline.await(pool.start(folder, target.options(), new Refusals()));

@@ -45,7 +45,7 @@ final class TargetOptions {
       names = "--timeout",
       paramLabel = "TIME",
       converter = DurationConverter.class,
-      description = "How long to wait for the cluster (60s).")
+      description = "How long to wait for the cluster (60s). Finding the reason may add 5s.")
   Duration timeout = Duration.ofMinutes(1);
 
   StoryTarget target() {

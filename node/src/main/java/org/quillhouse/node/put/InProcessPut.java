@@ -184,5 +184,10 @@ final class InProcessPut {
         whyWaiting = reason;
       }
     }
+
+    @Override
+    public void onDelayed(String story, String reason) {
+      whyWaiting = reason;
+    }
   }
 }

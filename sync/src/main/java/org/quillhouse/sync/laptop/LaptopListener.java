@@ -13,6 +13,10 @@ public interface LaptopListener {
   /// wait to be opened.
   default void onRefused(String story, boolean retryable, String reason) {}
 
+  /// A busy node is keeping keys waiting. It has refused none, and they need not be sent again.
+  /// This is repeated each second while it lasts.
+  default void onDelayed(String story, String reason) {}
+
   /// Edits now go to `node`, or the last connection has been lost.
   default void onLink(@Nullable String node) {}
 

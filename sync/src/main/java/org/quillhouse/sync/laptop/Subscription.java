@@ -51,7 +51,7 @@ final class Subscription implements NodeConnection.Stream {
   /// With one, a key would wait whenever the key before it is unsaved, which a p99 would show.
   private static final int MAX_SMALL_OFFERS = 2;
 
-  /// Keys that a busy node keeps waiting for less than this are not worth reporting as refused.
+  /// Keys that a busy node keeps waiting for less than this are not worth reporting.
   private static final int NOTICEABLE_GAP_MILLIS = 500;
 
   /// Keys that a busy node keeps waiting are reported this often.
@@ -405,7 +405,7 @@ final class Subscription implements NodeConnection.Stream {
     if (Math.max(connection.offerGapMillis(), lateMillis()) >= NOTICEABLE_GAP_MILLIS
         && clock.nowMillis() - toldBusyAtMillis >= REMINDER_MILLIS) {
       toldBusyAtMillis = clock.nowMillis();
-      context.listener().onRefused(localStory.story(), true, BUSY);
+      context.listener().onDelayed(localStory.story(), BUSY);
     }
   }
 

@@ -301,6 +301,11 @@ final class LaptopFixture implements Clock, Storage, LaptopListener {
   }
 
   @Override
+  public void onDelayed(String story, String reason) {
+    events.add("delayed: " + reason);
+  }
+
+  @Override
   public void onLink(@Nullable String node) {
     events.add("link " + node);
   }

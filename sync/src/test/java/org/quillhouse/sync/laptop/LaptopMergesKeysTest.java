@@ -37,7 +37,7 @@ class LaptopMergesKeysTest {
     node.acknowledge();
 
     assertThat(fixture.events)
-        .containsExactly("link a1", "saved 1", "refused: the desk is busy", "saved 7");
+        .containsExactly("link a1", "saved 1", "delayed: the desk is busy", "saved 7");
   }
 
   @Test
@@ -47,7 +47,7 @@ class LaptopMergesKeysTest {
 
     fixture.pass(1_000);
 
-    assertThat(fixture.events).containsExactly("link a1", "refused: the desk is busy");
+    assertThat(fixture.events).containsExactly("link a1", "delayed: the desk is busy");
   }
 
   @Test

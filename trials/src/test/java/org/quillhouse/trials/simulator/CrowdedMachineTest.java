@@ -20,6 +20,7 @@ class CrowdedMachineTest {
     List<Laptop> laptops = typeForFiveSeconds(30, 80);
 
     assertThat(laptops).allSatisfy(laptop -> assertThat(laptop.refusals).isEmpty());
+    assertThat(laptops).allSatisfy(laptop -> assertThat(laptop.delays).isEmpty());
     assertThat(node.meter(Meter.OFFER_GAP_MILLIS)).isOne();
   }
 
@@ -35,6 +36,14 @@ class CrowdedMachineTest {
     typeForFiveSeconds(30, 600);
 
     assertThat(node.meter(Meter.OFFER_GAP_MILLIS)).isGreaterThan(500);
+  }
+
+  @Test
+  void usersWhoAreSlowedHearOfADelayAndOfNoRefusal() {
+    List<Laptop> laptops = typeForFiveSeconds(30, 600);
+
+    assertThat(laptops).allSatisfy(laptop -> assertThat(laptop.refusals).isEmpty());
+    assertThat(laptops).allSatisfy(laptop -> assertThat(laptop.delays).isNotEmpty());
   }
 
   /// Each typist makes five keys a second.

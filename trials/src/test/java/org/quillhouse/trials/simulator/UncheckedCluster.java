@@ -23,6 +23,7 @@ import org.quillhouse.sync.laptop.store.Storage;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeListener;
 import org.quillhouse.sync.node.env.NodePorts;
 import org.quillhouse.sync.node.env.NodeSettings;
@@ -124,6 +125,7 @@ final class UncheckedCluster {
   final class Laptop implements LaptopListener {
     final LaptopMachine machine;
     final List<String> refusals = new ArrayList<>();
+    final List<String> delays = new ArrayList<>();
 
     private Laptop(String user, Server server, boolean only) {
       var process = new SimProcess(new SimHost(user, true, 1_000, 50_000), time, random);
@@ -147,6 +149,11 @@ final class UncheckedCluster {
     @Override
     public void onRefused(String story, boolean retryable, String reason) {
       refusals.add(reason);
+    }
+
+    @Override
+    public void onDelayed(String story, String reason) {
+      delays.add(reason);
     }
   }
 
@@ -187,6 +194,21 @@ final class UncheckedCluster {
                   this));
       host.listener = this;
       node.start();
+    }
+
+    /// From now on the node's thread is taken up for this long by each edit that it saves.
+    void chargeForEachEdit(int micros) {
+      long before = node.meter(Meter.EDITS_SAVED_TOTAL);
+      process.after(
+          100,
+          () -> {
+            long workMicros = micros * (node.meter(Meter.EDITS_SAVED_TOTAL) - before);
+            chargeForEachEdit(micros);
+            if (workMicros > 0) {
+              process.pause();
+              time.after(workMicros, process::resume);
+            }
+          });
     }
 
     boolean isHomeOf(String story) {

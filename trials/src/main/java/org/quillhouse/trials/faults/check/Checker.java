@@ -89,6 +89,7 @@ public final class Checker {
   public Findings verdict() {
     feed.run();
     revocations.run();
+    latencies.checkUnderAttack(findings);
     stories.values().parallelStream().forEach(story -> new StoryCheck(story, findings).run());
     if (stories.values().stream()
         .flatMap(story -> story.edits.stream())

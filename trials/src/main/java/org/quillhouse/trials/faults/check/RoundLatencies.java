@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.trials.faults.history.Findings;
+import org.quillhouse.trials.faults.history.Guarantee;
 import org.quillhouse.trials.faults.history.HistoryEntry;
 import org.quillhouse.trials.faults.history.RecordedEdit;
 
@@ -14,6 +16,7 @@ import org.quillhouse.trials.faults.history.RecordedEdit;
 /// before the acknowledgement.
 final class RoundLatencies {
   private static final String ATTACK = "attack";
+  private static final long ATTACK_SAVE_MICROS = 10_000_000;
 
   private static final class Round {
     final String fault;
@@ -49,6 +52,18 @@ final class RoundLatencies {
 
   boolean isUnderAttack(long atMicros) {
     return at(atMicros).fault.equals(ATTACK);
+  }
+
+  /// An attack may slow honest users' saves, but a long wait is as bad as a refusal.
+  void checkUnderAttack(Findings findings) {
+    for (Round round : rounds.values()) {
+      long[] waits = round.fault.equals(ATTACK) ? round.sortedLatencies() : new long[0];
+      findings.checked(Guarantee.OWN_SHARE, waits.length);
+      if (waits.length > 0 && waits[waits.length - 1] > ATTACK_SAVE_MICROS) {
+        findings.broken(
+            Guarantee.OWN_SHARE, "an honest edit waited " + millis(waits, 1) + " ms to be saved");
+      }
+    }
   }
 
   void add(RecordedEdit edit) {

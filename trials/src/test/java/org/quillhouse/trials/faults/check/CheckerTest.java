@@ -59,6 +59,14 @@ class CheckerTest {
   }
 
   @Test
+  void anAttackMaySlowAnHonestSaveButNotForLong() {
+    assertThat(abc().round("attack").types("ben", "abc[d]").after(9).saved("ben").endingAs("abcd"))
+        .isEmpty();
+    assertThat(abc().round("attack").types("ben", "abc[d]").after(11).saved("ben").endingAs("abcd"))
+        .containsExactly(Guarantee.OWN_SHARE);
+  }
+
+  @Test
   void anIdWithTwoContentsMayShowOnlyOne() {
     assertThat(abc().equivocates("x", "y").endingAs("abc")).isEmpty();
     assertThat(abc().equivocates("x", "y").read(200, "abcy").endingAs("abcy")).isEmpty();
