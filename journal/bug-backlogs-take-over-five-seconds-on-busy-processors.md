@@ -4,21 +4,19 @@
 53 s, with all laptops sharing a few cores. With 30 nodes on nine cores, one backlog of 165,000 edits
 held colleagues' keys for 5.3 and 6.8 s. On [a starved machine](healing.md) copies matched after 30 s.
 
-**Cause.** It is not pacing or timers on their own. On the simulator's clock work takes no time, and
-there the waits vanish. These are single runs with six nodes, the real ones on a busy machine:
+**Cause.** Once the typing has stopped it is the processors, and not pacing or timers. On six real nodes,
+twenty such backlogs were saved in 4.8 s, of which one home's core thread ran for 4.5. In the simulator,
+with 5 µs charged for each edit, their 4.0 s of work took 4.2 s. While ten people type they take
+21 s, which is the throttle's purpose, and the five seconds have not begun.
 
-| Case | Clock | Colleagues' slowest key, s | Backlogs saved, s |
-| --- | --- | --: | --: |
-| One backlog of 165,000 | simulated | 0.01 | 0.8 |
-| The same | real | 0.5 | 1.7 |
-| Twenty of 40,000 | simulated | 0.01 | 0.1 |
-| The same | real | 1.8 | 6.4 |
+Colleagues' keys waited for two reasons. The throttle gave up on slow nodes, which is
+[fixed](bug-backlogs-shut-out-keys-on-slow-nodes.md). And it does not act for fewer than about eight
+typists, whose keys wait behind one window of each reporter. One backlog of 165,000 held ten typists'
+keys for 0.1 s on six real nodes. The run with 30 nodes, and the starved one, were not made again.
 
-So the time is [the work on each edit](backlogs.md#with-a-core-for-each-typist), on every node and
-laptop that has the story. The 5.3 s were not staged again, and a timer that fires because of that
-work may still add to them.
+**Fix.** None for the rest. Fifty backlogs need to be checked, logged and sent as blocks, which was not
+tried. A window whenever anybody types would spare a few colleagues, but would tie a reporter's speed
+to the time of a save in nearly every story.
 
-**Fix.** None. It needs a backlog to be checked, logged and sent as one block.
-
-**Test.** None can fail on every machine, since a fast enough one passes. `BacklogPacingTest` passes,
-and keeps timers and limits from becoming a cause.
+**Tests.** `SlowProcessorsTest` has two that are expected to fail. Its others, and `BacklogPacingTest`,
+keep timers and limits from becoming a cause.

@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.CoalescingTimer;
@@ -19,6 +20,10 @@ import org.quillhouse.text.edit.Edit;
 /// reader's cost depends on the number of edits and hardly on their length, so a paste is not
 /// throttled. Nor is anything once the typing stops, so replicas still match within five seconds.
 ///
+/// The pace is a fixed rate, and a window of unsaved edits. Without the window, nodes that are
+/// slower than that rate would queue the keys behind the slices, and then take the typing to have
+/// stopped.
+///
 /// Edits that wait here have not been admitted, and are discarded with the subscription. Their
 /// sender still has them (R7).
 public final class OfflineEditThrottle {
@@ -32,6 +37,9 @@ public final class OfflineEditThrottle {
 
   /// All the story's backlogs together get one slice in this time.
   private static final int SHARED_SLICE_MILLIS = 4;
+
+  /// All the story's backlogs together may have so many edits admitted and not yet saved.
+  private static final int SHARED_WINDOW_EDITS = 1_024;
 
   /// A laptop takes a longer silence for a failure: see `Protocol.SLICE_MILLIS`.
   private static final int LONGEST_WAIT_MILLIS = 200;
@@ -47,8 +55,12 @@ public final class OfflineEditThrottle {
   private final TypingActivity typingActivity;
   private final ByteBudget budget;
   private final Consumer<List<Edit>> admission;
+  private final Predicate<Edit> awaitsSave;
   private final CoalescingTimer timer;
   private final ArrayDeque<Edit> waiting = new ArrayDeque<>();
+
+  /// The edits that were admitted in slices and are not known to be saved, up to a window of them.
+  private final ArrayDeque<Edit> unsaved = new ArrayDeque<>();
 
   private int mostWaiting;
   private long lastSliceMillis;
@@ -56,17 +68,21 @@ public final class OfflineEditThrottle {
   /// Jitter, drawn for each wait, so that laptops that reconnect together do not stay in step.
   private double jitter;
 
+  /// @param awaitsSave whether an edit is applied and not saved. One that is held for others, or
+  ///   for the rest of its transaction, keeps no key waiting and must not fill the window.
   public OfflineEditThrottle(
       Clock clock,
       RandomGenerator random,
       TypingActivity typingActivity,
       ByteBudget budget,
-      Consumer<List<Edit>> admission) {
+      Consumer<List<Edit>> admission,
+      Predicate<Edit> awaitsSave) {
     this.clock = clock;
     this.random = random;
     this.typingActivity = typingActivity;
     this.budget = budget;
     this.admission = admission;
+    this.awaitsSave = awaitsSave;
     this.timer = new CoalescingTimer(clock, this::review);
   }
 
@@ -98,12 +114,32 @@ public final class OfflineEditThrottle {
     if (!typingActivity.isCrowdTyping(now)) {
       release(waiting.size());
     } else if (now >= dueMillis(now)) {
-      jitter = random.nextDouble(0.5, 1.5);
-      release(SLICE_EDITS);
+      releaseSlice(now);
     }
     if (!waiting.isEmpty()) {
       timer.runWithin(Math.max(1, dueMillis(now) - now));
     }
+  }
+
+  /// With a full window a least slice still goes in now and then, or the laptop would leave.
+  private void releaseSlice(long now) {
+    int room = Math.min(roomInWindow(now), SLICE_EDITS);
+    if (room >= TypingActivity.STREAK_EDITS) {
+      // A smaller slice is followed sooner, so that the rate is the same.
+      jitter = random.nextDouble(0.5, 1.5) * room / SLICE_EDITS;
+      waiting.stream().limit(room).forEach(unsaved::add);
+      release(room);
+    } else if (now - lastSliceMillis >= LONGEST_WAIT_MILLIS) {
+      release(TypingActivity.STREAK_EDITS);
+    }
+  }
+
+  private int roomInWindow(long now) {
+    while (!unsaved.isEmpty() && !awaitsSave.test(unsaved.element())) {
+      unsaved.remove();
+    }
+    int share = SHARED_WINDOW_EDITS / Math.max(1, typingActivity.backlogs(now));
+    return Math.max(share, TypingActivity.STREAK_EDITS) - unsaved.size();
   }
 
   private long dueMillis(long now) {

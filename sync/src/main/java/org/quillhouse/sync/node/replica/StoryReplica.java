@@ -450,6 +450,12 @@ public final class StoryReplica implements KnownSteps {
     return saved.count(edit.author()) < edit.end() && edit.end() <= count(edit.author());
   }
 
+  /// Whether the last step of `edit` is applied and not yet saved.
+  public boolean awaitsSave(Edit edit) {
+    AuthorProgress progress = find(edit.author());
+    return progress != null && progress.saved() < edit.end() && edit.end() <= progress.applied();
+  }
+
   /// For each of `edits`, which must end unsaved, its author's checksum up to its end.
   public List<Long> checksumsAfter(List<Edit> edits) {
     var checksums = new ArrayList<Long>(edits.size());

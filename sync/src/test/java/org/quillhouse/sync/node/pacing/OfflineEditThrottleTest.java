@@ -84,7 +84,7 @@ class OfflineEditThrottleTest implements Clock {
 
   private List<Edit> comeBack(String user, int count) {
     var offlineEditThrottle =
-        new OfflineEditThrottle(this, random, typingActivity, budget, this::save);
+        new OfflineEditThrottle(this, random, typingActivity, budget, this::save, _ -> false);
     var author = new Author(user, 1);
     List<Edit> edits =
         IntStream.range(0, count)

@@ -1,0 +1,137 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.laptop.OpenStory;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.trials.KnownBug;
+import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
+
+/// Reporters return to a story whose nodes take time for each edit. A real home takes about 5 µs.
+/// Here edits are fewer and cost more, so that the tests are quick. Laptops take no time.
+class SlowProcessorsTest {
+  private static final int STEP_MILLIS = 10;
+  private static final int KEY_MILLIS = 200;
+
+  private final UncheckedCluster cluster = new UncheckedCluster(6, 512 << 20);
+  private final List<Laptop> reporters = new ArrayList<>();
+  private final List<OpenStory> backlogs = new ArrayList<>();
+  private final OpenStory desk = open("desk", 0);
+  private int slowestKeyMillis;
+
+  SlowProcessorsTest() {
+    desk.insert(0, "The jury is out. ".repeat(1_000));
+    cluster.pass(2_000);
+  }
+
+  @Test
+  void aCrowdsKeysGetInBetweenBacklogsThatTheNodesCannotKeepUpWith() {
+    writeOffline(10, 4_000, 100);
+
+    int millis = returnWhileTyping(10);
+
+    assertThat(slowestKeyMillis).isLessThan(400);
+    assertThat(millis).as("the wait for 4 s of work").isLessThan(5_000);
+  }
+
+  @Test
+  void aTransactionOfManyEditsIsNotLeftWaitingForItsOwnFirstSlicesToBeSaved() {
+    writeOffline(1, 0, 5);
+    var made = new Replica();
+    var author = new Author("reporter0", 7);
+    made.beginTransaction(10_000);
+    backlogs
+        .getFirst()
+        .take(
+            IntStream.range(0, 10_000)
+                .<Edit>mapToObj(_ -> made.insert(author, 0, "x", 0))
+                .toList());
+
+    assertThat(returnWhileTyping(10)).isLessThan(2_000);
+  }
+
+  /// Each edit stands for forty, here and in the next test.
+  @Test
+  void twentyBacklogsOfFortyThousandEditsTakeLittleLongerThanTheirFourSecondsOfWork() {
+    writeOffline(20, 1_000, 200);
+
+    assertThat(returnWhileTyping(0)).isBetween(3_500, 4_500);
+  }
+
+  @Test
+  @KnownBug("until fifty backlogs are saved")
+  void fiftyAreSavedWithinFiveSeconds() {
+    writeOffline(50, 1_000, 200);
+
+    assertThat(returnWhileTyping(0))
+        .as("the milliseconds until fifty backlogs are saved")
+        .isLessThan(5_000);
+  }
+
+  /// Each edit stands for sixteen, which is about what a laptop's window lets it send at once.
+  @Test
+  @KnownBug("that one of two colleagues waited")
+  void twentyBacklogsDoNotHoldUpTheKeysOfAFewColleagues() {
+    writeOffline(20, 1_000, 80);
+
+    returnWhileTyping(2);
+
+    assertThat(slowestKeyMillis)
+        .as("the milliseconds that one of two colleagues waited")
+        .isLessThan(1_000);
+  }
+
+  private OpenStory open(String user, int node) {
+    return cluster.laptop(user, cluster.servers.get(node % 6), false).open("hot");
+  }
+
+  private void writeOffline(int count, int edits, int microsAnEdit) {
+    var random = new SplittableRandom(1);
+    for (int i = 0; i < count; i++) {
+      Laptop reporter = cluster.laptop("reporter" + i, cluster.servers.get(i % 6), false);
+      OpenStory backlog = reporter.open("hot");
+      reporter.machine.offline();
+      for (int edit = 0; edit < edits; edit++) {
+        backlog.insert(random.nextInt(backlog.replica().length()), "x");
+      }
+      reporters.add(reporter);
+      backlogs.add(backlog);
+    }
+    cluster.servers.forEach(server -> server.chargeForEachEdit(microsAnEdit));
+  }
+
+  /// How long until all is saved. Colleagues type from a second before, until the backlogs are in.
+  private int returnWhileTyping(int colleagues) {
+    List<OpenStory> typists =
+        IntStream.range(0, colleagues).mapToObj(i -> open("u" + i, i)).toList();
+    var waitedMillis = new int[colleagues];
+    int millis = -1_000;
+    for (; !areSaved(backlogs) || !areSaved(typists); millis += STEP_MILLIS) {
+      assertThat(millis).as("the wait for what may never be saved").isLessThan(60_000);
+      if (millis == 0) {
+        reporters.forEach(reporter -> reporter.machine.online());
+      }
+      for (int i = 0; i < colleagues; i++) {
+        boolean isDue = Math.floorMod(millis, KEY_MILLIS) == 2 * STEP_MILLIS * i;
+        waitedMillis[i] = typists.get(i).unsaved() > 0 ? waitedMillis[i] + STEP_MILLIS : 0;
+        slowestKeyMillis = Math.max(slowestKeyMillis, waitedMillis[i]);
+        if (isDue && waitedMillis[i] == 0 && !areSaved(backlogs)) {
+          typists.get(i).insert(0, "k");
+        }
+      }
+      cluster.pass(STEP_MILLIS);
+    }
+    return millis;
+  }
+
+  private static boolean areSaved(List<OpenStory> stories) {
+    return stories.stream().allMatch(story -> story.unsaved() == 0);
+  }
+}
