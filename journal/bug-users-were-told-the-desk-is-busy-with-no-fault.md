@@ -40,4 +40,14 @@ within 2 s" by these events, and will now miss it.
 **Are saves slower than at dde8ae29?** Two crowded runs had suggested so. These ran in turn on the ten
 cores, two calm rounds each, while other work filled the rest of the machine.
 
-@@TABLE@@
+| Code | First round: p50, ms | p99, ms | Second round: p50, ms | p99, ms |
+| --- | --: | --: | --: | --: |
+| After | 1,213 | 3,663 | 715 | 2,044 |
+| dde8ae29 | 517 | 1,908 | 182 | 673 |
+| After | 506 | 1,799 | 152 | 861 |
+| dde8ae29 | 503 | 2,035 | 189 | 1,733 |
+| After | 393 | 2,000 | 112 | 638 |
+| dde8ae29 | 424 | 2,107 | 135 | 763 |
+
+Only the first pair differs clearly, and the later code differs from itself by as much. So no cost is
+shown, and a small one is not ruled out. [A quiet machine](cost-of-the-fixes.md) showed none either.

@@ -181,6 +181,10 @@ The README's known issues say which are still open.
 - [A flood of reads kept editors from saving in big stories](bug-a-flood-of-reads-kept-editors-out-of-big-stories.md)
 - [One user's flood of reads got colleagues' reads of big stories 503](bug-a-flood-of-reads-kept-others-from-reading.md)
 - [Refilling a disk took over five seconds for a few hundred stories](bug-refilling-a-disk-takes-over-five-seconds.md)
+- [On slow nodes, backlogs kept a crowd's keys waiting for seconds](bug-backlogs-shut-out-keys-on-slow-nodes.md)
+- [A script that timed out on a loaded machine gave no reason](bug-a-script-gave-no-reason-on-a-loaded-machine.md)
+- [Refilling a disk takes over five seconds (open)](bug-refilling-a-disk-takes-over-five-seconds.md)
+- [A flood of pastes takes over five seconds to save (open)](bug-a-flood-takes-over-five-seconds.md)
 - [Backlogs take over five seconds on busy processors (open)](bug-backlogs-take-over-five-seconds-on-busy-processors.md)
 
 ## Search

@@ -274,3 +274,11 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | Promise 7 needs a match that was answered within 5 s, where 7 s passed if no later poll differed. A sign-off in `tooLate` must reach every customer. | Meant to be stricter. Awaits a second reader. |
 | Embargoes are compared with what nodes' clocks read, since [three rounds](promise-checks.md#browsers-sign-ins-clocks-disks-and-upgrades) set them wrong. | Meant to be the same while clocks are right. Awaits a second reader. |
 | `recovery.test.ts` gives `Recovery` a user in place of an author and a time. Its four known bugs are tests with the same assertions, as are those of `remade-edits.test.ts` and `RebaseMarksTest`, which has moved to `sync`. | Awaits a second reader. |
+
+## The fault run under load
+
+| Change | Verdict |
+| --- | --- |
+| `flood` must be saved, and its homes must match, 5 s after its node listens and the typing stops. It had two minutes. | Stricter, and [it fails](bug-a-flood-takes-over-five-seconds.md) on full processors. Awaits a second reader. |
+| The hot story is replaced only when it is full, and that round is then played again. A laptop's share of its process's heap is 18 MB, not 14. | Stricter: the story reaches 1.11 million characters again, and every round has typing throughout. At that size 112 replicas had filled the old heap. Awaits a second reader. |
+| `LaptopMergesKeysTest` expects a delay where it expected a refusal. OWN_SHARE therefore no longer sees "the desk is busy", and gains a limit of 10 s for a save. | The test is as exact. OWN_SHARE's rule on refusals is unchanged, but a wait of 0.5 to 10 s on a busy node [used to break it](bug-users-were-told-the-desk-is-busy-with-no-fault.md). Awaits a second reader. |

@@ -303,3 +303,13 @@ At d9f7519 the power was cut again, on 9 servers with TLS and 1,000 laptops on 2
 one rack, then twice to all servers, and then to all servers and the laptops' machines, whose loads
 went on with `--resume`. Every promise held, and copies matched within 0.1 s. NOTHING_LOST had
 44,806, 37,131, 12,686 and 12,515 cases in the four records, and LAPTOP_DISK had 19 in each of two.
+
+## Smaller runs after the fixes
+
+| Commit | Nodes, laptops | Rounds | Verdict |
+| --- | --- | --- | --- |
+| 497a4536 | 6, 100, beside other work at a load of up to 130 | All 40, seed 20270105, 5 s each | **OWN_SHARE broken** by 380 reports of "the desk is busy". **FIVE_SECONDS broken** in `long-merge`, at 5.8 s. All else held. |
+| With delays no longer reported as refusals | 9, 1,312, on ten cores | `none`, `attack`, `long-merge`, `flood`, `saturation`, `rack-loss`, `desk-cut` | **FIVE_SECONDS broken** in `long-merge`, at 6.9 s, and in `flood`, at 16.4 s with the desk still typing. All else held. |
+| The same | The same | `long-merge` with no `attack` before it | held: 1.8 s. At dde8ae29 it was 3.2 s. |
+| The same | The same | `flood`, three times | **FIVE_SECONDS broken**: saved after 7.8 to 8.0 s |
+| The same | 3, 48, with a hot story of 1,040,000 | `crowded-gap`, and `kill` before and after the story was full | held; the restarted home matched after 2.1 and 4.8 s |

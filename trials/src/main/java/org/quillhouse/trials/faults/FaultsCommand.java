@@ -164,26 +164,30 @@ public final class FaultsCommand implements Callable<Integer> {
         skip(rounds.subList(round, rounds.size()), _ -> true, "time");
         return;
       }
-      if (!workload.hotStoryLasts(fault)) {
-        var renewal = new Round("new-hot-story", false, workload::replaceHotStory);
-        play(renewal, machines, workload, recorder);
-      }
       var harm =
           new Round(fault.toString(), fault.touchesOldStories(), () -> nemesis.inflict(fault));
       play(harm, machines, workload, recorder);
+      if (workload.stories().hot().isFull()) {
+        // The typing stopped early, so the round is played again on a new story.
+        var renewal = new Round("new-hot-story", false, workload::replaceHotStory);
+        play(renewal, machines, workload, recorder);
+        play(harm, machines, workload, recorder);
+        if (workload.stories().hot().isFull()) {
+          System.out.println("NOT TESTED, for want of code points: the hot story in " + fault);
+        }
+      }
     }
   }
 
   private static void play(Round round, Machines machines, Workload workload, Recorder recorder) {
     long startMicros = recorder.nowMicros();
     recorder.add(new HistoryEntry.Round(startMicros, round.name()));
-    recorder.note("== " + round.name());
+    recorder.note(
+        "== %s, with %,d characters typed into the hot story"
+            .formatted(round.name(), workload.stories().hot().codePointsUsed()));
     workload.resume();
     round.action().run();
     workload.pause();
-    if (workload.stories().hot().codePointsLeft() == 0) {
-      System.out.println("NOT TESTED, for want of code points: the hot story in " + round.name());
-    }
     machines.checkRunning(machines.all());
     long sinceMicros = round.touchesOldStories() ? 0 : startMicros;
     if (!new ConvergenceProbe(machines.cluster(), workload, recorder, sinceMicros).run()) {

@@ -1,6 +1,5 @@
 package org.quillhouse.trials.faults.nemesis;
 
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -9,7 +8,6 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.faults.history.Guarantee;
-import org.quillhouse.trials.faults.history.HistoryEntry;
 import org.quillhouse.trials.faults.rig.Machines;
 import org.quillhouse.trials.faults.rig.Recorder;
 import org.quillhouse.trials.faults.workload.BulkLaptops;
@@ -25,7 +23,6 @@ import org.quillhouse.trials.faults.workload.FaultContext;
 /// for which of the two runs comes first after each mark.
 final class LongMerge {
   private static final int MARKS = 20_000;
-  private static final int LIMIT_SECONDS = 5;
   private static final int BURSTS = 5;
   private static final int BURST_CHARACTERS = 20;
 
@@ -74,34 +71,21 @@ final class LongMerge {
       }
       bulkLaptops.await(
           Guarantee.NO_SILENT_LOSS, "the merge", () -> typeOnUntilSaved(bulkLaptops, 2 * MARKS));
-      checkTime("the reporter's edits were saved", returnedMicros, recorder.nowMicros());
+      bulkLaptops.checkTime(
+          "the reporter's edits were saved", returnedMicros, recorder.nowMicros());
       bulkLaptops.awaitSaved();
       bulkLaptops.awaitLaptopsMatch(story);
-      checkTime("the laptops matched", returnedMicros, bulkLaptops.lastChangeOnLaptopsMicros());
+      bulkLaptops.checkTime(
+          "the laptops matched", returnedMicros, bulkLaptops.lastChangeOnLaptopsMicros());
       machines.startAndAwait(victim);
       long listeningMicros = recorder.nowMicros();
       // A read before then would prompt the repair that must happen unasked.
-      recorder.sleep(LIMIT_SECONDS);
+      recorder.sleep(BulkLaptops.LIMIT_SECONDS);
       bulkLaptops.check(Map.of(story, this::errorIn));
       for (Node home : homes) {
-        checkTime(home.name() + " matched", listeningMicros, lastChangeMicros(home));
+        bulkLaptops.checkTime(
+            home.name() + " matched", listeningMicros, bulkLaptops.lastChangeMicros(home, story));
       }
-    }
-  }
-
-  private long lastChangeMicros(Node home) {
-    var headers = machines.cluster().localText(home, story).headers();
-    return recorder.microsAt(Instant.parse(headers.firstValue("Unchanged-Since").orElseThrow()));
-  }
-
-  private void checkTime(String what, long fromMicros, long toMicros) {
-    double seconds = Math.max(0, toMicros - fromMicros) / 1e6;
-    String told = "%s after %.1f s".formatted(what, seconds);
-    recorder.add(new HistoryEntry.Checked(Guarantee.FIVE_SECONDS, 1));
-    if (seconds > LIMIT_SECONDS) {
-      recorder.incident(Guarantee.FIVE_SECONDS, told);
-    } else {
-      recorder.note(told);
     }
   }
 

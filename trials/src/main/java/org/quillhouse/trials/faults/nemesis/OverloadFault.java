@@ -4,12 +4,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.faults.history.Guarantee;
 import org.quillhouse.trials.faults.rig.Machines;
+import org.quillhouse.trials.faults.rig.Parallel;
+import org.quillhouse.trials.faults.rig.Recorder;
 import org.quillhouse.trials.faults.workload.BulkLaptops;
 import org.quillhouse.trials.faults.workload.FaultContext;
 
@@ -17,12 +20,14 @@ import org.quillhouse.trials.faults.workload.FaultContext;
 ///
 /// A laptop has few unsaved bytes in flight on each subscription, so this takes 320 stories, and
 /// pauses two racks so that nothing is saved. The desk's own laptops on that node may be refused
-/// too.
+/// too. When the node listens again the typing stops, as at the end of any round. Five seconds
+/// later all must be saved, and every home must match.
 final class OverloadFault {
   private static final int FEEDS = 10;
   private static final int STORIES_A_FEED = 32;
   private static final int PASTES = 18;
   private static final int PASTE_CHARACTERS = 15_000;
+  private static final int STORIES_AT_ONCE = 8;
   private static final String NODE_IS_FULL = "too many edits are waiting to be saved";
 
   private final FaultContext context;
@@ -59,13 +64,37 @@ final class OverloadFault {
       machines.kill(List.of(victim));
       context.letRun(0.5);
       machines.startAndAwait(List.of(victim));
-      bulkLaptops.awaitSaved();
-      context
-          .recorder()
-          .note("the flood is saved, after these refusals: " + bulkLaptops.refusals());
-      bulkLaptops.check(
-          feedOf.keySet().stream().collect(Collectors.toMap(it -> it, OverloadFault::errorIn)));
+      checkWithinFiveSeconds(bulkLaptops);
     }
+  }
+
+  private void checkWithinFiveSeconds(BulkLaptops bulkLaptops) {
+    Recorder recorder = context.recorder();
+    long healedMicros;
+    context.workload().pause();
+    try {
+      healedMicros = recorder.nowMicros();
+      long limitMicros = recorder.after(BulkLaptops.LIMIT_SECONDS);
+      bulkLaptops.awaitSaved();
+      bulkLaptops.checkTime("the flood was saved", healedMicros, recorder.nowMicros());
+      recorder.note("it drew these refusals: " + bulkLaptops.refusals());
+      // A read before then would prompt the repair that must happen unasked.
+      recorder.sleepUntil(limitMicros);
+    } finally {
+      context.workload().resume();
+    }
+    bulkLaptops.check(
+        feedOf.keySet().stream().collect(Collectors.toMap(it -> it, OverloadFault::errorIn)));
+    var matchedMicros = new LongAccumulator(Math::max, 0);
+    Parallel.forEach(
+        feedOf.keySet(),
+        STORIES_AT_ONCE,
+        story -> {
+          for (Node home : machines.cluster().homes(story)) {
+            matchedMicros.accumulate(bulkLaptops.lastChangeMicros(home, story));
+          }
+        });
+    bulkLaptops.checkTime("the flood's homes matched", healedMicros, matchedMicros.get());
   }
 
   private void openStories(BulkLaptops bulkLaptops, List<Node> nodes) {

@@ -91,11 +91,6 @@ public enum Fault {
     return kind == Kind.DISKS || kind == Kind.MOVES || kind == Kind.POWER;
   }
 
-  /// How long the desk may type in this round, at full size and with slack.
-  public int longestSeconds() {
-    return kind == Kind.MOVES || this == KEEPER_CUTS || this == ATTACK ? 700 : 200;
-  }
-
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT).replace('_', '-');

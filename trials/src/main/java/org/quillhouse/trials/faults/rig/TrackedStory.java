@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 public final class TrackedStory {
   private static final int SURROGATES = Character.MAX_SURROGATE - Character.MIN_SURROGATE + 1;
   static final int ALPHABET = Character.MAX_CODE_POINT + 1 - SURROGATES;
+  private static final int RESERVE = 2_000;
 
   /// Where stories' alphabets start: at the control characters, and just before each point at which
   /// UTF-8 or UTF-16 gets longer, a line separator, the surrogates or the byte order mark.
@@ -40,7 +41,16 @@ public final class TrackedStory {
     return text.toString();
   }
 
-  public int codePointsLeft() {
+  /// Whether the desk must stop inserting. The last few code points are for a fault's own edits.
+  public boolean isFull() {
+    return codePointsLeft() < RESERVE;
+  }
+
+  public int codePointsUsed() {
+    return usedCount.get();
+  }
+
+  private int codePointsLeft() {
     return ALPHABET - usedCount.get();
   }
 

@@ -30,6 +30,8 @@ import tools.jackson.databind.JsonNode;
 /// Only their refusals are recorded. The caller types so that the final text is known beforehand,
 /// and every replica is compared with it. One thread calls it.
 public final class BulkLaptops implements AutoCloseable {
+  public static final int LIMIT_SECONDS = 5;
+
   private static final int TIMEOUT_SECONDS = 120;
   private static final int STORIES_AT_ONCE = 8;
 
@@ -121,6 +123,24 @@ public final class BulkLaptops implements AutoCloseable {
   public void awaitLaptopsMatch(String story) {
     await(
         Guarantee.SAME_TEXT, "the laptops to match in " + story, () -> digests(story).size() == 1);
+  }
+
+  /// When a home's copy took its present text, as the home itself reports it.
+  public long lastChangeMicros(Node home, String story) {
+    var headers = cluster.localText(home, story).headers();
+    return recorder.microsAt(Instant.parse(headers.firstValue("Unchanged-Since").orElseThrow()));
+  }
+
+  /// Records whether `what` happened within five seconds.
+  public void checkTime(String what, long fromMicros, long toMicros) {
+    double seconds = Math.max(0, toMicros - fromMicros) / 1e6;
+    String told = "%s after %.1f s".formatted(what, seconds);
+    recorder.add(new HistoryEntry.Checked(Guarantee.FIVE_SECONDS, 1));
+    if (seconds > LIMIT_SECONDS) {
+      recorder.incident(Guarantee.FIVE_SECONDS, told);
+    } else {
+      recorder.note(told);
+    }
   }
 
   /// Ends the run if it does not happen in time.

@@ -202,10 +202,10 @@ public final class Journalist implements Runnable {
   }
 
   private void type(TrackedStory story, int characters, @Nullable Integer at) {
-    String text = story.nextCharacters(characters);
-    if (text.isEmpty()) {
+    if (story.isFull()) {
       return;
     }
+    String text = story.nextCharacters(characters);
     if (at == null) {
       ask("type", "story", story.id(), "text", text);
     } else {

@@ -20,7 +20,10 @@ import tools.jackson.databind.node.ObjectNode;
 /// comes out put on record. Any thread may send.
 final class LaptopsProcess {
   private static final int BASE_HEAP_MEGABYTES = 256;
-  private static final int HEAP_MEGABYTES_A_LAPTOP = 14;
+
+  /// A third of the laptops have the hot story, which takes about 40 MB when it is full.
+  private static final int HEAP_MEGABYTES_A_LAPTOP = 18;
+
   private static final int DELETE_WAIT_SECONDS = 30;
 
   private final List<String> names;

@@ -20,7 +20,6 @@ import org.quillhouse.trials.cluster.Folders;
 import org.quillhouse.trials.cluster.LoadBalancer;
 import org.quillhouse.trials.faults.history.Guarantee;
 import org.quillhouse.trials.faults.history.HistoryEntry;
-import org.quillhouse.trials.faults.rig.Fault;
 import org.quillhouse.trials.faults.rig.Parallel;
 import org.quillhouse.trials.faults.rig.Recorder;
 import org.quillhouse.trials.faults.rig.StoryPool;
@@ -127,14 +126,6 @@ public final class Workload implements AutoCloseable {
   public void reopen(Path record) {
     Recorder.replay(record, stories::recall);
     setToWork();
-  }
-
-  /// Whether the hot story has the code points for this round. It asks for no more, so that the
-  /// story grows nearly as large as Unicode allows before it is replaced.
-  public boolean hotStoryLasts(Fault round) {
-    double keysPerSecond = shape.hotTypists() * Job.HOT_TYPIST.keysPerSecond * shape.pace;
-    return stories.hot().codePointsLeft()
-        > keysPerSecond * round.longestSeconds() + shape.offlineEdits();
   }
 
   /// Writes a new hot story, and restarts every laptop so that the hot story's laptops open it.

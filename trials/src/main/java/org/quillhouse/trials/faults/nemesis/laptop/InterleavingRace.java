@@ -38,7 +38,9 @@ final class InterleavingRace {
         trios,
         MAX_TRIOS,
         trio -> {
-          for (int turn = 0; context.recorder().nowMicros() < endMicros; turn++) {
+          for (int turn = 0;
+              context.recorder().nowMicros() < endMicros && !story.isFull();
+              turn++) {
             race(trio.get(turn % 3), trio.get((turn + 1) % 3), trio.get((turn + 2) % 3));
           }
         });
