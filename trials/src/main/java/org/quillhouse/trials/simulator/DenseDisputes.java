@@ -12,8 +12,8 @@ import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.simulator.actors.ClonedLaptop;
 import org.quillhouse.trials.simulator.actors.HostileClient;
-import org.quillhouse.trials.simulator.actors.Machines;
 import org.quillhouse.trials.simulator.actors.SimCluster;
+import org.quillhouse.trials.simulator.actors.SimMachines;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.actors.World;
 import org.quillhouse.trials.simulator.oracle.DurableState;
@@ -95,7 +95,7 @@ final class DenseDisputes {
   }
 
   void play() {
-    cluster.found(true, Machines.draw(random));
+    cluster.found(true, SimMachines.draw(random));
     world.time.note(cluster.machines()::toString);
     pass(1_500);
     cluster.servers().forEach(this::backUp);

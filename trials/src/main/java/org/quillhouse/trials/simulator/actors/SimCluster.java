@@ -60,7 +60,7 @@ public final class SimCluster {
   private Triples triples;
   private List<List<Member>> assignments;
   private int revision;
-  private Machines machines = Machines.PLAIN;
+  private SimMachines machines = SimMachines.PLAIN;
 
   SimCluster(World world) {
     this.world = world;
@@ -78,10 +78,10 @@ public final class SimCluster {
 
   /// @param marked whether `init` has put the first marks on the disks
   public void found(boolean marked) {
-    found(marked, Machines.PLAIN);
+    found(marked, SimMachines.PLAIN);
   }
 
-  public void found(boolean marked, Machines machines) {
+  public void found(boolean marked, SimMachines machines) {
     this.machines = machines;
     for (Member founder : founders) {
       SimServer server = build(founder);
@@ -96,7 +96,7 @@ public final class SimCluster {
     servers().forEach(SimServer::start);
   }
 
-  public Machines machines() {
+  public SimMachines machines() {
     return machines;
   }
 
