@@ -13,6 +13,7 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
+import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 
 /// Reporters return to a story whose nodes take time for each edit. A real home takes about 5 µs.
 /// Here edits are fewer and cost more, so that the tests are quick. Laptops take no time.
@@ -85,7 +86,7 @@ class SlowProcessorsTest {
 
     assertThat(slowestKeyMillis)
         .as("the milliseconds that one of two colleagues waited")
-        .isLessThan(1_000);
+        .isLessThan(400);
   }
 
   private OpenStory open(String user, int node) {
@@ -107,7 +108,8 @@ class SlowProcessorsTest {
     cluster.servers.forEach(server -> server.chargeForEachEdit(microsAnEdit));
   }
 
-  /// How long until all is saved. Colleagues type from a second before, until the backlogs are in.
+  /// How long until all is saved and paid for. Colleagues type from a second before, until the
+  /// backlogs are in.
   private int returnWhileTyping(int colleagues) {
     List<OpenStory> typists =
         IntStream.range(0, colleagues).mapToObj(i -> open("u" + i, i)).toList();
@@ -128,7 +130,8 @@ class SlowProcessorsTest {
       }
       cluster.pass(STEP_MILLIS);
     }
-    return millis;
+    return millis
+        + cluster.millisUntil(() -> cluster.servers.stream().noneMatch(Server::isWorking));
   }
 
   private static boolean areSaved(List<OpenStory> stories) {

@@ -211,6 +211,11 @@ final class UncheckedCluster {
           });
     }
 
+    /// Whether it is still paying for edits that it has saved.
+    boolean isWorking() {
+      return !process.isRunning();
+    }
+
     boolean isHomeOf(String story) {
       return node.placementOf(story).hasHome(member.name());
     }
