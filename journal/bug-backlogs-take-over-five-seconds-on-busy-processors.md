@@ -7,7 +7,8 @@ held colleagues' keys for 5.3 and 6.8 s. On [a starved machine](healing.md) copi
 **Cause.** Once the typing has stopped it is the processors, and not pacing or timers. On six real nodes,
 twenty such backlogs were saved in 4.8 s, of which one home's core thread ran for 4.5. In the simulator,
 with 5 µs charged for each edit, their 4.0 s of work took 4.2 s. While ten people type they take
-21 s, which is the throttle's purpose, and the five seconds have not begun.
+21 s, which is the throttle's purpose, and the five seconds have not begun. Fifty backlogs' 10 s of
+work took 10.3 s in one simulated scene and 14.8 s in a coarser one, for a reason that we did not find.
 
 Colleagues' keys waited for two reasons. The throttle gave up on slow nodes, which is
 [fixed](bug-backlogs-shut-out-keys-on-slow-nodes.md). And it does not act for fewer than about eight
