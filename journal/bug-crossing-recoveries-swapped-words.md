@@ -11,7 +11,7 @@ afresh, so of two that crossed the later one sees both. A `Mending` then moves t
 the noted order. A laptop goes only by its own user's notes, and moves nothing past the text by which it
 placed its copies.
 
-**Test.** "keep their order" in `recovery.test.ts`, and
+**Test.** "keep their order" in `recovery.test.ts`, "the later of two" in `restored-cluster.test.ts`, and
 `RecoveryTest.theLaterOfTwoRecoveriesThatCrossedPutsTheWordsInOrder`. `recovery-fuzz.test.ts` and
 `CrossingRecoveriesTest` cross the recoveries of five laptops of three users, over one or more restores.
 

@@ -161,6 +161,27 @@ test("a recovery that crosses with the lost edits leaves the words once", async 
   await expectAgreement("Verdict: not guilty.", ana, ben, anasOther);
 });
 
+test("the later of two recoveries that crossed puts the words in order", async () => {
+  const [ana, ben] = [await arrive("ana"), await arrive("ben")];
+  await putAsScript("Tally. Verdict: .");
+  await typeAfter(ben, "Tally. Verdict: ", "not ");
+  await typeAfter(ana, "not ", "guilty ");
+  await typeAfter(ben, "guilty ", "at all");
+  await restore();
+  const stops = [ana, ben].map(({ story, tab }) => {
+    tab.line.mend();
+    return story.onChange(() => tab.line.cut());
+  });
+  await until(() => {
+    expect([ana.shown, ben.shown]).toEqual(["Verdict: guilty .", "Verdict: not at all."]);
+  });
+  for (const stop of stops) stop();
+  await expectAgreement("Verdict: guilty .", ana);
+  ana.tab.line.cut();
+
+  await expectAgreement("Verdict: not guilty at all.", ben);
+});
+
 test("of two tabs, one brings the words back", async () => {
   const one = await arrive("ana");
   const other = await arrive("ana", one.machine);
