@@ -9,6 +9,6 @@ unverified mark named none, and nor did one that an operator had trusted.
 
 **Fix.** Both keep their incarnation. News of that incarnation or a later one still voids them.
 
-**Test.** `ShardTest.soDoesAMarkAfterAReboot`.
+**Tests.** `ShardTest.soDoesAMarkAfterAReboot` and `LateWitnessTest`.
 
 **Cost.** None.
