@@ -4,10 +4,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.env.Disk;
-import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.trials.simulator.oracle.DurableState;
 import org.quillhouse.trials.simulator.world.EventQueue;
 import org.quillhouse.trials.simulator.world.SeededRandom;
@@ -100,9 +98,7 @@ final class SimDisk implements Disk {
     if (underWay != null) {
       boolean destructive = durableState.apply(underWay);
       underWay = null;
-      Predicate<Integer> isComplete = shard -> durableState.has(DiskLayout.completeMark(shard));
-      server.neverComplete.removeIf(isComplete);
-      server.lacksFirstMark.removeIf(isComplete);
+      server.noteCompleteShards();
       world.time.note(() -> server + " has on disk " + world.oracle.describe(durableState));
       world.oracle.checkWhole(durableState, server + "'s disk");
       if (destructive) {

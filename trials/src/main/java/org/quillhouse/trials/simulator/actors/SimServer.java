@@ -1,12 +1,15 @@
 package org.quillhouse.trials.simulator.actors;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
@@ -19,6 +22,8 @@ import org.quillhouse.sync.node.env.NodeListener;
 import org.quillhouse.sync.node.env.NodePorts;
 import org.quillhouse.sync.node.env.NodeSettings;
 import org.quillhouse.sync.node.env.PlacementStore;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.node.storage.NodeMetadata;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.history.Version;
@@ -73,6 +78,13 @@ public final class SimServer {
   private final World world;
   private final SeededRandom random;
   private final NodeSettings settings;
+
+  /// The shards that it has asked to join and not yet been given.
+  private final Set<Integer> askedFor = new HashSet<>();
+
+  /// By shard, the number of the placement by which it last joined.
+  private final Map<Integer, Integer> joinedBy = new HashMap<>();
+
   private DurableState durableState = new DurableState();
   private @Nullable Running running;
   private @Nullable Runnable afterNextWrite;
@@ -126,6 +138,7 @@ public final class SimServer {
       world.coverage.count("disk: doubted after a reboot");
       durableState.markedAsRebooted();
       rebootedWhileCopying.addAll(neverComplete);
+      rebootedWhileCopying.addAll(askedFor);
     }
     hasLostPower = false;
     var process = new SimProcess(host, world.time, random);
@@ -216,6 +229,20 @@ public final class SimServer {
     afterNextWrite = task;
   }
 
+  /// A node that rejoins still has its old mark until it hears of that, which does not count.
+  void noteCompleteShards() {
+    Predicate<Integer> hasMark = shard -> durableState.has(DiskLayout.completeMark(shard));
+    lacksFirstMark.removeIf(hasMark);
+    if (neverComplete.stream().anyMatch(hasMark)) {
+      NodeMetadata facts =
+          NodeMetadata.read(durableState.read(DiskLayout.factsPrefix()).iterator());
+      neverComplete.removeIf(shard ->
+          hasMark.test(shard)
+              && facts.placement(shard).map(Placement::number).orElse(1)
+                  >= joinedBy.getOrDefault(shard, 1));
+    }
+  }
+
   void onWritten(List<Disk.Change> changes) {
     Runnable task = afterNextWrite;
     afterNextWrite = null;
@@ -304,6 +331,8 @@ public final class SimServer {
   }
 
   private void onProposed(Placement placement, Node node) {
+    askedFor.add(placement.shard());
+    rebootedWhileCopying.remove(placement.shard());
     String replaced = Objects.requireNonNull(placement.replaced());
     if (!node.isReachable(replaced)) {
       world.cluster.server(replaced).givenUp.add(placement.shard());
@@ -313,7 +342,8 @@ public final class SimServer {
   private void onJoined(Placement placement) {
     neverComplete.add(placement.shard());
     givenUp.remove(placement.shard());
-    rebootedWhileCopying.remove(placement.shard());
+    askedFor.remove(placement.shard());
+    joinedBy.put(placement.shard(), placement.number());
     world.cluster.onGranted(placement);
   }
 
