@@ -12,6 +12,9 @@ import java.util.stream.Stream;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.cluster.ShardStatus;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.node.storage.NodeMetadata;
+import org.quillhouse.sync.protocol.NewcomerStage;
 import org.quillhouse.trials.simulator.actors.SimCluster;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.actors.World;
@@ -141,7 +144,9 @@ final class Operator {
     if (!lostBy(placement).isEmpty()) {
       return Optional.of(Cause.REBOOT_AND_LOST_DISK);
     }
-    return isMoving(placement) ? Optional.of(Cause.REBOOT_DURING_MOVE) : Optional.empty();
+    return isMoving(placement) && !isPlainMove(placement)
+        ? Optional.of(Cause.REBOOT_DURING_MOVE)
+        : Optional.empty();
   }
 
   /// For `cluster recover`.
@@ -161,10 +166,25 @@ final class Operator {
       return Optional.of(Cause.GIVEN_UP_NEWCOMER);
     } else if (cluster.wasGrantedToALostDisk(placement)) {
       return Optional.of(Cause.SLOT_TO_LOST_DISK);
-    } else if (newcomer.rebootedWhileCopying.contains(shard)) {
+    } else if (newcomer.rebootedWhileCopying.contains(shard) && !isPlainMove(placement)) {
       return Optional.of(Cause.REBOOTED_NEWCOMER);
     }
     return Optional.empty();
+  }
+
+  /// Whether the newcomer is new to the shard, and the old homes that remain have their marks and a
+  /// record that it was never complete. Such a move must survive any reboots (R16).
+  private boolean isPlainMove(Placement placement) {
+    int shard = placement.shard();
+    return !cluster.hasRejoined(placement)
+        && placement.namesBefore().stream()
+            .map(cluster::server)
+            .filter(home -> !losses.lostBy(shard).contains(home) || !placement.hasHome(home.name()))
+            .map(home -> home.durableState().read(DiskLayout.factsPrefix()).iterator())
+            .map(NodeMetadata::read)
+            .allMatch(facts ->
+                facts.isComplete(shard)
+                    && facts.newcomerStage(shard).isBefore(NewcomerStage.COMPLETE));
   }
 
   /// A founder that lacks the marks of `init` has lost its first disk, until it has earned others.

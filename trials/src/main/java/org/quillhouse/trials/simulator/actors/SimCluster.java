@@ -178,6 +178,13 @@ public final class SimCluster {
     return everyPlacement(shard).anyMatch(placement -> placement.hasHome(server.name()));
   }
 
+  /// Whether the newest home was a home under an earlier placement, too.
+  public boolean hasRejoined(Placement placement) {
+    Placement.Home newest = placement.newest();
+    return everyPlacement(placement.shard())
+        .anyMatch(earlier -> earlier.number() < newest.since() && earlier.hasHome(newest.name()));
+  }
+
   public boolean hasDeadHome(String story) {
     return placementOf(story).names().stream().map(this::server).anyMatch(SimServer::isGone);
   }
