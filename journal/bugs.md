@@ -36,9 +36,6 @@ The README's known issues say which are still open.
 - [A restored snapshot gave old text](bug-a-restored-snapshot-gave-old-text.md)
 - [Two restored homes lost saved edits in silence](bug-two-restored-homes-lost-edits-in-silence.md)
 - [Two old disks gave old text, though the third home knew that one was old](bug-a-snapshot-relied-on-an-old-disk.md)
-- [A machine that was reverted with its memory went unnoticed](bug-a-machine-reverted-with-its-memory.md)
-- [Two snapshots that no peer can detect give old text](bug-two-snapshots-give-old-text.md) (open)
-- [A blackout during a move needs an operator](bug-a-blackout-during-a-move-needs-an-operator.md) (open)
 - [A machine that was reverted with its memory went unnoticed](bug-a-machine-reverted-with-its-memory.md) (open if its clock hides it)
 - [Two snapshots that no peer can detect give old text](bug-two-snapshots-give-old-text.md) (open if restored in place)
 - [After a reboot, late news of an old rollback voided a good mark](bug-a-reboot-let-old-news-void-a-mark.md)
