@@ -43,6 +43,16 @@ that it stays on a disk, and that the shard can heal from every state with no op
 | The same with a lost disk (25 minutes, and not run by `./quillhouse model`) | 95,558,113 | No wrong answer, but the shard can need an operator |
 | Read, a move and a move back, a lost disk | 7,542,148 | No wrong answer, but the shard can need an operator |
 
+With `records`, the old homes record how far a newcomer has got (R13). These two take minutes, were run
+without the check for healing, and are not run by `./quillhouse model`. With a forger the exploration was
+given up after 50 million states, on an earlier form of the rule. A rejoining node's
+[waiver](bug-rejoining-with-a-quarantine-stalls.md) is in the model, but no large scenario has been run with it.
+
+| Scenario | States | Verdict |
+| --- | --: | --- |
+| `move move_back records wipe` | 15,810,899 | No wrong answer |
+| `move records reboot rollback` | 32,356,416 | No wrong answer |
+
 | Taken out | What it finds |
 | --- | --- |
 | Pledges (R5) | What was shown is on no disk |
