@@ -265,7 +265,7 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `RecoverDuringMoveTest` staged its stall in the same way. One old home now has on record that the newcomer may have voted. | Awaits a second reader. |
 | `OldDisksTest.aFormerHomeThatRebooted…` relied on the stall after a blackout. One home now stays down until the newcomer is in sync. | Awaits a second reader. |
 | `OldDisksTest.aMachineRevertedWithItsMemory…` now takes the machine's clock back too. Its old scene is `aRevertThatEvenTheMachinesOwnClockHides…`, which is still expected to fail. | Awaits a second reader. |
-| The planted bugs `copy-from-one-home` and `refill-from-predecessor` are quoted again. | Awaits a second reader. |
+| The planted bugs `copy-from-one-home` and `refill-from-predecessor` are quoted again. `keep-catch-up-after-disconnect` also takes out the wait for a registration, which hid it. | Awaits a second reader. |
 
 ## The independent check's judge
 
