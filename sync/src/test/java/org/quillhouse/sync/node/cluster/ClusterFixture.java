@@ -168,6 +168,12 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
 
   void rebootWithMarkFrom(long incarnation) {
     facts.add(DiskLayout.unverifiedFolder());
+    // Whatever is from before a disk's first incarnation counts as a part of its past.
+    var earlier = List.of(new DiskProgress(1, 0));
+    facts.add(
+        DiskLayout.put(
+            DiskLayout.fact(DiskLayout.Fact.EARLIER_INCARNATIONS),
+            out -> ValueCodecs.writeList(out, earlier, ValueCodecs::writeProgress)));
     restartWithMarkFrom(incarnation);
   }
 
