@@ -10,6 +10,11 @@ had read all of the request.
 shipped balancer did, and when the script says that it sent it. The last two are `X-Request-Start`. So a
 delay anywhere after the balancer is covered, and for a script that sends the header, any delay.
 
+A second reader found a gap in that. A held-up PUT ignored any other that arrived in the 250 ms after its node
+had read it, and so replaced that text. That is likely when a cut heals or a node wakes, and both come at once.
+The 250 ms now count from the earliest time
+(`AbandonedPutTest.norOneThatCameJustAsItReachedItsNodeFromTheBalancer` and `norOneThatCameJustAsItsNodeWoke`).
+
 **What no fix can cover.** Take two runs. In the first, a script sends A, gives up, and sends B, which
 gets 200. A proxy holds A, and later delivers it on a connection that it keeps open. In the second, the
 script sends B, gets 200, and then sends A through that proxy. With no time and no tag in A, the balancer

@@ -10,6 +10,9 @@ precondition.
 be refused only because of the unfinished plan waits until that plan's PUT cannot be running, and
 then sends it and replaces its words. If it did not wait, two PUTs with one tag could both get 200.
 
+A PUT could also get 412 while its own plan was one of two in the first round, and a slow vote could still choose
+that. It now gets 503 (`AbandonedPutTest.aPutIsNotRefusedWhileAnotherNodeMayStillChooseItsPlan`).
+
 **Test.** `AbandonedPutTest`.
 
 **Cost.** After a PUT is abandoned halfway, a different text with `If-Match` waits for up to 31 s.

@@ -236,9 +236,10 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 
 | Change | Verdict |
 | --- | --- |
-| `AbandonedPutTest.aPutWithTheRightTagWaits…ThenReplacesItsWords` required [the bug](bug-tagged-put-deleted-other-words.md) that `TaggedPutTest` forbids. It is now two tests: a proposed plan is cancelled and the text is as before, and a chosen one is finished and left alone. | Awaits a second reader. |
-| `CrossedSignOffsTest` requires every customer to get a sign-off in `tooLate`. It calls `isWithdrawn`, since `isKeptBack` now means the same and is gone. | Awaits a second reader. |
-| The planted bug `put-ignores-earlier-plan` is quoted again. | Awaits a second reader. |
+| `AbandonedPutTest.aPutWithTheRightTagWaits…ThenReplacesItsWords` required [the bug](bug-tagged-put-deleted-other-words.md) that `TaggedPutTest` forbids. It is now two tests: a proposed plan is cancelled and the text is as before, and a chosen one is finished and left alone. | A second reader found it stricter. Both keep the wait and the unchanged text. The old ending contradicted promise 21, and the new one also requires a later PUT to succeed. |
+| `CrossedSignOffsTest` requires every customer to get a sign-off in `tooLate`. It calls `isWithdrawn`, since `isKeptBack` now means the same and is gone. | A second reader found it stricter. |
+| The planted bug `put-ignores-earlier-plan` is quoted again. | A second reader found it to be the same bug, by reading: a put that has proposed nothing ignores a chosen plan. |
+
 ## The simulator's allowances
 
 | Change | Verdict |

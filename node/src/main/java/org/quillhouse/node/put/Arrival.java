@@ -13,17 +13,18 @@ record Arrival(long earliestMillis, long wokeMillis, long readMillis) {
 
   /// The same, for a request that is known to have been on its way at `sentMillis`.
   Arrival sentBy(long sentMillis) {
-    return sentMillis + SKEW_MILLIS >= readMillis
-        ? this
-        : new Arrival(Math.min(earliestMillis, sentMillis), readMillis, readMillis);
+    boolean wasHeldUp = sentMillis + SKEW_MILLIS < readMillis;
+    return new Arrival(
+        Math.min(earliestMillis, sentMillis), wasHeldUp ? readMillis : wokeMillis, readMillis);
   }
 
   /// Whether its user may have given up on it, and has put something else. A time that is ahead of
   /// this node's clock does not count, so that one wrong clock keeps no other node from taking
   /// PUTs.
   boolean isOvertakenIn(PutLog putLog, long nowMillis) {
-    return putLog.hasArrivalBetween(earliestMillis + SKEW_MILLIS, wokeMillis)
-        || putLog.hasArrivalBetween(readMillis + SKEW_MILLIS, nowMillis + SKEW_MILLIS)
-        || putLog.hasQuietEndBetween(earliestMillis + SKEW_MILLIS, nowMillis + SKEW_MILLIS);
+    long laterMillis = earliestMillis + SKEW_MILLIS;
+    return putLog.hasArrivalBetween(laterMillis, wokeMillis)
+        || putLog.hasArrivalBetween(Math.max(laterMillis, readMillis), nowMillis + SKEW_MILLIS)
+        || putLog.hasQuietEndBetween(laterMillis, nowMillis + SKEW_MILLIS);
   }
 }

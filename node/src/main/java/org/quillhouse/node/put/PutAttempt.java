@@ -197,7 +197,9 @@ public final class PutAttempt {
     if (putLog.isInFirstRound() && !isOwn(favourite)) {
       String text = textOf(story);
       if (!isAcceptable(text)) {
-        return refusal();
+        // A slow vote may still choose this put's own plan.
+        boolean isUndecided = proposal != null && proposal.turn() == putLog.turn();
+        return isUndecided ? new Overtaken() : refusal();
       } else if (isInTheWay(favourite, putLog, text)) {
         return mayBeRunning(putLog.editsOf(favourite, memory))
             ? new Wait()

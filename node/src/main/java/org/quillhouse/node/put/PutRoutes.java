@@ -130,7 +130,8 @@ public final class PutRoutes {
           throw new HttpProblem(412, "It is not the text that the request expects. Read it again.");
       case PutAttempt.Overtaken _ ->
           throw HttpProblem.notNow(
-              "Another PUT of this user came between. If this text is still wanted, send it again.");
+              "Another PUT of this user came between. If this text is still wanted, send it again."
+                  + " If this goes on, check the clock behind X-Request-Start.");
     };
   }
 

@@ -104,6 +104,52 @@ class AbandonedPutTest {
     assertThat(run(heldUp)).isInstanceOf(PutAttempt.Overtaken.class);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {200, 5_000})
+  void norOneThatCameJustAsItReachedItsNodeFromTheBalancer(int heldMillis) {
+    long readMillis = now.toEpochMilli();
+    assertDoesNotReplaceOneThatComesJustAfter(
+        Arrival.at(readMillis).sentBy(readMillis - heldMillis));
+  }
+
+  @Test
+  void norOneThatCameJustAsItsNodeWoke() {
+    long readMillis = now.toEpochMilli();
+    assertDoesNotReplaceOneThatComesJustAfter(
+        new Arrival(readMillis - 5_000, readMillis, readMillis));
+  }
+
+  private void assertDoesNotReplaceOneThatComesJustAfter(Arrival arrival) {
+    PutAttempt heldUp = put(Section.BODY, FIRST + " guilty", _ -> true);
+    heldUp.setArrival(arrival);
+    now = now.plusMillis(100);
+    run(put(Section.BODY, RIGHT, _ -> true));
+
+    assertThat(run(heldUp)).isInstanceOf(PutAttempt.Overtaken.class);
+
+    assertThat(story.text()).isEqualTo(RIGHT);
+  }
+
+  @Test
+  void aPutIsNotRefusedWhileAnotherNodeMayStillChooseItsPlan() {
+    var other = new Author("robot", 1);
+    var emptyLog = new PutLog(story.history(), "robot", Section.BODY);
+    PutAttempt guilty = abandonGuiltyAfter(2);
+    // Two more PUTs of this user: one has seen that plan alone, and one has not seen it.
+    String slowVote = new PutLog(story.history(), "robot", Section.BODY).nextVote();
+    emptyLog
+        .proposalOfNoChange("1", false, now.toEpochMilli())
+        .forEach(it -> story.setField(other, PutAttempt.FIELD, it, 0));
+
+    PutAttempt.Step answer = run(guilty);
+    story.setField(other, PutAttempt.FIELD, slowVote, 0);
+    now = now.plusSeconds(32);
+    run(put(Section.BODY, RIGHT + " today", RIGHT::equals));
+
+    assertThat(story.text()).contains("guilty");
+    assertThat(answer).isInstanceOf(PutAttempt.Overtaken.class);
+  }
+
   @Test
   void aPutThatTimedOutAtAnyStepIsRepeatedWithoutWaiting() {
     for (int steps = 0; steps <= 6; steps++) {
