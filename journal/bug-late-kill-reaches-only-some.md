@@ -16,6 +16,7 @@ We did not file the item in the feed again, as was first suggested. That would l
 answer open.
 
 **Test.** `LateKillTest`. `CrossedSignOffsTest` no longer excuses a sign-off in `tooLate`.
+`BallotTest` races six nodes that may die, with reads that are not atomic. It fails if a voter reads only once.
 
 **Cost.** Withdrawing a sign-off takes two more writes and four more reads, once. Listing one that had
 an embargo takes one more read each time. A story's list may have to write. Not measured.
