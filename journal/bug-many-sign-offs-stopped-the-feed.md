@@ -8,9 +8,9 @@ arithmetic, the default heap takes about 2,000.
 then delayed for ever, and a cursor carries only about 30 delayed items.
 
 **Fix.** `SignOffLimit` refuses more words once a story's sign-offs weigh 1/32 of the heap, or 16 MB.
-It still takes a hold or a kill that stops an item, up to four times that.
+It still takes a hold or a kill that stops an item, up to 3.5 times that, and
+[a kill even then](bug-a-full-story-refused-kills.md).
 
 **Test.** `SignOffFloodTest` on real nodes, and `SignOffLimitTest`.
 
-**Cost.** A story with over 10,000 ordinary sign-offs gets 422 for more words. A hostile editor can use up
-the room for kills too, in that one story.
+**Cost.** A story with over 10,000 ordinary sign-offs gets 422 for more words.

@@ -2,6 +2,7 @@ package org.quillhouse.node.signoff;
 
 import java.time.Instant;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.signoff.feed.SignOffKind;
 import org.quillhouse.node.signoff.feed.SignOffs;
@@ -10,11 +11,14 @@ import org.quillhouse.node.signoff.feed.WireItem;
 /// Bounds one story's sign-offs. If no node could load them, each would be delayed for ever, and
 /// would stop every customer's cursor.
 ///
-/// Words get a quarter of the room. The rest is kept for holds and kills that stop an item.
+/// Words are taken up to `wordsWeight`, and holds and kills that stop an item up to 3.5 times that.
+/// A live item can always be killed. From then on the reason must be short, so that a kill weighs
+/// little more than the words which it follows.
 ///
 /// @param wordsWeight from which no more words are taken
 record SignOffLimit(long wordsWeight) {
   private static final long MAX_WORDS_WEIGHT = 16 << 20;
+  private static final int SHORT_REASON_LENGTH = 100;
 
   /// A node keeps two bytes for each unit of weight, and loads no story above 3/8 of its heap.
   static SignOffLimit forHeap(long heapBytes) {
@@ -22,7 +26,7 @@ record SignOffLimit(long wordsWeight) {
   }
 
   /// @throws HttpProblem 422 if the story has no room for `request`
-  void check(SignOffRequest request, SignOffs signOffs, Instant now) {
+  void check(SignOffRequest request, String user, SignOffs signOffs, Instant now) {
     if (signOffs.weight() < wordsWeight) {
       return;
     }
@@ -37,13 +41,27 @@ record SignOffLimit(long wordsWeight) {
         state != WireItem.State.KILLED
             && (request.kind() == SignOffKind.KILL
                 || (request.kind() == SignOffKind.HOLD && state != WireItem.State.HELD));
-    if (signOffs.weight() >= 4 * wordsWeight) {
-      throw new HttpProblem(422, "This story has no room for any more sign-offs.");
-    } else if (!stopsAnItem) {
+    if (!stopsAnItem) {
       throw new HttpProblem(
           422,
           "This story has so many sign-offs that its live items can only be held or killed."
               + " Send more words from a new story.");
+    } else if (signOffs.weight() < 7 * wordsWeight / 2) {
+      return;
+    }
+    // Each character of a short reason may be escaped once.
+    if (request.kind() != SignOffKind.KILL
+        || Json.MAPPER.writeValueAsString(request.reason()).length()
+            > 2 * SHORT_REASON_LENGTH + 2) {
+      throw new HttpProblem(
+          422,
+          "This story has room only for kills whose reason is at most %d characters."
+              .formatted(SHORT_REASON_LENGTH));
+    }
+    // Many kills of one item can pass this check at once, and each takes room.
+    if (signOffs.weightOfRepeatedKillsBy(user) > wordsWeight / 8) {
+      throw new HttpProblem(
+          422, "You have repeated too many kills in this story. Ask a colleague to send this one.");
     }
   }
 }

@@ -132,7 +132,7 @@ public final class SignOffRoutes {
       store.announce(archived.latestOf(story));
       return ApiResponse.json(signOffs.summaryOf(earlierAttempt.get()));
     }
-    limit.check(signOffRequest, signOffs, clock.instant());
+    limit.check(signOffRequest, user, signOffs, clock.instant());
     SignedText words = signOffRequest.wordsToProve();
     if (words != null) {
       archived.refuseIfArchived(draft);

@@ -25,6 +25,10 @@ class SignOffLimitTest {
 
   private final SignOffLimit limit = SignOffLimit.forHeap(HEAP_BYTES);
   private final List<Edit.SignOff> edits = new ArrayList<>();
+  private String user = "eve";
+
+  /// How many attempts at each request pass the check before any is saved.
+  private int copies = 1;
 
   @Test
   void aStoryThatTakesNoMoreWordsLetsEachItemBeHeldAndKilledOnce() {
@@ -43,6 +47,37 @@ class SignOffLimitTest {
       sign(SignOffKind.KILL, item, "", "\1".repeat(2_000));
     }
 
+    assertCanBeLoaded();
+  }
+
+  @Test
+  void everyItemCanStillBeKilledWhenAnEditorHasUsedUpTheRoom() {
+    List<String> items = fillWithReleases("");
+    items.forEach(item -> sign(SignOffKind.HOLD, item, "", "\1".repeat(2_000)));
+    assertThat(sign(SignOffKind.KILL, items.getLast(), "", "x".repeat(2_000))).isNull();
+
+    for (String item : items) {
+      assertThat(sign(SignOffKind.KILL, item, "", "\"".repeat(100))).isNotNull();
+    }
+
+    assertCanBeLoaded();
+  }
+
+  @Test
+  void anEditorWhoSendsEachKillManyTimesAtOnceIsStoppedAndNobodyElseIs() {
+    List<String> items = fillWithReleases("x".repeat(1_000));
+    user = "mallory";
+    copies = 24;
+    var live = new ArrayList<>(items);
+    live.removeIf(item -> sign(SignOffKind.KILL, item, "", "") != null);
+
+    user = "eve";
+    copies = 1;
+    assertThat(live).isNotEmpty().allMatch(item -> sign(SignOffKind.KILL, item, "", "") != null);
+    assertCanBeLoaded();
+  }
+
+  private void assertCanBeLoaded() {
     var history = new History();
     edits.forEach(history::apply);
     assertThat(history.sizeBytes()).isLessThan(HEAP_BYTES / 8 * 3);
@@ -68,14 +103,17 @@ class SignOffLimitTest {
     var request = new SignOffRequest(kind, now, follows, words, reason);
     var signOffs = new SignOffs(edits);
     try {
-      limit.check(request, signOffs, now);
+      limit.check(request, user, signOffs, now);
     } catch (HttpProblem _) {
       return null;
     }
     var proof = new VersionedText.Range(new TreeMap<>(Map.of("slug", slug)), "x", null);
     SignOffRecord signOff =
-        request.check("live", "eve", signOffs, words == null ? null : proof, now);
-    edits.add(new Edit.SignOff(new Author("(sign-off)", 1), edits.size(), null, signOff.encode()));
+        request.check("live", user, signOffs, words == null ? null : proof, now);
+    for (int copy = 0; copy < copies; copy++) {
+      edits.add(
+          new Edit.SignOff(new Author("(sign-off)", 1), edits.size(), null, signOff.encode()));
+    }
     return signOff.id();
   }
 }

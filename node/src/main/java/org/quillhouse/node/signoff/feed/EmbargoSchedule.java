@@ -5,9 +5,14 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.sync.Names;
+import org.quillhouse.text.edit.Edit;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
 
 /// The embargoed sign-offs by the hour in which they are due, as an internal story for each hour.
 /// It lets a cursor pass any number of them, and remember only how far it has read the embargo
@@ -18,6 +23,14 @@ import org.quillhouse.sync.Names;
 final class EmbargoSchedule {
   private static final long HOUR_MILLIS = Duration.ofHours(1).toMillis();
   private static final int MAX_HOURS_A_READ = 24;
+
+  /// Every cursor has to read each hour, so one that was too large to load would stop the feed.
+  private static final long MAX_HOUR_WEIGHT = 4 << 20;
+
+  private static final ObjectReader READER =
+      Json.MAPPER
+          .readerFor(Note.class)
+          .without(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
 
   /// A place in the embargo schedule. With an empty id it comes before all that is due at that
   /// time.
@@ -36,7 +49,7 @@ final class EmbargoSchedule {
     }
   }
 
-  record Note(Place due, String story) {}
+  record Note(Place due, String story, @Nullable String by) {}
 
   /// @param notes all that there are up to `reached`
   record Due(List<Note> notes, Place reached) {}
@@ -47,8 +60,26 @@ final class EmbargoSchedule {
     this.store = store;
   }
 
+  /// A user may hold no more of an hour than is left for the others.
+  ///
+  /// @throws HttpProblem 422 if `user` does
+  void checkRoom(String user, Instant embargo) throws InterruptedException, CoreBusyException {
+    List<Edit.SignOff> notes = store.read(idOf(hourOf(new Place(embargo.toEpochMilli(), ""))));
+    long left = MAX_HOUR_WEIGHT - notes.stream().mapToLong(Edit::weight).sum();
+    if (left > MAX_HOUR_WEIGHT / 2) {
+      return;
+    }
+    if (notes.stream().filter(it -> user.equals(noteIn(it).by())).mapToLong(Edit::weight).sum()
+        >= left) {
+      throw new HttpProblem(
+          422,
+          "You have too many embargoes in that hour. Choose another, or ask a colleague to sign off.");
+    }
+  }
+
   void note(SignOffRecord signOff, Instant embargo) throws InterruptedException, CoreBusyException {
-    var note = new Note(new Place(embargo.toEpochMilli(), signOff.id()), signOff.story());
+    var note =
+        new Note(new Place(embargo.toEpochMilli(), signOff.id()), signOff.story(), signOff.by());
     store.enter(idOf(hourOf(note.due())), Json.MAPPER.writeValueAsString(note));
   }
 
@@ -58,7 +89,7 @@ final class EmbargoSchedule {
     var notes = new ArrayList<Note>();
     for (long hour = hourOf(from); hour < endHour; hour++) {
       store.read(idOf(hour)).stream()
-          .map(edit -> Json.MAPPER.readValue(edit.statement(), Note.class))
+          .map(EmbargoSchedule::noteIn)
           .filter(note -> note.due().compareTo(from) > 0 && note.due().compareTo(to) <= 0)
           .distinct()
           .sorted(Comparator.comparing(Note::due))
@@ -68,6 +99,10 @@ final class EmbargoSchedule {
       }
     }
     return new Due(notes, endHour > hourOf(to) ? to : new Place(endHour * HOUR_MILLIS, ""));
+  }
+
+  private static Note noteIn(Edit.SignOff edit) {
+    return READER.readValue(edit.statement());
   }
 
   private static long hourOf(Place place) {

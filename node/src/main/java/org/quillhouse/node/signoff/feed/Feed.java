@@ -54,7 +54,16 @@ public final class Feed {
     this.embargoSchedule = new EmbargoSchedule(store);
   }
 
+  /// @throws HttpProblem 422 if its editor has too many embargoes in its hour
   public void publish(SignOffRecord signOff) throws InterruptedException, CoreBusyException {
+    Optional<Instant> embargo = signOff.embargo();
+    if (embargo.isPresent()) {
+      embargoSchedule.checkRoom(signOff.by(), embargo.get());
+    }
+    write(signOff);
+  }
+
+  private void write(SignOffRecord signOff) throws InterruptedException, CoreBusyException {
     Optional<Instant> embargo = signOff.embargo();
     if (embargo.isPresent()) {
       embargoSchedule.note(signOff, embargo.get());
@@ -188,7 +197,7 @@ public final class Feed {
     for (Edit.SignOff edit : feedLog.read(entry.volume()).entries()) {
       SignOffRecord signOff = SignOffRecord.decode(edit.statement());
       if (signOff.id().equals(entry.id()) && signOff.story().equals(entry.story())) {
-        publish(signOff);
+        write(signOff);
         return;
       }
     }

@@ -131,6 +131,22 @@ class FeedTest {
   }
 
   @Test
+  void oneEditorCannotMakeAnHoursEmbargoesTooManyToLoadNorKeepColleaguesOut() throws Exception {
+    Feed feed = new Server().feed;
+
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; i < 10_000; i++) {
+                feed.publish(release("m".repeat(128), "%0128d".formatted(i), EMBARGO));
+              }
+            })
+        .hasMessageContaining("too many embargoes");
+
+    feed.publish(release("budget", EMBARGO));
+    feed.publish(release("m".repeat(128), "later", EMBARGO.plusSeconds(3_600)));
+  }
+
+  @Test
   void aClockThatWasAheadMakesNoOtherNodeMissAStoryOrBreakItsEmbargo() throws Exception {
     poll(NOON.plus(Duration.ofHours(5)));
     new Server().feed.publish(release("budget", NOON.plus(Duration.ofHours(1))));
@@ -542,12 +558,16 @@ class FeedTest {
   }
 
   private static SignOffRecord release(String story, @Nullable Instant embargo) {
+    return release("ana", story, embargo);
+  }
+
+  private static SignOffRecord release(String by, String story, @Nullable Instant embargo) {
     var fields = new TreeMap<String, String>();
     if (embargo != null) {
       fields.put("embargo", embargo.toString());
     }
     var words = new SignedText("AA", 0, 1, "00");
     return new SignOffRecord(
-        1, story, "ana", NOON, SignOffKind.RELEASE, null, null, 1, words, fields, "", null, null);
+        1, story, by, NOON, SignOffKind.RELEASE, null, null, 1, words, fields, "", null, null);
   }
 }
