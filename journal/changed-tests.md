@@ -281,5 +281,6 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | Change | Verdict |
 | --- | --- |
 | `flood` must be saved, and its homes must match, 5 s after its node listens and the typing stops. It had two minutes. | Stricter, and [it fails](bug-a-flood-takes-over-five-seconds.md) on full processors. Awaits a second reader. |
+| `flood` also accepts the refusal of a node that has no news from another rack. Such a node stops taking edits after 2 s, so the round waited for ever for a full one. | **Looser**: it prints `NOT TESTED` if the node never filled. To fill it again, the round must stop two racks' disks and not their processes. Awaits a second reader. |
 | The hot story is replaced only when it is full, and that round is then played again. A laptop's share of its process's heap is 18 MB, not 14. | Stricter: the story reaches 1.11 million characters again, and every round has typing throughout. At that size 112 replicas had filled the old heap. Awaits a second reader. |
 | `LaptopMergesKeysTest` expects a delay where it expected a refusal. OWN_SHARE therefore no longer sees "the desk is busy", and gains a limit of 10 s for a save. | The test is as exact. OWN_SHARE's rule on refusals is unchanged, but a wait of 0.5 to 10 s on a busy node [used to break it](bug-users-were-told-the-desk-is-busy-with-no-fault.md). Awaits a second reader. |

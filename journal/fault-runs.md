@@ -313,3 +313,4 @@ went on with `--resume`. Every promise held, and copies matched within 0.1 s. NO
 | The same | The same | `long-merge` with no `attack` before it | held: 1.8 s. At dde8ae29 it was 3.2 s. |
 | The same | The same | `flood`, three times | **FIVE_SECONDS broken**: saved after 7.8 to 8.0 s |
 | The same | 3, 48, with a hot story of 1,040,000 | `crowded-gap`, and `kill` before and after the story was full | held; the restarted home matched after 2.1 and 4.8 s |
+| 965c1ed2 | 6, 100, three runs side by side on ten cores | 24 kinds between them | All held, but `flood` could not go on: its node [no longer fills](changed-tests.md#the-fault-run-under-load). |

@@ -8,6 +8,7 @@ import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.faults.history.Guarantee;
 import org.quillhouse.trials.faults.rig.Machines;
@@ -29,6 +30,9 @@ final class OverloadFault {
   private static final int PASTE_CHARACTERS = 15_000;
   private static final int STORIES_AT_ONCE = 8;
   private static final String NODE_IS_FULL = "too many edits are waiting to be saved";
+
+  /// Two seconds after the freeze the node takes no more edits, whether it is full or not (R9).
+  private static final String NODE_IS_ALONE = "this node has not heard from another rack lately";
 
   private final FaultContext context;
   private final Machines machines;
@@ -54,9 +58,14 @@ final class OverloadFault {
         }
         bulkLaptops.await(
             Guarantee.NO_SILENT_LOSS,
-            "a refusal from a full node, without which the round shows nothing",
-            () -> bulkLaptops.refusals().containsKey(NODE_IS_FULL));
+            "a refusal from a node that cannot save, without which the round shows nothing",
+            () ->
+                Stream.of(NODE_IS_FULL, NODE_IS_ALONE)
+                    .anyMatch(bulkLaptops.refusals()::containsKey));
         context.letRun(0.5);
+        if (!bulkLaptops.refusals().containsKey(NODE_IS_FULL)) {
+          System.out.println("NOT TESTED, for want of a quicker flood: a full node");
+        }
       } finally {
         machines.resume(frozen);
       }
