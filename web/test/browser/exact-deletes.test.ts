@@ -1,3 +1,4 @@
+import type { EditorView } from "@codemirror/view";
 import type { BrowserContextOptions, Locator } from "playwright-core";
 import { describe, expect, test } from "vitest";
 import { arrive, forgive, savedText } from "./support/fixtures";
@@ -8,6 +9,7 @@ const REST = "\nThe trial lasted 125 days.\nThe court has risen. ";
 const DRAFT = VERDICT + REST;
 const ACQUITTED = DRAFT.replace("guilty", "not guilty");
 const REFUSED = "A colleague has just changed those words.";
+const KEPT = "Some words were kept.";
 
 /** With this CodeMirror takes input as it does on a phone. */
 const ANDROID = {
@@ -80,6 +82,7 @@ describe("words that a colleague types into a selection stay, and are marked", (
     const sentence = `The jury found ${typed}not of murder.`;
     await agreeOn(sentence + REST, ana, ben);
     await ben.marks([sentence]);
+    await ana.page.getByText(KEPT).waitFor();
   });
 
   test("in the headline and the note", async () => {
@@ -277,7 +280,52 @@ test("a word that arrives just before a selection is not chosen", async () => {
   await ben.marks(["The jurynot"]);
 });
 
-test("nor does Backspace take a letter that arrives just before the caret is placed", async () => {
+describe("words that arrive just before a selection are chosen", () => {
+  test("once they have stood highlighted for a second", async () => {
+    const [ana, ben] = await twoWith("Dead: 12");
+    await ana.caretAfter("Dead: ");
+    await ana.onShowing("125", { key: "End", ctrlKey: true, shiftKey: true });
+    await ben.type("5");
+    await ana.shows("Dead: 125");
+    await letTimePass(ana, 1_100);
+
+    await ana.type("130");
+
+    await agreeOn("Dead: 130", ana, ben);
+  });
+
+  test("by Select all", async () => {
+    const [ana, ben] = await twoWith("Dead: 12");
+    await ana.onShowing("125", { key: "a", ctrlKey: true });
+    await ana.onShowing("125", { key: "Backspace" });
+
+    await ben.type("5");
+
+    await agreeOn("", ana, ben);
+  });
+
+  test.each([
+    ["selects them", [{ selection: { anchor: 6, head: 9 } }, { changes: { from: 6, to: 9 } }]],
+    ["only gives their positions", [{ changes: { from: 6, to: 9 } }]],
+  ])("by a script that %s", async (_, specs) => {
+    const [ana, ben] = await twoWith("Dead: 12");
+    await ana.editor.evaluate((editor, specs) => {
+      const { view } = (editor as unknown as { cmTile: { view: EditorView } }).cmTile;
+      const observer = new MutationObserver(() => {
+        if (!editor.textContent.includes("125")) return;
+        observer.disconnect();
+        for (const spec of specs) view.dispatch(spec);
+      });
+      observer.observe(editor, { subtree: true, childList: true, characterData: true });
+    }, specs);
+
+    await ben.type("5");
+
+    await agreeOn("Dead: ", ana, ben);
+  });
+});
+
+test("Backspace does not take a letter that arrives just before the caret is placed", async () => {
   const [ana, ben] = await twoWith("Dead: 12");
   await ana.press("ControlOrMeta+Home");
   await ana.onShowing("125", { key: "End", ctrlKey: true });

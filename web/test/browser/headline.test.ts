@@ -76,7 +76,6 @@ test("a composition in the headline outlives a colleague's keys", async () => {
 test("a headline written offline does not replace a newer one", async () => {
   const [ana, ben] = await twoInTheHeadline();
   ana.proxy.cut();
-  await ben.read();
   for (const tab of [ana, ben]) await tab.press("ControlOrMeta+a");
   await ana.type("12 dead");
   await ben.type("Toll rises to 30");
@@ -122,7 +121,6 @@ test("the body is the first CodeMirror view, and a script's positions and events
 
   await java.call("field", { story, name: "headline", value: "From a script" });
   await ana.shows("From a script", ana.headline);
-  await ana.read();
   await ana.headline.fill("From the page");
   await ana.editor.fill("Body");
 
@@ -153,7 +151,6 @@ test.each([
   const box = section === "body" ? ana.editor : ana.headline;
   await box.locator(".missed").first().waitFor();
 
-  await ana.read();
   await box.press("ControlOrMeta+a");
   await ana.type("Mended");
 
@@ -190,7 +187,6 @@ test("a hostile headline of a million characters breaks neither the page, the de
   expect((await row.boundingBox())?.height).toBeLessThan(200);
 
   await ana.page.bringToFront();
-  await ana.read();
   await ana.headline.focus();
   await ana.press("ControlOrMeta+a");
   await ana.type("Mended");

@@ -52,7 +52,6 @@ test("restoring a version gives exactly its text and headline, and struck-out wo
   await ana.type("DRAFT ");
   await ana.press("ControlOrMeta+End");
   await ana.type("\nMy last line");
-  await ana.read();
   await ana.headline.fill("Dozens dead");
   const now = await ana.text();
 

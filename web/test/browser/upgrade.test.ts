@@ -1,5 +1,5 @@
 import { expect, test } from "vitest";
-import { cluster, forgive, Machine, savedText, story, tokenOf } from "./support/fixtures";
+import { arrive, cluster, forgive, Machine, savedText, story, tokenOf } from "./support/fixtures";
 
 const ONLY_PROTOCOLS_8_TO_9 = Buffer.of(31, 8, 9);
 
@@ -78,3 +78,55 @@ test.each(["js", "css"])(
     forgive(/status of 404|Refused to apply style/);
   },
 );
+
+test("a script or style sheet that an extension adds in vain does not load the page again", async () => {
+  const ana = await arrive("ana");
+
+  const timers = await ana.page.evaluate(async () => {
+    const script = Object.assign(document.createElement("script"), { src: "/helper.js" });
+    const link = document.createElement("link");
+    Object.assign(link, { rel: "stylesheet", href: "https://example.com/helper.css" });
+    const set = setTimeout;
+    const timers: string[] = [];
+    Object.assign(window, {
+      setTimeout(run: () => void, millis: number) {
+        timers.push(String(run));
+        return set(run, millis);
+      },
+    });
+    const failed = [script, link].map(
+      (each) => new Promise((resolve) => each.addEventListener("error", resolve)),
+    );
+    document.head.append(script, link);
+    await Promise.all(failed);
+    return timers;
+  });
+
+  expect(timers.join()).not.toContain("reload");
+  forgive(/status of 404|Content Security Policy|Refused to/);
+});
+
+test("a page whose style sheet never comes stops loading itself again, and can be written in", async () => {
+  const machine = await Machine.start();
+  let tries = 0;
+  await machine.context.route(/assets\/.*\.css/, (route) => {
+    tries++;
+    return route.fulfill({ status: 404 });
+  });
+  // The worker would fetch the style sheet by itself.
+  await machine.context.addInitScript(() => {
+    Object.defineProperty(navigator, "serviceWorker", { value: undefined });
+  });
+  const ana = await machine.visit(
+    `${cluster.node(0).url}/stories/${story}#token=${tokenOf("ana")}`,
+  );
+
+  await expect.poll(() => tries, { timeout: 60_000 }).toBeGreaterThanOrEqual(6);
+  await ana.editor.waitFor();
+  await ana.page.waitForTimeout(1_500);
+
+  expect(tries).toBe(6);
+  await ana.editor.fill("Plain");
+  await expect.poll(() => savedText()).toBe("Plain");
+  forgive(/status of 404|Refused to apply style/);
+});

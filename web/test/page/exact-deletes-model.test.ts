@@ -25,9 +25,11 @@ class User {
   readonly #cameMillis = new Map<string, number>();
   readonly #wentMillis = new Map<string, number>();
   #lookedMillis = -Infinity;
-  /** The letters of the last selection and, while it stands, those of them that were chosen. */
+  /** The letters of the last selection and, while it stands, those of them that it showed. */
   #held: string[] = [];
-  #chosen: string[] | undefined;
+  #highlighted: string[] | undefined;
+  #isAllSelected = false;
+  #isExtended = false;
   /** Letters that went just before the caret was put in their place, so on no known side of it. */
   #eitherSide: string[] = [];
   #disturbedMillis = -Infinity;
@@ -45,6 +47,7 @@ class User {
   }
 
   select(anchor: number, head: number): void {
+    this.#isExtended = !!this.#highlighted && anchor === this.typist.state.selection.main.anchor;
     this.typist.dispatch({ selection: { anchor, head }, userEvent: "select" });
     this.#lookedMillis = nowMillis;
     this.#isDisturbedSelection = nowMillis - this.#disturbedMillis < UNPROMPTED;
@@ -56,7 +59,8 @@ class User {
     this.#eitherSide = from === to ? row.slice(start, end) : [];
     this.#row = row.toSpliced(end, 0, CARET);
     this.#held = from < to ? row.slice(end, row.indexOf(text.charAt(to - 1)) + 1) : [];
-    this.#chosen = from < to ? this.#held.filter((each) => this.#isInMind(each)) : undefined;
+    this.#highlighted = from < to ? [...text.slice(from, to)] : undefined;
+    this.#isAllSelected = to - from === text.length;
     for (const edge of [from, to]) this.#forgetAmongUnread(row, edge);
   }
 
@@ -77,14 +81,16 @@ class User {
 
   /** Replaces the selection. With only a caret, replaces `reach` letters after it, or before it. */
   edit(reach: number, insert: string): void {
-    const { text, state } = this.typist;
+    const { text, state, timesTold } = this.typist;
     const { main } = state.selection;
     const far = Math.max(0, Math.min(text.length, main.head + reach));
     const [from, to] = main.empty
       ? [Math.min(far, main.head), Math.max(far, main.head)]
       : [main.from, main.to];
     if (from === to && insert === "") return;
-    const chosen = this.#chosen;
+    const chosen = this.#highlighted?.filter(
+      (each) => this.#isAllSelected || (this.#cameMillis.get(each) ?? 0) <= nowMillis - LOOK,
+    );
     const meant = chosen ?? this.#nearest(Math.sign(reach)).slice(0, to - from);
     const isCalm = chosen
       ? !this.#isDisturbedSelection
@@ -104,10 +110,16 @@ class User {
       expect.arrayContaining(gone),
     );
     if (isCalm) expect(gone.length, "a delete was refused needlessly").toBe(to - from);
+    if (chosen && !this.#isExtended)
+      expect(gone, "chosen letters were kept").toEqual(
+        chosen.filter((each) => text.includes(each)),
+      );
+    if (!main.empty)
+      expect(this.typist.timesTold > timesTold, "the user was told").toBe(gone.length < to - from);
     if (from === to) expect(this.typist.text, "typing was refused").toContain(insert);
     // The user believes that all of the selection has gone, whoever deleted it.
     if (chosen) this.#forgetGone(this.#held);
-    if (this.typist.state.selection.main.empty) this.#chosen = undefined;
+    if (this.typist.state.selection.main.empty) this.#highlighted = undefined;
   }
 
   /** The letters that the user believes to lie on one side of the caret, nearest first. */

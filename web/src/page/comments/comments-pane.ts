@@ -247,7 +247,10 @@ export class CommentsPane implements Pane {
   }
 
   #deselect(): void {
-    this.#view?.dispatch({ selection: { anchor: this.#view.state.selection.main.to } });
+    this.#view?.dispatch({
+      selection: { anchor: this.#view.state.selection.main.to },
+      userEvent: "select",
+    });
   }
 
   #showInText(thread: Thread): void {
@@ -255,6 +258,7 @@ export class CommentsPane implements Pane {
     if (!range) return;
     this.#view?.dispatch({
       selection: { anchor: range.to },
+      userEvent: "select",
       effects: EditorView.scrollIntoView(range.from, { y: "center" }),
     });
     this.#current = thread;

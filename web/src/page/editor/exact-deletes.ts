@@ -40,10 +40,11 @@ const CHANGED = "A colleague has just changed those words. Look at them, and try
  *
  * - Placing the caret, or selecting, shows that the user has read what has been on the screen for a
  *   second. Nobody can have read what came later.
- * - A selection is the characters that it held, and the user had read, when it was made, however
- *   long ago. The rest stays, just as if it had arrived after the delete. Moving its end chooses
- *   what it holds, but for what has arrived in the last 3 s. A match that was searched for is
- *   chosen whole, since the user has named its letters.
+ * - A selection is the characters that it held when it was made, however long ago, once they have
+ *   been on the screen for a second. The rest stays, just as if it had arrived after the delete, and
+ *   the user is told. Moving its end chooses what it holds, but for what has arrived in the last 3 s.
+ * - What was named, and not aimed at, needs no time to be read: a match that was searched for, the
+ *   whole text, and positions that a script gives.
  * - Any other change is left out if its characters changed in the last 3 s, unless the user has
  *   read them since. That covers Backspace, word deletes, corrections and Replace all.
  *   A colleague's delete on the caret's other side is no such change.
@@ -51,44 +52,56 @@ const CHANGED = "A colleague has just changed those words. Look at them, and try
  *
  * Undo and redo skip all filters. They delete only the characters of the edit that they reverse.
  */
-export function exactDeletes(story: Story, onRefused: (reason: string) => void): Extension {
+export function exactDeletes(
+  story: Story,
+  onRefused: (reason: string) => void,
+  onSpared: () => void,
+): Extension {
   const recent = new RecentArrivals(story);
   /** The user has read what had arrived by then. */
   let readMillis = -Infinity;
   const firstTooRecent: FirstUnseen = (author) => recent.firstAfter(author, readMillis);
   const onLook = () => {
-    readMillis = performance.now() - READING_MILLIS;
+    readMillis = Math.max(readMillis, performance.now() - READING_MILLIS);
   };
   const surroundings = new CaretSurroundings(
     story,
     ({ author, step }) => step >= firstTooRecent(author),
   );
 
-  /** While a selection stands, each author's first step that the user had not read on making it. */
+  /** While a selection stands, each author's first step since the user made it. */
   let sinceSelected: Map<Author, number> | undefined;
+  let isSelectionNamed = false;
   story.onShown((edits) => {
     for (const { author, number } of edits)
       if (sinceSelected && !sinceSelected.has(author)) sinceSelected.set(author, number);
   });
 
-  const firstSinceSelected: FirstUnseen = (author) => sinceSelected?.get(author) ?? Infinity;
-  const hasSelectionChanged = ({ selection }: EditorState) =>
-    Boolean(sinceSelected?.size) && hasChanged(story, selection.main, firstSinceSelected);
+  /** Which steps the selection does not cover, if they have changed anything in it. */
+  const unchosenIn = ({ selection }: EditorState): FirstUnseen | undefined => {
+    if (!sinceSelected) return undefined;
+    const readBy = isSelectionNamed ? Infinity : performance.now() - READING_MILLIS;
+    const firsts = recent.firstOfEachAfter(readBy);
+    for (const [author, step] of sinceSelected)
+      firsts.set(author, Math.min(step, firsts.get(author) ?? Infinity));
+    const firstUnchosen: FirstUnseen = (author) => firsts.get(author) ?? Infinity;
+    return firsts.size > 0 && hasChanged(story, selection.main, firstUnchosen)
+      ? firstUnchosen
+      : undefined;
+  };
 
   const onSelected = (transaction: Transaction) => {
-    const { startState, newSelection, docChanged } = transaction;
-    const { anchor, empty } = newSelection.main;
-    if (empty || transaction.isUserEvent("select.search")) {
-      sinceSelected = empty ? undefined : new Map();
-      return;
-    }
-    const isExtended = !docChanged && anchor === startState.selection.main.anchor;
-    const unread = recent.firstOfEachAfter(readMillis);
+    const { startState, newSelection, newDoc, docChanged } = transaction;
+    const { anchor, from, to, empty } = newSelection.main;
+    const isExtended =
+      !docChanged && !isNamed(transaction) && anchor === startState.selection.main.anchor;
+    const unread = new Map<Author, number>();
     for (const [author, step] of (isExtended && sinceSelected) || []) {
       const first = Math.max(step, recent.firstAfter(author, -Infinity));
-      if (first < (unread.get(author) ?? Infinity)) unread.set(author, first);
+      if (first < Infinity) unread.set(author, first);
     }
-    sinceSelected = unread;
+    sinceSelected = empty ? undefined : unread;
+    isSelectionNamed = isNamed(transaction) || to - from === newDoc.length;
   };
 
   const refuse = (reason: string) => {
@@ -107,11 +120,11 @@ export function exactDeletes(story: Story, onRefused: (reason: string) => void):
       return keepsItsWords(transaction.startState, changes) ? transaction : refuse(CHANGED);
 
     const selected = transaction.startState.selection.main;
-    const isSelectionChanged = hasSelectionChanged(transaction.startState);
+    const firstUnchosen = unchosenIn(transaction.startState);
     const [only] = changes.length === 1 && !transaction.isUserEvent("input.replace") ? changes : [];
     if (only && selected.from <= only.from && only.to <= selected.to)
-      return isSelectionChanged
-        ? sparing(story, transaction, only, firstSinceSelected, onRefused)
+      return firstUnchosen
+        ? sparing(story, transaction, only, firstUnchosen, onSpared)
         : transaction;
     if (sinceSelected && selected.empty && only && only.from < only.to) {
       onRefused("A colleague has already deleted the words that you had selected.");
@@ -120,9 +133,9 @@ export function exactDeletes(story: Story, onRefused: (reason: string) => void):
     }
 
     const isSafe = (change: Range) => {
-      const overlaps = isSelectionChanged && change.from < selected.to && change.to > selected.from;
-      if (overlaps && hasChanged(story, change, firstSinceSelected)) return false;
-      if (change.from === change.to) return true;
+      const overlaps = change.from < selected.to && change.to > selected.from;
+      if (overlaps && firstUnchosen && hasChanged(story, change, firstUnchosen)) return false;
+      if (change.from === change.to || isNamed(transaction)) return true;
       const { head } = selected;
       if (!only || !selected.empty || (head !== change.from && head !== change.to))
         return !hasChanged(story, change, firstTooRecent);
@@ -152,21 +165,22 @@ export function exactDeletes(story: Story, onRefused: (reason: string) => void):
     EditorView.updateListener.of(({ transactions, state, view }) => {
       for (const each of transactions) {
         if (each.annotation(Transaction.remote) || !(each.selection || each.docChanged)) continue;
-        if (!each.docChanged && !each.isUserEvent("delete")) onLook();
+        if (!each.docChanged && isNamed(each)) readMillis = performance.now();
+        else if (!each.docChanged && !each.isUserEvent("delete")) onLook();
         // An edit elsewhere, such as Replace all, leaves the selection as it was chosen.
         if (each.selection) onSelected(each);
         else if (state.selection.main.empty) sinceSelected = undefined;
         if (each.docChanged) surroundings.onEdited(state.selection.main.to);
         else surroundings.onPlaced(state.selection.main.to);
         if (reselectsMore(each))
-          view.dispatch({ selection: { anchor: state.selection.main.head } });
+          view.dispatch({ selection: { anchor: state.selection.main.head }, userEvent: "select" });
       }
     }),
     EditorView.domEventObservers({
       // An input method replaces the selection in the DOM, and would lose its place if words came back.
       compositionstart(_, view) {
         const { state } = view;
-        if (!state.readOnly && !state.selection.main.empty && hasSelectionChanged(state))
+        if (!state.readOnly && !state.selection.main.empty && unchosenIn(state))
           view.dispatch(state.replaceSelection(""), { userEvent: "delete.selection" });
       },
     }),
@@ -179,13 +193,18 @@ export function exactDeletes(story: Story, onRefused: (reason: string) => void):
   ];
 }
 
+/** Whether a search or a script gave its positions. Whatever the page does itself has a user event. */
+function isNamed(transaction: Transaction): boolean {
+  return transaction.isUserEvent("select.search") || !transaction.annotation(Transaction.userEvent);
+}
+
 /** A change to the selection, without its deletes of characters that the user never chose. */
 function sparing(
   story: Story,
   transaction: Transaction,
   { from, to, insert }: Replacement,
   firstUnseen: FirstUnseen,
-  onRefused: (reason: string) => void,
+  onSpared: () => void,
 ): TransactionSpec {
   const deletes = story
     .stretches(from, to)
@@ -194,7 +213,7 @@ function sparing(
       to: Math.min(to, endOfSeen(each, firstUnseen)),
     }))
     .filter((each) => each.from < each.to);
-  if (deletes.length === 0 && insert.length === 0) onRefused(CHANGED);
+  if (deletes.reduce((sum, each) => sum + each.to - each.from, 0) < to - from) onSpared();
   return {
     changes: [{ from, insert }, ...deletes],
     selection: { anchor: from + insert.length },

@@ -52,6 +52,7 @@ function goToHit(searched: string, view: EditorView): boolean {
   // Set only a caret: the next key would replace a selection, and a sign-off would offer it.
   view.dispatch({
     selection: { anchor: hit.from },
+    userEvent: "select",
     effects: [EditorView.scrollIntoView(hit.from, { y: "center" }), tint(hit)],
   });
   return true;
@@ -68,6 +69,7 @@ function goBack(story: Story, view: EditorView): void {
   const [caret, top] = [place.caret, place.top].map((each) => story.positionOf(caretOf(each)));
   view.dispatch({
     selection: caret === undefined ? undefined : { anchor: caret },
+    userEvent: "select",
     effects: top ? EditorView.scrollIntoView(top, { y: "start", yMargin: 0 }) : [],
   });
 }

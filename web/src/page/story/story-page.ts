@@ -83,6 +83,13 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
         detail,
         actions: { Dismiss: () => notices.set("edit", undefined) },
       }),
+    onSpared: () =>
+      notices.set("edit", {
+        alarm: false,
+        title: "Some words were kept.",
+        detail: "They were too new to be part of your selection. Read the passage again.",
+        actions: { Dismiss: () => notices.set("edit", undefined) },
+      }),
   });
   const [headline, note] = [story.section("headline"), story.section("note")];
   const view = mountEditor(sheet, story, optionsFor(story, comments.extension, status.extension));

@@ -12,6 +12,8 @@ export class Typist {
   readonly #binding: StoryBinding;
   readonly #shownListeners: ((edits: readonly Edit[]) => void)[] = [];
   state: EditorState;
+  /** How often the editor has said that it kept some of a selection. */
+  timesTold = 0;
 
   constructor(user: string) {
     const { replica } = this;
@@ -29,7 +31,13 @@ export class Typist {
       onShown: (listener: (edits: readonly Edit[]) => void) => this.#shownListeners.push(listener),
     } as unknown as Story;
     this.#binding = new StoryBinding(story, () => {});
-    this.state = EditorState.create({ extensions: exactDeletes(story, () => {}) });
+    this.state = EditorState.create({
+      extensions: exactDeletes(
+        story,
+        () => {},
+        () => this.timesTold++,
+      ),
+    });
   }
 
   get text(): string {
