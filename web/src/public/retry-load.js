@@ -23,3 +23,6 @@ addEventListener(
   },
   true,
 );
+
+// So the page's only script is the one whose name tells which build a tab runs.
+document.currentScript.remove();
