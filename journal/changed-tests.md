@@ -254,6 +254,7 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `exact-deletes.test.ts` (its setup), `headline.test.ts` (four places), `history.test.ts` and `clash-marks.test.ts` let 1.1 s pass before a user selects a colleague's words to delete them. Deleting them sooner [was a bug](bug-words-just-before-a-selection-were-deleted.md). No assertion changed. | Looser in `headline` and `history`: those select the whole text, and their waits hid [a new bug](bug-retyping-a-fresh-figure-kept-a-digit.md). Both files are as they were. As strict in the other two. |
 | `firefox.test.ts` no longer waits for a colleague's face, since [the buttons stay still](bug-top-bar-buttons-moved.md). | Stricter. |
 | `access.test.ts` notes each control as it gets the focus, where it asked after each key. It missed the page's last control once on a busy machine. We infer that the focus came back from the browser between the question and the next key. | As strict: only the keys move the focus there. |
+| The new oracle of `exact-deletes-model.test.ts` expects nothing of a deleted letter that lay among unread ones. | Sound: in the cases that we looked at without that exception, the oracle had guessed the letter's side. It was too loose about letters that were kept, and is now [stricter](bug-retyping-a-fresh-figure-kept-a-digit.md). |
 | The model in `clash-marks-model.test.ts` no longer demands a mark in the one case of [an open bug](bug-java-run-hid-a-clash.md), which its random seed met now and then. That is looser, and the case is now an expected failure. | Awaits a second reader. |
 | `ShardTest.aCopiedFolderNeverTakesSilenceForAnAnswer` requires that the folder claims nothing while a home is silent, and `RESTORED` once that has connected. | Awaits a second reader |
 | In `CopyingHomeTest.anOldDiskThatIsStillWriting…`, the two rebooted homes meet before they are cut apart. [They are no sources until then](bug-a-snapshot-relied-on-an-old-disk.md), so the scene could not be staged. It still fails without the fix that it was written for. | Awaits a second reader |
