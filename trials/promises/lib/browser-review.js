@@ -103,7 +103,7 @@ function browserReview(desk) {
       }
       await Promise.all([away, here].map(browser => browser.says(/^Saved$/)));
       await showPane(away, /^Comments/);
-      await Promise.all([thread(away, 'Spelling?').waitFor(), laptop.open(story), sleep(READING_MS), within(20_000, () => away.isSignInOnDisk(), 200)]);
+      await Promise.all([thread(away, 'Spelling?').waitFor(), laptop.open(story), sleep(READING_MS)]);
 
       // The node that served one page dies with its disk, and another home stalls.
       const homes = await cluster.homesOf(story);

@@ -28,8 +28,6 @@ function withBrowsers(desk, fault) {
   async function workThrough(browser, i, isOver) {
     const workUntil = end => browser.work(() => now() < end);
     await workUntil(now() + random.int(500, 6000));
-    const patience = now() + 20_000;
-    if (i === 0) await browser.work(() => !browser.isSignInOnDisk() && now() < patience);
     desk.network.unplug(browser.place);
     const from = now();
     await workUntil(now() + random.int(500, 2500) + (i < 2 ? 0 : 3000));

@@ -98,12 +98,6 @@ class Browser {
     await this.#putCaretAtEnd();
   }
 
-  /** Chromium writes local storage some seconds late. A crash before that signs her out, and she needs a network to get back in. */
-  isSignInOnDisk() {
-    const folder = scratch(`${this.name}.profile`, 'Default', 'Local Storage', 'leveldb');
-    return fs.existsSync(folder) && fs.readdirSync(folder).some(file => file.endsWith('.log') && fs.readFileSync(path.join(folder, file)).includes('eyJ'));
-  }
-
   /** Reloads the page, or with `crash` kills the browser and starts it again. Her edits are just old enough to have to survive. */
   async restart({ crash }) {
     await sleep(ON_DISK_AFTER_MS);

@@ -11,13 +11,14 @@ import { followSignInLink } from "./sign-in-link";
 import { leaveWhenSignedOut, signOut } from "./sign-out";
 import { showStory } from "./story/story-page";
 import { applyChosenTheme } from "./theme";
-import { currentToken, currentUser, onNewToken } from "./token";
+import { currentToken, currentUser, onNewToken, recoverToken } from "./token";
 import { topBar } from "./top-bar";
 import { storyIdIn } from "./urls";
 
 /** Routes by URL. Each URL is a full page load, so nothing on a page ever has to be torn down. */
 async function start(): Promise<void> {
   applyChosenTheme();
+  await recoverToken();
   if (location.pathname === SIGN_IN_PATH) return passThroughSignIn();
   let running: Laptop | undefined;
   const earlier = currentUser();

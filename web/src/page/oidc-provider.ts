@@ -50,7 +50,7 @@ export async function passThroughSignIn(): Promise<void> {
   if (query.get("state") !== kept.state) throw new Error("This sign-in did not begin in this tab.");
   if (query.has("error")) throw new Error(`The provider turned you down (${query.get("error")}).`);
   const { token } = await post("finish", { code: query.get("code"), verifier: kept.verifier });
-  keepToken(token);
+  await keepToken(token);
   sessionStorage.removeItem(UNDER_WAY);
   if (kept.back === CLOSE) close();
   // Anyone can write a link with `back` in it, so it never leads off this site.

@@ -61,7 +61,7 @@ async function signInWith(token: string): Promise<void> {
     const title = `Sign in as ${next}?`;
     if (!(await ask(title, consequences, `Stay as ${present}`, `Switch to ${next}`))) return;
   }
-  keepToken(token);
+  await keepToken(token);
 }
 
 async function explainRefusal(): Promise<void> {

@@ -19,7 +19,7 @@ export async function signOut(): Promise<void> {
   const title = "Sign out with unsent edits?";
   if (warning.length > 0 && !(await ask(title, warning, "Stay signed in", "Sign out anyway")))
     return;
-  keepToken(undefined);
+  await keepToken(undefined);
   if (user === undefined) location.reload();
 }
 

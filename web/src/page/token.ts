@@ -1,6 +1,10 @@
 import { Listeners } from "../laptop/listeners";
 import { claimsOf } from "../laptop/token";
+import { readTokenChange, type TokenChange, writeTokenChange } from "./durable-token";
 import { onRememberedElsewhere, recall, remember } from "./preferences";
+
+/** A storage that hangs must not keep anybody from signing in or out. */
+const STORAGE_MILLIS = 2_000;
 
 const listeners = new Listeners();
 /** Kept here too, for a browser whose storage does not work. */
@@ -39,10 +43,38 @@ export function currentUser(): string | undefined {
  * Signs every tab in, or with no token out. A token opens its user's stored stories, so it must be
  * one that a node has made or accepted.
  */
-export function keepToken(accepted: string | undefined): void {
-  token = accepted;
+export async function keepToken(accepted: string | undefined): Promise<void> {
+  const change = { token: accepted, serial: Math.max(Date.now(), rememberedSerial() + 1) };
+  // On disk first, so that no tab shows a change that a crash could undo.
+  await waitBriefly(writeTokenChange(change));
+  apply(change);
+}
+
+/** Makes the last sign-in or sign-out again, if a crash has taken it from local storage. */
+export function recoverToken(): Promise<void> {
+  return waitBriefly(
+    readTokenChange().then((last) => {
+      if (last !== undefined && last.serial > rememberedSerial()) apply(last);
+    }),
+  );
+}
+
+function apply(change: TokenChange): void {
+  token = change.token;
   remember("token", token);
+  remember("token-serial", String(change.serial));
   listeners.tell();
+}
+
+function rememberedSerial(): number {
+  return Number(recall("token-serial")) || 0;
+}
+
+function waitBriefly(work: Promise<void>): Promise<void> {
+  return new Promise((goOn) => {
+    setTimeout(goOn, STORAGE_MILLIS);
+    work.then(goOn, () => goOn());
+  });
 }
 
 /** Calls `listener` on a sign-in or a sign-out, in this tab or another. */

@@ -356,7 +356,7 @@ test("an editor who loses the role while offline still gets her words saved, and
   await ana.button("Checked").click();
   await replace(ana, "gilty", "guilty");
   await ana.says("Offline, 13 edits on this laptop");
-  await ana.page.evaluate(() => localStorage.clear());
+  await ana.page.evaluate(() => localStorage.removeItem("quillhouse.token"));
   await ana.page.close();
 
   const [asReporter] = cluster.tokens(["ana"], "--role", "reporter");

@@ -99,11 +99,7 @@ test("a crash of the whole browser loses nothing that was said to be on this lap
   await before.type("Verdict at noon");
   await before.says("Offline, 15 edits on this laptop");
 
-  const system = await doomed.context.browser()?.newBrowserCDPSession();
-  const processes = (await system?.send("SystemInfo.getProcessInfo"))?.processInfo ?? [];
-  const gone = doomed.context.waitForEvent("close");
-  for (const { id } of processes) process.kill(id, "SIGKILL");
-  await gone;
+  await doomed.crash();
 
   const after = await (await Machine.start({}, profile)).open(tokenOf("ana"));
   await after.shows("Verdict at noon");

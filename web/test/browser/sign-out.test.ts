@@ -1,6 +1,15 @@
+import { join } from "node:path";
 import { expect, test } from "vitest";
 import { expectNothingFromAxe } from "./support/accessibility";
-import { arrive, cluster, expectRefusal, savedText, story, tokenOf } from "./support/fixtures";
+import {
+  arrive,
+  cluster,
+  expectRefusal,
+  Machine,
+  savedText,
+  story,
+  tokenOf,
+} from "./support/fixtures";
 import type { Tab } from "./support/tab";
 
 const desk = cluster.node(0).url;
@@ -102,4 +111,39 @@ test("signing out with unsent edits asks first, and they are sent at her next si
   ana.proxy.mend();
   await ana.machine.visit(`${desk}/#token=${tokenOf("ana")}`);
   await expect.poll(savedText).toBe("Unsent");
+});
+
+test("a browser that crashes just after a sign-in shows her words offline", async () => {
+  const profile = join(cluster.dir, "..", story);
+  const doomed = await Machine.start({}, profile);
+  const before = await doomed.open(tokenOf("ana"));
+  await before.says("Nothing written");
+  await before.readyForOffline();
+  doomed.proxy.cut();
+  await before.type("Noon");
+  await before.says("Offline, 4 edits on this laptop");
+
+  await doomed.crash();
+
+  const restarted = await Machine.start({}, profile);
+  restarted.proxy.cut();
+  const after = await restarted.visit(`${desk}/stories/${story}`);
+  await after.shows("Noon");
+});
+
+test("a browser that crashes just after a sign-out comes back signed out", async () => {
+  const profile = join(cluster.dir, "..", story);
+  const yesterday = await Machine.start({}, profile);
+  await yesterday.open(tokenOf("ana"));
+  await yesterday.context.close();
+  const doomed = await Machine.start({}, profile);
+  const before = await doomed.visit(desk);
+  await before.button("Sign out").click();
+  await before.page.getByText("Sign in to the desk").waitFor();
+
+  await doomed.crash();
+
+  const after = await (await Machine.start({}, profile)).visit(desk);
+  await after.page.getByText("Sign in to the desk").waitFor();
+  expect(await storedToken(after)).toBeUndefined();
 });

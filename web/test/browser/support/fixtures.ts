@@ -48,6 +48,15 @@ export class Machine {
     return new Machine(await chromium.launchPersistentContext(profile, persistent), proxy);
   }
 
+  /** Kills every process of a browser that has a profile. */
+  async crash(): Promise<void> {
+    const system = await this.context.browser()?.newBrowserCDPSession();
+    const processes = (await system?.send("SystemInfo.getProcessInfo"))?.processInfo ?? [];
+    const gone = this.context.waitForEvent("close");
+    for (const { id } of processes) process.kill(id, "SIGKILL");
+    await gone;
+  }
+
   async visit(url: string): Promise<Tab> {
     const tab = new Tab(await this.context.newPage());
     await tab.page.goto(url);

@@ -1,0 +1,18 @@
+# A crash of the browser undid a sign-out, or a sign-in
+
+**How it showed.** Chromium was killed just after the page had said "Sign in to the desk". It came back
+signed in, so the next person at a shared laptop could write and sign off as the last. Killed just
+after a sign-in, it came back signed out. Offline it then could not show the edits that it had said
+were on this laptop.
+
+**Cause.** The token was only in local storage, which browsers write to disk seconds later.
+
+**Fix.** Each sign-in and sign-out is first written to IndexedDB with strict durability, with a serial
+number. A page that starts takes that record if it is later than the one in local storage. The
+independent check no longer waits for the token to reach the disk before it kills a browser.
+
+**Test.** The two tests of a crash in `sign-out.test.ts`. Both failed without the fix. Firefox was not killed.
+
+**Cost.** One more database, `quillhouse.sign-in`, one read of it for each page, and one fsync for each
+sign-in or sign-out (not measured). If IndexedDB fails, or takes over 2 s, the page goes on with local
+storage alone, and a crash can then still undo the change.

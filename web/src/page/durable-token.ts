@@ -1,0 +1,42 @@
+/**
+ * A second copy of the last sign-in or sign-out, which outlives a crash. Tabs share the token
+ * through local storage, but browsers write that to disk seconds later. IndexedDB can be told to
+ * write at once.
+ */
+
+const DATABASE = "quillhouse.sign-in";
+const STORE = "changes";
+const KEY = "last";
+
+export interface TokenChange {
+  /** Missing after a sign-out. */
+  token: string | undefined;
+  /** Higher for a later change. */
+  serial: number;
+}
+
+export function readTokenChange(): Promise<TokenChange | undefined> {
+  return transact("readonly", (store) => store.get(KEY));
+}
+
+export async function writeTokenChange(change: TokenChange): Promise<void> {
+  await transact("readwrite", (store) => store.put(change, KEY));
+}
+
+async function transact<T>(
+  mode: IDBTransactionMode,
+  ask: (store: IDBObjectStore) => IDBRequest<T>,
+): Promise<T> {
+  const database = await new Promise<IDBDatabase>((resolve, reject) => {
+    const opening = indexedDB.open(DATABASE, 1);
+    opening.onupgradeneeded = () => opening.result.createObjectStore(STORE);
+    opening.onerror = () => reject(opening.error);
+    opening.onsuccess = () => resolve(opening.result);
+  });
+  return new Promise<T>((resolve, reject) => {
+    const transaction = database.transaction(STORE, mode, { durability: "strict" });
+    const request = ask(transaction.objectStore(STORE));
+    transaction.oncomplete = () => resolve(request.result);
+    transaction.onabort = () => reject(transaction.error);
+  }).finally(() => database.close());
+}
