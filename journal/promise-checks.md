@@ -200,7 +200,8 @@ a second in the calm round, and all 2,641 refusals were retryable.
 - Six of 3,153 sign-offs were named in `tooLate`. Four went to every customer, and two to nobody, which
   the frozen promise allows. Nodes now vote on such a sign-off, so **the judge no longer allows it**.
 - A dead node's shards took 72 s to move, with `--replace-after 20s`. It hosted ZooKeeper. When a second
-  host restarted, the move stopped, and the whole wait began again. Promise 15 names no time.
+  host restarted, the move stopped, and the whole wait began again. Promise 15 names no time, but
+  [it was a bug](bug-restarts-put-off-a-replacement.md).
 
 ## Browsers, sign-ins, clocks, disks and upgrades
 

@@ -30,7 +30,9 @@ final class ShardMover {
   record Join(int shard, String replacing) {}
 
   /// What the node knew at one moment.
-  record View(List<ShardStatus> shards, Set<String> reachable) {}
+  ///
+  /// @param longAbsent the nodes that this one has itself missed for the whole of Helix's wait
+  record View(List<ShardStatus> shards, Set<String> reachable, Set<String> longAbsent) {}
 
   private final Member self;
   private final Shards shards;
@@ -44,8 +46,9 @@ final class ShardMover {
   private Triples triples = new Triples(Map.of());
 
   /// @param standInFromMillis until then this node takes only shards that would be its own if every
-  ///   node were alive. After a night's shutdown, or the loss of a rack, Helix's wait has run out
-  ///   for everybody, and the first node back would otherwise take all that its rack holds.
+  ///   node were alive, and those of nodes that are long absent. After a night's shutdown, or the
+  ///   loss of a rack, Helix's wait has run out for everybody, and the first node back would
+  ///   otherwise take all that its rack holds.
   ShardMover(Member self, Shards shards, long standInFromMillis) {
     this.self = self;
     this.shards = shards;
@@ -96,7 +99,8 @@ final class ShardMover {
       return Optional.empty();
     }
     boolean standsIn = !belongsOn.get(shard).contains(self);
-    if (!triples.numbers().containsKey(self) || (standsIn && nowMillis < standInFromMillis)) {
+    boolean mustWait = standsIn && nowMillis < standInFromMillis;
+    if (!triples.numbers().containsKey(self)) {
       return Optional.empty();
     }
     List<String> homes = placement.names();
@@ -112,6 +116,7 @@ final class ShardMover {
                 .filter(home -> !assigned.contains(home))
                 .min(Comparator.comparing(view.reachable()::contains)))
         .filter(home -> !standsIn || needsStandIn(home, roster, view))
+        .filter(home -> !mustWait || view.longAbsent().contains(home))
         .filter(
             home -> homes.stream().allMatch(h -> h.equals(home) || view.reachable().contains(h)));
   }

@@ -23,6 +23,7 @@ class ShardMoverTest {
   private static final List<Member> FOUNDERS = members("a1", "a2", "b1", "b2", "c1");
 
   private final List<Placement> placements = new ArrayList<>(Placement.first(SHARDS, FOUNDERS));
+  private final Absences absences = new Absences();
   private Roster roster = rosterOf(FOUNDERS, Standing.SERVING);
   private List<Member> alive = FOUNDERS;
   private List<Member> notYetInHelix = List.of();
@@ -52,6 +53,39 @@ class ShardMoverTest {
 
     assertThat(step(mover, member("a2"), WAIT_MILLIS - 1)).isEmpty();
     assertThat(step(mover, member("a2"), WAIT_MILLIS)).isNotEmpty();
+  }
+
+  @Test
+  void sessionsThatKeepBreakingDoNotPutOffAReplacement() {
+    alive = members("a2", "b1", "b2", "c1");
+    miss("a1", true, 0, 40_000);
+    miss("a1", false, 40_000, 50_000);
+    miss("a1", true, 50_000, 65_000);
+    var inSecondSession = new ShardMover(member("a2"), SHARDS, 50_000 + WAIT_MILLIS);
+    assertThat(step(inSecondSession, member("a2"), 65_000)).isEmpty();
+
+    miss("a1", true, 65_000, 75_000);
+
+    assertThat(step(inSecondSession, member("a2"), 75_000)).isNotEmpty();
+  }
+
+  @Test
+  void aNodeThatWasItselfCutOffOrPausedGivesTheOthersTime() {
+    alive = members("a2", "b1", "b2", "c1");
+    miss("a1", false, 0, 100_000);
+    miss("a1", true, 200_000, 201_000);
+
+    var mover = new ShardMover(member("a2"), SHARDS, 200_000 + WAIT_MILLIS);
+    assertThat(step(mover, member("a2"), 201_000)).isEmpty();
+  }
+
+  @Test
+  void aNodeThatAnsweredInBetweenIsGivenTheWholeWaitAgain() {
+    miss("a1", true, 0, 100_000);
+    absences.observe(List.of(), false, 100_000);
+    miss("a1", true, 101_000, 110_000);
+
+    assertThat(absences.longerThan(WAIT_MILLIS)).isEmpty();
   }
 
   @Test
@@ -103,13 +137,21 @@ class ShardMoverTest {
     }
   }
 
+  private void miss(String name, boolean isJoined, long fromMillis, long toMillis) {
+    for (long millis = fromMillis; millis < toMillis; millis += 1_000) {
+      absences.observe(List.of(name), isJoined, millis);
+    }
+  }
+
   private List<Join> step(ShardMover mover, Member self, long nowMillis) {
     List<ShardStatus> shards =
         placements.stream()
             .map(it -> new ShardStatus(it, it.hasHome(self.name()), false, true, true))
             .toList();
     var reachable = Stream.concat(alive.stream(), notYetInHelix.stream());
-    var view = new ShardMover.View(shards, reachable.map(Member::name).collect(toSet()));
+    var view =
+        new ShardMover.View(
+            shards, reachable.map(Member::name).collect(toSet()), absences.longerThan(WAIT_MILLIS));
 
     return mover.step(assignment(), roster, view, nowMillis);
   }
