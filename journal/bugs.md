@@ -52,6 +52,7 @@ The README's known issues say which are still open.
 - [A new node at a retired node's address could not be reached](bug-reused-address-could-not-be-reached.md)
 - [A taken ZooKeeper port leaked files and threads](bug-zookeeper-retries-leaked-files.md)
 - [A wiped member of ZooKeeper was slow to rejoin](bug-wiped-zookeeper-member-slow-to-rejoin.md)
+- [Restarts of a ZooKeeper host put off a dead node's replacement for ever](bug-restarts-put-off-a-replacement.md)
 
 ## Callers and quotas
 
@@ -100,6 +101,7 @@ The README's known issues say which are still open.
 - [A backup exited with 0 and lacked every archiving](bug-backup-lacked-every-archiving.md)
 - [A backup could leave a gap in the feed](bug-backup-left-a-gap-in-the-feed.md)
 - [A backup during a fault could take unsaved edits for saved](bug-backup-took-unsaved-edits.md)
+- [`backup` and `archive` could take an emptied disk for a copy](bug-an-emptied-disk-was-read-as-a-copy.md)
 - [One story that was too large to load failed every backup](bug-large-story-failed-every-backup.md)
 - [`cat` waited for ever if its node stopped in the middle of the answer](bug-cat-hung-in-an-answer.md)
 - [Junk in a story's history stops every PUT to it (partly open)](bug-junk-stopped-every-put.md)
@@ -136,6 +138,7 @@ The README's known issues say which are still open.
 - [The top bar's buttons moved under the pointer](bug-top-bar-buttons-moved.md)
 - [Notices said that edits were on the laptop when its storage had failed](bug-notices-said-edits-were-on-the-laptop.md)
 - [A colleague's selection was drawn twice](bug-selection-drawn-twice.md)
+- [A crash of the browser undid a sign-out, or a sign-in](bug-a-crash-undid-a-sign-out.md)
 - [The browser benchmark could wait for ever, and say nothing](bug-browser-benchmark-could-wait-for-ever.md)
 
 ## The client libraries

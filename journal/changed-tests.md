@@ -274,8 +274,9 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 
 | Change | Verdict |
 | --- | --- |
-| Promise 7 needs a match that was answered within 5 s, where 7 s passed if no later poll differed. A sign-off in `tooLate` must reach every customer. | Meant to be stricter. Awaits a second reader. |
-| Embargoes are compared with what nodes' clocks read, since [three rounds](promise-checks.md#browsers-sign-ins-clocks-disks-and-upgrades) set them wrong. | Meant to be the same while clocks are right. Awaits a second reader. |
+| Promise 7 needs a match that was answered within 5 s, where 7 s passed if no later poll differed. A sign-off in `tooLate` must reach every customer. | Second reader: stricter. Every record that failed before still fails, and the closer polls near the limit move no limit. |
+| Embargoes are compared with what nodes' clocks read, since [three rounds](promise-checks.md#browsers-sign-ins-clocks-disks-and-upgrades) set them wrong. | Second reader: with right clocks each of the seven comparisons reduces to the old one, with the same 50 ms. While any clock is past an embargo, a withdrawal is not required to work. That is only in the new rounds, and is promise 19's limit. |
+| The check kills a browser without waiting for its token to reach the disk. `clash-marks.test.ts` removes the token where it cleared local storage, which [no longer signs out](bug-a-crash-undid-a-sign-out.md). `offline.test.ts` has its kill in a fixture. | The first is stricter, and no assertion changed. Awaits a second reader. |
 | `recovery.test.ts` gives `Recovery` a user in place of an author and a time. Its four known bugs are tests with the same assertions, as are those of `remade-edits.test.ts` and `RebaseMarksTest`, which has moved to `sync`. | Awaits a second reader. |
 
 ## The fault run under load

@@ -110,6 +110,8 @@ public record HistoryReader(AdminClient admin, ClusterFile cluster) {
         });
   }
 
+  /// It is empty if the home is not in sync after the read. A node gives whatever its disk has, and
+  /// may have been wiped, given the shard away or moved the story aside since it was chosen.
   private Optional<BackupEntry> diskOf(String home, String story) {
     var batches = new ArrayList<byte[]>();
     var checksum = new CRC32C();
@@ -119,7 +121,8 @@ public record HistoryReader(AdminClient admin, ClusterFile cluster) {
           fetch(admin.request(home + "/api/stories/" + story + "/edits" + query))
               .map(HistoryReader::entryIn);
       if (page.isEmpty() || page.get().batches().isEmpty()) {
-        return page.map(_ -> new BackupEntry(story, batches));
+        return page.filter(_ -> homesInSync(story).contains(home))
+            .map(_ -> new BackupEntry(story, batches));
       }
       page.get().batches().forEach(checksum::update);
       batches.addAll(page.get().batches());

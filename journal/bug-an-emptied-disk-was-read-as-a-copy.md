@@ -1,0 +1,16 @@
+# `backup` and `archive` could take an emptied disk for a copy, and leave out saved words
+
+**How it showed.** A reviewer staged it with stand-ins for the nodes. "Not guilty" was saved on two
+homes, and the third had "Not". No node could load the story, so the commands read the disks. One of
+the two lost the story just before its disk was read. Both commands took "Not", with no error.
+
+**Cause.** They asked once which homes were in sync, and then read the disks one after another, which
+can take minutes. A node gives whatever its disk has. Meanwhile it may have been wiped, given the shard
+away, or moved a damaged copy aside.
+
+**Fix.** A disk counts only if its home is also in sync after the read.
+
+**Test.** `EmptiedHomeTest`. Both of its tests failed without the fix. No test stages it with real nodes.
+
+**Cost.** One more request for each node's status after each disk, which takes 5 s if a node is
+silent. Only a story that no node can load is read in this way.
