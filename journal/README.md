@@ -128,6 +128,7 @@ The [words](#words) that the entries share are at the end.
 | [What the simulator allows](simulator-allowances.md) | Each allowance was removed or has a reason. An operator comes only for a named cause. |
 | [The independent check](independent-check.md) | At 1a04bef and c0786e5 every promise held, in 34 of 36 kinds of fault at full size. |
 | [Checks of the promises](promise-checks.md) | One independent check, repeated, with a row for each run. At dde8ae29 it found promises 7, 15, 19 and 25 broken. |
+| [The attacks, run again](attacks-run-again.md) | All 21 failed to harm f1555088. Of three earlier fixes that were attacked too, one broke. |
 | [The suite](suite.md) | It passes on two cores, in 28.5 minutes. We had hoped for 15. |
 | [Bugs](bugs.md) | Every bug in code that was thought finished, and what found it. |
 | [What the fixes cost](cost-of-the-fixes.md) | Typing and saving cost the same as at dde8ae29, at three tenths of the full size. |
