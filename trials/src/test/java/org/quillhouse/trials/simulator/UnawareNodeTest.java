@@ -2,7 +2,6 @@ package org.quillhouse.trials.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,11 +16,6 @@ import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 class UnawareNodeTest {
   private final UncheckedCluster cluster = new UncheckedCluster(6, 64 << 20);
   private final Server server = cluster.servers.getFirst();
-
-  @BeforeEach
-  void actAsRealNodes() {
-    cluster.learnsFromPeers = true;
-  }
 
   @Test
   void aNodeThatIsCutOffTakesNothingAndTheWordsAreSavedAfterTheHeal() {
@@ -78,6 +72,56 @@ class UnawareNodeTest {
     }
 
     assertThat(ana.refusals).isEmpty();
+  }
+
+  @Test
+  void nobodyIsRefusedByANodeThatWasOnlySlow() {
+    Laptop ana = cluster.laptop("ana", server, true);
+    OpenStory story = openAndSave(ana, "verdict");
+    server.process().pause();
+    cluster.pass(Authenticator.MAX_NEWS_AGE_MILLIS);
+
+    story.insert(0, "Not ");
+    cluster.pass(100);
+    server.process().resume();
+
+    assertThat(cluster.millisUntil(() -> story.unsaved() == 0)).isLessThan(1_000);
+    assertThat(ana.refusals).isEmpty();
+  }
+
+  /// As when pings queue behind a refill.
+  @Test
+  void editsAreSavedThoughEveryPingTakesOverTwoSeconds() {
+    Laptop ana = cluster.laptop("ana", server, true);
+    OpenStory story = openAndSave(ana, "verdict");
+    for (int millis = 100; millis <= 1_200; millis += 100) {
+      cluster.delayBetweenServers(millis);
+      cluster.pass(1_000);
+    }
+
+    story.insert(0, "Not ");
+
+    assertThat(cluster.millisUntil(() -> story.unsaved() == 0)).isLessThan(10_000);
+    assertThat(ana.refusals).isEmpty();
+  }
+
+  @Test
+  void whatWaitedGoesWithARevokedUsersConnection() {
+    OpenStory story = openAndSave(cluster.laptop("mallory", server, true), "verdict");
+    Runnable heal = cluster.cutOff(server);
+    cluster.pass(Authenticator.MAX_NEWS_AGE_MILLIS);
+    story.insert(0, "Not ");
+    cluster.pass(100);
+    assertThat(server.node.meter(Meter.HELD_BYTES)).isPositive();
+
+    cluster.revoked.add("mallory");
+    server.node.recheckTokens();
+    heal.run();
+    cluster.pass(10_000);
+
+    assertThat(server.node.meter(Meter.HELD_BYTES)).isZero();
+    assertThat(cluster.laptop("ana", server, true).open("verdict").replica().text())
+        .isEqualTo("guilty");
   }
 
   private OpenStory openAndSave(Laptop laptop, String id) {

@@ -3,9 +3,11 @@ package org.quillhouse.trials.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -48,8 +50,7 @@ final class UncheckedCluster {
   /// How long each read or write of a node's disk takes.
   int diskMillis = 2;
 
-  /// Whether the nodes act as if only other nodes could tell them of a revocation, as real ones do.
-  boolean learnsFromPeers;
+  final Set<String> revoked = new HashSet<>();
 
   private final EventQueue time = new EventQueue(null);
   private final SeededRandom random = new SeededRandom(1);
@@ -113,6 +114,10 @@ final class UncheckedCluster {
     var cuts = List.of(new SimNetwork.Cut(alone, others), new SimNetwork.Cut(others, alone));
     cuts.forEach(network::cut);
     return () -> cuts.forEach(network::mend);
+  }
+
+  void delayBetweenServers(int millis) {
+    network.delayBetweenServers(millis);
   }
 
   /// A laptop that knows `server` first.
@@ -254,12 +259,14 @@ final class UncheckedCluster {
   private final class EverybodyIsAnEditor implements Authenticator {
     @Override
     public Verdict check(String user) {
-      return new Pass(user, UserRole.EDITOR, Long.MAX_VALUE);
+      return revoked.contains(user)
+          ? new TurnedDown("revoked")
+          : new Pass(user, UserRole.EDITOR, Long.MAX_VALUE);
     }
 
     @Override
     public boolean learnsFromPeers() {
-      return learnsFromPeers;
+      return true;
     }
   }
 

@@ -101,11 +101,10 @@ public final class Peers {
         .anyMatch(peer -> peer.wasReachedLately() && !peer.rack().equals(self.rack()));
   }
 
-  /// Whether this node has all that some node of another rack had sent it `millis` ago.
-  public boolean hasNewsOfAnotherRackWithin(long millis) {
-    long sinceMillis = context.clock().nowMillis() - millis;
+  /// Whether this node has all that some node of another rack had sent it by `millis`.
+  public boolean hasNewsOfAnotherRackAsOf(long millis) {
     for (Peer peer : peers.values()) {
-      if (peer.answeredAsOfMillis() >= sinceMillis && !peer.rack().equals(self.rack())) {
+      if (peer.answeredAsOfMillis() >= millis && !peer.rack().equals(self.rack())) {
         return true;
       }
     }

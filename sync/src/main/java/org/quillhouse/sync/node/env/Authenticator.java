@@ -16,7 +16,7 @@ public interface Authenticator {
   Verdict check(String token);
 
   /// Whether it learns of revocations only by the node's connections to other nodes. A node then
-  /// takes edits from laptops only while its news from another rack is recent (R9).
+  /// takes a laptop's edit only with news from another rack that is nearly as recent (R9).
   default boolean learnsFromPeers() {
     return false;
   }

@@ -27,7 +27,7 @@ import org.quillhouse.sync.quota.Limit;
 
 /// The servers, and what Helix and the operator would know of them: who is a member, and where each
 /// shard should be.
-public final class SimCluster {
+public final class SimCluster implements Authenticator {
   public static final List<String> RACKS = List.of("a", "b", "c");
 
   public record Unsettled(int shard, String why) {}
@@ -39,6 +39,10 @@ public final class SimCluster {
 
   /// Users whose tokens are turned down for the time being.
   public final Set<String> revoked = new HashSet<>();
+
+  /// A real node takes edits for only 2 s after a cut (R9). A scripted scene need not hurry to give
+  /// it those. Random runs turn this off.
+  public boolean loneNodesTakeEdits = true;
 
   private final World world;
   private final long checksumKey;
@@ -252,10 +256,16 @@ public final class SimCluster {
   }
 
   /// A token is its user's name.
-  Authenticator.Verdict checkToken(String token) {
+  @Override
+  public Verdict check(String token) {
     return revoked.contains(token)
         ? new Authenticator.TurnedDown("revoked")
         : new Authenticator.Pass(token, UserRole.EDITOR, Long.MAX_VALUE);
+  }
+
+  @Override
+  public boolean learnsFromPeers() {
+    return !loneNodesTakeEdits;
   }
 
   private Stream<Placement> everyPlacement(int shard) {

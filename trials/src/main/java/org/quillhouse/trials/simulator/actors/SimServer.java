@@ -154,7 +154,7 @@ public final class SimServer {
                 random.fork(),
                 disk,
                 world.network.networkOf(process),
-                world.cluster::checkToken,
+                world.cluster,
                 (expected, next, holds) -> {
                   onProposed(next, nodeProcess.node());
                   placementStore.compareAndSet(expected, next, holds);

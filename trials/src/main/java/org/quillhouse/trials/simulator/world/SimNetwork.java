@@ -26,6 +26,7 @@ public final class SimNetwork {
   private final Map<String, SimHost> hosts = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
   private int stallOneIn;
+  private long serverDelayMicros;
   long messagesSent;
 
   public SimNetwork(EventQueue time, SeededRandom random) {
@@ -60,6 +61,11 @@ public final class SimNetwork {
     stallOneIn = oneIn;
   }
 
+  /// Adds this to the time that every packet takes from one server to another.
+  public void delayBetweenServers(int millis) {
+    serverDelayMicros = millis * EventQueue.MILLI;
+  }
+
   boolean carries(SimHost from, SimHost to) {
     for (Cut cut : cuts) {
       if (cut.from().contains(from) && cut.to().contains(to)) {
@@ -73,6 +79,7 @@ public final class SimNetwork {
     int usual = from.latencyMicros + to.latencyMicros;
     boolean lost = stallOneIn > 0 && random.oneIn(stallOneIn);
     return usual
+        + (from.isLaptop || to.isLaptop ? 0 : serverDelayMicros)
         + random.nextInt(usual)
         + (lost ? random.scaled(5, MAX_STALL_MILLIS) * EventQueue.MILLI : 0);
   }
