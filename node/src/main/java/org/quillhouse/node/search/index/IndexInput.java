@@ -8,12 +8,14 @@ import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.text.TextSnapshot;
 
 /// A story as the desk reads it off this node's disk: with all that is durable there, which for a
 /// moment may be more than is saved.
 ///
 /// @param typedAtMillis when its latest burst began, by its author's clock
 /// @param buildBytes the memory that building all of it would take, as a measure of the work
+/// @param isCut whether the text and the fields are those of only its first edits
 record IndexInput(
     String id,
     Map<String, String> fields,
@@ -21,10 +23,12 @@ record IndexInput(
     String text,
     Set<String> writers,
     long typedAtMillis,
-    long buildBytes) {
+    long buildBytes,
+    boolean isCut) {
 
-  /// A text is read only as far as fits in this: with the usual heap, several million characters.
-  private static final long MAX_BUILD_BYTES = Runtime.getRuntime().maxMemory() / 6;
+  /// The largest history that the indexer builds for itself. With the usual heap, that is about 20
+  /// million characters, or most of a million separately typed pieces.
+  static final long MAX_BUILD_BYTES = Runtime.getRuntime().maxMemory() / 6;
 
   /// What Lucene holds for each different word of a document, until all of it is indexed. The
   /// letters themselves are counted with the text.
@@ -37,6 +41,7 @@ record IndexInput(
   private static final int MIN_BUILD_BYTES_PER_WORD = 8;
 
   private static final int MEMORY_RETRY_MILLIS = 1_000;
+  private static final int TRIES_FOR_A_COPY = 3;
   private static final int MAX_FIELD_CHARS = 300;
 
   /// A burst lasts ten seconds. The rest is for a laptop's clock and line.
@@ -48,10 +53,30 @@ record IndexInput(
 
   /// Waits, if need be, until `heapBudget` has room for it. That is room for its history and for
   /// the index's list of its words, so it is kept until `user` returns.
-  static void read(String id, RocksDisk disk, HeapBudget heapBudget, User user)
+  ///
+  /// A history of over `maxBuildBytes` is taken from `savedTexts` instead, or failing that is cut.
+  static void read(
+      String id,
+      RocksDisk disk,
+      HeapBudget heapBudget,
+      long maxBuildBytes,
+      SavedTexts savedTexts,
+      User user)
       throws IOException, InterruptedException {
     StoryScan scan =
-        disk.readNow(DiskLayout.storyPrefix(id), all -> new StoryScan(all, MAX_BUILD_BYTES));
+        disk.readNow(DiskLayout.storyPrefix(id), all -> new StoryScan(all, maxBuildBytes));
+    for (int tries = 0; scan.isCut() && tries < TRIES_FOR_A_COPY; tries++) {
+      TextSnapshot copy = savedTexts.of(id).filter(scan::isCoveredBy).orElse(null);
+      long bytes = copy == null ? 0 : bytesToIndex(copy.bytesToRead());
+      if (copy != null && heapBudget.tryBorrow(bytes)) {
+        try {
+          user.use(scan.withTextOf(id, copy));
+          return;
+        } finally {
+          heapBudget.giveBack(bytes);
+        }
+      }
+    }
     long bytes = bytesToIndex(scan.bytesToBuild());
     while (!heapBudget.tryBorrow(bytes)) {
       Thread.sleep(MEMORY_RETRY_MILLIS);

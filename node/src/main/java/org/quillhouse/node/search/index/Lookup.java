@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.node.search.index.PendingChanges.Change;
@@ -120,6 +121,7 @@ public final class Lookup implements AutoCloseable {
     // Before the index is searched, since a story passes from the changes to the index.
     Map<String, Change> unread = unread(caughtUpAt);
     BitSet covered = covered(caughtUpAt, unread);
+    List<StorySummary> cut = index.cutStories(query);
     var others = (BitSet) asked.clone();
     others.andNot(covered);
     StoryIndex.Found sure = latestIn(covered, stored, index);
@@ -135,6 +137,10 @@ public final class Lookup implements AutoCloseable {
       }
       summaries.add(story == null ? row : row.withWordsOf(story.summary(0)));
     }
+    // Before and after, since the indexer may have cut a story meanwhile, or read all of it.
+    Stream.concat(cut.stream(), index.cutStories(query).stream())
+        .filter(story -> mayMislead(story, sure.summaries()))
+        .forEach(story -> covered.clear(shards.of(story.id())));
     summaries.addAll(latestIn(others, stored, index).summaries());
     return new Answer(summaries, sure.complete() ? covered : new BitSet());
   }
@@ -172,6 +178,13 @@ public final class Lookup implements AutoCloseable {
         .filter(this::mayChangeMatches)
         .forEach(change -> covered.clear(shards.of(change.story())));
     return covered;
+  }
+
+  /// Whether a story whose words and fields are not all known is among `rows`, or might belong.
+  private boolean mayMislead(StorySummary cut, List<StorySummary> rows) {
+    return query.hasWords() || query.urgency() > 0
+        ? isListed.test(cut.withUrgency(query.urgency()))
+        : rows.stream().anyMatch(row -> row.id().equals(cut.id()));
   }
 
   private boolean mayChangeMatches(Change change) {

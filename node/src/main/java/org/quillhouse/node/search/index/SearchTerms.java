@@ -31,7 +31,7 @@ final class SearchTerms {
   static final String FIELD = "words";
 
   /// An index that was made by another version of these rules is built again.
-  static final String VERSION = "3";
+  static final String VERSION = "4";
 
   static final Analyzer ANALYZER = analyzer();
 

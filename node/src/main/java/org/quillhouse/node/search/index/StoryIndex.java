@@ -74,6 +74,7 @@ import org.quillhouse.sync.StoryState;
 public final class StoryIndex implements Closeable {
   private static final String ID = "id";
   private static final Term PART = new Term("kind", "part");
+  private static final Term CUT = new Term("kind", "cut");
   private static final String SHARD = "shard";
   private static final String DIGEST = "digest";
   private static final String CHANGED = "changed";
@@ -197,6 +198,9 @@ public final class StoryIndex implements Closeable {
     Stream.of(summary.id(), summary.slug(), summary.headline(), summary.byline(), summary.urgency())
         .forEach(value -> document.add(new StoredField(SUMMARY, value)));
     document.add(new StoredField(TEXT, SearchTerms.beginning(story.text(), KEPT_CHARS)));
+    if (story.isCut()) {
+      document.add(new StringField(CUT.field(), CUT.text(), Field.Store.NO));
+    }
     var tooLong = new ArrayList<String>();
     int room = maxWords;
     for (String text : searchedTextsOf(story)) {
@@ -260,23 +264,39 @@ public final class StoryIndex implements Closeable {
     return digestsOf(new Term(ID, story)).containsValue(digest);
   }
 
+  Map<String, Long> digestsOfCutStories() throws IOException {
+    return digestsOf(CUT);
+  }
+
+  /// The stories that were [cut][IndexInput#isCut], and have the writer and the state that are
+  /// asked for. Their words and urgency are not known.
+  List<StorySummary> cutStories(SearchQuery question) throws IOException {
+    IndexSearcher searcher = searchers.acquire();
+    try {
+      var summaries = new ArrayList<StorySummary>();
+      int count = searcher.getIndexReader().docFreq(CUT);
+      if (count > 0) {
+        Query query = byWriterAndState(question).add(new TermQuery(CUT), Occur.FILTER).build();
+        for (ScoreDoc hit : searcher.search(query, count, LATEST_FIRST).scoreDocs) {
+          summaries.add(summaryOf(searcher.storedFields().document(hit.doc), (FieldDoc) hit, null));
+        }
+      }
+      return summaries;
+    } finally {
+      searchers.release(searcher);
+    }
+  }
+
   /// Looks in all shards but `unwanted`, of which there are mostly none.
   ///
   /// @param isListed says which of the matches count, by what the index does not know
   public Found find(SearchQuery question, List<Integer> unwanted, Predicate<StorySummary> isListed)
       throws IOException {
     BooleanQuery words = SearchTerms.queryFor(question.words());
-    var query = new BooleanQuery.Builder().add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
-    query.add(new TermQuery(PART), Occur.MUST_NOT);
+    BooleanQuery.Builder query = byWriterAndState(question);
     if (!unwanted.isEmpty()) {
       var names = unwanted.stream().map(shard -> new BytesRef(shard.toString())).toList();
       query.add(new TermInSetQuery(SHARD, names), Occur.MUST_NOT);
-    }
-    if (!question.writer().isEmpty()) {
-      query.add(new TermQuery(new Term(WRITER, question.writer())), Occur.FILTER);
-    }
-    if (question.state() != null) {
-      query.add(new TermQuery(new Term(STATE, question.state().name())), Occur.FILTER);
     }
     if (question.urgency() > 0) {
       var urgencies = question.urgencies().stream().map(BytesRef::new).toList();
@@ -312,6 +332,18 @@ public final class StoryIndex implements Closeable {
     } finally {
       searchers.release(shared);
     }
+  }
+
+  private static BooleanQuery.Builder byWriterAndState(SearchQuery question) {
+    var query = new BooleanQuery.Builder().add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
+    query.add(new TermQuery(PART), Occur.MUST_NOT);
+    if (!question.writer().isEmpty()) {
+      query.add(new TermQuery(new Term(WRITER, question.writer())), Occur.FILTER);
+    }
+    if (question.state() != null) {
+      query.add(new TermQuery(new Term(STATE, question.state().name())), Occur.FILTER);
+    }
+    return query;
   }
 
   /// Lets each word or phrase be in a story's own document or in any of its parts.

@@ -1,28 +1,35 @@
 package org.quillhouse.node.search.index;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Version;
 
 /// One pass over a story on disk, off the core's thread. Text and fields need a history, so they
-/// come only from the first batches, as many as fit in memory. The state, the writers and the time
-/// need none and come from all, or the desk would never hear that a very large story is ready.
+/// come from another copy, or only from the first batches, as many as fit in memory. The state, the
+/// writers and the time need none and come from all, or the desk would never hear that a very large
+/// story is ready.
 final class StoryScan {
   private final List<byte[]> kept = new ArrayList<>();
   private final Set<String> writers = new HashSet<>();
   private final StoryState.Reader states = new StoryState.Reader();
+  private final Map<Author, Integer> ends = new HashMap<>();
+  private boolean hasNotedKept;
   private long typedAtSeconds;
   private long keptBytes;
   private long allBytes;
@@ -63,23 +70,53 @@ final class StoryScan {
     return keptBytes;
   }
 
+  /// Whether [#build] leaves out some edits.
+  boolean isCut() {
+    return keptBytes < allBytes;
+  }
+
+  /// Whether `copy` has every edit that is on the disk. One that it lacks may be saved later, with
+  /// no further write to tell of that.
+  boolean isCoveredBy(TextSnapshot copy) {
+    if (!hasNotedKept) {
+      noteKept(_ -> {});
+    }
+    return copy.version().covers(Version.of(ends));
+  }
+
   IndexInput build(String id) {
     var history = new History();
-    for (byte[] batch : kept) {
-      for (Edit edit : Batch.decode(batch, Integer.MAX_VALUE)) {
-        history.apply(edit);
-        note(edit);
-      }
-    }
-    TextSnapshot story = TextSnapshot.of(history);
+    noteKept(history::apply);
+    return inputOf(id, TextSnapshot.of(history), isCut());
+  }
+
+  /// @param copy of which [#isCoveredBy] is true
+  IndexInput withTextOf(String id, TextSnapshot copy) {
+    return inputOf(id, copy, false);
+  }
+
+  private IndexInput inputOf(String id, TextSnapshot story, boolean isCut) {
     String text = story.text();
     Map<String, String> fields = story.fields();
     return new IndexInput(
-        id, fields, states.state(), text, writers, typedAtSeconds * 1000, allBytes);
+        id, fields, states.state(), text, writers, typedAtSeconds * 1000, allBytes, isCut);
+  }
+
+  private void noteKept(Consumer<Edit> also) {
+    for (byte[] batch : kept) {
+      for (Edit edit : Batch.decode(batch, Integer.MAX_VALUE)) {
+        also.accept(edit);
+        if (!hasNotedKept) {
+          note(edit);
+        }
+      }
+    }
+    hasNotedKept = true;
   }
 
   private void note(Edit edit) {
     states.add(edit);
+    ends.merge(edit.author(), edit.end(), Math::max);
     CausalStamp stamp = edit.stamp();
     if (stamp != null) {
       writers.add(edit.author().user());

@@ -63,6 +63,21 @@ public record StorySummary(
         wire);
   }
 
+  StorySummary withUrgency(int value) {
+    return new StorySummary(
+        id,
+        slug,
+        headline,
+        byline,
+        Integer.toString(value),
+        state,
+        excerpt,
+        changedAtMillis,
+        present,
+        presentCount,
+        wire);
+  }
+
   public StorySummary with(List<String> users, List<WireItem.State> states) {
     List<String> some = users.stream().sorted().limit(MAX_PRESENT).toList();
     return new StorySummary(

@@ -30,6 +30,8 @@ import org.quillhouse.text.edit.Author;
 
 /// The indexer's own thread, on a real disk.
 final class IndexerTest {
+  private static final SavedTexts NO_TEXTS = _ -> Optional.empty();
+
   private final AtomicLong setBackMillis = new AtomicLong();
   private final long startNanos = System.nanoTime();
 
@@ -62,7 +64,14 @@ final class IndexerTest {
       var heap = new HeapBudget(1 << 30);
       var indexer =
           new Indexer(
-              dir.resolve("index"), Shards.DEFAULT, disk, watched.changes(), heap, clock, _ -> {});
+              dir.resolve("index"),
+              Shards.DEFAULT,
+              disk,
+              watched.changes(),
+              heap,
+              clock,
+              NO_TEXTS,
+              _ -> {});
       Thread thread = indexer.start();
       try {
         write(watched, 0, "Budget. ");
@@ -97,6 +106,7 @@ final class IndexerTest {
               watched.changes(),
               heap,
               clock,
+              NO_TEXTS,
               reported::add);
       byte[] key = DiskLayout.batch("story", DiskLayout.Section.LOG, 0);
       watched.write(
@@ -147,7 +157,14 @@ final class IndexerTest {
       var heap = new HeapBudget(1 << 30);
       var indexer =
           new Indexer(
-              dir.resolve("index"), Shards.DEFAULT, disk, changes, heap, indexersClock, _ -> {});
+              dir.resolve("index"),
+              Shards.DEFAULT,
+              disk,
+              changes,
+              heap,
+              indexersClock,
+              NO_TEXTS,
+              _ -> {});
       indexer.hurry(Long.MAX_VALUE);
       Thread thread = indexer.start();
       try {

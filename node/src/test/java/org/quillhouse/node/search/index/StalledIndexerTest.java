@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -26,6 +27,7 @@ import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -59,10 +61,7 @@ final class StalledIndexerTest implements Clock {
 
     write("verdict", story -> story.insert(ANA, 0, "Guilty.", 0));
     write("verdict", story -> story.setField(ANA, "slug", "CONVICTED", 0));
-    long digest = Objects.requireNonNull(changes.of("verdict")).digest();
-    IndexInput.read("verdict", disk, heap, it -> index.put(it, it.summary(0), digest));
-    index.refresh();
-    changes.onRead("verdict", new PendingChanges.Reading(digest, 0, 0, 0, null, Set.of()));
+    indexVerdict(IndexInput.MAX_BUILD_BYTES, _ -> Optional.empty());
     nowMillis += 1_000;
   }
 
@@ -121,6 +120,48 @@ final class StalledIndexerTest implements Clock {
     write("transcript", story -> story.insert(ANA, 0, "Order. ".repeat(200_000), 1));
 
     assertThat(ask(PLAIN_LIST).covered().get(SHARDS.of("transcript"))).isFalse();
+  }
+
+  @Test
+  void aStoryThatIsTooLargeToBuildIsReadFromTheNodesCopy() throws Exception {
+    write("verdict", story -> story.insert(ANA, 7, " Acquitted.", 1));
+
+    indexVerdict(1, id -> Optional.of(copyOf(id)));
+
+    assertThat(idsFor(new SearchQuery("acquitted", "", null, 0, 10))).containsExactly("verdict");
+    assertThat(wholeAnswerTo(PLAIN_LIST).getFirst().slug()).isEqualTo("CONVICTED");
+    assertThat(heap.tryBorrow(HEAP_BYTES / 4 * 3)).as("all memory is given back").isTrue();
+  }
+
+  @Test
+  void withNoCopyOfAllOfItOnlyTheAnswersThatItMayBelongInArePartial() throws Exception {
+    TextSnapshot earlier = copyOf("verdict");
+    write("verdict", story -> story.insert(ANA, 7, " Acquitted.", 1));
+
+    indexVerdict(1, _ -> Optional.of(earlier));
+
+    for (SearchQuery query :
+        List.of(
+            PLAIN_LIST,
+            new SearchQuery("acquitted", "", null, 0, 10),
+            new SearchQuery("", "", null, 2, 10))) {
+      assertThat(ask(query).covered().get(SHARDS.of("verdict"))).as("%s", query).isFalse();
+    }
+    assertThat(idsFor(new SearchQuery("acquitted", "ben", null, 0, 10))).isEmpty();
+    assertThat(idsFor(new SearchQuery("acquitted", "", StoryState.READY, 0, 10))).isEmpty();
+  }
+
+  private TextSnapshot copyOf(String story) {
+    return TextSnapshot.of(Objects.requireNonNull(replicas.get(story)).history());
+  }
+
+  private void indexVerdict(long maxBuildBytes, SavedTexts texts)
+      throws IOException, InterruptedException {
+    long digest = Objects.requireNonNull(changes.of("verdict")).digest();
+    IndexInput.read(
+        "verdict", disk, heap, maxBuildBytes, texts, it -> index.put(it, it.summary(0), digest));
+    index.refresh();
+    changes.onRead("verdict", new PendingChanges.Reading(digest, 0, 0, 0, null, Set.of()));
   }
 
   private List<String> idsFor(SearchQuery query) throws IOException {

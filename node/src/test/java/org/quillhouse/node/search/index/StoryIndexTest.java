@@ -100,7 +100,8 @@ final class StoryIndexTest {
   private static void put(StoryIndex index, String id, String headline, String text)
       throws IOException {
     var story =
-        new IndexInput(id, Map.of("headline", headline), StoryState.DRAFT, text, Set.of(), 0, 0);
+        new IndexInput(
+            id, Map.of("headline", headline), StoryState.DRAFT, text, Set.of(), 0, 0, false);
     index.put(story, story.summary(0), 1);
     index.refresh();
   }
