@@ -9,7 +9,11 @@ times a second. A colleague's reads of other big stories timed out.
 has read more than eight big or unloaded stories on a node in ten seconds has a lower `Need` than
 all other reads. A guest tells the homes which need it has.
 
-**Test.** `BigStoriesTest.aFloodOfReadsKeepsNobodyElseFromReading`, with and without guests.
+A second reader got round that with just eight stories, large enough to fill the memory. So each read of
+a story that is not in memory now counts, even if it is the same story.
+
+**Tests.** `BigStoriesTest.aFloodOfReadsKeepsNobodyElseFromReading`, with and without guests, and
+`aFloodOfReadsOfFewStoriesKeepsNobodyElseFromReading`.
 
 **Cost.** The message `Need` is now `Needed`, with a level. When memory is full, an honest script that
 reads many stories also waits for others. Each node counts alone, and a backup is not counted.

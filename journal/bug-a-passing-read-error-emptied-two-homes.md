@@ -13,6 +13,10 @@ fail, covered only some faults.
 **The fix.** `OtherHomes` asks the other nodes first. A node does not answer while it decides, so two
 of them never count on each other.
 
+A second reader found two holes. The node waited only for the files that had failed first, so a fault
+that moved to another file still condemned the store. And a node whose operator moved `store` away, as
+its log advised, exited with an error. `DataFolderTest` has both.
+
 **The tests.** `UnreadableStoresTest`, with real nodes, and `PassingReadErrorTest`.
 
 **The cost.** A node with a bad sector stays down while another home of its shards is down. If two

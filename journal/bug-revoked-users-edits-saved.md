@@ -7,19 +7,20 @@ edit is saved.
 **Cause.** A home writes and votes for an edit while it is alone. An edit does not say which token
 sent it, and a vote cannot be taken back.
 
-**Fix.** A node takes a laptop's edits only if a node in another rack has answered a ping of the last
-2 s. Revocations travel ahead of such answers. The time counts from the ping and not from the answer,
+**Fix.** A node takes a laptop's edits only if a node in another rack has answered a ping from at most
+2 s before they came. Revocations travel ahead of such answers. The time counts from the ping and not from the answer,
 which may have lain in a socket during a pause. If a node does not confirm, `revoke` lasts 3 s, so
-that this time has run out. The refusal is retryable, and the edits stay on the laptop.
+that this time has run out. Until then an offer waits in memory, and goes with its connection.
 
-The simulator's nodes know of a revocation at once, so its random runs leave this rule off, and still
-give lone nodes edits. `UnawareNodeTest` turns it on.
+The simulator's random runs have this rule. Its scripted scenes do not, so that they need not give a
+cut-off node its edits within 2 s.
 
-**Failed attempt.** The first used the test of `/ready`, which does not count a pause, and was undone
-because two tests staged their disputes through a lone node.
+**Failed attempts.** The first used the test of `/ready`, which does not count a pause, and was undone
+because two tests staged their disputes through a lone node. The second
+[refused the offer](bug-a-slow-node-refused-honest-edits.md).
 
 **Tests.** `RevocationTest.aNodeThatWasAwayTakesNoEditsFromARevokedUser` and `UnawareNodeTest`.
 
-**Cost.** A laptop that may use only a cut-off node is refused, where it waited, and offers again up to
-a second after the heal. So is any laptop while all pings to other racks take about 2 s. `revoke`
-takes a second longer while a node is down. Speed was not measured.
+**Cost.** A node that has been cut off for 2 s writes no more edits, so they are only on their laptops
+until the heal. They could not be saved anyway. While all pings to other racks take over 2 s, a save
+takes that much longer. `revoke` takes a second longer while a node is down. Speed was not measured.

@@ -13,3 +13,4 @@ and searches them in a small index of its own.
 - **What stays partial.** A shard whose index is being built, or that has a story of over a million
   characters which the index has never read, or read too long ago. So does a node with too little
   processor time to read the changed stories in 1.5 s. The promise is to say so.
+  `NeedlessPartialTest` is expected to fail.

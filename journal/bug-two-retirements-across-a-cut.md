@@ -19,3 +19,5 @@ can be retired. A command that is killed at the wrong moment holds up the next f
 A reservation is in memory and lasts a minute. If the node in common restarts or the command is paused
 between reserving and handing out, while a second command runs, both can still get through. The first
 fix's fallback covers that: the shards stay where they are, and `status` asks for a node.
+`aReservationOutlastsARestart` is expected to fail. Writing the reservation to disk was not tried, and
+would not cover the pause.

@@ -98,6 +98,7 @@ The README's known issues say which are still open.
 - [A revoked admin read and archived stories through a node that was down](bug-revoked-admin-gave-orders.md)
 - [A node that is alone shows a revoked admin its own copies (open)](bug-revoked-admin-reads-local-copies.md)
 - [A revoked user's edits are saved through a node that has not heard](bug-revoked-users-edits-saved.md)
+- [A node that was only slow refused honest edits](bug-a-slow-node-refused-honest-edits.md)
 - [A backup exited with 0 and lacked every archiving](bug-backup-lacked-every-archiving.md)
 - [A backup could leave a gap in the feed](bug-backup-left-a-gap-in-the-feed.md)
 - [A backup during a fault could take unsaved edits for saved](bug-backup-took-unsaved-edits.md)
@@ -196,6 +197,7 @@ The README's known issues say which are still open.
 
 - [A story of different words killed all its homes](bug-indexer-ran-out-of-memory.md)
 - [Search missed words after 450,000 different ones](bug-search-missed-late-words.md)
+- [Search cut a large story short, and said that it was whole](bug-search-cut-large-stories-short.md)
 - [The desk's list showed old headlines, and said that it was whole](bug-list-showed-old-headlines.md)
 - [Answers were partial whenever the indexer was behind](bug-stalled-indexer-made-answers-partial.md)
 - [The desk called a list whole on a home that had missed a story](bug-search-whole-on-a-home-that-missed-edits.md)

@@ -228,9 +228,9 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `ClusterFixture`, `GoldenMessagesTest`, `MessageTap`, `history.test.ts`, `cloned-laptop.test.ts`, `storage.test.ts`, `archive.test.ts`, `large-edit.test.ts` and `tab.ts` | As strict: imports, new arguments, a shared setup and new cases. `RestoredFolderTest` changed a comment, and `protocol-1.txt` follows the new messages. |
 | `RecoveryTest.aStoryThatNobodyOpensAgainGetsItsWordsBack` learns of the new cluster from `Welcome`, and looks for a `.cluster` file. `BackupFileTest`'s bytes end with the desk's id. The known bug of a new desk in `restored-cluster.test.ts` is a test, which waits for another story's check. `RestoreAtNewAddressTest` called a method that is gone, and is now an ordinary case in `RecoveryTest`, with a whole laptop. | A second reader found them as strict or stricter. `RecoveryTest` now checks the marker's cluster too, and the new address by the saved text. The new desk's test checks an absence, so a late send could escape it, but it also requires the story's header to be unchanged. The fixtures only gain arguments. `protocol-1.txt` has only the longer `Welcome` and `replies.hex` only the shorter, so the editor's reading of the ids is tested only against real nodes. |
 | `firefox.test.ts` waits for the colleague's face before it clicks History ([why](bug-firefox-test-missed-a-moving-button.md)). | A second reader found it as strict. It no longer clicks, by accident, while the buttons shift. They still do. |
-| `RetirementsAcrossACutTest` called a method that is gone, and now tests the reservation. `TwoRetirementsTest` has its cut, with real nodes. `PassingReadErrorTest` and `DataFolderTest` say whether other homes can refill the store. | Awaits a second reader. |
-| `StoryIndexTest.oneStoryCanPutOnlySoManyDifferentWordsIntoMemory` required words to be dropped. `ManyWordsTest` now bounds each document's words, and requires all to be found. `StaleHeadlineTest` called a method that is gone, and is now `StalledIndexerTest`, which checks the rows. | Awaits a second reader. |
-| `UserShareLimitsTest.oneUserMakesAtMostAMillionPiecesWhichABrowserCanOpen` required a limit that [is removed](bug-a-busy-robot-was-refused-for-good.md). The same edits must now all be saved. | Awaits a second reader. |
+| `RetirementsAcrossACutTest` called a method that is gone, and now tests the reservation. `TwoRetirementsTest` has its cut, with real nodes. `PassingReadErrorTest` and `DataFolderTest` say whether other homes can refill the store. | A second reader found them as strict together. `PassingReadErrorTest` alone now assumes its answer, which `UnreadableStoresTest` gets from real nodes. The old known bug is only partly gone, so `RetirementsAcrossACutTest` has one again. |
+| `StoryIndexTest.oneStoryCanPutOnlySoManyDifferentWordsIntoMemory` required words to be dropped. `ManyWordsTest` now bounds each document's words, and requires all to be found. `StaleHeadlineTest` called a method that is gone, and is now `StalledIndexerTest`, which checks the rows. | A second reader found them stricter. The bound is now checked on the index's own files, and the rows by their words. |
+| `UserShareLimitsTest.oneUserMakesAtMostAMillionPiecesWhichABrowserCanOpen` required a limit that [is removed](bug-a-busy-robot-was-refused-for-good.md). The same edits must now all be saved. | A second reader agrees. The limit was not among the frozen promises, and the colleague's edit is still required. |
 
 ## PUTs and the late kill
 
@@ -258,7 +258,8 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | The model in `clash-marks-model.test.ts` no longer demands a mark in the one case of [an open bug](bug-java-run-hid-a-clash.md), which its random seed met now and then. That is looser, and the case is now an expected failure. | Awaits a second reader. |
 | `ShardTest.aCopiedFolderNeverTakesSilenceForAnAnswer` requires that the folder claims nothing while a home is silent, and `RESTORED` once that has connected. | Awaits a second reader |
 | In `CopyingHomeTest.anOldDiskThatIsStillWriting…`, the two rebooted homes meet before they are cut apart. [They are no sources until then](bug-a-snapshot-relied-on-an-old-disk.md), so the scene could not be staged. It still fails without the fix that it was written for. | Awaits a second reader |
-| `EquivocationAndLostDiskTest` gave a lone node the first content, which [it now refuses](bug-revoked-users-edits-saved.md). A fourth node, which is no home of the story, runs beside it for that step, and the offer is repeated. The assertions are the same. | Awaits a second reader. |
+| `EquivocationAndLostDiskTest` gave a lone node the first content, which [it no longer takes](bug-revoked-users-edits-saved.md). A fourth node, which is no home of the story, runs beside it for that step, and the offer is repeated. The assertions are the same. | A second reader found it as strict: the dissenter is still shown to hold the other word, and all four nodes must agree in the end. |
+| The simulator's random runs and `UncheckedCluster` now have [the rule for lone nodes](bug-revoked-users-edits-saved.md), as real nodes do. No seed, limit or check changed. | Awaits a second reader. |
 
 ## Newcomers, reverts and refills
 

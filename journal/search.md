@@ -115,7 +115,7 @@ apart.
 - A disk does not say when a story changed. After a rebuild or a move, and for edits made offline,
   the time is that of the latest burst by its author's clock.
 - The index has what is durable on its node, which for a moment may be more than is saved.
-- A story is read as far as a sixth of the heap allows. Passages come from its first 8,000
-  characters. Words match whole, but for English endings (Porter's stemmer).
+- A story too large for a sixth of the heap is [read from the node's copy](bug-search-cut-large-stories-short.md).
+  Passages come from a story's first 8,000 characters. Words match whole, but for English endings (Porter's stemmer).
 - The page asks only the address that it came from. Without a load balancer, if that node dies, it
   says so and shows the laptop's own stories.

@@ -19,7 +19,13 @@ sealed interface StoreCondition {
   record RolledBack(String reason) implements StoreCondition {}
 
   /// It cannot be read, or has a hole.
-  record Damaged(String reason) implements StoreCondition {}
+  ///
+  /// @param mayPass whether a file gives read errors
+  record Damaged(String reason, boolean mayPass) implements StoreCondition {
+    Damaged(String reason) {
+      this(reason, false);
+    }
+  }
 
   /// Replays the store's log, and so takes about as long as opening it.
   ///
@@ -38,8 +44,9 @@ sealed interface StoreCondition {
       return ofExisting(store, hasLog, readsEveryBlock);
     } catch (StoreException e) {
       // RocksDB tells a bad sector from other I/O errors only in the system's own language.
-      if (e.isDamage() || !FileTrees.unreadable(files).isEmpty()) {
-        return new Damaged(String.valueOf(e.getMessage()));
+      boolean hasReadErrors = !FileTrees.unreadable(files).isEmpty();
+      if (e.isDamage() || hasReadErrors) {
+        return new Damaged(String.valueOf(e.getMessage()), hasReadErrors);
       }
       throw e;
     }

@@ -7,14 +7,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.TestConfigs;
@@ -161,6 +164,54 @@ final class DataFolderTest {
     assertThat(started.get()).isEqualTo(Found.CURRENT);
   }
 
+  /// While the node waits, the first file recovers and another fails. No other home is whole.
+  @Test
+  void aFaultThatMovesToAnotherFileCondemnsNothing() throws IOException {
+    run("guilty");
+    run("on appeal");
+    List<Path> tables =
+        FileTrees.list(store).stream().filter(file -> file.toString().endsWith(".sst")).toList();
+    swapWithSpoilt(tables.get(0));
+    var steps = new ArrayDeque<>(List.of(tables.subList(0, 2), tables.subList(1, 2)));
+
+    Found found =
+        start(() -> {
+          steps.remove().forEach(this::swapWithSpoilt);
+          return false;
+        });
+
+    assertThat(found).isEqualTo(Found.CURRENT);
+  }
+
+  @Test
+  void aNodeThatWaitsStartsEmptyOnceItsStoreIsMovedAway() throws IOException {
+    run("guilty");
+    swapWithSpoilt(newest(".sst"));
+
+    Found found =
+        start(() -> {
+          assertThat(store.toFile().renameTo(dir.resolve("away").toFile())).isTrue();
+          return false;
+        });
+
+    assertThat(found).isEqualTo(Found.EMPTY);
+  }
+
+  /// Puts a link to a folder, which gives an error at every read, in a table's place, or undoes it.
+  private void swapWithSpoilt(Path table) {
+    Path kept = dir.resolve(store.relativize(table));
+    try {
+      if (Files.isSymbolicLink(table)) {
+        Files.move(kept, table, ATOMIC_MOVE);
+      } else {
+        Files.move(table, kept);
+        Files.createSymbolicLink(table, dir);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   @Test
   void writesThatKeepFailingNeverCondemnTheStore() {
     run("guilty");
@@ -255,7 +306,11 @@ final class DataFolderTest {
 
   /// The other homes are whole.
   private Found start() {
-    try (DataFolder folder = DataFolder.claim(config, () -> true);
+    return start(() -> true);
+  }
+
+  private Found start(BooleanSupplier othersCanRefill) {
+    try (DataFolder folder = DataFolder.claim(config, othersCanRefill);
         RocksStore open = folder.openStore()) {
       NodeMetadata facts = open.read(DiskLayout.factsPrefix(), NodeMetadata::read);
       if (!open.read(new byte[0], Iterator::hasNext)) {

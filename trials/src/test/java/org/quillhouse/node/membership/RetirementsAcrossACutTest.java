@@ -15,11 +15,13 @@ import org.quillhouse.node.config.SnapshotRestores;
 import org.quillhouse.node.membership.Roster.Standing;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.trials.KnownBug;
 
 /// Two `cluster retire` commands reach different nodes, and those cannot hear each other. Each
 /// needs a majority, so they have one node in common. Only that node's roster is real here, and
 /// [TwoRetirementsTest] has the command that reaches no majority.
 class RetirementsAcrossACutTest {
+  private static final String RESERVED = "the second command has a reservation too";
   private static final Member N1 = new Member("n1", "r1", "http://127.0.0.1:7400");
   private static final Member N2 = new Member("n2", "r2", "http://127.0.0.2:7400");
   private static final Member N3 = new Member("n3", "r3", "http://127.0.0.3:7400");
@@ -48,6 +50,20 @@ class RetirementsAcrossACutTest {
 
     assertThat(common.reserve(second, RosterFile.RESERVATION_MILLIS)).isTrue();
     assertThat(common.get().staying()).contains(N1);
+  }
+
+  @Test
+  @KnownBug(RESERVED)
+  void aReservationOutlastsARestart(@TempDir Path dir) throws IOException {
+    ClusterFolder folder = found(dir);
+    RosterFile common = rosterOf(folder, N2);
+    assertThat(common.reserve(common.get().with(N1, Standing.RETIRING), 0)).isTrue();
+
+    RosterFile restarted = rosterOf(folder, N2);
+
+    assertThat(restarted.reserve(restarted.get().with(N4, Standing.RETIRING), 1))
+        .as(RESERVED)
+        .isFalse();
   }
 
   private static ClusterFolder found(Path dir) {

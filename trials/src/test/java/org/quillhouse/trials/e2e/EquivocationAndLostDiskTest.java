@@ -23,7 +23,6 @@ import org.quillhouse.trials.cluster.LocalCluster;
 /// apart.
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class EquivocationAndLostDiskTest {
-
   private static final Author EQUIVOCATOR = new Author("forger", 1);
 
   @Test

@@ -19,7 +19,10 @@ final class LargeStorySearchTest {
   @Test
   void itsLastWordsAreFound() throws Exception {
     try (var cluster =
-            LocalCluster.brief(3).jvmOptions(Launcher.QUICK_START, "-Xmx128m").initOptions("--shards", "16").start();
+            LocalCluster.brief(3)
+                .jvmOptions(Launcher.QUICK_START, "-Xmx128m")
+                .initOptions("--shards", "16")
+                .start();
         var users = new LaptopUsers(cluster, cluster.dir().resolve("laptops"))) {
       Node node = cluster.node("n1");
       users.startLaptop("ana", node, STORY);

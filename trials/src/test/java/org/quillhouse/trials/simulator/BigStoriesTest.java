@@ -123,6 +123,33 @@ class BigStoriesTest {
     assertThat(answers).as("the colleague's reads").allMatch(ReadResult.Found.class::isInstance);
   }
 
+  /// The stories are so large that these few fill the memory.
+  @Test
+  void aFloodOfReadsOfFewStoriesKeepsNobodyElseFromReading() {
+    int flooded = 8;
+    var cluster = new UncheckedCluster(3, HEAP_BYTES);
+    List<OpenStory> stories = write(cluster, flooded + 8, true);
+    for (OpenStory story : stories) {
+      for (int more = 0; more < 2; more++) {
+        story.insert(0, TEXT);
+        cluster.millisUntil(() -> story.unsaved() == 0);
+        cluster.pass(1_500);
+      }
+    }
+    stories.forEach(OpenStory::close);
+    var flood = new ReadFlood(cluster, stories.subList(0, flooded));
+    flood.lastUntil(() -> false);
+
+    var answers = new ArrayList<ReadResult<TextSnapshot>>();
+    for (int i = 0; i < 8; i++) {
+      int before = answers.size();
+      cluster.servers.getFirst().node.readTextFor("u" + i, "s" + (flooded + i), answers::add);
+      flood.lastUntil(() -> answers.size() > before);
+    }
+
+    assertThat(answers).as("colleagues' reads").allMatch(ReadResult.Found.class::isInstance);
+  }
+
   @Test
   void aUserWhoReadsEveryStoryInTurnGetsThemAll() {
     var cluster = new UncheckedCluster(3, HEAP_BYTES);

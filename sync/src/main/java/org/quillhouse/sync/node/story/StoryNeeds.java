@@ -29,6 +29,8 @@ final class StoryNeeds {
   /// ever.
   private final SequencedMap<String, Long> savedSteps = new LinkedHashMap<>();
 
+  private long repeatedReads;
+
   void remember(String story, long steps) {
     savedSteps.putLast(story, Math.max(steps, savedSteps.getOrDefault(story, 0L)));
     if (savedSteps.size() > MAX_REMEMBERED_STORIES) {
@@ -54,10 +56,12 @@ final class StoryNeeds {
     return needy.contains(laptop);
   }
 
-  /// Counts a read of a story that may be big, and gives its need.
-  Need onRead(String user, String story, long nowMillis) {
+  /// Counts a read of a story that may be big, and gives its need. Each read of a story that is not
+  /// in memory counts as another story, since a few large ones can fill the memory.
+  Need onRead(String user, String story, boolean isInMemory, long nowMillis) {
     SequencedMap<String, Long> read = readByUser.computeIfAbsent(user, _ -> new LinkedHashMap<>());
-    read.putLast(story, nowMillis);
+    boolean countsAgain = !isInMemory && read.containsKey(story);
+    read.putLast(countsAgain ? story + " " + repeatedReads++ : story, nowMillis);
     if (read.size() > MAX_READ_STORIES + 1) {
       read.pollFirstEntry();
     }
