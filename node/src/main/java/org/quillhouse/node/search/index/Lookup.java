@@ -182,7 +182,7 @@ public final class Lookup implements AutoCloseable {
 
   /// Whether a story whose words and fields are not all known is among `rows`, or might belong.
   private boolean mayMislead(StorySummary cut, List<StorySummary> rows) {
-    return query.hasWords() || query.urgency() > 0
+    return (query.hasWords() || query.urgency() > 0)
         ? isListed.test(cut.withUrgency(query.urgency()))
         : rows.stream().anyMatch(row -> row.id().equals(cut.id()));
   }
