@@ -193,7 +193,7 @@ export function exactDeletes(
   ];
 }
 
-/** Whether a search or a script gave its positions. Whatever the page does itself has a user event. */
+/** Whether a search, a link or a script gave its positions. All else has a user event. */
 function isNamed(transaction: Transaction): boolean {
   return transaction.isUserEvent("select.search") || !transaction.annotation(Transaction.userEvent);
 }

@@ -115,7 +115,6 @@ function show({ from, to }: { from: number; to: number }, view: EditorView): voi
   // Set only a caret: the next key would replace a selection, and a sign-off would offer it.
   view.dispatch({
     selection: { anchor: from },
-    userEvent: "select",
     effects: [
       EditorView.scrollIntoView(from, { y: "center" }),
       ...(from < to ? [tint({ from, to })] : []),

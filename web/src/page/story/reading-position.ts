@@ -52,7 +52,6 @@ function goToHit(searched: string, view: EditorView): boolean {
   // Set only a caret: the next key would replace a selection, and a sign-off would offer it.
   view.dispatch({
     selection: { anchor: hit.from },
-    userEvent: "select",
     effects: [EditorView.scrollIntoView(hit.from, { y: "center" }), tint(hit)],
   });
   return true;
