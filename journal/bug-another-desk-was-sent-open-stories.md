@@ -14,7 +14,7 @@ it shows the copies for its token.
 
 **Test.** `restored-cluster.test.ts`, the three about "another desk" that open a story,
 `RecoveryTest.aStoryWithUnsavedEditsIsKeptFromAnotherDeskWhichHasItsOwnCopy` and
-`RecoveryTest.aLaptopThatStartsOfflineShowsTheCopyOfItsTokensDesk`.
+`RecoveryTest.aLaptopThatStartsOfflineShowsTheCopyOfItsTokensDesk`. `refused-edits.test.ts` has the page's notice.
 
 **Cost.** A Java laptop has an empty file for each story that it has read, and each cluster. A browser
 reads storage twice for a story that it lacks. A cluster that replaces a desk without a backup gets

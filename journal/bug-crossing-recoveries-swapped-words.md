@@ -33,7 +33,21 @@ A copy that somebody has typed beside is not moved, since those words would stay
 both copies, they stay swapped: "both typed on", in `recovery.test.ts`, is expected to fail. Moving the
 user's own later words along was not tried.
 
+Each of these has a test that is expected to fail, too.
+
+| What happens | Test | Why it is open |
+| --- | --- | --- |
+| Words that were typed unaware of each other come back in the other order. | `recovery-order.test.ts` | No laptop need ever have seen their order. |
+| A laptop that had only the earlier words moves its copy by those alone. | The same | Not tried. |
+| A restore in the middle of a crossing forgets an order. | The same | Not tried. |
+| A recovery is still unsent when lost edits come back. | `recovery-fuzz.test.ts` | Not tried. |
+| Words that are typed on a copy while it is moved stay behind. | `mending.test.ts` | Only their typist's laptop may make them again. |
+| A copy that is deleted while it is moved shows until its writer's laptop mends again. | The same | If the deleter's laptop went by the writer's notes, a false note could make it delete words in any story. |
+
 The random tests check order only if the lost edits were typed in turn, and if each restore came after
-the last was mended. Otherwise they check that each letter is there once. Words that were typed unaware of
-each other can come back in the other order, and a restore in the middle of a crossing can forget an order.
-So can a recovery that is made again before it is sent, after the lost edits around it have come back.
+the last was mended. Otherwise they check that each letter is there once. Even with one restore and edits
+in turn, 5 of 64,000 further runs ended out of order, so those tests pass for their seeds and prove no more.
+
+A reviewer weighed undoing the mending, and kept it. Its new failures need an edit to the very words in the
+second in which they are wrong. Without it, every crossing that swaps words does so for good. Java and
+TypeScript gave the same text in each of 11,882 random recoveries and mendings.

@@ -158,6 +158,9 @@ The README's known issues say which are still open.
 - [A second restore doubled the words of a user who has two laptops](bug-second-restore-doubled-words.md)
 - [Two recoveries at the same moment swapped colleagues' words](bug-crossing-recoveries-swapped-words.md) (partly open)
 - [One user's two laptops doubled her words, or brought a deleted one back](bug-crossing-recoveries-doubled-words.md)
+- [Deleting a doubled word by hand lost the word](bug-deleting-a-double-lost-the-word.md) (partly open)
+- [A mending tore a corrected word apart](bug-a-mending-tore-words-apart.md)
+- [A Java laptop did not remember that a cluster had been given its desk's id](bug-a-java-laptop-kept-a-clusters-first-desk.md)
 - [A colleague's false note moved words that were made again](bug-a-false-note-moved-words.md)
 - [A Java laptop brought lost words back only in stories that were opened again](bug-java-laptop-recovered-only-open-stories.md)
 - [An unrelated desk at the same address was sent every story](bug-another-desk-was-sent-every-story.md)

@@ -65,3 +65,38 @@ test("refused edits can be set aside as a file, and then no tab ever sends them"
   await restored.type("NEW: ");
   await expect.poll(savedText).toBe("NEW: The jury is still out.");
 });
+
+test("a copy of another desk's story is not sent, and the page offers this desk's", async () => {
+  const ana = await arrive("ana");
+  await ana.type("Real news.");
+  await ana.says("Saved");
+  await ana.readyForOffline();
+  ana.proxy.cut();
+  // The copy becomes a rehearsal's, and the browser forgets that it has reached this cluster.
+  await ana.page.goto(`${cluster.node(0).url}/`);
+  await ana.page.evaluate(async (id) => {
+    const opening = indexedDB.open("quillhouse/ana");
+    await new Promise((resolve) => opening.addEventListener("success", resolve));
+    const change = opening.result.transaction(["covers", "notes"], "readwrite");
+    change.objectStore("notes").clear();
+    const header = change.objectStore("covers").get(id);
+    header.onsuccess = () =>
+      change.objectStore("covers").put({ ...header.result, issuer: "another", deskId: "another" });
+    await new Promise((resolve) => change.addEventListener("complete", resolve));
+    opening.result.close();
+  }, story);
+  await ana.page.goto(`${cluster.node(0).url}/stories/${story}`);
+  await ana.shows("Real news.");
+  await ana.editor.click();
+  await ana.type("A rehearsal.");
+
+  ana.proxy.mend();
+
+  await ana.page.getByText("This copy belongs to another desk.").waitFor();
+  await ana.says(/^Not saved/);
+  await expectNothingFromAxe(ana);
+  await ana.button("Open this desk’s story").click();
+  await ana.says("Saved");
+  await ana.shows("Real news.");
+  expect(await savedText()).toBe("Real news.");
+});

@@ -1,17 +1,21 @@
-import { type Author, type Edit, type Id, type Replica, referencesOf } from "../../text";
+import type { Author, Id, Replica } from "../../text";
 import type { Character } from "../rebase";
+import { FormDeletes, keyOf } from "./form-deletes";
 import { idsIn, type Remakes, type Row } from "./remakes";
 import type { VisibleText } from "./visible-text";
 
 /** A character with this many forms is not moved again, so that false notes cannot keep it moving. */
 const MAX_FORMS_TO_MOVE = 24;
+const TWO_LETTERS = /^[\p{L}\p{Nd}]{2}$/u;
 
 /** A visible character of a passage. */
 interface Placed {
   readonly form: Id;
   readonly offset: number;
   readonly isMovable: boolean;
-  /** Where a character goes that is to follow it: after whatever its author typed on. */
+  /** Where a character goes that is to precede it: before letters that were added to its word. */
+  start: number;
+  /** Where one goes that is to follow it: after those, and whatever its author typed on. */
   end: number;
 }
 
@@ -34,10 +38,8 @@ export class Mending {
   readonly #remakes: Remakes;
   readonly #visible: VisibleText;
   readonly #user: string;
-  /** By delete. */
-  readonly #pasts = new Map<Id, Map<Author, number>>();
-  #allEdits: readonly Edit[] | undefined;
-  #deletes: Map<string, Id[]> | undefined;
+  readonly #deletes: FormDeletes;
+  readonly #settled = new Set<string>();
   #parents: Set<string> | undefined;
 
   constructor(replica: Replica, remakes: Remakes, visible: VisibleText, user: string) {
@@ -45,6 +47,7 @@ export class Mending {
     this.#remakes = remakes;
     this.#visible = visible;
     this.#user = user;
+    this.#deletes = new FormDeletes(replica.history, remakes);
     for (const { steps, fate } of remakes.notesBy(user)) {
       if (fate !== "copied" && fate !== "deleted") continue;
       for (const step of idsIn(steps)) this.#dropSurplus(step, fate === "deleted");
@@ -57,53 +60,64 @@ export class Mending {
   }
 
   get isNeeded(): boolean {
-    return this.toDelete.size > 0;
+    return this.toDelete.size > 0 || this.toInsert.size > 0;
   }
 
   /** Every laptop keeps the first visible form, so they never delete all of them between them. */
   #dropSurplus(step: Id, isDeleted: boolean): void {
-    const forms = this.#formsHere(step);
+    const forms = this.#deletes.formsHere(step);
     if (forms.length > 1) for (const { author } of forms) this.doubledAuthors.add(author);
     const offsets = this.#visible.offsetsOf(forms);
     const mayBeDeleted = offsets.length > 0 && offsets.length < forms.length;
-    const kept = isDeleted || (mayBeDeleted && this.#wasDeleted(forms)) ? 0 : 1;
+    const kept = isDeleted || (mayBeDeleted && this.#deletes.wasDeleted(forms)) ? 0 : 1;
     for (const offset of offsets.slice(kept)) this.toDelete.add(offset);
+    if (forms.length > 1 && offsets.length === 0) this.#bringBack(forms);
   }
 
-  #formsHere(step: Id): Id[] {
-    const { history } = this.#replica;
-    return this.#remakes
-      .formsOf(step)
-      .filter(({ author, number }) => history.areCharacters(author, number, number + 1));
+  /** A person may delete one double while a mending deletes the other. Neither meant both to go. */
+  #bringBack(forms: readonly Id[]): void {
+    const deletes = this.#deletes;
+    const first = forms[0] as Id;
+    if (first.author.user !== this.#user || forms.length >= MAX_FORMS_TO_MOVE) return;
+    if (this.#settled.has(keyOf(first))) return;
+    this.#settled.add(keyOf(first));
+    const isDropped = (form: Id) =>
+      deletes.of(form).every((each) => !deletes.isPersons(each) && each.author.user === this.#user);
+    const dropped = forms.findLast(isDropped);
+    if (!dropped || forms.every(isDropped) || deletes.wasDeleted(forms)) return;
+    if (this.#remakes.wasNotedAsDeleted(first)) return;
+    this.#retype(dropped, this.#offsetAfter(dropped));
   }
 
-  /** Whether a person deleted the last form that they saw. Whoever deletes a double means no more. */
-  #wasDeleted(forms: readonly Id[]): boolean {
-    const isPersons = ({ author }: Id) => !this.#remakes.menders.has(author);
-    const isGoneFor = (deletion: Id, form: Id) =>
-      !this.#hadSeen(deletion, form) ||
-      this.#deletesOf(form).some((each) => isPersons(each) || this.#hadSeen(deletion, each));
-    return forms
-      .flatMap((form) => this.#deletesOf(form).filter(isPersons))
-      .some((deletion) => forms.every((form) => isGoneFor(deletion, form)));
+  #retype(form: Id, offset: number): void {
+    const letters = this.toInsert.get(offset) ?? [];
+    letters.push({ ...(this.#remakes.formsOf(form)[0] as Id), text: this.#textOf(form) });
+    this.toInsert.set(offset, letters);
   }
 
-  #hadSeen(step: Id, other: Id): boolean {
-    const past = this.#pasts.get(step) ?? this.#pastOf(step.author, step.number + 1);
-    this.#pasts.set(step, past);
-    return other.number < (past.get(other.author) ?? 0);
+  #textOf({ author, number }: Id): string {
+    return this.#replica.history.logs.of(author).characters.text(number, number + 1);
   }
 
-  #deletesOf(form: Id): Id[] {
-    if (!this.#deletes) {
-      this.#deletes = new Map();
-      for (const edit of this.#edits) {
-        if (edit.kind !== "delete" || edit.target.author.user !== this.#user) continue;
-        for (const target of idsIn(edit.target))
-          this.#deletes.set(keyOf(target), [...(this.#deletes.get(keyOf(target)) ?? []), edit]);
-      }
-    }
-    return this.#deletes.get(keyOf(form)) ?? [];
+  /** Of the place after a character, which may be deleted. -1 if it is no character here. */
+  #offsetAfter(character: Id): number {
+    const place = this.#replica.placeAfter(character);
+    if (!place) return -1;
+    const { left } = this.#replica.caretAt(place.position, place.section);
+    return left
+      ? (this.#visible.offsetOf(left) as number) + 1
+      : this.#visible.startOf(place.section);
+  }
+
+  #wasTypedSince(offset: number, copy: Id): boolean {
+    const character = this.#visible.characterAt(offset);
+    if (!character || this.#remakes.isCopy(character) || !this.#remakes.isCopy(copy)) return false;
+    return this.#deletes.pastOf(character.author, Infinity).has(copy.author);
+  }
+
+  #isInsideWord(offset: number): boolean {
+    const sides = [offset - 1, offset].flatMap((each) => this.#visible.characterAt(each) ?? []);
+    return TWO_LETTERS.test(sides.map((each) => this.#textOf(each)).join(""));
   }
 
   /**
@@ -121,8 +135,10 @@ export class Mending {
     }
     const offsets = [...byOffset.keys()];
     if (offsets.every((offset, index) => offset > (offsets[index - 1] ?? -1))) return [];
-    const seen = this.#pastOf(writer, Infinity);
-    const isUnstamped = !this.#edits.some(({ author, stamp }) => author === writer && stamp);
+    const seen = this.#deletes.pastOf(writer, Infinity);
+    const isUnstamped = !this.#deletes.edits.some(
+      ({ author, stamp }) => author === writer && stamp,
+    );
     const isInTheWay = (offset: number) => {
       const character = this.#visible.characterAt(offset);
       if (!character) return true;
@@ -138,26 +154,17 @@ export class Mending {
       passages.set(offset, passage);
       next = offset + 1;
     }
+    const isNew = (offset: number) => !byOffset.has(offset) && !isInTheWay(offset);
     for (const placed of byOffset.values()) {
       const goesOn = (offset: number) =>
-        !byOffset.has(offset) &&
-        !isInTheWay(offset) &&
-        this.#visible.characterAt(offset)?.author === placed.form.author;
+        isNew(offset) && this.#visible.characterAt(offset)?.author === placed.form.author;
+      const isTyped = (offset: number) => isNew(offset) && this.#wasTypedSince(offset, placed.form);
       while (!placed.isMovable && goesOn(placed.end)) placed.end++;
+      while (isTyped(placed.end) && this.#isInsideWord(placed.end)) placed.end++;
+      while (isTyped(placed.start - 1) && this.#isInsideWord(placed.start)) placed.start--;
       passages.get(placed.offset)?.push(placed);
     }
     return [...new Set(passages.values())];
-  }
-
-  /** All that `writer`'s first `steps` build on. */
-  #pastOf(writer: Author, steps: number): Map<Author, number> {
-    const seen = new Map([[writer, steps]]);
-    for (const edit of this.#edits.toReversed()) {
-      if (edit.number >= (seen.get(edit.author) ?? 0)) continue;
-      for (const { author, number } of referencesOf(edit))
-        seen.set(author, Math.max(number + 1, seen.get(author) ?? 0));
-    }
-    return seen;
   }
 
   #place(step: Id): Placed | undefined {
@@ -169,6 +176,7 @@ export class Mending {
     return {
       form,
       offset,
+      start: offset,
       end: offset + 1,
       isMovable: isOwnCopy && forms.length < MAX_FORMS_TO_MOVE,
     };
@@ -176,16 +184,11 @@ export class Mending {
 
   /** For an original that came back and was deleted, what its author typed on from it. */
   #standInFor(step: Id, taken: ReadonlySet<number | undefined>): Placed | undefined {
-    const place = this.#replica.placeAfter(step);
-    if (!place) return undefined;
-    const { left } = this.#replica.caretAt(place.position, place.section);
-    const offset = left
-      ? (this.#visible.offsetOf(left) as number) + 1
-      : this.#visible.startOf(place.section);
+    const offset = this.#offsetAfter(step);
     const form = this.#visible.characterAt(offset);
     if (form?.author !== step.author || form.number < step.number || taken.has(offset))
       return undefined;
-    return { form, offset, end: offset + 1, isMovable: false };
+    return { form, offset, start: offset, end: offset + 1, isMovable: false };
   }
 
   /** Moves the user's copies among the rest. A passage that overlaps a move waits for next time. */
@@ -201,10 +204,10 @@ export class Mending {
     const moves: [Placed, number][] = [];
     let [after, first] = [0, Infinity];
     for (const [index, placed] of passage.entries()) {
-      const { offset, end, isMovable } = placed;
+      const { offset, start, end, isMovable } = placed;
       const limit = limits[index] as number;
       if (!isMovable || (after <= offset && offset < limit))
-        [after, first] = [Math.max(after, end), Math.min(first, offset)];
+        [after, first] = [Math.max(after, end), Math.min(first, start)];
       // If the rest are out of order among themselves, it only keeps behind those that come before.
       else if (after <= limit || offset < after) moves.push([placed, after]);
       else after = end;
@@ -213,11 +216,7 @@ export class Mending {
     if (moves.length === 0 || moves.some(([{ form }]) => this.#isTypedBeside(form))) return;
     for (const { offset } of passage) moved.add(offset);
     for (const [{ form, offset }, place] of moves) {
-      const { author, number } = form;
-      const text = this.#replica.history.logs.of(author).characters.text(number, number + 1);
-      const letters = this.toInsert.get(place || first) ?? [];
-      letters.push({ ...(this.#remakes.formsOf(form)[0] as Id), text });
-      this.toInsert.set(place || first, letters);
+      this.#retype(form, place || first);
       this.toDelete.add(offset);
     }
   }
@@ -225,22 +224,32 @@ export class Mending {
   #isTypedBeside(form: Id): boolean {
     if (!this.#parents) {
       this.#parents = new Set();
-      for (const edit of this.#edits) {
-        if (edit.kind !== "insert" || !edit.parent || this.#remakes.isCopy(edit)) continue;
-        if (!this.#remakes.isCopy(edit.parent)) continue;
+      for (const edit of this.#deletes.edits) {
+        if (edit.kind !== "insert" || this.#remakes.isCopy(edit)) continue;
         const typed = [...idsIn({ author: edit.author, from: edit.number, to: edit.end })];
-        if (this.#visible.offsetsOf(typed).length > 0) this.#parents.add(keyOf(edit.parent));
+        if (this.#visible.offsetsOf(typed).length > 0) this.#holdParent(edit.parent, this.#parents);
       }
     }
     return this.#parents.has(keyOf(form));
   }
 
-  get #edits(): readonly Edit[] {
-    this.#allEdits ??= this.#replica.history.lacking(() => 0, Infinity);
-    return this.#allEdits;
+  /** What was typed on a deleted character hangs on its parent, or on a copy's neighbours. */
+  #holdParent(first: Id | undefined, held: Set<string>): void {
+    const { history } = this.#replica;
+    const isDeleted = (each: Id) => this.#visible.offsetOf(each) === undefined;
+    const hold = (each: Id) => !held.has(keyOf(each)) && !!held.add(keyOf(each));
+    for (let parent = first; parent && hold(parent) && isDeleted(parent); ) {
+      const { author, number }: Id = parent;
+      if (this.#remakes.isCopy(parent)) {
+        for (const way of [-1, 1]) {
+          let next = { author, number: number + way };
+          while (next.number >= 0 && this.#remakes.isCopy(next) && hold(next) && isDeleted(next))
+            next = { author, number: next.number + way };
+        }
+        return;
+      }
+      const [typed] = history.editsOf(author, number, number + 1);
+      parent = typed?.kind === "insert" ? typed.parent : undefined;
+    }
   }
-}
-
-function keyOf({ author, number }: Id): string {
-  return `${author.key} ${number}`;
 }

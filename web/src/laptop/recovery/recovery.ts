@@ -15,6 +15,7 @@ import { decodeComment, encodeComment } from "../comment-codec";
 import { type Character, charactersOf } from "../rebase";
 import { makeSplices, type Splice } from "../splices";
 import { standingHandIns } from "../story-state";
+import { FormDeletes } from "./form-deletes";
 import { IdNumbering } from "./id-numbering";
 import { Mending } from "./mending";
 import { idsIn, MENDING, type Note, Remakes, rangesOf, spellNotes } from "./remakes";
@@ -99,7 +100,7 @@ export class Recovery {
       this.#planInserts(edits, newer);
       this.#noteOrder();
     }
-    const isMending = lost.size === 0 && this.#toDelete.size > 0;
+    const isMending = lost.size === 0 && this.#toDelete.size + this.#toInsert.size > 0;
     const splices = this.#splices(draft, isMending ? 1 : 0);
     this.#noteWhatIsLeftOut();
     // Not the present time, which no other laptop would share.
@@ -169,9 +170,15 @@ export class Recovery {
     for (const steps of this.#withdrawnRanges()) {
       if (steps.author.user === this.#user) this.#note(steps, "given-up");
     }
+    const deletes = new FormDeletes(this.#before.history, this.#remakes);
     for (const edit of own) {
       if (edit.kind !== "delete" || this.#remakes.menders.has(edit.author)) continue;
-      for (const [steps] of this.#runsOfForms([...idsIn(edit.target)])) {
+      // The delete of a double is not made again, since that would take every form.
+      const meant = [...idsIn(edit.target)].filter((character) => {
+        const forms = deletes.formsHere(character);
+        return forms.length < 2 || deletes.leftNone(edit, forms);
+      });
+      for (const [steps] of this.#runsOfForms(meant)) {
         for (const offset of this.#visible.offsetsOf([...idsIn(steps)])) this.#toDelete.add(offset);
         if (!this.#isLeft({ author: steps.author, number: steps.to - 1 }))
           this.#note(steps, "deleted", this.#digests.through(steps));

@@ -78,6 +78,16 @@ export class Remakes {
     );
   }
 
+  /** Whether anybody's note says that some form of `character` was deleted. */
+  wasNotedAsDeleted(character: Id): boolean {
+    const forms = this.formsOf(character);
+    return this.notes.some(
+      ({ fate, steps: { author, from, to } }) =>
+        fate === "deleted" &&
+        forms.some((form) => form.author === author && from <= form.number && form.number < to),
+    );
+  }
+
   notesBy(user: string): Note[] {
     return this.notes.filter(({ writer }) => writer.user === user);
   }

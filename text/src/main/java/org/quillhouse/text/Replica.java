@@ -272,6 +272,11 @@ public final class Replica {
     return left == null || history.areCharacters(left.author(), left.number(), left.number() + 1);
   }
 
+  /// Of a character that is here, which may be deleted.
+  public Section sectionOf(Id character) {
+    return order.sectionOf(order.key(character));
+  }
+
   /// The position after a character, which may be deleted. If it is in another section, that is at
   /// an end of this one or beyond.
   public int positionAfter(Section section, Id character) {

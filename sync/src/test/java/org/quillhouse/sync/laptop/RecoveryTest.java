@@ -283,6 +283,27 @@ class RecoveryTest {
   }
 
   @Test
+  void aClusterThatIsGivenTheOldDesksIdLateIsRememberedAsThatDesk() {
+    ben.typeAfter("Verdict: ", "guilty");
+    ben.story.close();
+    desk.replaceCluster(2);
+    ben.laptop.online();
+    desk.pass(50);
+    desk.renameDesk(1);
+    ben.laptop.online();
+    desk.pass(15_000);
+    byte[] claims = "{\"iss\":\"%016x\"}".formatted(2).getBytes(StandardCharsets.UTF_8);
+    ben.token = "." + Base64.getUrlEncoder().encodeToString(claims) + ".";
+    ben.reopen();
+    ben.typeAfter("guilty", "!");
+    desk.pass(500);
+
+    ben.cutPower();
+
+    assertThat(ben.screen.toString()).contains("guilty!");
+  }
+
+  @Test
   void aRestoreAtANewAddressGetsHerWordsBackToo() {
     ana.typeAfter("Verdict: ", "guilty");
     ana.story.close();

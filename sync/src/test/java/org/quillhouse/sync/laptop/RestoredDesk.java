@@ -167,6 +167,13 @@ final class RestoredDesk {
     saved = new Replica();
   }
 
+  /// The operator gives the cluster another `desk.id`.
+  void renameDesk(long deskId) {
+    people.forEach(person -> person.laptop.offline());
+    pass(100);
+    identity = new ClusterIdentity(identity.issuer(), deskId);
+  }
+
   void pass(int millis) {
     for (int passed = 0; passed < millis; passed += 5) {
       people.forEach(Person::serve);

@@ -177,6 +177,10 @@ public final class TextOrder {
     return positionInTreeAfter(pieces().find(key), key);
   }
 
+  public Section sectionOf(long key) {
+    return pieces().section(pieces().find(key));
+  }
+
   private int positionInTreeAfter(int place, long key) {
     long piece = tree.piece(place);
     return tree.positionOf(place)

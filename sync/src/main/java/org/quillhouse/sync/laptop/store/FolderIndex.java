@@ -111,9 +111,15 @@ public final class FolderIndex {
 
   public void onReached(ClusterIdentity cluster) {
     expected = cluster;
-    if (!cluster.equals(ClusterIdentity.NONE) && reached.put(cluster.issuer(), cluster) == null) {
-      storage.write(
-          "%016x-%016x.desk".formatted(cluster.issuer(), cluster.deskId()), 0, new byte[0]);
+    if (cluster.equals(ClusterIdentity.NONE)) {
+      return;
+    }
+    ClusterIdentity earlier = reached.put(cluster.issuer(), cluster);
+    if (earlier == null) {
+      storage.write(deskFileOf(cluster), 0, new byte[0]);
+    } else if (!earlier.equals(cluster)) {
+      // The operator has given the cluster the id of the desk that it replaces.
+      storage.rename(deskFileOf(earlier), deskFileOf(cluster));
     }
   }
 
@@ -220,6 +226,10 @@ public final class FolderIndex {
     if (unsaved.remove(copy)) {
       storage.delete(stem(copy) + UNSAVED);
     }
+  }
+
+  private static String deskFileOf(ClusterIdentity cluster) {
+    return "%016x-%016x.desk".formatted(cluster.issuer(), cluster.deskId());
   }
 
   private static String clusterFileOf(String copy, ClusterIdentity cluster) {

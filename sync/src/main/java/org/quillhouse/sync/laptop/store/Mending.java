@@ -21,7 +21,6 @@ import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
-import org.quillhouse.text.history.Version;
 
 /// What must change for a text to agree with one user's own notes. It is nothing, unless a recovery
 /// has crossed with another, or with the lost steps themselves.
@@ -36,8 +35,9 @@ public final class Mending {
 
   /// A visible character of a row.
   ///
-  /// @param end where a character goes that is to follow it: after whatever its author typed on
-  private record Placed(Id form, int offset, int end, boolean isMovable) {}
+  /// @param start where a character goes that is to precede it: before letters added to its word
+  /// @param end where one goes that is to follow it: after those, and whatever its author typed on
+  private record Placed(Id form, int offset, int start, int end, boolean isMovable) {}
 
   // By offsets in the text.
   final BitSet toDelete = new BitSet();
@@ -49,9 +49,8 @@ public final class Mending {
   private final Remakes remakes;
   private final VisibleText visible;
   private final String user;
-  private final Map<Id, Map<Author, Integer>> pasts = new HashMap<>();
-  private @Nullable List<Edit> allEdits;
-  private @Nullable Map<Id, List<Id>> deletes;
+  private final FormDeletes deletes;
+  private final Set<Id> settled = new HashSet<>();
   private @Nullable Set<Id> parents;
 
   public Mending(Replica replica, Remakes remakes, String user) {
@@ -60,6 +59,7 @@ public final class Mending {
     this.user = user;
     history = replica.history();
     visible = new VisibleText(replica);
+    deletes = new FormDeletes(history, remakes);
     for (Note note : remakes.notesBy(user)) {
       if (note.fate() == Fate.COPIED || note.fate() == Fate.DELETED) {
         Remakes.idsIn(note.steps()).forEach(step -> dropSurplus(step, note.fate() == Fate.DELETED));
@@ -74,7 +74,7 @@ public final class Mending {
   }
 
   public boolean isNeeded() {
-    return !toDelete.isEmpty();
+    return !toDelete.isEmpty() || !toInsert.isEmpty();
   }
 
   /// The authors of characters that the history has in more than one form.
@@ -84,55 +84,66 @@ public final class Mending {
 
   /// Every laptop keeps the first visible form, so they never delete all of them between them.
   private void dropSurplus(Id step, boolean isDeleted) {
-    List<Id> forms = remakes.formsOf(step).stream().filter(this::isHere).toList();
+    List<Id> forms = deletes.formsHere(step);
     if (forms.size() > 1) {
       forms.forEach(form -> doubledAuthors.add(form.author()));
     }
     List<Integer> offsets = visible.offsetsOf(forms);
     boolean mayBeDeleted = !offsets.isEmpty() && offsets.size() < forms.size();
-    int kept = isDeleted || (mayBeDeleted && wasDeleted(forms)) ? 0 : 1;
+    int kept = isDeleted || (mayBeDeleted && deletes.wasDeleted(forms)) ? 0 : 1;
     offsets.stream().skip(kept).forEach(toDelete::set);
-  }
-
-  private boolean isHere(Id character) {
-    return history.areCharacters(character.author(), character.number(), character.number() + 1);
-  }
-
-  /// Whether a person deleted the last form that they saw. Whoever deletes a double means no more.
-  private boolean wasDeleted(List<Id> forms) {
-    return forms.stream()
-        .flatMap(form -> deletesOf(form).stream())
-        .filter(deletion -> !remakes.isMender(deletion.author()))
-        .anyMatch(deletion -> forms.stream().allMatch(form -> isGoneFor(deletion, form)));
-  }
-
-  private boolean isGoneFor(Id deletion, Id form) {
-    return !hadSeen(deletion, form)
-        || deletesOf(form).stream()
-            .anyMatch(each -> !remakes.isMender(each.author()) || hadSeen(deletion, each));
-  }
-
-  private boolean hadSeen(Id step, Id other) {
-    Map<Author, Integer> past =
-        pasts.computeIfAbsent(
-            step, _ -> Withdrawal.pastOf(edits(), step.author(), step.number() + 1));
-    return other.number() < past.getOrDefault(other.author(), 0);
-  }
-
-  private List<Id> deletesOf(Id form) {
-    if (deletes == null) {
-      deletes = new HashMap<>();
-      for (Edit edit : edits()) {
-        if (edit instanceof Edit.Delete delete && delete.target().author().user().equals(user)) {
-          for (Id target : Remakes.idsIn(delete.target())) {
-            deletes
-                .computeIfAbsent(target, _ -> new ArrayList<>())
-                .add(new Id(edit.author(), edit.number()));
-          }
-        }
-      }
+    if (forms.size() > 1 && offsets.isEmpty()) {
+      bringBack(forms);
     }
-    return deletes.getOrDefault(form, List.of());
+  }
+
+  /// A person may delete one double while a mending deletes the other. Neither meant both to go.
+  private void bringBack(List<Id> forms) {
+    Id first = forms.getFirst();
+    if (!first.author().user().equals(user)
+        || !settled.add(first)
+        || forms.size() >= MAX_FORMS_TO_MOVE) {
+      return;
+    }
+    List<Id> dropped = forms.stream().filter(this::isDropped).toList();
+    if (!dropped.isEmpty()
+        && dropped.size() < forms.size()
+        && !deletes.wasDeleted(forms)
+        && !remakes.wasNotedAsDeleted(first)) {
+      retype(dropped.getLast(), offsetAfter(dropped.getLast()));
+    }
+  }
+
+  private boolean isDropped(Id form) {
+    return deletes.of(form).stream()
+        .allMatch(each -> !deletes.isPersons(each) && each.author().user().equals(user));
+  }
+
+  private void retype(Id form, int offset) {
+    toInsert
+        .computeIfAbsent(offset, _ -> new ArrayList<>())
+        .add(new Letter(remakes.formsOf(form).getFirst(), insertOf(form).text().codePointAt(0)));
+  }
+
+  private Edit.Insert insertOf(Id character) {
+    return (Edit.Insert)
+        history.firstEditOf(character.author(), character.number(), character.number() + 1);
+  }
+
+  /// Of the place after a character, which may be deleted.
+  private int offsetAfter(Id character) {
+    Section section = replica.sectionOf(character);
+    return visible.startOf(section) + replica.positionAfter(section, character);
+  }
+
+  private boolean isInsideWord(int offset) {
+    return isLetter(offset - 1) && isLetter(offset);
+  }
+
+  private boolean isLetter(int offset) {
+    Id character = visible.characterAt(offset);
+    return character != null
+        && Character.isLetterOrDigit(insertOf(character).text().codePointAt(0));
   }
 
   /// Splits a row at each character that its writer had in the text and placed its copies by.
@@ -157,19 +168,33 @@ public final class Mending {
       numbers.put(offset, passages.size() - 1);
       next = offset + 1;
     }
+    IntPredicate isNew = offset -> !byOffset.containsKey(offset) && !isInTheWay.test(offset);
     for (Placed placed : byOffset.values()) {
+      IntPredicate isTyped = isNew.and(offset -> wasTypedSince(offset, placed.form()));
+      int start = placed.start();
       int end = placed.end();
-      while (!placed.isMovable()
-          && !byOffset.containsKey(end)
-          && !isInTheWay.test(end)
-          && isBy(end, placed.form().author())) {
+      while (!placed.isMovable() && isNew.test(end) && isBy(end, placed.form().author())) {
         end++;
+      }
+      while (isTyped.test(end) && isInsideWord(end)) {
+        end++;
+      }
+      while (isTyped.test(start - 1) && isInsideWord(start)) {
+        start--;
       }
       passages
           .get(numbers.getOrDefault(placed.offset(), 0))
-          .add(new Placed(placed.form(), placed.offset(), end, placed.isMovable()));
+          .add(new Placed(placed.form(), placed.offset(), start, end, placed.isMovable()));
     }
     return passages;
+  }
+
+  private boolean wasTypedSince(int offset, Id copy) {
+    Id character = visible.characterAt(offset);
+    return character != null
+        && !remakes.isCopy(character)
+        && remakes.isCopy(copy)
+        && deletes.pastOf(character.author(), Integer.MAX_VALUE).containsKey(copy.author());
   }
 
   private boolean isBy(int offset, Author author) {
@@ -194,7 +219,7 @@ public final class Mending {
       form = form == null ? standInFor(step, taken) : form;
       if (form != null) {
         int offset = visible.offsetOf(form);
-        byOffset.putIfAbsent(offset, new Placed(form, offset, offset + 1, isMovable));
+        byOffset.putIfAbsent(offset, new Placed(form, offset, offset, offset + 1, isMovable));
       }
     }
     return byOffset;
@@ -202,27 +227,22 @@ public final class Mending {
 
   /// For an original that came back and was deleted, what its author typed on from it.
   private @Nullable Id standInFor(Id step, BitSet taken) {
-    for (Section section : Section.values()) {
-      int position = isHere(step) ? replica.positionAfter(section, step) : -1;
-      int offset = visible.startOf(section) + position;
-      Id form = visible.characterAt(offset);
-      if (0 <= position
-          && position < replica.length(section)
-          && form != null
-          && form.author().equals(step.author())
-          && form.number() > step.number()
-          && !taken.get(offset)) {
-        return form;
-      }
-    }
-    return null;
+    int offset = deletes.isHere(step) ? offsetAfter(step) : -1;
+    Id form = visible.characterAt(offset);
+    return form != null
+            && form.author().equals(step.author())
+            && form.number() > step.number()
+            && !taken.get(offset)
+        ? form
+        : null;
   }
 
   private IntPredicate obstaclesFor(Author writer) {
-    Map<Author, Integer> seen = Withdrawal.pastOf(edits(), writer, Integer.MAX_VALUE);
+    Map<Author, Integer> seen = deletes.pastOf(writer, Integer.MAX_VALUE);
     // A writer of notes alone has no stamp to say what it had.
     boolean isUnstamped =
-        edits().stream().noneMatch(edit -> edit.author().equals(writer) && edit.stamp() != null);
+        deletes.edits().stream()
+            .noneMatch(edit -> edit.author().equals(writer) && edit.stamp() != null);
     return offset -> {
       Id character = visible.characterAt(offset);
       return character == null
@@ -250,7 +270,7 @@ public final class Mending {
       Placed placed = passage.get(i);
       if (!placed.isMovable() || (after <= placed.offset() && placed.offset() < limits[i])) {
         after = Math.max(after, placed.end());
-        first = Math.min(first, placed.offset());
+        first = Math.min(first, placed.start());
       } else if (after <= limits[i] || placed.offset() < after) {
         moves.put(placed, after);
       } else {
@@ -266,12 +286,7 @@ public final class Mending {
     }
     passage.forEach(placed -> moved.set(placed.offset()));
     for (Map.Entry<Placed, Integer> move : moves.entrySet()) {
-      Id form = move.getKey().form();
-      var typed =
-          (Edit.Insert) history.firstEditOf(form.author(), form.number(), form.number() + 1);
-      toInsert
-          .computeIfAbsent(move.getValue() == 0 ? first : move.getValue(), _ -> new ArrayList<>())
-          .add(new Letter(remakes.formsOf(form).getFirst(), typed.text().codePointAt(0)));
+      retype(move.getKey().form(), move.getValue() == 0 ? first : move.getValue());
       toDelete.set(move.getKey().offset());
     }
   }
@@ -279,25 +294,38 @@ public final class Mending {
   private boolean isTypedBeside(Id form) {
     if (parents == null) {
       parents = new HashSet<>();
-      for (Edit edit : edits()) {
-        Id parent = edit instanceof Edit.Insert insert ? insert.parent() : null;
-        if (parent != null
-            && remakes.isCopy(parent)
+      for (Edit edit : deletes.edits()) {
+        if (edit instanceof Edit.Insert insert
             && !remakes.isCopy(new Id(edit.author(), edit.number()))
             && !visible
                 .offsetsOf(Remakes.idsIn(new IdRange(edit.author(), edit.number(), edit.end())))
                 .isEmpty()) {
-          parents.add(parent);
+          holdParent(insert.parent(), parents);
         }
       }
     }
     return parents.contains(form);
   }
 
-  private List<Edit> edits() {
-    if (allEdits == null) {
-      allEdits = history.lacking(Version.EMPTY, Integer.MAX_VALUE);
+  /// What was typed on a deleted character hangs on its parent, or on a copy's neighbours.
+  private void holdParent(@Nullable Id first, Set<Id> held) {
+    for (Id parent = first;
+        parent != null && held.add(parent) && visible.offsetOf(parent) < 0;
+        parent = insertOf(parent).parent()) {
+      if (remakes.isCopy(parent)) {
+        holdNeighbour(parent, -1, held);
+        holdNeighbour(parent, 1, held);
+        return;
+      }
     }
-    return allEdits;
+  }
+
+  private void holdNeighbour(Id copy, int way, Set<Id> held) {
+    for (int number = copy.number() + way; number >= 0; number += way) {
+      var next = new Id(copy.author(), number);
+      if (!remakes.isCopy(next) || !held.add(next) || visible.offsetOf(next) >= 0) {
+        return;
+      }
+    }
   }
 }

@@ -61,6 +61,7 @@ final class Recovery {
   private final List<Note> standingNotes;
   private final VisibleText visible;
   private final TypedDigests digests;
+  private final FormDeletes formDeletes;
 
   // By offsets in the text that is left after the withdrawal.
   private final BitSet toDelete = new BitSet();
@@ -86,6 +87,7 @@ final class Recovery {
     standingNotes = new Remakes(draft.history()).notes();
     visible = new VisibleText(draft);
     digests = new TypedDigests(before.history());
+    formDeletes = new FormDeletes(before.history(), remakes);
     if (withdrawal.firstSteps().isEmpty()) {
       var mending = new Mending(draft, remakes, user);
       toDelete.or(mending.toDelete);
@@ -95,7 +97,8 @@ final class Recovery {
       planInserts(edits);
       noteOrder();
     }
-    boolean isMending = withdrawal.firstSteps().isEmpty() && !toDelete.isEmpty();
+    boolean isMending =
+        withdrawal.firstSteps().isEmpty() && !(toDelete.isEmpty() && toInsert.isEmpty());
     List<TextSplice> splices = splices(isMending ? 1 : 0);
     noteWhatIsLeftOut();
     repeatWithdrawnNotes();
@@ -178,13 +181,19 @@ final class Recovery {
     notes.add(new Note(placeholder, new IdRange(author, from, to), Fate.GIVEN_UP));
     for (Edit edit : before.history().editsOf(author, from, to)) {
       if (edit instanceof Edit.Delete delete && !remakes.isMender(author)) {
-        planDelete(delete.target());
+        planDelete(delete);
       }
     }
   }
 
-  private void planDelete(IdRange target) {
-    List<Id> characters = Remakes.idsIn(target);
+  /// The delete of a double is not made again, since that would take every form.
+  private void planDelete(Edit.Delete delete) {
+    var deletion = new Id(delete.author(), delete.number());
+    var characters = new ArrayList<>(Remakes.idsIn(delete.target()));
+    characters.removeIf(each -> {
+      List<Id> forms = formDeletes.formsHere(each);
+      return forms.size() > 1 && !formDeletes.leftNone(deletion, forms);
+    });
     characters.forEach(each -> visible.offsetsOf(remakes.formsOf(each)).forEach(toDelete::set));
     forEachRunOfForms(
         characters,

@@ -120,6 +120,20 @@ public final class Remakes {
     return notes.stream().filter(note -> note.writer().user().equals(user)).toList();
   }
 
+  /// Whether anybody's note says that some form of `character` was deleted.
+  boolean wasNotedAsDeleted(Id character) {
+    List<Id> forms = formsOf(character);
+    return notes.stream()
+        .filter(note -> note.fate() == Fate.DELETED)
+        .map(Note::steps)
+        .anyMatch(steps ->
+            forms.stream()
+                .anyMatch(form ->
+                    form.author().equals(steps.author())
+                        && steps.from() <= form.number()
+                        && form.number() < steps.to()));
+  }
+
   boolean isMender(Author author) {
     return menders.contains(author);
   }

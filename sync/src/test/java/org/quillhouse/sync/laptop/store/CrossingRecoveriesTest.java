@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
@@ -28,6 +29,7 @@ class CrossingRecoveriesTest {
   private static final class Desk {
     final List<Replica> laptops = new ArrayList<>();
     final Set<String> deleted = new HashSet<>();
+    private final Set<String> thinned = new HashSet<>();
     Replica cluster = new Replica();
     private int letters;
     private int era;
@@ -56,6 +58,41 @@ class CrossingRecoveriesTest {
         laptop.delete(author, from, from + 1, 0);
         deleted.add(text.substring(from, from + 1));
       }
+    }
+
+    /// Only one person does so for each letter. Two could take both between them.
+    void deleteADouble(int who, Random random) {
+      Replica laptop = pull(laptops.get(who), cluster);
+      String text = laptop.text();
+      for (String letter : lettersOf(text)) {
+        if (text.indexOf(letter) != text.lastIndexOf(letter) && thinned.add(letter)) {
+          int at = random.nextBoolean() ? text.indexOf(letter) : text.lastIndexOf(letter);
+          // A new author, since a delete that goes on from the last does not say what it had seen.
+          era++;
+          laptop.delete(new Author(USERS.get(who), 10L * era + who), at, at + 1, 0);
+          return;
+        }
+      }
+    }
+
+    /// Ben's and Ana's lost words come back in the other order.
+    void swap(String bens, String anas) {
+      cluster.insert(new Author("script", 1), 1, "?", 0);
+      cluster.insert(new Author("ben", 1), 2, bens, 0);
+      cluster.insert(new Author("ana", 1), 2 + bens.length(), anas, 0);
+      List.of(0, 1).forEach(who -> pull(laptops.get(who), cluster));
+      restore();
+      List.of(0, 1).forEach(who -> look(who, false));
+      List.of(0, 1).forEach(this::send);
+      assertThat(cluster.text()).isEqualTo("[" + anas + bens + ".]");
+    }
+
+    String mend() {
+      for (int who : List.of(0, 1, 0, 1)) {
+        look(who, false);
+        send(who);
+      }
+      return cluster.text();
     }
 
     /// The laptop catches up, and recovers or mends. What it makes is not yet sent.
@@ -162,6 +199,71 @@ class CrossingRecoveriesTest {
       }
     }
     assertThat(failures).isEmpty();
+  }
+
+  /// A laptop shows doubles from when it has caught up until it has recovered or mended.
+  @Test
+  void whoeverDeletesADoubleByHandLosesNoLetter() {
+    var failures = new ArrayList<String>();
+    for (int seed = 0; seed < Integer.getInteger("crossings", 300); seed++) {
+      var random = new Random(seed * 0x9e3779b97f4a7c15L);
+      var desk = new Desk();
+      for (int acts = random.nextInt(12); acts > 0; acts--) {
+        int who = random.nextInt(USERS.size());
+        pull(desk.laptops.get(who), desk.cluster);
+        desk.edit(who, random.nextInt(1_000), false);
+        desk.send(who);
+      }
+      var expected = new ArrayList<>(lettersOf(desk.cluster.text()));
+      desk.restore();
+      for (int events = 40; events > 0; events--) {
+        int who = random.nextInt(USERS.size());
+        switch (random.nextInt(8)) {
+          case 0, 1, 2 -> desk.look(who, false);
+          case 3, 4 -> desk.send(who);
+          case 5 -> desk.edit(who, random.nextInt(1_000), true);
+          default -> desk.deleteADouble(who, random);
+        }
+      }
+
+      var text = new ArrayList<>(lettersOf(desk.settle(random)));
+
+      expected.removeAll(desk.deleted);
+      Collections.sort(text);
+      Collections.sort(expected);
+      if (!text.equals(expected)) {
+        failures.add("seed %d: %s, not %s".formatted(seed, text, expected));
+      }
+    }
+    assertThat(failures).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "x, 7, ' as charged', '[ not guilty as charged.]'",
+    "'', 6, less, '[ not guiltless.]'"
+  })
+  void whatWasTypedOnACopyStaysWithIt(String slip, int at, String typed, String text) {
+    var desk = new Desk();
+    var cleo = new Author("cleo", 1);
+    desk.swap(" not", " guilty");
+    if (!slip.isEmpty()) {
+      desk.cluster.insert(cleo, 1 + at, slip, 0);
+    }
+    desk.cluster.delete(cleo, 1 + at, 2 + at, 0);
+    desk.cluster.insert(cleo, 1 + at, typed, 0);
+
+    assertThat(desk.mend()).isEqualTo(text);
+  }
+
+  @Test
+  void noWordIsMovedIntoTheMiddleOfAnother() {
+    var desk = new Desk();
+    desk.swap("not ", "guilty ");
+    desk.cluster.delete(new Author("cleo", 1), 1, 2, 0);
+    desk.cluster.insert(new Author("cleo", 1), 1, "G", 0);
+
+    assertThat(desk.mend()).isEqualTo("[not Guilty .]");
   }
 
   @Test

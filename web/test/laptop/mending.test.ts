@@ -1,0 +1,177 @@
+import { expect, test } from "vitest";
+import { Recovery } from "../../src/laptop/recovery/recovery";
+import { spellNotes } from "../../src/laptop/recovery/remakes";
+import { Author, Replica } from "../../src/text";
+import { knownBug } from "../known-bug";
+
+const authorOf = (user: string, nonce = 1) => Author.of(user, String(nonce).padStart(16, "0"));
+
+function pull(into: Replica, ...others: Replica[]): Replica {
+  for (const from of others)
+    for (const edit of from.history.lacking(() => 0, Infinity)) into.apply(edit);
+  return into;
+}
+
+const copyOf = (...replicas: Replica[]) => pull(new Replica(), ...replicas);
+
+/** Has `user`'s laptop catch up with `cluster`, and recover or mend. It sends nothing. */
+function look(user: string, laptop: Replica, cluster = new Replica()): Replica {
+  const lost = [...pull(laptop, cluster).history.version()]
+    .filter(([author, count]) => cluster.history.count(author) < count)
+    .map(([author]) => [author, cluster.history.count(author)] as const);
+  new Recovery(laptop, new Map(lost), user);
+  return laptop;
+}
+
+function mended(cluster: Replica, ...users: string[]): string {
+  for (const user of [...users, ...users]) pull(cluster, look(user, copyOf(cluster), cluster));
+  return cluster.text();
+}
+
+/** What is lost follows a script's word, so no laptop can send it as it is. */
+function lost(...typed: [user: string, text: string][]): Replica {
+  const old = new Replica();
+  old.insert(authorOf("robot"), 0, "Verdict:", 0);
+  for (const [user, text] of typed) old.insert(authorOf(user), old.length, text, 0);
+  return old;
+}
+
+/** Ana's two laptops have both made " not" again. */
+function doubled(): Replica {
+  const old = lost(["ana", " not"]);
+  const first = look("ana", copyOf(old));
+  old.insert(authorOf("ben"), 0, "Tally.", 0);
+  return copyOf(first, look("ana", old));
+}
+
+/** The story says " guilty not". */
+function swapped(): Replica {
+  const old = lost(["ben", " not"], ["ana", " guilty"]);
+  return copyOf(look("ana", copyOf(old)), look("ben", old));
+}
+
+test.each([0, 4])("a word stays if a person and a mending each delete one of its doubles", (at) => {
+  const cluster = doubled();
+  const anas = look("ana", copyOf(cluster), cluster);
+  cluster.delete(authorOf("cleo"), at, at + 4, 0);
+
+  expect(mended(pull(cluster, anas), "ana")).toBe(" not");
+
+  cluster.delete(authorOf("cleo"), 0, 4, 0);
+  expect(mended(cluster, "ana")).toBe("");
+});
+
+test("a word that is deleted after its double was mended stays deleted", () => {
+  const cluster = doubled();
+  mended(cluster, "ana");
+
+  cluster.delete(authorOf("cleo"), 0, 4, 0);
+
+  expect(mended(cluster, "ana")).toBe("");
+});
+
+test.each([0, 1])("deleting a double before her own recovery does not delete the word", (which) => {
+  const cleos = lost(["ana", " not"]);
+  const cluster = look("ana", copyOf(cleos));
+  // While Cleo's laptop waits for the lost edits, it shows the word and its copy.
+  const text = pull(cleos, cluster).text();
+  const at = which === 0 ? text.indexOf(" not") : text.lastIndexOf(" not");
+  cleos.delete(authorOf("cleo"), at, at + 4, 0);
+
+  pull(cluster, look("cleo", cleos, cluster));
+
+  expect(mended(cluster, "ana", "cleo")).toBe(" not");
+});
+
+test.each([
+  ["after a slip of the finger", 7, "x", " as charged", " not guilty as charged"],
+  ["in place of its last letter", 6, "", "less", " not guiltless"],
+])("what was typed on a copy %s stays with it", (_, at, slip, typed, text) => {
+  const cluster = swapped();
+  if (slip) cluster.insert(authorOf("cleo"), at, slip, 0);
+  cluster.delete(authorOf("cleo"), at, at + 1, 0);
+  cluster.insert(authorOf("cleo"), at, typed, 0);
+
+  expect(mended(cluster, "ana", "ben")).toBe(text);
+});
+
+test("no word is moved into the middle of another", () => {
+  const old = lost(["ben", "not "], ["ana", "guilty "]);
+  const cluster = copyOf(look("ana", copyOf(old)), look("ben", old));
+  cluster.delete(authorOf("cleo"), 0, 1, 0);
+  cluster.insert(authorOf("cleo"), 0, "G", 0);
+
+  expect(mended(cluster, "ana", "ben")).toBe("not Guilty ");
+});
+
+knownBug(
+  "a colleague's false copy does not make her laptop delete other words",
+  /'' to be 'Four'/,
+  () => {
+    const anas = lost(["eve", " not"]);
+    anas.delete(authorOf("ana"), 8, 12, 0);
+    const cluster = look("ana", anas);
+    cluster.insert(authorOf("eve", 2), 0, "Four", 0);
+    const steps = { author: authorOf("eve"), from: 0, to: 4 };
+    const [lie = ""] = spellNotes([{ steps, fate: "copied", step: 0 }]);
+    cluster.annotate(authorOf("eve", 2), false, lie);
+
+    expect(mended(cluster, "ana")).toBe("Four");
+  },
+);
+
+test("a colleague's false order moves nothing", () => {
+  const cluster = swapped();
+  mended(cluster, "ana", "ben");
+  const notes = ["ana", "ben"].map((user) => {
+    return {
+      steps: { author: authorOf(user), from: 0, to: 4 },
+      fate: "in-order",
+      step: 0,
+    } as const;
+  });
+  cluster.annotate(authorOf("eve"), false, spellNotes(notes)[0] as string);
+
+  expect(mended(cluster, "ana", "ben")).toBe(" not guilty");
+});
+
+knownBug(
+  "a double that is deleted by hand in a busy story does not take the word",
+  /to contain ' not'/,
+  () => {
+    const cluster = doubled();
+    for (let typist = 0; typist < 20; typist++) {
+      const laptop = new Replica();
+      laptop.insert(authorOf(`stringer${typist}`), 0, ".", 0);
+      pull(cluster, laptop);
+    }
+
+    cluster.delete(authorOf("cleo"), 0, 4, 0);
+
+    expect(mended(cluster, "ana")).toContain(" not");
+  },
+);
+
+knownBug(
+  "a word that is typed on while it is moved keeps what was typed",
+  /' as charged not guilty'/,
+  () => {
+    const cluster = swapped();
+    const anas = look("ana", copyOf(cluster), cluster);
+    cluster.insert(authorOf("cleo"), 7, " as charged", 0);
+
+    expect(mended(pull(cluster, anas), "ana", "ben")).toBe(" not guilty as charged");
+  },
+);
+
+knownBug(
+  "a word that is deleted while it is moved goes, though its writer is away",
+  /' not guilty' to be/,
+  () => {
+    const cluster = swapped();
+    const anas = look("ana", copyOf(cluster), cluster);
+    cluster.delete(authorOf("cleo"), 0, 7, 0);
+
+    expect(mended(pull(cluster, anas), "cleo", "ben")).toBe(" not");
+  },
+);
