@@ -163,18 +163,27 @@ test.each([
 });
 
 // About one random run in 13,000 fails the check above in this way, which its fixed seed does not draw.
-knownBug("a recovery that is unsent while lost edits come back keeps the order", /expected '\[\.\]一七丁丂'/, () => {
-  const desk = new Desk();
-  for (const [who, at] of [[2, 3], [1, 4], [2, 4], [0, 4]] as const) {
-    pull(desk.laptops[who] as Replica, desk.cluster);
-    desk.edit(who, at, false);
-    desk.send(who);
-  }
-  const whole = desk.cluster.text();
-  desk.restore();
+knownBug(
+  "a recovery that is unsent while lost edits come back keeps the order",
+  /expected '\[\.\]一七丁丂'/,
+  () => {
+    const desk = new Desk();
+    for (const [who, at] of [
+      [2, 3],
+      [1, 4],
+      [2, 4],
+      [0, 4],
+    ] as const) {
+      pull(desk.laptops[who] as Replica, desk.cluster);
+      desk.edit(who, at, false);
+      desk.send(who);
+    }
+    const whole = desk.cluster.text();
+    desk.restore();
 
-  desk.look(1);
-  desk.look(2);
+    desk.look(1);
+    desk.look(2);
 
-  expect(desk.settle([...USERS.keys()].map((who) => [who]))).toBe(whole);
-});
+    expect(desk.settle([...USERS.keys()].map((who) => [who]))).toBe(whole);
+  },
+);

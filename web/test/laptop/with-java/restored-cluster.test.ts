@@ -289,6 +289,29 @@ test("a story of another desk is not sent when it is opened, and its id can be u
   expect(listed).toMatchObject([{ opening: "Real news." }]);
 });
 
+test.each([1, 2])(
+  "the desks' copies stay apart if storage fails its first %i reads",
+  async (reads) => {
+    const { tab, connect, machine } = await arriveFrom({
+      issuer: "another",
+      deskId: "another desk",
+    });
+    await connect();
+    const read = tab.storage.read.bind(tab.storage);
+    let failures = reads;
+    tab.storage.read = (copy, from) =>
+      copy.startsWith(id) && failures-- > 0 ? Promise.reject(new Error("busy")) : read(copy, from);
+
+    await typeAfter(await tab.open(id), "", "Real news.");
+    await tab.laptop.stop();
+
+    expect(await savedText()).toBe("Real news.");
+    const offline = await machine.offlineTab();
+    offline.laptop.renew(tokenOfAnotherDesk);
+    expect((await offline.open(id)).shown).toBe("This is a rehearsal. Verdict: .");
+  },
+);
+
 test.each([
   ["open", false],
   ["closed", true],
