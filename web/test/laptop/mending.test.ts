@@ -1,8 +1,9 @@
 import { expect, test } from "vitest";
 import { Recovery } from "../../src/laptop/recovery/recovery";
 import { spellNotes } from "../../src/laptop/recovery/remakes";
-import { Author, Replica } from "../../src/text";
+import { Author, Replica, type SectionChange } from "../../src/text";
 import { knownBug } from "../known-bug";
+import { Reviewer } from "../page/support/reviewer";
 
 const authorOf = (user: string, nonce = 1) => Author.of(user, String(nonce).padStart(16, "0"));
 
@@ -94,6 +95,27 @@ test.each([
 
   expect(mended(cluster, "ana", "ben")).toBe(text);
 });
+
+test.each([swapped, doubled])(
+  "a mending marks a sentence that was checked before it",
+  (crossed) => {
+    const cluster = crossed();
+    const editor = new Reviewer("eve");
+    const marks = () => {
+      const changes: SectionChange[] = [];
+      for (const edit of cluster.history.lacking(() => 0, Infinity))
+        editor.replica.apply(edit, changes);
+      editor.marks.scan.received(changes);
+      return editor.marked();
+    };
+    expect(marks()).toHaveLength(1);
+    expect(editor.check(true).marked()).toEqual([]);
+
+    mended(pull(cluster, editor.replica), "ana", "ben");
+
+    expect(marks()).toHaveLength(1);
+  },
+);
 
 test("no word is moved into the middle of another", () => {
   const old = lost(["ben", "not "], ["ana", "guilty "]);
