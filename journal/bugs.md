@@ -160,6 +160,7 @@ The README's known issues say which are still open.
 - [One user's two laptops doubled her words, or brought a deleted one back](bug-crossing-recoveries-doubled-words.md)
 - [Deleting a doubled word by hand lost the word](bug-deleting-a-double-lost-the-word.md) (partly open)
 - [A mending tore a corrected word apart](bug-a-mending-tore-words-apart.md)
+- [After one failed read, another desk's copy kept a browser from storing a story](bug-another-desks-copy-stopped-a-browsers-storage.md)
 - [A Java laptop did not remember that a cluster had been given its desk's id](bug-a-java-laptop-kept-a-clusters-first-desk.md)
 - [A colleague's false note moved words that were made again](bug-a-false-note-moved-words.md)
 - [A Java laptop brought lost words back only in stories that were opened again](bug-java-laptop-recovered-only-open-stories.md)
