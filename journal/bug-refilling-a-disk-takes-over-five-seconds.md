@@ -22,7 +22,8 @@ missed goes ahead of a shard that is copied whole, and only 32 whole stories go 
 
 **What is left.** The processors and the network must carry the copy. Real nodes needed 5.9 s for the
 10,000 stories in one run after the fix, on a machine with three times more work than cores. A disk can hold more than any
-network carries in five seconds, so no fix can cover every size.
+network carries in five seconds, so no fix can cover every size. But size is not all: with the fix, a small desk
+took 6.9 s just after every node had restarted ([the run](promise-checks.md#seed-2202-at-eaae441b)).
 
 **Test.** `RefillTimeTest`.
 

@@ -3,7 +3,7 @@
 A reviewer who wrote none of the product repeats one check of [the promises](../docs/promises.md),
 against their wording at dde8ae29, and every run is recorded here. At dde8ae29 no run lost a saved
 edit, but **promises 7, 15, 19 and 25 were broken**. At 8c8e7de8 one run of a larger check broke none.
-In three later runs a refilling disk was too slow for promise 7. Its fix has had only a short run.
+In four later runs **a refilling disk was too slow for promise 7**. The last, at eaae441b, had its fix.
 
 The check is [`trials/promises`](../trials/promises/README.md), and shares no code with the product. It starts each node
 as a process in its own network namespace, with TLS and HAProxy. In each round it causes one fault,
@@ -29,6 +29,7 @@ cores to be 60% busy in the calm round, and every run so far was above that.
 | 0a3bc8d3 | 2103 | 6 | 38 | 284,324 | 72 | 7.5 | 7, 25 |
 | 3add8f22 | 2104 | 6 | 38 | 288,889 | 76 | 5.2 | 7, by the mended judge |
 | 497a4536 | 2201 | 6 | 38 | 296,128 | 77 | 5.1 | 7, by the mended judge |
+| eaae441b | 2202 | 6 | 48 | 366,542 | 65 | 6.9 | 7 |
 
 ## Seeds 1 to 5, at dde8ae29
 
@@ -206,7 +207,7 @@ a second in the calm round, and all 2,641 refusals were retryable.
 ## Browsers, sign-ins, clocks, disks and upgrades
 
 [Ten rounds](../trials/promises/README.md#browsers-sign-ins-clocks-and-disks) were added after seed 2201. No limit,
-timing or workload of the earlier rounds was eased. **No full run has had them yet.** These short runs had 8
+timing or workload of the earlier rounds was eased. Before the full run below, these short runs had 8
 to 24 laptops, on cores that other work kept 83 to 100% busy. So they say little about the five seconds.
 
 | Commit | Seed | Nodes | Rounds | Promises broken |
@@ -254,6 +255,62 @@ The first was missed until the browsers met at the end of the story more often. 
 and the tenth were missed too, and by reading they changed nothing that a client sees. Nothing was planted
 for `upgrade`, `clocks-jump` or `hostile-in-an-outage`, which use the earlier judgements. `--doctor` caught
 each of its 79 spoilings in at least one of the records of seeds 2201 to 2203. None of those has every round.
+
+## Seed 2202, at eaae441b
+
+The first run of all 48 rounds took 1,124 s, and **broke promise 7 in 17 of 5,452 cases**. It was run once,
+by a second reviewer. Laptops typed 403 keys a second in the calm round. All else that it checks held.
+
+All 17 were closed stories of under 3,000 characters, on the node that loses its disk in `browsers+upgrade`.
+It still lacked one when asked at 6.59 s, and eight were seen missing after the limit, so slow polls do not
+explain it. The time began 1.5 s after that node listened. Open stories matched within 4.1 s.
+
+| Round with a lost or old disk | Slowest match, s | Cores busy, % |
+| --- | --: | --: |
+| `browsers+upgrade` | **6.93** | 94 |
+| `old-disk` | 4.93 | 93 |
+| `wiped-disk` | 4.91 | 87 |
+| `copied-over` | 3.07 | 77 |
+| `flipped-bit` | 2.58 | 93 |
+| `mixed` | 2.46 | 92 |
+| `states-and-comments`, `cut-log` | 2.09 | 72, 93 |
+| `forgery` and the three with a lone witness, whose refills began earlier | 1.2 to 1.9 | 85 to 92 |
+
+So [the refill's fix](bug-refilling-a-disk-takes-over-five-seconds.md) is not enough. The three slowest came
+within 30 s of other homes' restarts, so cold sources are the likely cause. That was not staged, and two of
+the three were the same node. In `old-disk` most of the time went on slow answers, and polls queue for four
+connections to each node.
+
+The record was also read without the judge's allowances:
+
+- No PUT needed a limit to excuse it. No revoked user saved an edit or read a story, though 11 of 106
+  revocations had unconfirmed nodes. One of 63 archives had them in two racks, and no probe of it was served.
+- The slowest save took 0.7 s in an outage, and 0.4 s under attack. All 5,559 refusals were retryable,
+  but for three more of expired tokens.
+- 398 of 2,858 lists and searches said `partial`, and none of 37 in the calm round.
+- 13 of 4,166 sign-offs were named in `tooLate`, and each went to every customer. Six of those had been followed
+  19 to 57 ms before their embargo ended, with clocks within 250 ms. Three had been followed up to 4.3 s before, but the
+  node that was two hours fast was already listing them.
+- Items were listed before their embargo 53 times, all in the two rounds whose clocks are seconds or hours off.
+  Promise 19 allows that.
+- Browsers made fewer than 400 edits, which cannot rule out a rare wrong delete.
+
+`--doctor` first caught 78 of its 79 spoilings of this record. The other put a key back into one story that had been
+deleted from another. It now takes the key from the same story, and all 79 are caught. No judge changed.
+
+### The documents against the frozen list
+
+These promise less at eaae441b than at dde8ae29, and not only in availability:
+
+| Promise | What is less |
+| --- | --- |
+| 19 | A kill that a node takes under embargo may lose the vote, if the embargo ends before it is saved. |
+| 4, 12 | A machine that is reverted with its memory is a limit at any setting. Only design.md had named it. And 12 no longer says that a second home must be dead. |
+| 24 | Laptops resend only to a cluster with their desk's id, which an older backup lacks. |
+| 17, in wire.md | One editor can use up a story's room for sign-offs. Every editor's correction is then refused for good, and later holds too. |
+| 8, in editor.md | A delete leaves selected words that have been on the screen for under a second. |
+
+Promises 2 and 14 gave up availability after a reboot or a suspension, which the list allows. No round does either.
 
 ## What no run checked
 
