@@ -25,7 +25,7 @@ missed goes ahead of a shard that is copied whole, and only 32 whole stories go 
 network carries in five seconds, so no fix can cover every size. But size is not all: with the fix, a small desk
 took 6.9 s just after every node had restarted ([the run](promise-checks.md#seed-2202-at-eaae441b)).
 
-**Test.** `RefillTimeTest`.
+**Test.** `RefillTimeTest`. Its case with a slow processor is expected to fail.
 
 **Cost.** A refill or a move takes more of the processors while it lasts, and so more from keystrokes.
 Not measured.

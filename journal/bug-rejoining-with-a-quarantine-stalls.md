@@ -14,6 +14,10 @@ either, because of the quarantine. A and D did not vote together any more, so th
 the author and have offered the same next step. If they differ further on, C drops the steps from there,
 and may then go without them. The quarantine itself stays.
 
+**A gap in this fix** showed in 3 of about 3,000 random scenes. C refused a source's offer and then took its
+first half, which was pledged. The source offered nothing more, so C never learned its next step. C now
+has such a source subscribe again (`StalledShardTest.norDoesOneThatTakesAPartOfWhatItHasRefused`).
+
 **Not taken.** Deleting the shard before asking to join makes the case rarer, and does not remove it.
 
 **The tests.** `StalledShardTest.aNodeThatRejoinsWithAQuarantineNeedsNoOperator`. The fix rests on

@@ -23,6 +23,7 @@ node of its rack and not to C, the shard still waits for B.
 **A fault in this fix**, which the model found in 29 steps. At first any two old homes' records counted.
 A helped C to take the slot back, saved an edit with it, and lost its disk. Its empty disk then confirmed
 D's registration, and was refilled from B and D without the edit.
+`NewcomerRecordTest.anEmptyDiskDoesNotStandIn…` stages that, and catches the planted bug `register-with-any-two`.
 
 **The tests.** The first two in `StalledShardTest`, and `OldDisksTest.aRebootedNewcomerAndOneLostDiskNeedNoOperator`.
 `NewcomerRecordTest` has the cases that must wait. [The model](model.md) has the rule as `records`.

@@ -16,10 +16,9 @@ The README's known issues say which are still open.
 - [A refilled home counted what a source said before it knew of the new disk](bug-proof-before-the-news.md)
 - [A home dropped steps for a held edit, and left its subscriptions open](bug-dropped-steps-left-subscriptions-open.md)
 - [A large story might never load again](bug-large-story-never-loaded.md)
+- [A snapshot took a rival from a former home, and saved steps were dropped](bug-a-snapshot-took-a-rival-from-a-former-home.md)
 - [`cluster recover` ignored the former home, and saved a second content](bug-recover-ignored-the-former-home.md)
 - [A story whose log needed over 5/8 of the heap did not load](bug-large-log-never-loaded.md)
-- [Open: two complete copies need an operator when a newcomer and a home are lost](bug-two-copies-need-an-operator.md)
-- [Open: a node that rejoins with a quarantine needs an operator after one lost disk](bug-rejoining-with-a-quarantine-stalls.md)
 - [Two complete copies needed an operator when a newcomer and a home were lost](bug-two-copies-need-an-operator.md)
 - [A node that rejoined with a quarantine needed an operator after one lost disk](bug-rejoining-with-a-quarantine-stalls.md)
 - [Open: a cloned laptop in dispute saves nothing while a home is down](bug-clone-waits-for-the-third-home.md)
@@ -37,6 +36,7 @@ The README's known issues say which are still open.
 - [Two restored homes lost saved edits in silence](bug-two-restored-homes-lost-edits-in-silence.md)
 - [Two old disks gave old text, though the third home knew that one was old](bug-a-snapshot-relied-on-an-old-disk.md)
 - [A machine that was reverted with its memory went unnoticed](bug-a-machine-reverted-with-its-memory.md) (open if its clock hides it)
+- [Machines took themselves for reverted, or for copies](bug-machines-took-themselves-for-reverted.md) (open for a slewed clock)
 - [Two snapshots that no peer can detect give old text](bug-two-snapshots-give-old-text.md) (open if restored in place)
 - [After a reboot, late news of an old rollback voided a good mark](bug-a-reboot-let-old-news-void-a-mark.md)
 - [A blackout during a move needed an operator](bug-a-blackout-during-a-move-needs-an-operator.md) (open for a node that rejoins)
@@ -190,10 +190,9 @@ The README's known issues say which are still open.
 - [Repeated cuts made a laptop wait up to 17 s for a dead node](bug-cuts-made-a-laptop-wait-17-s-for-a-dead-node.md)
 - [A flood of reads kept editors from saving in big stories](bug-a-flood-of-reads-kept-editors-out-of-big-stories.md)
 - [One user's flood of reads got colleagues' reads of big stories 503](bug-a-flood-of-reads-kept-others-from-reading.md)
-- [Refilling a disk took over five seconds for a few hundred stories](bug-refilling-a-disk-takes-over-five-seconds.md)
+- [Refilling a disk took over five seconds for a few hundred stories](bug-refilling-a-disk-takes-over-five-seconds.md) (open for large disks)
 - [On slow nodes, backlogs kept a crowd's keys waiting for seconds](bug-backlogs-shut-out-keys-on-slow-nodes.md)
 - [A script that timed out on a loaded machine gave no reason](bug-a-script-gave-no-reason-on-a-loaded-machine.md)
-- [Refilling a disk takes over five seconds (open)](bug-refilling-a-disk-takes-over-five-seconds.md)
 - [A flood of pastes takes over five seconds to save (open)](bug-a-flood-takes-over-five-seconds.md)
 - [Backlogs take over five seconds on busy processors (open)](bug-backlogs-take-over-five-seconds-on-busy-processors.md)
 

@@ -244,7 +244,7 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 
 | Change | Verdict |
 | --- | --- |
-| The simulator has more faults, reboots and an `Operator` with named causes, so every seed is a different run ([the list](simulator-allowances.md)). Runs with a long paste have nine nodes on fast lines. Calls of the operator are counted by cause, and no longer fall under the cap of one seed in 500, since a reboot with a lost disk is now an ordinary draw. | Awaits a second reader |
+| The simulator has more faults, reboots and an `Operator` with named causes, so every seed is a different run ([the list](simulator-allowances.md)). Runs with a long paste have nine nodes on fast lines. Calls of the operator are counted by cause, and no longer fall under the cap of one seed in 500, since a reboot with a lost disk is now an ordinary draw. | Looser in one way: no call of the operator was bounded. `SimulationTest` now holds the old causes to the old cap, open bugs to one seed in 100, and all calls to one in six. Otherwise stricter. A third of the runs still take a power cut for a restart. |
 | In `restored-cluster.test.ts`, "a new desk at the old address" looks at the other desk's story with a token of that desk, since a token now chooses the copy. The known bug there is a test with more checks. | A second reader found it as strict. It requires the same stored text and header, and the former known bug now requires the exact saved text. |
 
 ## A second to read
@@ -256,8 +256,8 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `access.test.ts` notes each control as it gets the focus, where it asked after each key. It missed the page's last control once on a busy machine. We infer that the focus came back from the browser between the question and the next key. | As strict: only the keys move the focus there. |
 | The new oracle of `exact-deletes-model.test.ts` expects nothing of a deleted letter that lay among unread ones. | Sound: in the cases that we looked at without that exception, the oracle had guessed the letter's side. It was too loose about letters that were kept, and is now [stricter](bug-retyping-a-fresh-figure-kept-a-digit.md). |
 | The model in `clash-marks-model.test.ts` no longer demands a mark in the one case of [an open bug](bug-java-run-hid-a-clash.md), which its random seed met now and then. That is looser, and the case is now an expected failure. | Awaits a second reader. |
-| `ShardTest.aCopiedFolderNeverTakesSilenceForAnAnswer` requires that the folder claims nothing while a home is silent, and `RESTORED` once that has connected. | Awaits a second reader |
-| In `CopyingHomeTest.anOldDiskThatIsStillWriting…`, the two rebooted homes meet before they are cut apart. [They are no sources until then](bug-a-snapshot-relied-on-an-old-disk.md), so the scene could not be staged. It still fails without the fix that it was written for. | Awaits a second reader |
+| `ShardTest.aCopiedFolderNeverTakesSilenceForAnAnswer` requires that the folder claims nothing while a home is silent, and `RESTORED` once that has connected. | Stricter, says a second reader. |
+| In `CopyingHomeTest.anOldDiskThatIsStillWriting…`, the two rebooted homes meet before they are cut apart. [They are no sources until then](bug-a-snapshot-relied-on-an-old-disk.md), so the scene could not be staged. It still fails without the fix that it was written for. | As strict, says a second reader. Only the setup differs. |
 | `EquivocationAndLostDiskTest` gave a lone node the first content, which [it no longer takes](bug-revoked-users-edits-saved.md). A fourth node, which is no home of the story, runs beside it for that step, and the offer is repeated. The assertions are the same. | A second reader found it as strict: the dissenter is still shown to hold the other word, and all four nodes must agree in the end. |
 | The simulator's random runs and `UncheckedCluster` now have [the rule for lone nodes](bug-revoked-users-edits-saved.md), as real nodes do. No seed, limit or check changed. | Awaits a second reader. |
 
@@ -265,11 +265,13 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 
 | Change | Verdict |
 | --- | --- |
-| `InterruptedMovesTest.giveUpANewcomerAndLoseAHome` staged a stall with a newcomer that had never voted, which [no longer stalls](bug-two-copies-need-an-operator.md). The newcomer now registers first. The three tests' assertions are the same. | Awaits a second reader. |
-| `RecoverDuringMoveTest` staged its stall in the same way. One old home now has on record that the newcomer may have voted. | Awaits a second reader. |
-| `OldDisksTest.aFormerHomeThatRebooted…` relied on the stall after a blackout. One home now stays down until the newcomer is in sync. | Awaits a second reader. |
-| `OldDisksTest.aMachineRevertedWithItsMemory…` now takes the machine's clock back too. Its old scene is `aRevertThatEvenTheMachinesOwnClockHides…`, which is still expected to fail. | Awaits a second reader. |
-| The planted bugs `copy-from-one-home` and `refill-from-predecessor` are quoted again. `keep-catch-up-after-disconnect` also takes out the wait for a registration, which hid it. | Awaits a second reader. |
+| `InterruptedMovesTest.giveUpANewcomerAndLoseAHome` staged a stall with a newcomer that had never voted, which [no longer stalls](bug-two-copies-need-an-operator.md). The newcomer now registers first. The three tests' assertions are the same. | As strict, says a second reader. `StalledShardTest` has the newcomer that never voted. |
+| `RecoverDuringMoveTest` staged its stall in the same way. One old home now has on record that the newcomer may have voted. | As strict, says a second reader. It still requires the stall first. |
+| `OldDisksTest.aFormerHomeThatRebooted…` relied on the stall after a blackout. One home now stays down until the newcomer is in sync. | As strict, says a second reader. The old scene must now heal by itself. |
+| `OldDisksTest.aMachineRevertedWithItsMemory…` now takes the machine's clock back too. Its old scene is `aRevertThatEvenTheMachinesOwnClockHides…`, which is still expected to fail. | As strict, says a second reader. The old scene is kept, and the README lists it. |
+| The planted bugs `copy-from-one-home` and `refill-from-predecessor` are quoted again. `keep-catch-up-after-disconnect` also takes out the wait for a registration, which hid it. | As strict, says a second reader. Each is the same fault, and the last shows that two rules now guard against it. |
+| The first half of `ShardTest.aMarkOutlives…` could not fail, since a disk with no past notices no earlier loss. It now has a past, and must notice. `DataFolderTest` reads the new form of `store/volume`. | Meant to be stricter. Awaits a second reader. |
+| In `CopyingHomeTest.anOldDiskWhosePledgeIsInDispute…`, the old disk heard the objection before the second home was back. [It now heeds none until then](bug-a-snapshot-took-a-rival-from-a-former-home.md), so the scene requires the quarantine after that. The assertions are the same. | Awaits a second reader. |
 
 ## The independent check's judge
 

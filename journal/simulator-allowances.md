@@ -38,7 +38,7 @@ snapshot with a reboot is restored at any moment.
 | A forger's first published content counts, whichever was sent first. | Any content may win, as long as only one is ever shown (promise 4). |
 | A character that a clone typed and deleted may be missing. | A rebase leaves it out, and the text is the same. |
 | A laptop may be refused for good if the reason is "revoked". | The run did revoke its token. Its edits must still be saved with the next one. |
-| One seed in 500, plus five, may wait for an address or a third home. | It is a bound on the two cases above, and waives no check. |
+| One seed in 500, plus five, may wait for an address or a third home. | It is a bound on the two cases above, and waives no check. `SimulationTest` also bounds the calls of the operator. |
 
 ## Not simulated
 

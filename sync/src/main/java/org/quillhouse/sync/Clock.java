@@ -12,6 +12,12 @@ public interface Clock {
     return nowMillis();
   }
 
+  /// Names the machine and its boot. Two values of [#machineMillis] can be compared only if this is
+  /// the same.
+  default long boot() {
+    return 0;
+  }
+
   /// The time of day, which may jump. Nothing that keeps a promise depends on it.
   long epochMillis();
 

@@ -1,6 +1,7 @@
 package org.quillhouse.node.disk;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.toSet;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -8,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 
 /// The serial numbers of the disks under a folder (R16).
 ///
@@ -16,6 +18,8 @@ import java.util.TreeSet;
 final class VolumeSerials {
   private static final List<String> FILES =
       List.of("wwid", "serial", "device/wwid", "device/serial");
+
+  private static final Pattern KIND = Pattern.compile("^(\\S+ (?:\\w+\\.)?).*");
 
   private VolumeSerials() {}
 
@@ -32,10 +36,17 @@ final class VolumeSerials {
   }
 
   /// One disk of a mirror may be changed, so only a volume with none of the same disks is another.
+  /// Names of different kinds show nothing, since a new kernel may name the same disk in another
+  /// way.
   static boolean areOtherDisks(String before, String now) {
     return !before.isEmpty()
-        && !now.isEmpty()
+        && kindsOf(before).equals(kindsOf(now))
         && now.lines().noneMatch(before.lines().toList()::contains);
+  }
+
+  /// The file that a name is from, and its scheme, such as `eui.` or `naa.`, if it has one.
+  private static Set<String> kindsOf(String serials) {
+    return serials.lines().map(line -> KIND.matcher(line).replaceFirst("$1")).collect(toSet());
   }
 
   private static void collect(Path device, Set<String> serials) throws IOException {
@@ -43,7 +54,7 @@ final class VolumeSerials {
     for (String file : FILES) {
       String serial = read(disk.resolve(file));
       if (!serial.isEmpty()) {
-        serials.add(serial);
+        serials.add(file + " " + serial);
         return;
       }
     }

@@ -239,6 +239,26 @@ final class DataFolderTest {
     assertThat(isTakenForACopyOn("vol-4", "vol-5")).isTrue();
   }
 
+  /// A new kernel may name a disk in another way, and a read may fail once.
+  @Test
+  void aDiskThatIsNamedInAnotherWayIsNoCopy() throws IOException {
+    String first = serialsOfADisk("eui.0025", "S4EW");
+
+    assertThat(VolumeSerials.areOtherDisks(first, serialsOfADisk("", "S4EW"))).isFalse();
+    assertThat(VolumeSerials.areOtherDisks(first, serialsOfADisk("nvme.144d-53", "S4EW")))
+        .isFalse();
+    assertThat(VolumeSerials.areOtherDisks(first, serialsOfADisk("eui.0026", "S4EW"))).isTrue();
+  }
+
+  private String serialsOfADisk(String wwid, String serial) throws IOException {
+    Path sys = Files.createTempDirectory(dir, "sys");
+    Path disk = MountIdentity.blockDeviceOf(store, sys);
+    Files.createDirectories(disk.resolve("device"));
+    Files.writeString(disk.resolve("wwid"), wwid);
+    Files.writeString(disk.resolve("device/serial"), serial);
+    return VolumeSerials.of(store, sys);
+  }
+
   /// Starts on a logical volume that has a partition of each of these disks.
   private boolean isTakenForACopyOn(String... serials) throws IOException {
     Path sys = Files.createTempDirectory(dir, "sys");
@@ -250,7 +270,7 @@ final class DataFolderTest {
       Files.writeString(partition.resolveSibling("serial"), serial + "\n");
       Files.createSymbolicLink(members.resolve(serial), partition);
     }
-    if (!Files.readString(store.resolve("volume")).startsWith("vol-")) {
+    if (!Files.readString(store.resolve("volume")).startsWith("serial vol-")) {
       // `prepare` saw this machine's own disk.
       Files.delete(store.resolve("volume"));
     }

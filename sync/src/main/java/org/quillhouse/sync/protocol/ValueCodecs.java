@@ -99,12 +99,13 @@ public final class ValueCodecs {
   }
 
   public static void writeClocks(ByteWriter out, ClockReading reading) {
+    out.writeLong(reading.boot());
     out.writeLong(reading.machineMillis());
     out.writeLong(reading.epochMillis());
   }
 
   public static ClockReading readClocks(ByteReader in) {
-    return new ClockReading(in.readLong(), in.readLong());
+    return new ClockReading(in.readLong(), in.readLong(), in.readLong());
   }
 
   static void writePresence(ByteWriter out, Presence presence) {

@@ -258,6 +258,7 @@ final class ProtocolModel {
     if (self.content != NOTHING
         && !self.pledged
         && !self.knowsSaved
+        && !(self.copied && isTooEarly(state, home))
         && count(state, self.placement, objects) > 0) {
       steps.automatic(
           "%s drops what another objects to", home, next -> next.nodes[home].setAside());
@@ -393,10 +394,13 @@ final class ProtocolModel {
     return isIntactSource(state, home, peer) && !isTooEarly(state, home);
   }
 
-  /// A clean newcomer takes nothing unsaved, pledged or not, until it has two intact sources.
+  /// A clean newcomer takes nothing unsaved, pledged or not, until it has two intact sources. Nor
+  /// does a disk that may be old.
   private boolean isTooEarly(ModelState state, int home) {
     return state.nodes[home].isCopying()
-        && (isCleanNewcomer(state, home) || (home == D && state.joining == Joining.IN_DOUBT))
+        && (isCleanNewcomer(state, home)
+            || state.nodes[home].copied
+            || (home == D && state.joining == Joining.IN_DOUBT))
         && countIntactSources(state, home, _ -> true) < 2;
   }
 

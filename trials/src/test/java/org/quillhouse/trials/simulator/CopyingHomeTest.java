@@ -278,8 +278,10 @@ class CopyingHomeTest {
           List.of(b, c).forEach(home -> home.crash(false));
           scene.partition();
           scene.restartWith(c, isCopy ? earlier.markedAsCopied() : earlier.markedAsRebooted());
-          scene.passUntil(() -> hasQuarantine(c));
+          scene.pass(100);
           b.start();
+          // It heeds no objection until it has heard from both homes.
+          scene.passUntil(() -> hasQuarantine(c));
           scene.pass(350);
           b.crash(false);
           scene.pass(3_000);

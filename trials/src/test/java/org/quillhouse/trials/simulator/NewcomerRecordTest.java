@@ -11,8 +11,10 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.protocol.NewcomerStage;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.actors.SimServer;
@@ -61,6 +63,38 @@ class NewcomerRecordTest {
     }
 
     assertThat(scene.read(a)).isEqualTo(NOT_NOW);
+  }
+
+  /// `d` has caught up with `c`, and does not notice that it has been cut off from it. `a` helps
+  /// `c` to take the slot back, saves a verdict with it, and loses its disk. If the empty disk's
+  /// record completed `d`, then `b` and `d` would answer without the verdict.
+  @Test
+  void anEmptyDiskDoesNotStandInForASourceThatHasTakenItsSlotBack() {
+    scene.partition(List.of(scene.spareBeside(a), scene.spareBeside(b)));
+    List.of(a, c).forEach(home -> scene.cut(home, b));
+    scene.join(d, c);
+    List.of(a, b).forEach(home -> scene.cut(home, d));
+    scene.pass(1_200);
+    Placement second = scene.granted();
+    scene.cut(c, d);
+    scene.mend(b, d);
+    scene.join(c, d);
+    assertThat(scene.awaitInSync(c, 2_000)).isTrue();
+    Author author = scene.offer(c, "guilty");
+    scene.passUntil(() -> scene.isSaved(author));
+    scene.hangUp();
+    assertThat(scene.recordedStage(b)).isEqualTo(NewcomerStage.COMPLETE);
+
+    scene.partition(List.of(a, b, d));
+    a.crash(false);
+    scene.restartWith(a, new DurableState());
+    scene.pass(5_000);
+
+    assertThat(nodeOf(d).placementOf(STORY)).isEqualTo(second);
+    assertThat(scene.read(b)).isEqualTo(NOT_NOW);
+    scene.partition();
+    scene.pass(5_000);
+    assertThat(scene.read(b)).isEqualTo("guilty");
   }
 
   @Test

@@ -7,6 +7,10 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.actors.HostileClient;
@@ -106,6 +110,56 @@ class OldDisksTest {
     List.of(a, c).forEach(home -> nodeOf(home).recover(SHARD));
     assertThat(scene.awaitInSync(a, 5_000)).isTrue();
     assertThat(scene.awaitInSync(c, 5_000)).isTrue();
+  }
+
+  /// `c` has a rival, and has been replaced without knowing it. The snapshot of `a` does not know
+  /// either. If it took the rival, the two good disks would drop what three votes have saved.
+  @ParameterizedTest(name = "the snapshot has the steps, and `c` objects: {0}")
+  @ValueSource(booleans = {false, true})
+  void aSnapshotFromBeforeAMoveTakesNoRivalFromTheFormerHome(boolean hasTheSteps) {
+    SimServer d = scene.spareBeside(c);
+    SimServer guest = scene.spareBeside(a);
+    var forger = new HostileClient(scene.world);
+    var author = new Author("forger", 100);
+    scene.spareBeside(b).crash(true);
+    scene.partition(List.of(c));
+    forger.equivocate(ScriptedCluster.STORY, c, author, "exempt");
+    scene.pass(2_000);
+    forger.leave();
+    scene.join(d, c);
+    assertThat(scene.awaitInSync(d, 5_000)).isTrue();
+    scene.read(guest);
+    scene.pass(1_000);
+    scene.cut(a, b);
+    scene.cut(a, d);
+    scene.cut(b, d);
+    forger.equivocate(ScriptedCluster.STORY, guest, author, "guilty");
+    scene.pass(200);
+    assertThat(scene.isSaved(author)).isTrue();
+    forger.leave();
+    List.of(a, b, d, guest).forEach(server -> server.crash(true));
+    if (hasTheSteps) {
+      for (byte[] prefix :
+          List.of(
+              DiskLayout.storyPrefix(ScriptedCluster.STORY),
+              DiskLayout.digestKey(ScriptedWorld.SHARDS, ScriptedCluster.STORY))) {
+        a.durableState()
+            .read(prefix)
+            .forEach(entry -> earlierA.apply(List.of(new Disk.Put(entry.key(), entry.value()))));
+      }
+    }
+    // As if the power had failed before they had stored how far `a` had got.
+    var memory = new Disk.Delete(DiskLayout.fact(DiskLayout.Fact.PEER_PROGRESS, a.name()));
+    List.of(b, d).forEach(home -> home.durableState().apply(List.of(memory)));
+
+    scene.partition(List.of(a, c));
+    scene.restartWith(a, earlierA.markedAsRebooted());
+    scene.pass(3_000);
+    scene.partition(List.of(c));
+    List.of(b, d).forEach(this::restartAfterReboot);
+    scene.pass(5_000);
+
+    assertThat(scene.read(b)).isEqualTo("guilty");
   }
 
   /// Such a machine is in the same boot, with the same mount, so its disk gets no mark.

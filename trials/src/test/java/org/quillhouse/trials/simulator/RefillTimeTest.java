@@ -7,15 +7,18 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.cluster.ShardStatus;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
+import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 
-/// Promise 7 for a node that has lost its disk, when neither processors nor network are short.
+/// Promise 7 for a node that has lost its disk.
 class RefillTimeTest {
   private static final int LAPTOPS = 12;
 
   @Test
   void anEmptyDiskIsRefilledWithinFiveSeconds() {
-    assertThat(millisToRefill(500, 10))
+    assertThat(millisToRefill(500, 10, 0))
         .as("the milliseconds until the empty disk has 6,000 one-line stories")
         .isLessThan(5_000);
   }
@@ -23,12 +26,22 @@ class RefillTimeTest {
   /// On a busy machine, each read or write waits for several threads to get a turn.
   @Test
   void aFewHundredStoriesAreRefilledWithinFiveSecondsThoughEachStepIsSlow() {
-    assertThat(millisToRefill(50, 50))
+    assertThat(millisToRefill(50, 50, 0))
         .as("the milliseconds until the empty disk has 600 one-line stories")
         .isLessThan(5_000);
   }
 
-  private static int millisToRefill(int storiesEach, int diskMillis) {
+  /// A busy machine took 0.6 ms for each of 10,000. Here stories are fewer and cost more, so that
+  /// the test is quick.
+  @Test
+  @KnownBug("until a slow processor has copied")
+  void aDiskIsRefilledWithinFiveSecondsThoughItsProcessorIsSlow() {
+    assertThat(millisToRefill(50, 10, 10_000))
+        .as("the milliseconds until a slow processor has copied 600 stories")
+        .isLessThan(5_000);
+  }
+
+  private static int millisToRefill(int storiesEach, int diskMillis, int microsForAStory) {
     var cluster = new UncheckedCluster(3, 512 << 20);
     cluster.diskMillis = diskMillis;
     for (int i = 0; i < LAPTOPS; i++) {
@@ -44,7 +57,9 @@ class RefillTimeTest {
     }
     cluster.pass(30_000);
 
-    Node node = cluster.wipe(cluster.servers.get(1)).node;
+    Server wiped = cluster.wipe(cluster.servers.get(1));
+    wiped.chargeForEach(Meter.STORIES_REPAIRED_TOTAL, microsForAStory);
+    Node node = wiped.node;
 
     return cluster.millisUntil(
         () -> node.isReady() && node.shards().stream().allMatch(ShardStatus::vouches));

@@ -8,6 +8,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.trials.Trials;
@@ -33,6 +35,13 @@ class SimulationTest {
     assertThat(seedRunner.caps())
         .as("%s", seedRunner.waits())
         .noneMatch(SeedRunner.Cap::isExceeded);
+    // Two lost disks, and a reboot with one, are ordinary draws. No other call for help is.
+    assertThat(callsForHelp(seedRunner, _ -> true)).isLessThan(SEEDS / 6);
+    assertThat(callsForHelp(seedRunner, what -> what.startsWith("open bug")))
+        .isLessThan(SEEDS / 100);
+    assertThat(callsForHelp(seedRunner, what -> !what.matches(".*(reboot|two lost disks).*")))
+        .as("%s", seedRunner.waits())
+        .isLessThanOrEqualTo(seedRunner.caps().getFirst().most());
     // A run that passes shows nothing about the paths that it never took.
     assertThat(seedRunner.seedsWith())
         .containsKeys(
@@ -73,6 +82,13 @@ class SimulationTest {
       assertThat(seedRunner.seedsWith())
           .containsKey("trouble: " + fault.name().toLowerCase(Locale.ROOT));
     }
+  }
+
+  private static long callsForHelp(SeedRunner seedRunner, Predicate<String> cause) {
+    return seedRunner.waits().entrySet().stream()
+        .filter(each -> cause.test(each.getKey()))
+        .mapToLong(Map.Entry::getValue)
+        .sum();
   }
 
   @Test

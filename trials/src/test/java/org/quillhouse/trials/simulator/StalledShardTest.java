@@ -7,6 +7,8 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.KnownBug;
@@ -22,12 +24,25 @@ class StalledShardTest {
   private static final int SHARD = ScriptedWorld.SHARDS.of(STORY);
   private static final Author EQUIVOCATOR = new Author("forger", 100);
 
-  private final ScriptedCluster scene = new ScriptedCluster(6, 1);
-  private final HostileClient forger = new HostileClient(scene.world);
-  private final SimServer a = scene.a;
-  private final SimServer b = scene.b;
-  private final SimServer c = scene.c;
-  private final SimServer d = scene.spareBeside(c);
+  private ScriptedCluster scene;
+  private HostileClient forger;
+  private SimServer a;
+  private SimServer b;
+  private SimServer c;
+  private SimServer d;
+
+  StalledShardTest() {
+    found(1);
+  }
+
+  private void found(int seed) {
+    scene = new ScriptedCluster(6, seed);
+    forger = new HostileClient(scene.world);
+    a = scene.a;
+    b = scene.b;
+    c = scene.c;
+    d = scene.spareBeside(c);
+  }
 
   /// `a` and `c` are complete and alive, and `d` never voted.
   @Test
@@ -69,21 +84,7 @@ class StalledShardTest {
   @Test
   void aNodeThatRejoinsWithAQuarantineNeedsNoOperator() {
     SimServer guest = scene.spareBeside(a);
-    quarantineOnlyAtC(guest);
-    scene.join(d, c);
-    assertThat(scene.awaitInSync(d, 5_000)).isTrue();
-    scene.spareBeside(b).crash(false);
-    guest.start();
-    scene.mend(c, a);
-    scene.mend(c, b);
-    scene.pass(3_000);
-    scene.join(c, d);
-    scene.partition(List.of(c));
-    scene.read(guest);
-    scene.pass(1_000);
-    scene.cut(a, b);
-    scene.cut(a, d);
-    scene.cut(b, d);
+    rejoinWithAQuarantine(guest);
     offer(guest, "guilty");
     assertThat(scene.isSaved(EQUIVOCATOR)).isTrue();
     guest.crash(false);
@@ -95,6 +96,29 @@ class StalledShardTest {
     scene.pass(60_000);
 
     assertThatItReadsTheWords();
+  }
+
+  /// `c` refuses the offer of `b`, and then takes the first half of it, which is pledged. Chance
+  /// decides whether `b` offers the rest again unasked.
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void norDoesOneThatTakesAPartOfWhatItHasRefused(int seed) {
+    found(seed);
+    SimServer guest = scene.spareBeside(a);
+    rejoinWithAQuarantine(guest);
+    forger.equivocate(STORY, b, EQUIVOCATOR, "guilty");
+    offer(guest, "gui");
+    guest.crash(false);
+
+    scene.restartWith(a, new DurableState());
+    scene.mend(c, b);
+    scene.pass(1_200);
+    scene.mend(b, d);
+    scene.pass(1_200);
+    scene.partition();
+    scene.pass(5_000);
+
+    assertThat(scene.read(a)).as(STALLED).startsWith("gui");
   }
 
   @Test
@@ -119,6 +143,25 @@ class StalledShardTest {
     String text = scene.read(a);
     assertThat(text).as(STALLED).isNotEqualTo(NOT_NOW);
     assertThat(text).isEqualTo("guilty");
+  }
+
+  /// Leaves `c` cut off, and its three sources cut off from each other.
+  private void rejoinWithAQuarantine(SimServer guest) {
+    quarantineOnlyAtC(guest);
+    scene.join(d, c);
+    assertThat(scene.awaitInSync(d, 5_000)).isTrue();
+    scene.spareBeside(b).crash(false);
+    guest.start();
+    scene.mend(c, a);
+    scene.mend(c, b);
+    scene.pass(3_000);
+    scene.join(c, d);
+    scene.partition(List.of(c));
+    scene.read(guest);
+    scene.pass(1_000);
+    scene.cut(a, b);
+    scene.cut(a, d);
+    scene.cut(b, d);
   }
 
   /// As in `DisputeTest`.

@@ -203,12 +203,17 @@ final class UncheckedCluster {
 
     /// From now on the node's thread is taken up for this long by each edit that it saves.
     void chargeForEachEdit(int micros) {
-      long before = node.meter(Meter.EDITS_SAVED_TOTAL);
+      chargeForEach(Meter.EDITS_SAVED_TOTAL, micros);
+    }
+
+    /// The same for each thing that `meter` counts.
+    void chargeForEach(Meter meter, int micros) {
+      long before = node.meter(meter);
       process.after(
           100,
           () -> {
-            long workMicros = micros * (node.meter(Meter.EDITS_SAVED_TOTAL) - before);
-            chargeForEachEdit(micros);
+            long workMicros = micros * (node.meter(meter) - before);
+            chargeForEach(meter, micros);
             if (workMicros > 0) {
               process.pause();
               time.after(workMicros, process::resume);

@@ -18,13 +18,14 @@ import org.quillhouse.sync.protocol.ClockReading;
 /// have heard of what the machine did in that time.
 ///
 /// A machine that was suspended looks the same. A process that was paused does not, and nor does a
-/// late message or a clock that was set. For the node's thread.
+/// late message, a clock that was set, or a peer that is on another machine by now. For the node's
+/// thread.
 public final class RevertDetector {
   private static final System.Logger LOG = System.getLogger(RevertDetector.class.getName());
 
   private static final int MISSED_MILLIS = 1_000;
 
-  /// Two clocks may drift apart by one part in this many, which is the most that the kernel slews.
+  /// Two clocks may drift apart by one part in this many, while NTP corrects only their frequency.
   private static final int DRIFT = 1_000;
 
   /// The pairs are on disk, since the snapshot may be from a time when the node was not running.
@@ -57,7 +58,7 @@ public final class RevertDetector {
   /// Call it before anything else that `peer` says on a new connection.
   public void check(String peer, ClockReading theirs) {
     ClockPair before = latest.get(peer);
-    if (before == null) {
+    if (before == null || before.theirs().boot() != theirs.boot()) {
       return;
     }
     var now = new ClockPair(context.clock().machineMillis(), theirs);
@@ -74,16 +75,19 @@ public final class RevertDetector {
     }
   }
 
-  /// `peer` read its clocks after a ping that was sent `agoMillis` ago. Going by when the ping
+  /// `peer` read its clocks after a ping that was sent at `pingedMillis`. Going by when the ping
   /// left, and in [#check] by when the answer came, means that no delay can pass for missed time.
-  void note(String peer, ClockReading theirs, long agoMillis) {
+  void note(String peer, ClockReading theirs, long pingedMillis) {
     if (!isOn) {
       return;
     }
-    var pair = new ClockPair(context.clock().machineMillis() - agoMillis, theirs);
+    // In this order, a pause between the two readings can only make the ping seem earlier.
+    long machineMillis = context.clock().machineMillis();
+    var pair = new ClockPair(machineMillis - (context.clock().nowMillis() - pingedMillis), theirs);
     latest.put(peer, pair);
     ClockPair onDisk = stored.get(peer);
     if (onDisk == null
+        || onDisk.theirs().boot() != theirs.boot()
         || pair.ownMillis() - onDisk.ownMillis() > STORE_EVERY_MILLIS
         || Math.abs(missedMillis(onDisk, pair)) > MISSED_MILLIS / 2) {
       stored.put(peer, pair);

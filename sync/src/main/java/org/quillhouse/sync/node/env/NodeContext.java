@@ -166,6 +166,11 @@ public final class NodeContext {
     }
 
     @Override
+    public long boot() {
+      return realClock.boot();
+    }
+
+    @Override
     public long epochMillis() {
       return realClock.epochMillis();
     }

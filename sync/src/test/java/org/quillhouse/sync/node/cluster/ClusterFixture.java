@@ -82,6 +82,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
   private final List<Entry> storyDigests = new ArrayList<>();
   private boolean diskStalls;
   private long nowMillis;
+  private long pauseMillis;
   private long scheduled;
 
   /// One of the other homes, which answers only when the test says so.
@@ -149,10 +150,17 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
 
   /// Starts on a disk that an earlier incarnation left with a whole copy of [#SHARD].
   void restart() {
-    restartWithMarkFrom(0);
+    facts.add(DiskLayout.markComplete(SHARD, 0));
+    restartWithoutMark();
   }
 
   void restartWithMarkFrom(long incarnation) {
+    // Whatever is from before a disk's first incarnation counts as a part of its past.
+    var earlier = List.of(new DiskProgress(1, 0));
+    facts.add(
+        DiskLayout.put(
+            DiskLayout.fact(DiskLayout.Fact.EARLIER_INCARNATIONS),
+            out -> ValueCodecs.writeList(out, earlier, ValueCodecs::writeProgress)));
     facts.add(DiskLayout.markComplete(SHARD, incarnation));
     restartWithoutMark();
   }
@@ -168,12 +176,6 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
 
   void rebootWithMarkFrom(long incarnation) {
     facts.add(DiskLayout.unverifiedFolder());
-    // Whatever is from before a disk's first incarnation counts as a part of its past.
-    var earlier = List.of(new DiskProgress(1, 0));
-    facts.add(
-        DiskLayout.put(
-            DiskLayout.fact(DiskLayout.Fact.EARLIER_INCARNATIONS),
-            out -> ValueCodecs.writeList(out, earlier, ValueCodecs::writeProgress)));
     restartWithMarkFrom(incarnation);
   }
 
@@ -192,6 +194,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
             Placement.first(SHARDS, FOUNDERS),
             metadata,
             ShardDigests.sum(SHARDS, Collections.emptyIterator()));
+    cluster.revertDetector().restore(metadata, true);
     cluster.peers().restore(FOUNDERS, metadata);
     pass(NodeContext.TICK_MILLIS);
   }
@@ -250,6 +253,18 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
   @Override
   public long nowMillis() {
     return nowMillis;
+  }
+
+  @Override
+  public long machineMillis() {
+    nowMillis += pauseMillis;
+    pauseMillis = 0;
+    return nowMillis;
+  }
+
+  /// The process stops for this long, just before it next reads its machine's clock.
+  void pauseAtNextReading(long millis) {
+    pauseMillis = millis;
   }
 
   @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.protocol.ClockReading;
 import org.quillhouse.sync.protocol.Completeness;
 import org.quillhouse.sync.protocol.DiskProgress;
 import org.quillhouse.sync.protocol.Reply;
@@ -148,6 +149,7 @@ class ShardTest {
     node.restartWithMarkFrom(marked);
 
     node.cluster().shards().checkDisk("d", new DiskProgress(marked - 1, 9));
+    assertThat(node.cluster().shards().hasLostDisk()).as("the loss is noticed").isTrue();
     assertThat(node.shard().isComplete()).isTrue();
 
     node.cluster().shards().checkDisk("e", new DiskProgress(ClusterFixture.INCARNATION - 1, 9));
@@ -164,6 +166,20 @@ class ShardTest {
 
     node.cluster().shards().checkDisk("e", new DiskProgress(ClusterFixture.INCARNATION - 1, 9));
     assertThat(node.shard().isComplete()).isFalse();
+  }
+
+  @Test
+  void aPauseBetweenTwoReadingsOfTheClockIsNoMissedTime() {
+    node.restart();
+    node.b.connect();
+    node.pauseAtNextReading(5_000);
+    node.b.reply(new Reply.Clocks(1 + node.nowMillis(), new ClockReading(7, 0, 0)));
+
+    node.b.reply(new Reply.Clocks(0, new ClockReading(7, 5_000, 5_000)));
+    assertThat(node.shard().isRestored()).isFalse();
+
+    node.b.reply(new Reply.Clocks(0, new ClockReading(7, 7_000, 7_000)));
+    assertThat(node.shard().isRestored()).isTrue();
   }
 
   @Test

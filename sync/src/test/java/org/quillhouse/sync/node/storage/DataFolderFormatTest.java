@@ -67,7 +67,7 @@ class DataFolderFormatTest {
       case NEWCOMER_STAGE -> DiskLayout.newcomerStage(SHARD, NewcomerStage.VOTING);
       case NEVER_VOTED, JOINING_IN_DOUBT -> DiskLayout.put(DiskLayout.fact(fact, SHARD), _ -> {});
       case PEER_CLOCKS ->
-          DiskLayout.peerClocks("n2", new ClockPair(300, new ClockReading(-1, 1L << 40)));
+          DiskLayout.peerClocks("n2", new ClockPair(300, new ClockReading(7, -1, 1L << 40)));
       case LOST_DISK -> DiskLayout.lostDisk();
       case COPIED_FOLDER -> DiskLayout.copiedFolder();
       case UNVERIFIED_FOLDER -> DiskLayout.unverifiedFolder();

@@ -30,6 +30,10 @@ public final class SimHost {
   /// How much time the machine has missed, by being suspended or reverted with its memory.
   public long stoodStillMillis;
 
+  /// Changes when the node is moved to another machine, whose clock has nothing to do with this
+  /// one.
+  public long boot;
+
   /// A machine without power drops packets silently, and sends no reset.
   public boolean powered = true;
 

@@ -35,6 +35,11 @@ public final class SimProcess implements Clock {
   }
 
   @Override
+  public long boot() {
+    return host.boot;
+  }
+
+  @Override
   public long epochMillis() {
     return EPOCH_MILLIS + host.clockErrorMillis + time.nowMicros() / EventQueue.MILLI;
   }

@@ -1,0 +1,22 @@
+# Machines took themselves for reverted, or for copies, when they were not
+
+Three false alarms of [the new](bug-a-machine-reverted-with-its-memory.md)
+[checks](bug-two-snapshots-give-old-text.md) are fixed, and one is open. None loses anything, but
+with a home down or empty each stops shards until it is back, or until `--trust-copy`.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| A node came back empty on a machine with a longer uptime, whose time was 2 s fast. Every other node doubted itself, so nobody could refill it. | Its clocks were compared with another machine's. | A reading names its boot, and only readings of one boot are compared. | `FalseRevertsTest.aNodeThatReturnsEmpty…` |
+| A pause counted as missed time, if it fell between two readings of the node's own clock. | The later one dated the ping. | They are read in the other order. | `ShardTest.aPauseBetweenTwoReadings…` |
+| A disk counted as a copy if Linux named it in another way, or one read in `/sys` failed. | Any two names were compared. | Only names from the same file, and of the same scheme, are. | `DataFolderTest.aDiskThatIsNamedInAnotherWay…` |
+
+`FalseRevertsTest` also has what held: long pauses, queued pings, jumps of the time of day, restarts,
+a suspended peer, all machines suspended together, and drift of one part in 1,000.
+
+**Still open.** Chrony corrects a wrong time by running both clocks up to a twelfth faster. If a machine
+gains over a second so while it is cut off or its node is down, the nodes that meet it doubt themselves.
+`FalseRevertsTest.aClockIsSlewed…` is expected to fail. To allow for that much drift would hide reverts of
+up to a minute. `CLOCK_MONOTONIC_RAW` is not slewed, but needs a native call, and was not tried.
+
+**The cost.** Eight more bytes in `Clocks`, `TellClocks` and their fact on disk. A snapshot that is restored
+on another kind of disk counts only as a reboot. All was simulated: no real clock was slewed.
