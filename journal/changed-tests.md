@@ -271,7 +271,7 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `OldDisksTest.aMachineRevertedWithItsMemory…` now takes the machine's clock back too. Its old scene is `aRevertThatEvenTheMachinesOwnClockHides…`, which is still expected to fail. | As strict, says a second reader. The old scene is kept, and the README lists it. |
 | The planted bugs `copy-from-one-home` and `refill-from-predecessor` are quoted again. `keep-catch-up-after-disconnect` also takes out the wait for a registration, which hid it. | As strict, says a second reader. Each is the same fault, and the last shows that two rules now guard against it. |
 | The first half of `ShardTest.aMarkOutlives…` could not fail, since a disk with no past notices no earlier loss. It now has a past, and must notice. `DataFolderTest` reads the new form of `store/volume`. | Meant to be stricter. Awaits a second reader. |
-| In `CopyingHomeTest.anOldDiskWhosePledgeIsInDispute…`, the old disk heard the objection before the second home was back. [It now heeds none until then](bug-a-snapshot-took-a-rival-from-a-former-home.md), so the scene requires the quarantine after that. The assertions are the same. | Awaits a second reader. |
+| In `CopyingHomeTest.anOldDiskWhosePledgeIsInDispute…`, the old disk heard the objection before the second home was back. [It now heeds none until then](bug-a-snapshot-took-a-rival-from-a-former-home.md), so the scene requires the quarantine after that. The assertions are the same, and it catches its bug, which is now planted as `old-disk-skips-pledges`. | Awaits a second reader. |
 
 ## The independent check's judge
 

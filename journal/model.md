@@ -44,14 +44,24 @@ that it stays on a disk, and that the shard can heal from every state with no op
 | Read, a move and a move back, a lost disk | 7,542,148 | No wrong answer, but the shard can need an operator |
 
 With `records`, the old homes record how far a newcomer has got (R13). These two take minutes, were run
-without the check for healing, and are not run by `./quillhouse model`. With a forger the exploration was
-given up after 50 million states, on an earlier form of the rule. A rejoining node's
-[waiver](bug-rejoining-with-a-quarantine-stalls.md) is in the model, but no large scenario has been run with it.
+without the check for healing, and are not run by `./quillhouse model`.
 
 | Scenario | States | Verdict |
 | --- | --: | --- |
 | `move move_back records wipe` | 15,810,899 | No wrong answer |
 | `move records reboot rollback` | 32,356,416 | No wrong answer |
+
+A reviewer ran these with a forger, and with a rejoining node's [waiver](bug-rejoining-with-a-quarantine-stalls.md).
+The explorer was a throwaway one, on several threads and with no check for healing. It kept only a 64-bit hash
+of each state, and took states for one if they differ only by swapping A and B, or X and Y. The first three ran
+before the fix that the last one led to. In the last, D reboots at any time, and A, B and C only together, after the move.
+
+| Scenario | States | Verdict |
+| --- | --: | --- |
+| `forger move move_back records wipe rebase` | 345,443,148 | No wrong answer |
+| `forger clone move move_back records rebase` | 80,845,974 | No wrong answer |
+| `forger move records wipe rollback` | 28,335,981 | No wrong answer |
+| `forger move records reboot rollback` | 123,699,263 | [Lost saved steps in two ways](bug-a-snapshot-took-a-rival-from-a-former-home.md), and no wrong answer after the fix |
 
 | Taken out | What it finds |
 | --- | --- |
