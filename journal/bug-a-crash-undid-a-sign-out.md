@@ -13,6 +13,10 @@ independent check no longer waits for the token to reach the disk before it kill
 
 **Test.** The two tests of a crash in `sign-out.test.ts`. Both failed without the fix. Firefox was not killed.
 
+**Two bugs in that fix.** A sign-in that waited for a slow disk undid a later sign-out in another tab. It now
+yields to the later change. And a sign-out that missed IndexedDB left the old token there for good. The next
+page now writes it again. Both tests in `token.test.ts` failed first.
+
 **Cost.** One more database, `quillhouse.sign-in`, one read of it for each page, and one fsync for each
 sign-in or sign-out (not measured). If IndexedDB fails, or takes over 2 s, the page goes on with local
 storage alone, and a crash can then still undo the change.

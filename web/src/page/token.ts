@@ -47,14 +47,21 @@ export async function keepToken(accepted: string | undefined): Promise<void> {
   const change = { token: accepted, serial: Math.max(Date.now(), rememberedSerial() + 1) };
   // On disk first, so that no tab shows a change that a crash could undo.
   await waitBriefly(writeTokenChange(change));
-  apply(change);
+  // Another tab may have made a later change meanwhile.
+  if (change.serial >= rememberedSerial()) apply(change);
 }
 
-/** Makes the last sign-in or sign-out again, if a crash has taken it from local storage. */
+/**
+ * Makes the last sign-in or sign-out again, if a crash has taken it from local storage. If it is
+ * IndexedDB that missed it, the earlier token must not stay there.
+ */
 export function recoverToken(): Promise<void> {
   return waitBriefly(
-    readTokenChange().then((last) => {
-      if (last !== undefined && last.serial > rememberedSerial()) apply(last);
+    readTokenChange().then(async (last) => {
+      const serial = rememberedSerial();
+      if (last !== undefined && last.serial > serial) apply(last);
+      else if ((last?.serial ?? 0) < serial)
+        await writeTokenChange({ token: recall("token"), serial });
     }),
   );
 }
