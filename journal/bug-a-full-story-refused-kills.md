@@ -16,5 +16,4 @@ kills weigh an eighth of the limit is refused. Nobody else is.
 
 **Cost.** Holds end at 56 MB and not at 64.
 
-**Not covered.** By reading only: nodes that vote on one sign-off at once each write their vote, and nothing
-refuses a vote. An editor who races many requests over thousands of embargoed items might outgrow the bound so.
+**Not covered.** Nothing refuses a vote, so [votes can outgrow the bound](bug-votes-outgrew-a-storys-sign-offs.md).

@@ -82,6 +82,7 @@ The README's known issues say which are still open.
 - [An item that was killed as its embargo ended reached only some customers](bug-late-kill-reaches-only-some.md)
 - [Many heavy sign-offs of one story stopped the whole feed](bug-many-sign-offs-stopped-the-feed.md)
 - [A story with too many sign-offs refused kills](bug-a-full-story-refused-kills.md)
+- [Copies of votes could outgrow the bound on a story's sign-offs](bug-votes-outgrew-a-storys-sign-offs.md) (partly fixed)
 - [One hour's embargoes could grow until they stopped the feed](bug-an-hours-embargoes-had-no-bound.md)
 - [A hold that was sent twice let withdrawn words out](bug-late-attempt-undid-a-withdrawal.md)
 - [After sign-offs had crossed, the desk showed the wrong state](bug-wrong-state-after-crossed-sign-offs.md)

@@ -2,6 +2,7 @@ package org.quillhouse.node.signoff.feed;
 
 import java.time.Instant;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,11 +48,13 @@ public final class Feed {
   private final SignOffStore store;
   private final FeedLog feedLog;
   private final EmbargoSchedule embargoSchedule;
+  private final VoteWriter voteWriter;
 
   public Feed(SignOffStore store) {
     this.store = store;
     this.feedLog = new FeedLog(store);
     this.embargoSchedule = new EmbargoSchedule(store);
+    this.voteWriter = new VoteWriter(store);
   }
 
   /// @throws HttpProblem 422 if its editor has too many embargoes in its hour
@@ -97,6 +100,7 @@ public final class Feed {
       String story, SignOffs known, Function<SignOffs, Collection<String>> wanted)
       throws InterruptedException, CoreBusyException {
     var earlier = new SignOffs(List.of());
+    var leftToOthers = new HashSet<String>();
     SignOffs signOffs = known;
     for (int reads = 0; reads < MAX_READS_TO_DECIDE; reads++) {
       Collection<String> ids = wanted.apply(signOffs);
@@ -106,7 +110,7 @@ public final class Feed {
         if (votes.isEmpty()) {
           return signOffs;
         }
-        store.enterAll(SignOffs.storedAs(story), votes);
+        voteWriter.cast(story, votes, leftToOthers);
       }
       earlier = signOffs;
       signOffs = read(story);
