@@ -194,6 +194,8 @@ The README's known issues say which are still open.
 - [Refilling a disk took over five seconds for a few hundred stories](bug-refilling-a-disk-takes-over-five-seconds.md) (open for large disks)
 - [On slow nodes, backlogs kept a crowd's keys waiting for seconds](bug-backlogs-shut-out-keys-on-slow-nodes.md)
 - [A script that timed out on a loaded machine gave no reason](bug-a-script-gave-no-reason-on-a-loaded-machine.md)
+- [Refilling a disk takes over five seconds (open)](bug-refilling-a-disk-takes-over-five-seconds.md)
+- [A large upload used up its own rate limit, and might never be saved](bug-repeated-offers-used-up-the-rate.md)
 - [A flood of pastes takes over five seconds to save (open)](bug-a-flood-takes-over-five-seconds.md)
 - [Backlogs take over five seconds on busy processors (open)](bug-backlogs-take-over-five-seconds-on-busy-processors.md)
 

@@ -45,6 +45,11 @@ final class Subscription implements NodeConnection.Stream {
   /// From this weight an offer is worth compressing, and says nothing about the round trip.
   static final int BULK_WEIGHT = 512;
 
+  /// After a refusal the window has room for one large offer, and grows by what is answered, as in
+  /// TCP's slow start. Refused offers count against the user's rate, and whole windows of them
+  /// would use it up.
+  private static final int REFUSED_WINDOW_WEIGHT = Protocol.OFFER_WEIGHT + BULK_WEIGHT;
+
   private static final int MAX_TABLE_AUTHORS = 1024;
   private static final int RETURN_CHECK_MILLIS = 20;
 
@@ -105,6 +110,7 @@ final class Subscription implements NodeConnection.Stream {
   private Reply.@Nullable Archived archived;
   private List<Id> firstLacked = List.of();
   private @Nullable String permanentRefusal;
+  private int windowWeight = Protocol.WINDOW_WEIGHT;
   private int inFlightWeight;
   private int inFlightBytes;
   private long progressAtMillis;
@@ -290,7 +296,7 @@ final class Subscription implements NodeConnection.Stream {
         && !refused
         && localStory.mayOffer()
         && opening == null
-        && inFlightWeight <= Protocol.WINDOW_WEIGHT - Protocol.OFFER_WEIGHT) {
+        && inFlightWeight <= windowWeight - Protocol.OFFER_WEIGHT) {
       if (connection.failover().isReturningToParts() && isInsideTransaction()) {
         // These parts would be sent for nothing, and would slow that dial.
         afterGap.runWithin(RETURN_CHECK_MILLIS);
@@ -523,6 +529,7 @@ final class Subscription implements NodeConnection.Stream {
   }
 
   private void onAnswered(Offer offer) {
+    windowWeight = Math.min(windowWeight + offer.weight(), Protocol.WINDOW_WEIGHT);
     inFlightWeight -= offer.weight();
     inFlightBytes -= offer.bytes();
     connection.onOfferAnswered(offer.bytes(), offer.sentAtMillis());
@@ -584,6 +591,7 @@ final class Subscription implements NodeConnection.Stream {
     permanentRefusal = retryable ? null : reason;
     forgetOffers();
     if (retryable) {
+      windowWeight = REFUSED_WINDOW_WEIGHT;
       long mostMillis = Math.min(1_000, 25L << Math.min(++refusals, 6));
       clock.schedule(mostMillis - context.random().nextLong(mostMillis / 2), this::offerAgain);
     }

@@ -3,30 +3,47 @@ package org.quillhouse.trials.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.laptop.OpenStory;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 
-/// One feed of the fault run's `flood`, when neither processors nor network are short.
+/// One feed of the fault run's `flood`, when neither processors nor network are short. Its rate
+/// limit allows 8.4 MB at once, and then 1 MB a second.
 class BulkUploadTest {
+  private final UncheckedCluster cluster = new UncheckedCluster(9, 512 << 20);
+
   @Test
-  @KnownBug("until 10 MB are saved")
   void aFeedWhoseRateLimitNeedsUnderThreeSecondsIsSavedWithinFive() {
-    var cluster = new UncheckedCluster(9, 512 << 20);
+    assertSavedWithinFiveSeconds(32, 22, () -> "Held ".repeat(3_000));
+  }
+
+  /// A message also counts by its bytes, even if it is refused. These do not compress well.
+  @Test
+  void offersThatAreRefusedDoNotUseUpTheRateThatTheyWaitFor() {
+    var random = new SplittableRandom(1);
+
+    assertSavedWithinFiveSeconds(
+        43, 16, () -> new String(random.ints(15_000, 'a', 'z').toArray(), 0, 15_000));
+  }
+
+  private void assertSavedWithinFiveSeconds(int storyCount, int pastes, Supplier<String> paste) {
     Laptop feed = cluster.laptop("feed", cluster.servers.getFirst(), true);
-    List<OpenStory> stories = IntStream.range(0, 32).mapToObj(i -> feed.open("s" + i)).toList();
+    List<OpenStory> stories =
+        IntStream.range(0, storyCount).mapToObj(i -> feed.open("s" + i)).toList();
     feed.machine.offline();
-    for (int paste = 0; paste < 22; paste++) {
-      stories.forEach(story -> story.insert(story.replica().length(), "Held ".repeat(3_000)));
+    for (int i = 0; i < pastes; i++) {
+      stories.forEach(story -> story.insert(story.replica().length(), paste.get()));
     }
     cluster.pass(10_000);
 
     feed.machine.online();
+    cluster.pass(4_999);
 
-    assertThat(cluster.millisUntil(() -> stories.stream().allMatch(it -> it.unsaved() == 0)))
-        .as("the milliseconds until 10 MB are saved")
-        .isLessThan(5_000);
+    assertThat(stories.stream().filter(story -> story.unsaved() > 0).count())
+        .as("the stories that are not saved")
+        .isZero();
   }
 }

@@ -20,7 +20,12 @@ public final class UserRates {
   /// New edits, each counted once however often it is offered.
   public final UserRateLimiter written;
 
+  /// See [#chargeRepeat].
+  private final UserRateLimiter repeats;
+
   public UserRates(Quotas quotas) {
+    repeats =
+        new UserRateLimiter(quotas.valueOf(Limit.WEIGHT_PER_SECOND), SECOND_MILLIS, BURST_MILLIS);
     weight =
         new UserRateLimiter(quotas.valueOf(Limit.WEIGHT_PER_SECOND), SECOND_MILLIS, BURST_MILLIS);
     coreMillis =
@@ -28,6 +33,15 @@ public final class UserRates {
             quotas.valueOf(Limit.CORE_MILLIS_PER_SECOND), SECOND_MILLIS, BURST_MILLIS);
     written =
         new UserRateLimiter(quotas.valueOf(Limit.WRITTEN_BYTES_PER_DAY), DAY_MILLIS, DAY_MILLIS);
+  }
+
+  /// Counts the user's edits that cross the line a second time, as they must whenever a
+  /// subscription is opened again (R8). They have an allowance of their own, as large as that of
+  /// [#weight], and count against the latter only beyond it.
+  public void chargeRepeat(String user, long amount) {
+    if (amount > 0) {
+      (repeats.isOverLimit(user) ? weight : repeats).charge(user, amount);
+    }
   }
 
   /// The limit for which the user's offers and downloads must wait, if any.
@@ -48,6 +62,7 @@ public final class UserRates {
 
   public void tick(long elapsedMillis) {
     weight.tick(elapsedMillis);
+    repeats.tick(elapsedMillis);
     coreMillis.tick(elapsedMillis);
     written.tick(elapsedMillis);
   }

@@ -1,0 +1,31 @@
+# A large upload used up its own rate limit, and might never be saved
+
+**How it showed.** In the simulator, where work takes no time, 8.6 MB in 32 stories took 4.1 s, and the
+limit needs 0.3 s. Then a reviewer tried 24 MB of random letters in 100 stories. They were still not
+saved after five minutes.
+
+**Causes.**
+
+- A node streams a laptop's own edits back to it. A large upload so puts the connection behind, and its
+  subscriptions are opened again. Their unacknowledged edits then cross the line twice more, up and
+  down (R8), and both counted against `weight_per_second`.
+- A refused offer still counts, by an eighth of its bytes. After each refusal a client sent its whole
+  window again, in every story. With enough stories that alone was over the rate, for ever.
+
+**Fix.** Repeats have a second allowance of the same size, and count as traffic only beyond it. After a
+refusal, both clients send one large offer, and widen the window by what is answered.
+
+| Upload | Before, s | With the allowance, s | With both, s |
+| --- | --: | --: | --: |
+| 8.6 MB of one word, in 32 stories | 4.1 | 0.8 | 0.6 |
+| 10.6 MB of one word, in 32 stories | 6.0 | 3.0 | 2.8 |
+| 9.6 MB of random letters, in 40 stories | 6.2 | 4.5 | 3.2 |
+| 24 MB of random letters, in 100 stories | over 300 | over 300 | 23.7 |
+
+**Tests.** `BulkUploadTest`, one test for each cause, and `refused-offers.test.ts`.
+
+**Cost.** A user who repeats edits can have a node do twice the work that it could before. Core time is
+limited as it was. After a refusal, an upload needs four round trips to regain its window.
+
+**Not shown.** Each refused story still sends one offer a second or so. By arithmetic, about 500 stories
+of random letters, all refused at once, would use up the rate again. That was not run.
