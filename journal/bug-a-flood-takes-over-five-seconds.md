@@ -9,11 +9,9 @@ machine with cores to spare, they were saved before the killed node was back.
 - While the desk typed, the node that had the feeds took in 1.3 MB a second. It had a fifth of a core,
   and `FairQueue` gives each user one message in a turn of its loop.
 - After the typing stopped it took 22 MB a second, with its core thread nearly full. That is 4 s.
-- The last 2.5 s were refusals. A subscription that is opened again sends its unacknowledged offers
-  again, and they count against `weight_per_second` twice. This shows in the simulator too, where work
-  takes no time: 8.6 MB, for which the limit needs 0.3 s, took 5.2 s.
+- The last 2.5 s were refusals, since repeated offers used up the rate limit.
 
-**Fix.** None was tried. Offers must be sent again to be compared (R8), and a node that did not charge
-for repeats would let one user have them decoded without limit.
+**Fix.** The last cause is [fixed](bug-repeated-offers-used-up-the-rate.md). The others need less work
+for each byte, which was not tried.
 
-**Test.** `BulkUploadTest`, which is expected to fail, and the round itself.
+**Test.** The round itself.

@@ -22,3 +22,5 @@ one](backlogs.md#with-a-core-for-each-typist) does not apply. These are simulate
 of many edits does not fill the window with its own parts.
 
 **Cost.** While a crowd types, backlogs go in at no more than 1,024 edits for each save's round trip.
+In the simulator, 20,000 edits took 1.2 s with disks of 30 ms, 4.0 s with 100 ms and 9.5 s with 250 ms.
+A full window still admits 16 edits each 200 ms, so it cannot stop a laptop.

@@ -34,8 +34,13 @@ refusal in 210,617 edits, and its slowest save took 2.4 s.
 
 **Its test.** `CrowdedMachineTest.usersWhoAreSlowedHearOfADelayAndOfNoRefusal`.
 
-**Its cost.** `quillhouse laptops` says nothing of a delay. `bench saturation` met "saved or refused
-within 2 s" by these events, and will now miss it.
+**Its cost.** `bench saturation` met "saved or refused within 2 s" by these events, and will now miss it.
+
+**A second reading.** The new name is true, but it cures nothing that a user sees. On full processors
+keys still wait, and the editor still says that the desk is busy, which is so. And the fault run had
+stopped seeing those waits. So `quillhouse laptops` now prints `delayed`, and the run counts them for
+each round. OWN_SHARE fails if `attack` has more for each edit than `none`, and so on any at all where
+`none` has none (`CheckerTest.anAttackMayNotHaveOthersTold…`).
 
 **Are saves slower than at dde8ae29?** Two crowded runs had suggested so. These ran in turn on the ten
 cores, two calm rounds each, while other work filled the rest of the machine.

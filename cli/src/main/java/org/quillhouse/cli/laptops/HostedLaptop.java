@@ -86,6 +86,11 @@ final class HostedLaptop implements LaptopListener {
   }
 
   @Override
+  public void onDelayed(String story, String reason) {
+    output.print(event("delayed").put("story", story).put("reason", reason));
+  }
+
+  @Override
   public void onLink(@Nullable String node) {
     output.print(event("link").put("node", node));
   }

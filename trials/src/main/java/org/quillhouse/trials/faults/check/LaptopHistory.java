@@ -112,6 +112,7 @@ final class LaptopHistory {
     switch (event.path("event").asString()) {
       case "saved" -> numbering(story).saved(event.path("edit").asLong(), entry.atMicros());
       case "changed" -> changed(story, event, entry.atMicros());
+      case "delayed" -> latencies.delayed(entry.atMicros());
       case "refused" -> {
         latencies.refused(entry.atMicros());
         if (latencies.isUnderAttack(entry.atMicros())) {

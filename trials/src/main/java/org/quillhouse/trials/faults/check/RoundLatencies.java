@@ -16,18 +16,24 @@ import org.quillhouse.trials.faults.history.RecordedEdit;
 /// before the acknowledgement.
 final class RoundLatencies {
   private static final String ATTACK = "attack";
+  private static final String CALM = "none";
   private static final long ATTACK_SAVE_MICROS = 10_000_000;
 
   private static final class Round {
     final String fault;
     final List<RecordedEdit> edits = new ArrayList<>();
     long refusals;
+    long delays;
     long reads;
     long readsAnswered;
     ConvergenceCheck.@Nullable Outcome convergence;
 
     Round(String fault) {
       this.fault = fault;
+    }
+
+    double delaysAnEdit() {
+      return (double) delays / Math.max(1, edits.size());
     }
 
     long[] sortedLatencies() {
@@ -54,9 +60,22 @@ final class RoundLatencies {
     return at(atMicros).fault.equals(ATTACK);
   }
 
-  /// An attack may slow honest users' saves, but a long wait is as bad as a refusal.
+  /// An attack may slow honest users' saves, but a long wait is as bad as a refusal. Nor may they
+  /// be told that the desk is busy, beyond what this machine has them told with no attack.
   void checkUnderAttack(Findings findings) {
+    double calmDelays =
+        rounds.values().stream()
+            .filter(round -> round.fault.equals(CALM))
+            .mapToDouble(Round::delaysAnEdit)
+            .max()
+            .orElse(0);
     for (Round round : rounds.values()) {
+      if (round.fault.equals(ATTACK) && round.delaysAnEdit() > calmDelays) {
+        findings.broken(
+            Guarantee.OWN_SHARE,
+            "honest laptops heard %.1f times in 1,000 edits that the desk is busy, and %.1f with no attack"
+                .formatted(1e3 * round.delaysAnEdit(), 1e3 * calmDelays));
+      }
       long[] waits = round.fault.equals(ATTACK) ? round.sortedLatencies() : new long[0];
       findings.checked(Guarantee.OWN_SHARE, waits.length);
       if (waits.length > 0 && waits[waits.length - 1] > ATTACK_SAVE_MICROS) {
@@ -72,6 +91,10 @@ final class RoundLatencies {
 
   void refused(long atMicros) {
     at(atMicros).refusals++;
+  }
+
+  void delayed(long atMicros) {
+    at(atMicros).delays++;
   }
 
   void read(long atMicros, boolean answered) {
@@ -90,7 +113,7 @@ final class RoundLatencies {
 
   @Override
   public String toString() {
-    String layout = "%-18s %9s %8s %8s %9s %9s %15s  %s%n";
+    String layout = "%-18s %9s %8s %8s %9s %9s %7s %15s  %s%n";
     var table =
         new StringBuilder(
             layout.formatted(
@@ -100,6 +123,7 @@ final class RoundLatencies {
                 "p99 ms",
                 "worst ms",
                 "refusals",
+                "delays",
                 "reads answered",
                 "copies matched, and the last"));
     for (Round round : rounds.values()) {
@@ -112,6 +136,7 @@ final class RoundLatencies {
               millis(waits, 0.99),
               millis(waits, 1),
               round.refusals,
+              round.delays,
               round.readsAnswered + "/" + round.reads,
               round.convergence == null ? "-" : matched(round.convergence)));
     }

@@ -8,7 +8,6 @@ import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.faults.history.Guarantee;
 import org.quillhouse.trials.faults.rig.Machines;
@@ -20,9 +19,12 @@ import org.quillhouse.trials.faults.workload.FaultContext;
 /// Overloads a node until it refuses, and kills it while it does.
 ///
 /// A laptop has few unsaved bytes in flight on each subscription, so this takes 320 stories, and
-/// pauses two racks so that nothing is saved. The desk's own laptops on that node may be refused
-/// too. When the node listens again the typing stops, as at the end of any round. Five seconds
-/// later all must be saved, and every home must match.
+/// pauses two racks so that nothing is saved. A node takes edits only with news from another rack
+/// (R9), so a bystander there, which is no home of these stories, runs until the node is full. The
+/// desk's own laptops on that node may be refused too.
+///
+/// When the node listens again the typing stops, as at the end of any round. Five seconds later all
+/// must be saved, and every home must match.
 final class OverloadFault {
   private static final int FEEDS = 10;
   private static final int STORIES_A_FEED = 32;
@@ -30,9 +32,6 @@ final class OverloadFault {
   private static final int PASTE_CHARACTERS = 15_000;
   private static final int STORIES_AT_ONCE = 8;
   private static final String NODE_IS_FULL = "too many edits are waiting to be saved";
-
-  /// Two seconds after the freeze the node takes no more edits, whether it is full or not (R9).
-  private static final String NODE_IS_ALONE = "this node has not heard from another rack lately";
 
   private final FaultContext context;
   private final Machines machines;
@@ -46,9 +45,11 @@ final class OverloadFault {
   /// @param racks the victim's first
   void run(Node victim, List<List<Node>> racks) {
     try (BulkLaptops bulkLaptops = context.workload().bulkLaptops()) {
-      openStories(bulkLaptops, List.of(victim, context.any(racks.get(1))));
+      Node spare = context.any(racks.get(1));
+      Node bystander = racks.get(2).getLast();
+      openStories(bulkLaptops, List.of(victim, spare), bystander);
       List<Node> frozen = machines.allBut(racks.getFirst());
-      machines.pause(frozen);
+      machines.pause(frozen.stream().filter(node -> !node.equals(bystander)).toList());
       try {
         for (int i = 0; i < PASTES; i++) {
           for (var story : feedOf.entrySet()) {
@@ -58,14 +59,10 @@ final class OverloadFault {
         }
         bulkLaptops.await(
             Guarantee.NO_SILENT_LOSS,
-            "a refusal from a node that cannot save, without which the round shows nothing",
-            () ->
-                Stream.of(NODE_IS_FULL, NODE_IS_ALONE)
-                    .anyMatch(bulkLaptops.refusals()::containsKey));
+            "a refusal from a full node, without which the round shows nothing",
+            () -> bulkLaptops.refusals().containsKey(NODE_IS_FULL));
+        machines.pause(List.of(bystander));
         context.letRun(0.5);
-        if (!bulkLaptops.refusals().containsKey(NODE_IS_FULL)) {
-          System.out.println("NOT TESTED, for want of a quicker flood: a full node");
-        }
       } finally {
         machines.resume(frozen);
       }
@@ -106,12 +103,15 @@ final class OverloadFault {
     bulkLaptops.checkTime("the flood's homes matched", healedMicros, matchedMicros.get());
   }
 
-  private void openStories(BulkLaptops bulkLaptops, List<Node> nodes) {
+  private void openStories(BulkLaptops bulkLaptops, List<Node> nodes, Node bystander) {
     for (int i = 0; i < FEEDS; i++) {
       String feed = context.workload().stories().newId("feed");
       bulkLaptops.start(feed, nodes);
       for (int j = 0; j < STORIES_A_FEED; j++) {
-        String story = context.workload().stories().newId("results");
+        String story;
+        do {
+          story = context.workload().stories().newId("results");
+        } while (machines.cluster().homes(story).contains(bystander));
         bulkLaptops.open(feed, story);
         feedOf.put(story, feed);
       }

@@ -83,7 +83,7 @@ public enum Fault {
   }
 
   public boolean needsARackMate() {
-    return kind == Kind.MOVES || this == OLD_WITNESS;
+    return kind == Kind.MOVES || this == OLD_WITNESS || this == FLOOD;
   }
 
   /// Whether stories that nobody has touched for long need repair after it too.

@@ -59,6 +59,16 @@ class CheckerTest {
   }
 
   @Test
+  void anAttackMayNotHaveOthersToldOfMoreDelaysThanTheMachineCausesAlone() {
+    assertThat(abc().round("attack").delayed("ben").endingAs("abc"))
+        .containsExactly(Guarantee.OWN_SHARE);
+    assertThat(abc().round("none").delayed("ben").round("attack").delayed("ben").endingAs("abc"))
+        .isEmpty();
+    var worse = abc().round("none").delayed("ben").round("attack").delayed("ben").delayed("ben");
+    assertThat(worse.endingAs("abc")).containsExactly(Guarantee.OWN_SHARE);
+  }
+
+  @Test
   void anAttackMaySlowAnHonestSaveButNotForLong() {
     assertThat(abc().round("attack").types("ben", "abc[d]").after(9).saved("ben").endingAs("abcd"))
         .isEmpty();

@@ -83,6 +83,10 @@ final class HandWrittenHistory {
     return event(event(laptop, "refused").put("retryable", true));
   }
 
+  HandWrittenHistory delayed(String laptop) {
+    return event(event(laptop, "delayed"));
+  }
+
   HandWrittenHistory refusedForGood(String laptop) {
     return event(event(laptop, "refused").put("retryable", false));
   }
