@@ -12,6 +12,8 @@ machine with cores to spare, they were saved before the killed node was back.
 - The last 2.5 s were refusals, since repeated offers used up the rate limit.
 
 **Fix.** The last cause is [fixed](bug-repeated-offers-used-up-the-rate.md). The others need less work
-for each byte, which was not tried.
+for each byte, which was not tried. On the same ten cores the flood then took 3.6 s as the only round,
+and **12.5 s** after `none` and `attack`. Neither run drew a refusal for the rate. Other work filled the
+rest of the machine, and we did not find out why the second was slower.
 
 **Test.** The round itself.

@@ -40,7 +40,9 @@ refusal in 210,617 edits, and its slowest save took 2.4 s.
 keys still wait, and the editor still says that the desk is busy, which is so. And the fault run had
 stopped seeing those waits. So `quillhouse laptops` now prints `delayed`, and the run counts them for
 each round. OWN_SHARE fails if `attack` has more for each edit than `none`, and so on any at all where
-`none` has none (`CheckerTest.anAttackMayNotHaveOthersTold…`).
+`none` has none (`CheckerTest.anAttackMayNotHaveOthersTold…`). On the ten cores, `none` had 3,548 in
+12,970 edits and `attack` 1,372 in 169,300. `none` comes first, on cold JVMs, so on a full machine that
+bar is low.
 
 **Are saves slower than at dde8ae29?** Two crowded runs had suggested so. These ran in turn on the ten
 cores, two calm rounds each, while other work filled the rest of the machine.
