@@ -1,6 +1,7 @@
 # A Java laptop that went on with its own run hid a clash
 
-**Still open.** No words are lost. A sentence that nobody saw lacks its mark.
+A Java laptop now names nearby words in its stamps, as a browser does. Before, a sentence that nobody saw
+could lack its mark.
 
 **How it showed.** `clash-marks-model.test.ts` failed once in a long search, with `SEED=1089741565` and
 `RUNS=30000`. Another 101,000 scripts did not show it, so it would fail fewer than one ordinary run in a hundred.
@@ -9,8 +10,18 @@
 with a run makes no new stamp, so the history says that Ben never had the word. The review takes the delete of
 a word that the other side never had as harmless. A browser stamps again after a pause.
 
-**Not tried, for lack of time.** A Java laptop could stamp again once a colleague's edit has come. That adds
-stamps to every busy story. The review cannot mend it alone without marking every slip that is typed and
-taken back beside a colleague, since it cannot tell which kind of laptop made a stamp.
+**Fix.** The review cannot mend it: the history is that of a browser which really lacked the word. So before
+an edit, a Java laptop looks 400 characters each way for words that it has not named, and stamps if it finds
+any (`UnnamedWords`). A run of single keys looks once a second, since nobody reads faster. A stamp that names
+more shows fewer edits as unaware of each other, so ordinary typing gets no new marks.
 
-**Test.** `clash-marks-model.test.ts` has the case, as an expected failure. Its model leaves out just that case.
+**Test.** `LaptopNamesNearbyWordsTest` checks the stamps. `clash-marks-model.test.ts` checks that such stamps
+give the mark, with a TypeScript stand-in for the rule, and its oracle again has no exception.
+
+**Cost.** Typing on beside a colleague makes a stamp each second, where it made one in ten. A stamp in a crowd
+can name 16 authors, where it named 4. An edit in a new place visits up to 512 pieces, and a delete twice that.
+Speed and size were not measured. No format changed.
+
+**Still open,** in both clients: the same, if the words are in one sentence but over 400 characters or 256
+pieces away. `clash-marks-model.test.ts` has it as an expected failure. Looking as far as a sentence can go,
+8,000 characters, would cure most of it at twenty times the search. That was not tried, for lack of time.

@@ -255,7 +255,8 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `firefox.test.ts` no longer waits for a colleague's face, since [the buttons stay still](bug-top-bar-buttons-moved.md). | Stricter. |
 | `access.test.ts` notes each control as it gets the focus, where it asked after each key. It missed the page's last control once on a busy machine. We infer that the focus came back from the browser between the question and the next key. | As strict: only the keys move the focus there. |
 | The new oracle of `exact-deletes-model.test.ts` expects nothing of a deleted letter that lay among unread ones. | Sound: in the cases that we looked at without that exception, the oracle had guessed the letter's side. It was too loose about letters that were kept, and is now [stricter](bug-retyping-a-fresh-figure-kept-a-digit.md). |
-| The model in `clash-marks-model.test.ts` no longer demands a mark in the one case of [an open bug](bug-java-run-hid-a-clash.md), which its random seed met now and then. That is looser, and the case is now an expected failure. | Awaits a second reader. |
+| The model in `clash-marks-model.test.ts` no longer demands a mark in the one case of [an open bug](bug-java-run-hid-a-clash.md), which its random seed met now and then. That is looser, and the case is now an expected failure. | Looser, and undone with the bug's fix: the oracle is as it was. |
+| The tests' stand-in for a Java laptop (`Reviewer`, with a reach of 0) stamps again when unnamed words have come, as [the Java laptop now does](bug-java-run-hid-a-clash.md). No assertion changed. | Awaits a second reader. |
 | `ShardTest.aCopiedFolderNeverTakesSilenceForAnAnswer` requires that the folder claims nothing while a home is silent, and `RESTORED` once that has connected. | Stricter, says a second reader. |
 | In `CopyingHomeTest.anOldDiskThatIsStillWriting…`, the two rebooted homes meet before they are cut apart. [They are no sources until then](bug-a-snapshot-relied-on-an-old-disk.md), so the scene could not be staged. It still fails without the fix that it was written for. | As strict, says a second reader. Only the setup differs. |
 | `EquivocationAndLostDiskTest` gave a lone node the first content, which [it no longer takes](bug-revoked-users-edits-saved.md). A fourth node, which is no home of the story, runs beside it for that step, and the offer is repeated. The assertions are the same. | A second reader found it as strict: the dissenter is still shown to hold the other word, and all four nodes must agree in the end. |

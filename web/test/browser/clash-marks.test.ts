@@ -429,6 +429,22 @@ test("a Java laptop's offline edits are marked and shown too, and a put in its t
   await (await arrive("dev")).marks([GARBLED]);
 });
 
+test("a cut leaves off the clipboard the words that it keeps, and the moved sentence is marked", async () => {
+  const [ana, ben] = await twoWithTheDraft();
+  await ana.select(LEAD);
+  await ben.caretAfter("would ");
+  await ben.paste("not ");
+  await ana.shows(DRAFT.replace("would", "would not"));
+
+  await ana.press("ControlOrMeta+x");
+  await ana.press("ControlOrMeta+End");
+  await ana.press("Enter");
+  await ana.press("ControlOrMeta+v");
+
+  await ben.shows(`not \n${TOLL}\n${LAST}\n${LEAD}`);
+  await ben.marks(["not", LEAD]);
+});
+
 test("colleagues are told when somebody wipes most of the story", async () => {
   const [ana, ben] = await twoWithTheDraft();
   await replace(ana, TOLL, "");

@@ -1,6 +1,7 @@
 import type { EditorView } from "@codemirror/view";
 import type { BrowserContextOptions, Locator } from "playwright-core";
 import { describe, expect, test } from "vitest";
+import { knownBug } from "../known-bug";
 import { arrive, forgive, savedText } from "./support/fixtures";
 import type { Key, Tab } from "./support/tab";
 
@@ -279,6 +280,22 @@ test("a word that arrives just before a selection is not chosen", async () => {
   await agreeOn("The jurynot ", ana, ben);
   await ben.marks(["The jurynot"]);
 });
+
+// The same keys, from somebody who has seen the word, must delete it: see "by Select all" below.
+knownBug(
+  "Select all takes a word that arrived in the instant before it",
+  /never seen/,
+  async () => {
+    const [ana, ben] = await twoWith(DRAFT);
+    await ana.onShowing("not ", { key: "a", ctrlKey: true });
+    await ana.onShowing("not ", { key: "Delete" });
+
+    await addNot(ben);
+
+    await expect.poll(() => ana.text()).not.toContain("guilty");
+    expect(await ana.text(), "the word that Ana had never seen").toBe("not ");
+  },
+);
 
 describe("words that arrive just before a selection are chosen", () => {
   test("once they have stood highlighted for a second", async () => {

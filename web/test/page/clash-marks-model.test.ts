@@ -11,8 +11,6 @@ const DRAFT = "Mr. A is in. He won! So be it\nIt is 9.";
 interface Key {
   who: number;
   had: ReadonlySet<Key>;
-  /** The same, but for a Java laptop's insert with no stamp: what it had at its last stamp. */
-  stamped: ReadonlySet<Key>;
 }
 
 interface Character {
@@ -37,7 +35,6 @@ type Script = ReturnType<typeof scripts> extends fc.Arbitrary<infer T> ? T : nev
 function play(script: Script, reach: number, takingTurns = false, draft = DRAFT) {
   const people = ["ana", "ben", "cleo"].map((user) => new Reviewer(user, reach));
   const knows = people.map(() => new Set<Key>());
-  const lastStamped = people.map(() => new Set<Key>());
   const characters = new Map<string, Character>();
   /** For each check, the keys of one sentence. */
   const checks: Set<Key>[] = [];
@@ -54,12 +51,9 @@ function play(script: Script, reach: number, takingTurns = false, draft = DRAFT)
   };
   const splice = (who: number, at: number, deleted: number, text: string) => {
     const person = people[who] as Reviewer;
-    const had = new Set(knows[who]);
-    const key = { who, had, stamped: had };
+    const key = { who, had: new Set(knows[who]) };
     knows[who]?.add(key);
     for (const edit of person.splice(at, deleted, text)) {
-      if (edit.stamp) lastStamped[who] = had;
-      else if (reach === 0 && edit.kind === "insert") key.stamped = lastStamped[who] ?? had;
       for (let i = 0; i < edit.end - edit.number; i++) {
         if (edit.kind === "insert")
           characters.set(edit.author.user + (edit.number + i), {
@@ -105,12 +99,7 @@ function haveClash(characters: Character[], checks: Set<Key>[] = []): boolean {
   const unaware = (a: Key, b: Key) => a.who !== b.who && !a.had.has(b) && !b.had.has(a);
   const keysOf = (c: Character) => (c.deleted[0] ? c.deleted : [c.typed]);
   const deletes = (key: Key, c: Character) => c.deleted.some(({ who }) => who === key.who);
-  // This should ask what the key `had`. The known bug below shows the difference.
-  const neverHad = (key: Key, c: Character) =>
-    c.deleted.length > 0 &&
-    key.who !== c.typed.who &&
-    !key.stamped.has(c.typed) &&
-    !c.typed.had.has(key);
+  const neverHad = (key: Key, c: Character) => c.deleted.length > 0 && unaware(key, c.typed);
   return characters.some((x) =>
     characters.some((y) =>
       keysOf(x).some((a) =>
@@ -174,20 +163,28 @@ test("the stamps of Java laptops miss no clash, and no check covers what its che
   );
 });
 
-knownBug(
-  "a Java laptop's own run goes on beside words that a third person deletes",
-  /no mark/,
-  () => {
-    const ana = new Reviewer("ana").rewrite("[|It is 9.]");
-    const [ben, cleo] = [new Reviewer("ben", 0).receive(ana), new Reviewer("cleo").receive(ana)];
-    ben.rewrite("It [|really]");
-    cleo.rewrite("is [|not ]");
-    ana.receive(ben, cleo).rewrite("[not |]");
-    ben.receive(cleo).rewrite("really[| ]");
+/** Ben gets Cleo's "not" and goes on with his run, while Ana deletes that word. */
+function marksOfARunBesideADelete(bensReach: number, between: string): string[] {
+  const ana = new Reviewer("ana").rewrite(`[|It ${between}is 9.]`);
+  const ben = new Reviewer("ben", bensReach).receive(ana);
+  const cleo = new Reviewer("cleo").receive(ana);
+  ben.rewrite("It [|really]");
+  cleo.rewrite("is [|not ]");
+  ana.receive(ben, cleo).rewrite("[not |]");
+  ben.receive(cleo).rewrite("really[| ]");
+  return ana.receive(ben).marked();
+}
 
-    expect(ana.receive(ben).marked(), "no mark").toEqual(["It really is 9."]);
+test.each([0, 400])(
+  "a run that goes on beside words being deleted is marked (reach %i)",
+  (reach) => {
+    expect(marksOfARunBesideADelete(reach, "")).toEqual(["It really is 9."]);
   },
 );
+
+knownBug("a run goes on 600 characters from words being deleted", /no mark/, () => {
+  expect(marksOfARunBesideADelete(400, "so ".repeat(200)), "no mark").toHaveLength(1);
+});
 
 test("a wording that was on nobody's screen when they typed is marked", () => {
   fc.assert(

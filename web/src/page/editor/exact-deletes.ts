@@ -2,7 +2,7 @@ import {
   Annotation,
   EditorState,
   type Extension,
-  type Text,
+  Text,
   Transaction,
   type TransactionSpec,
 } from "@codemirror/state";
@@ -124,7 +124,13 @@ export function exactDeletes(
     const [only] = changes.length === 1 && !transaction.isUserEvent("input.replace") ? changes : [];
     if (only && selected.from <= only.from && only.to <= selected.to)
       return firstUnchosen
-        ? sparing(story, transaction, only, firstUnchosen, onSpared)
+        ? sparing(
+            story,
+            transaction.annotation(Transaction.userEvent),
+            only,
+            firstUnchosen,
+            onSpared,
+          )
         : transaction;
     if (sinceSelected && selected.empty && only && only.from < only.to) {
       onRefused("A colleague has already deleted the words that you had selected.");
@@ -184,6 +190,25 @@ export function exactDeletes(
           view.dispatch(state.replaceSelection(""), { userEvent: "delete.selection" });
       },
     }),
+    EditorView.domEventHandlers({
+      // CodeMirror would copy the words that stay too, and a paste would double them.
+      cut({ clipboardData }, view) {
+        const { state } = view;
+        const firstUnchosen = unchosenIn(state);
+        if (state.readOnly || !firstUnchosen || !clipboardData) return false;
+        const { from, to } = state.selection.main;
+        const chosen = seenIn(story, { from, to }, firstUnchosen);
+        const text = chosen.map((each) => state.sliceDoc(each.from, each.to)).join("");
+        clipboardData.clearData();
+        clipboardData.setData("text/plain", text);
+        // The same steps count as unseen for both, even if a word's second ends just now.
+        const change = { from, to, insert: Text.empty };
+        view.dispatch(sparing(story, "delete.cut", change, firstUnchosen, onSpared), {
+          annotations: alreadyChosen.of(true),
+        });
+        return true;
+      },
+    }),
     // These may leave the caret where it was, and still show that the user has looked.
     EditorView.domEventObservers({
       focus: onLook,
@@ -201,26 +226,31 @@ function isNamed(transaction: Transaction): boolean {
 /** A change to the selection, without its deletes of characters that the user never chose. */
 function sparing(
   story: Story,
-  transaction: Transaction,
+  userEvent: string | undefined,
   { from, to, insert }: Replacement,
   firstUnseen: FirstUnseen,
   onSpared: () => void,
 ): TransactionSpec {
-  const deletes = story
+  const deletes = seenIn(story, { from, to }, firstUnseen);
+  if (deletes.reduce((sum, each) => sum + each.to - each.from, 0) < to - from) onSpared();
+  return {
+    changes: [{ from, insert }, ...deletes],
+    selection: { anchor: from + insert.length },
+    scrollIntoView: true,
+    userEvent,
+    annotations: chosenBefore.of(({ author, step }) => step >= firstUnseen(author)),
+  };
+}
+
+/** The parts of a range that the user has seen. */
+function seenIn(story: Story, { from, to }: Range, firstUnseen: FirstUnseen): Range[] {
+  return story
     .stretches(from, to)
     .map((each) => ({
       from: Math.max(from, each.at),
       to: Math.min(to, endOfSeen(each, firstUnseen)),
     }))
     .filter((each) => each.from < each.to);
-  if (deletes.reduce((sum, each) => sum + each.to - each.from, 0) < to - from) onSpared();
-  return {
-    changes: [{ from, insert }, ...deletes],
-    selection: { anchor: from + insert.length },
-    scrollIntoView: true,
-    userEvent: transaction.annotation(Transaction.userEvent),
-    annotations: chosenBefore.of(({ author, step }) => step >= firstUnseen(author)),
-  };
 }
 
 /** Whether the range has characters that the user has not seen, or has lost some that they had. */

@@ -147,7 +147,8 @@ export class MovedText {
     const spans = (cut: Deed, before: number, after: number) => {
       if (after - before > MAX_SKIPPED) return false;
       for (let index = before + 1; index < after; index++) {
-        if (stoodAt(this.#story, cut, stretches[index] as AttributedText)) return false;
+        const stretch = stretches[index] as AttributedText;
+        if (stoodAt(this.#story, cut, stretch) && !this.#wasSpared(stretch, cut)) return false;
       }
       return true;
     };
@@ -170,6 +171,15 @@ export class MovedText {
       }
     }
     return cuts;
+  }
+
+  /** Whether a cut's author had these words, but claims not to have noticed them. */
+  #wasSpared({ typed, typedLast }: AttributedText, cut: Deed): boolean {
+    const ranges = this.#annotations.claimOn({ ...cut, first: cut.step })?.ranges ?? [];
+    return ranges.some(
+      ({ author, from, to }) =>
+        author === typed.author && from <= typedLast.step && typed.step < to,
+    );
   }
 
   #follow({ cut, among }: Cut): void {
@@ -249,7 +259,9 @@ export class MovedText {
     };
     const isContested = (effects: Effect[]) =>
       !tookTurns(this.#story, [cut, ...effects]) ||
-      effects.some((effect) => this.#annotations.claimOn(effect));
+      effects.some(
+        (effect) => this.#annotations.claimOn(effect) || this.#wasSpared(effect.stretch, cut),
+      );
     if (!isContested(among.flatMap(effectsOf))) return [];
 
     const { first: step, ...hit } = firstHit(cut, among);

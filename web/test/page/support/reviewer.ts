@@ -13,12 +13,15 @@ export class Reviewer {
   readonly marks: ClashMarks;
   readonly story: Markable;
   seconds = 1_000;
+  /** For a Java laptop, the latest step that it has named of each author. */
+  readonly #named: Map<Author, number> | undefined;
 
   /** @param reach 0 gives the stamps of a Java laptop */
   constructor(user: string, reach = 400, nonce = "0000000000000001") {
     const replica = new Replica(reach);
     const privileged = Author.of(user, "00000000000000ff");
     this.replica = replica;
+    this.#named = reach === 0 ? new Map() : undefined;
     this.author = Author.of(user, nonce);
     this.story = {
       sectionName: "body",
@@ -48,11 +51,26 @@ export class Reviewer {
 
   splice(at: number, deleted: number, inserted: string): Edit[] {
     const edits: Edit[] = [];
+    if (this.#hasUnnamedWords()) this.replica.endBurst();
     if (deleted > 0)
       edits.push(...this.replica.delete(this.author, at, at + deleted, this.seconds));
     if (inserted !== "") edits.push(this.replica.insert(this.author, at, inserted, this.seconds));
+    for (const { author, number } of edits.flatMap(({ stamp }) => stamp?.saw ?? []))
+      this.#named?.set(author, number);
     this.marks.scan.changed(at, at + inserted.length);
     return edits;
+  }
+
+  /** Stands in for Java's `UnnamedWords`, in a short text with a second between edits. */
+  #hasUnnamedWords(): boolean {
+    const named = this.#named;
+    if (!named) return false;
+    return this.replica
+      .stretches(0, this.replica.length)
+      .some(
+        ({ typedLast: { author, step } }) =>
+          author !== this.author && step > (named.get(author) ?? -1),
+      );
   }
 
   /** Makes edits, each written as the text before it and then [what goes|what comes]. */

@@ -5,6 +5,8 @@ import static org.quillhouse.text.edit.Preconditions.checkState;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.ApplyResult;
@@ -34,6 +36,12 @@ import org.quillhouse.text.order.TextOrder;
 /// An edit or a look-up costs O(log n) and its own length. Edits applied with no listener are put
 /// in order by the next call that reads the text, so even reading is for one thread.
 public final class Replica {
+  /// How far a typist's stamp looks each way, in characters and in pieces. A browser's does the
+  /// same.
+  private static final int REVIEW_REACH = 400;
+
+  private static final int MAX_PIECES_NEAR = 256;
+
   private final History history = new History();
   private final TextOrder order = new TextOrder(history);
 
@@ -43,6 +51,13 @@ public final class Replica {
   private int transactionSteps;
 
   private int transactionStepsLeft;
+
+  private @Nullable UnnamedWords unnamedWords;
+
+  /// Where in the body a typist is making an edit, for as long as that call lasts.
+  private @Nullable Span typistsPlace;
+
+  private record Span(int from, int to) {}
 
   public Replica() {}
 
@@ -97,6 +112,18 @@ public final class Replica {
     checkState(transactionStepsLeft == 0, "the last transaction is not finished");
     transactionSteps = steps;
     transactionStepsLeft = steps;
+  }
+
+  /// Runs `edit`, which changes the body from `from` up to `to`, for somebody who reads the text.
+  /// Its stamp names the words near it, so that the editor's review knows what they had seen.
+  public List<Edit> asTypist(int from, int to, Supplier<List<Edit>> edit) {
+    checkRange(from, to);
+    typistsPlace = new Span(from, to);
+    try {
+      return edit.get();
+    } finally {
+      typistsPlace = null;
+    }
   }
 
   /// Types `text` at position `at`, and returns the edit for other replicas.
@@ -330,9 +357,43 @@ public final class Replica {
       begun = transactionStepsLeft == transactionSteps ? transactionSteps : 0;
       transactionStepsLeft -= steps;
     }
-    return begun > 1 || history.causalIndex.isStampDue(log, epochSeconds, continues)
-        ? history.causalIndex.newStamp(author, epochSeconds, null).covering(begun)
-        : null;
+    UnnamedWords words = searchNearTypist(author, epochSeconds, continues && steps == 1);
+    List<Author> near = words == null ? List.of() : words.found();
+    if (begun <= 1
+        && near.isEmpty()
+        && !history.causalIndex.isStampDue(log, epochSeconds, continues)) {
+      return null;
+    }
+    CausalStamp stamp = history.causalIndex.newStampNaming(author, epochSeconds, near);
+    if (words != null) {
+      words.onStamped(stamp);
+    }
+    return stamp.covering(begun);
+  }
+
+  /// Null unless the edit is a typist's. O(the pieces within reach).
+  private @Nullable UnnamedWords searchNearTypist(
+      Author author, long epochSeconds, boolean isNextKey) {
+    Span place = typistsPlace;
+    if (place == null) {
+      return null;
+    }
+    if (unnamedWords == null || !unnamedWords.typist.equals(author)) {
+      unnamedWords = new UnnamedWords(author);
+    }
+    UnnamedWords words = unnamedWords;
+    if (words.beginSearch(epochSeconds, isNextKey)) {
+      LongConsumer visitor =
+          piece -> {
+            AuthorLog log = history.logs.get(Piece.author(Piece.last(piece)));
+            words.onNear(log.author, log.step(Piece.last(piece)));
+          };
+      order.pieces().forEachNear(place.from, REVIEW_REACH, MAX_PIECES_NEAR, visitor);
+      if (place.to > place.from) {
+        order.pieces().forEachNear(place.to, REVIEW_REACH, MAX_PIECES_NEAR, visitor);
+      }
+    }
+    return words;
   }
 
   /// @param steps of the whole delete, of which `target` is the first range

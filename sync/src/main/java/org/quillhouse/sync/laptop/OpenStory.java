@@ -48,7 +48,8 @@ public final class OpenStory {
   public long insert(int at, String text) {
     Replica replica = replica();
     checkSize(text.codePointCount(0, text.length()));
-    return localStory.edit(author -> List.of(replica.insert(author, at, text, epochSeconds())));
+    return localStory.edit(author ->
+        replica.asTypist(at, at, () -> List.of(replica.insert(author, at, text, epochSeconds()))));
   }
 
   public long delete(int from, int to) {
@@ -57,7 +58,8 @@ public final class OpenStory {
     if (to - from > Protocol.MAX_TRANSACTION_RANGES) {
       checkRanges(replica.idsBetween(from, to).size());
     }
-    return localStory.edit(author -> replica.delete(author, from, to, epochSeconds()));
+    return localStory.edit(author ->
+        replica.asTypist(from, to, () -> replica.delete(author, from, to, epochSeconds())));
   }
 
   /// The names `headline` and `note` stand for those sections, whose text is then replaced.

@@ -150,22 +150,29 @@ public final class CausalIndex {
   /// A stamp that names the latest burst of `rival`, the author whose field value is being
   /// replaced, if any; then the frontier, and then the ends of bursts that were named only in part.
   public CausalStamp newStamp(Author author, long epochSeconds, @Nullable Author rival) {
+    return newStampNaming(author, epochSeconds, rival == null ? List.of() : List.of(rival));
+  }
+
+  /// The same, with the latest steps of up to [CausalStamp#MAX_SAW] authors in the rival's place.
+  public CausalStamp newStampNaming(Author author, long epochSeconds, List<Author> first) {
     var saw = new ArrayList<Id>(2);
-    if (rival != null && !rival.equals(author)) {
-      saw.add(new Id(rival, logs.of(rival).count() - 1));
+    for (Author other : first) {
+      if (!other.equals(author)) {
+        saw.add(new Id(other, logs.of(other).count() - 1));
+      }
     }
     for (int i = newest;
         i != END && saw.size() <= CausalStamp.MAX_SAW;
         i = latest[i * STRIDE + OLDER]) {
       AuthorLog other = logs.get(i);
-      if (!other.author.equals(author) && !other.author.equals(rival)) {
+      if (!other.author.equals(author) && !first.contains(other.author)) {
         saw.add(new Id(other.author, other.count() - 1));
       }
     }
     if (saw.size() > CausalStamp.MAX_SAW) {
       // A row of transactions would otherwise name four more bursts each, and never become exact.
-      boolean nothingSince = rival == null && logs.get(newest).author.equals(author);
-      saw.subList(nothingSince ? 0 : SAW_IN_A_CROWD, saw.size()).clear();
+      boolean nothingSince = first.isEmpty() && logs.get(newest).author.equals(author);
+      saw.subList(nothingSince ? 0 : Math.max(SAW_IN_A_CROWD, first.size()), saw.size()).clear();
     }
     addUnnamedSteps(saw, author, epochSeconds);
     return new CausalStamp(epochSeconds, saw);

@@ -10,6 +10,7 @@ import static org.quillhouse.text.order.TreeNodes.place;
 import static org.quillhouse.text.order.TreeNodes.slot;
 
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.AuthorLogs;
 import org.quillhouse.text.history.Piece;
@@ -130,6 +131,25 @@ public final class PieceTree {
     }
     int before = nodes.previous(node(place));
     return before == NONE ? NOWHERE : lastIn(before);
+  }
+
+  /// Visits the body's pieces on both sides of `position`, tombstones too, nearest first. Each way
+  /// it stops after `reach` visible characters or `mostPieces`.
+  public void forEachNear(int position, int reach, int mostPieces, LongConsumer visitor) {
+    int left = position == 0 ? 0 : find(keyAt(position - 1));
+    for (boolean isForward : new boolean[] {false, true}) {
+      int at = isForward ? next(left) : left;
+      for (int pieces = 0, width = 0; pieces < mostPieces && width <= reach; pieces++) {
+        long piece = piece(at);
+        if (Piece.isRoot(Piece.first(piece))) {
+          break;
+        }
+        visitor.accept(piece);
+        // The first piece may lie almost wholly on the other side.
+        width += pieces == 0 ? 0 : Piece.visible(piece);
+        at = isForward ? next(at) : previous(at);
+      }
+    }
   }
 
   /// The place of the piece that holds `key`, which must be here.
