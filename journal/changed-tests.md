@@ -291,3 +291,4 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `flood` also accepts the refusal of a node that has no news from another rack. Such a node stops taking edits after 2 s, so the round waited for ever for a full one. | Looser, and **undone** by the second reader: the node must say that it is full. One node of another rack, which is no home of the flood, now runs until then. So the round needs six nodes. That change awaits a reader in turn. |
 | The hot story is replaced only when it is full, and that round is then played again. A laptop's share of its process's heap is 18 MB, not 14. | Stricter, by a second reading: the story reaches 1.11 million characters again. The round in which it fills is checked too, and has full typing only on the new, small story. At that size 112 replicas had filled the old heap. |
 | `LaptopMergesKeysTest` expects a delay where it expected a refusal. OWN_SHARE therefore no longer sees "the desk is busy", and gains a limit of 10 s for a save. | The test is as exact. OWN_SHARE was looser, and the second reader [made it see delays again](bug-users-were-told-the-desk-is-busy-with-no-fault.md). It now excuses only as many for each edit as the round with no fault has. |
+| `HostileInputTest.twoContentsOfferedToTwoNodesAtOnceEndAsOne` allows both contents to be dropped if both senders are told so, and checks the text against the acknowledgements ([why](bug-race-test-expected-a-winner.md)). | Awaits a second reader. |

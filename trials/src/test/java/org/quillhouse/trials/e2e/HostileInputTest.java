@@ -332,19 +332,35 @@ final class HostileInputTest {
     assertThat(users.agreedText("quote", List.of())).isEqualTo("guilty");
   }
 
+  /// If the third home is late, the other two may drop both contents (R5). Both senders must then
+  /// be told so, and one of them saves its word under a new author, as a laptop would (R8).
   @Test
-  void twoContentsOfferedToTwoNodesAtOnceEndAsOne() throws IOException {
-    for (int round = 0; round < 10; round++) {
+  void twoContentsOfferedToTwoNodesAtOnceEndAsOne() throws Exception {
+    for (int round = 0; round < 12; round++) {
       String story = "race" + round;
       var author = new Author("janus", round);
+      List<Node> late = round < 10 ? List.of() : List.of(cluster.node("n3"));
       try (var one = RawSocket.reading(target, token("janus"), story);
           var other = RawSocket.reading(cluster.node("n2"), token("janus"), story)) {
+        late.forEach(cluster::pause);
         one.send(offer(author, "guilty"));
         other.send(offer(author, "acquit"));
-        eventually(() -> assertThat(cluster.text(target, story).status()).isEqualTo(200));
-        String first = LaptopUsers.savedText(cluster, target, story);
+        Thread.sleep(100L * late.size());
+        late.forEach(cluster::resume);
+        boolean isGuilty = one.awaitSavedOrForked(story, offer(author, "guilty"));
+        boolean isAcquitted = other.awaitSavedOrForked(story, offer(author, "acquit"));
 
-        assertThat(users.agreedText(story, List.of())).isEqualTo(first).isIn("guilty", "acquit");
+        assertThat(isGuilty && isAcquitted).as("both were called saved").isFalse();
+        if (!isGuilty && !isAcquitted) {
+          try (var remade = RawSocket.reading(target, token("janus"), story)) {
+            remade.send(offer(new Author("janus", 100 + round), "guilty"));
+            remade.await(Reply.Saved.class);
+          }
+        }
+        String first = LaptopUsers.savedText(cluster, target, story);
+        assertThat(users.agreedText(story, List.of()))
+            .isEqualTo(first)
+            .isEqualTo(isAcquitted ? "acquit" : "guilty");
       }
     }
   }

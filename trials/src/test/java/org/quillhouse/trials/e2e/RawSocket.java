@@ -132,6 +132,25 @@ final class RawSocket implements AutoCloseable {
     throw new AssertionError("no " + kind.getSimpleName() + " came");
   }
 
+  /// Whether `offer`, which has been sent, is saved. Like a laptop, it opens the story and offers
+  /// again when the node asks for that.
+  boolean awaitSavedOrForked(String story, Request offer) throws IOException {
+    long start = System.nanoTime();
+    while (System.nanoTime() - start < TIMEOUT_MILLIS * 1_000_000L) {
+      Reply reply = ReplyCodec.decode(readFrame().payload());
+      if (reply instanceof Reply.Saved || reply instanceof Reply.Forked) {
+        return reply instanceof Reply.Saved;
+      } else if (reply instanceof Reply.Reopen) {
+        send(new Request.Open(SUBSCRIPTION_ID, story, Version.EMPTY));
+      } else if (reply instanceof Reply.Chunk) {
+        send(new Request.More(SUBSCRIPTION_ID));
+      } else if (reply instanceof Reply.Live || reply instanceof Reply.Refused) {
+        send(offer);
+      }
+    }
+    throw new AssertionError("the offer was neither saved nor forked");
+  }
+
   /// The status in the node's closing frame.
   int awaitCloseStatus() throws IOException {
     Frame frame = readFrame();
