@@ -17,8 +17,8 @@ The README's known issues say which are still open.
 - [A home dropped steps for a held edit, and left its subscriptions open](bug-dropped-steps-left-subscriptions-open.md)
 - [A large story might never load again](bug-large-story-never-loaded.md)
 - [A snapshot took a rival from a former home, and saved steps were dropped](bug-a-snapshot-took-a-rival-from-a-former-home.md)
-- [`cluster recover` ignored the former home, and saved a second content](bug-recover-ignored-the-former-home.md)
-- [A story whose log needed over 5/8 of the heap did not load](bug-large-log-never-loaded.md)
+- [`cluster recover` ignored the former home, and saved a second content](bug-recover-ignored-the-former-home.md) (open if that home is switched off)
+- [A story whose log needed over 5/8 of the heap did not load](bug-large-log-never-loaded.md) (open for small heaps)
 - [Two complete copies needed an operator when a newcomer and a home were lost](bug-two-copies-need-an-operator.md)
 - [A node that rejoined with a quarantine needed an operator after one lost disk](bug-rejoining-with-a-quarantine-stalls.md)
 - [Open: a cloned laptop in dispute saves nothing while a home is down](bug-clone-waits-for-the-third-home.md)
@@ -46,13 +46,13 @@ The README's known issues say which are still open.
 - [With host names, ZooKeeper never formed](bug-zookeeper-never-formed-with-host-names.md)
 - [`status` passed while no dead node could be replaced](bug-status-passed-without-zookeeper.md)
 - [Two retirements at once left ZooKeeper with two members](bug-two-retirements-left-zookeeper-two-members.md)
-- [Two retirements across a cut took a rack's last node](bug-two-retirements-across-a-cut.md)
+- [Two retirements across a cut took a rack's last node](bug-two-retirements-across-a-cut.md) (open across a restart or a pause)
 - [A damaged snapshot of ZooKeeper went unnoticed](bug-damaged-zookeeper-snapshot-unnoticed.md)
 - [One flipped bit in a roster spread to every node](bug-flipped-bit-in-the-roster-spread.md)
 - [A new node at a retired node's address could not be reached](bug-reused-address-could-not-be-reached.md)
 - [A taken ZooKeeper port leaked files and threads](bug-zookeeper-retries-leaked-files.md)
-- [A wiped member of ZooKeeper was slow to rejoin](bug-wiped-zookeeper-member-slow-to-rejoin.md)
-- [Restarts of a ZooKeeper host put off a dead node's replacement for ever](bug-restarts-put-off-a-replacement.md)
+- [A wiped member of ZooKeeper was slow to rejoin](bug-wiped-zookeeper-member-slow-to-rejoin.md) (open if a second host dies first)
+- [Restarts of a ZooKeeper host put off a dead node's replacement for ever](bug-restarts-put-off-a-replacement.md) (open if the stand-in itself restarts)
 
 ## Callers and quotas
 
@@ -72,7 +72,7 @@ The README's known issues say which are still open.
 - [A PUT that came a line at a time was cut off](bug-streamed-put-was-cut-off.md)
 - [PUTs that found no room were cut off, and not told "not now"](bug-crowded-puts-got-no-answer.md)
 - [A slow client was cut off before it could read its 503](bug-slow-put-missed-its-refusal.md)
-- [A reporter made a story that browsers did not open](bug-story-that-browsers-do-not-open.md)
+- [A reporter made a story that browsers did not open](bug-story-that-browsers-do-not-open.md) (open: a review still freezes the page)
 - [A busy robot was refused for good after 3.5 hours](bug-a-busy-robot-was-refused-for-good.md)
 
 ## The wire, scripts and backups
@@ -143,8 +143,8 @@ The README's known issues say which are still open.
 - [The top bar's buttons moved under the pointer](bug-top-bar-buttons-moved.md)
 - [Notices said that edits were on the laptop when its storage had failed](bug-notices-said-edits-were-on-the-laptop.md)
 - [A colleague's selection was drawn twice](bug-selection-drawn-twice.md)
-- [A crash of the browser undid a sign-out, or a sign-in](bug-a-crash-undid-a-sign-out.md)
-- [The browser benchmark could wait for ever, and say nothing](bug-browser-benchmark-could-wait-for-ever.md)
+- [A crash of the browser undid a sign-out, or a sign-in](bug-a-crash-undid-a-sign-out.md) (open if IndexedDB fails)
+- [The browser benchmark could wait for ever, and say nothing](bug-browser-benchmark-could-wait-for-ever.md) (the cause is open)
 
 ## The client libraries
 
@@ -188,7 +188,7 @@ The README's known issues say which are still open.
 - [After a cut, dead connections stopped their laptops' downloads](bug-dead-connections-stopped-downloads.md)
 - [A Java laptop that knew its server by name needed 10 s after a heal](bug-a-java-laptop-waited-for-dns-after-a-heal.md)
 - [A program that started without DNS needed 10 s to connect after a heal](bug-the-library-remembered-a-failed-name.md)
-- [An idle robot used up its own rate limit](bug-an-idle-robot-used-up-its-rate-limit.md)
+- [An idle robot used up its own rate limit](bug-an-idle-robot-used-up-its-rate-limit.md) (open from about 2,900 stories)
 - [Users were told "the desk is busy" with no fault](bug-users-were-told-the-desk-is-busy-with-no-fault.md)
 - [A silent standby was kept for up to seven seconds](bug-a-silent-standby-was-kept-for-seven-seconds.md)
 - [Repeated cuts made a laptop wait up to 17 s for a dead node](bug-cuts-made-a-laptop-wait-17-s-for-a-dead-node.md)
@@ -197,8 +197,7 @@ The README's known issues say which are still open.
 - [Refilling a disk took over five seconds for a few hundred stories](bug-refilling-a-disk-takes-over-five-seconds.md) (open for large disks)
 - [On slow nodes, backlogs kept a crowd's keys waiting for seconds](bug-backlogs-shut-out-keys-on-slow-nodes.md)
 - [A script that timed out on a loaded machine gave no reason](bug-a-script-gave-no-reason-on-a-loaded-machine.md)
-- [Refilling a disk takes over five seconds (open)](bug-refilling-a-disk-takes-over-five-seconds.md)
-- [A large upload used up its own rate limit, and might never be saved](bug-repeated-offers-used-up-the-rate.md)
+- [A large upload used up its own rate limit, and might never be saved](bug-repeated-offers-used-up-the-rate.md) (perhaps open from about 500 stories)
 - [A flood of pastes takes over five seconds to save (open)](bug-a-flood-takes-over-five-seconds.md)
 - [Backlogs take over five seconds on busy processors (open)](bug-backlogs-take-over-five-seconds-on-busy-processors.md)
 
@@ -208,7 +207,7 @@ The README's known issues say which are still open.
 - [Search missed words after 450,000 different ones](bug-search-missed-late-words.md)
 - [Search cut a large story short, and said that it was whole](bug-search-cut-large-stories-short.md)
 - [The desk's list showed old headlines, and said that it was whole](bug-list-showed-old-headlines.md)
-- [Answers were partial whenever the indexer was behind](bug-stalled-indexer-made-answers-partial.md)
+- [Answers were partial whenever the indexer was behind](bug-stalled-indexer-made-answers-partial.md) (open for very long stories and full processors)
 - [The desk called a list whole on a home that had missed a story](bug-search-whole-on-a-home-that-missed-edits.md)
 - [Search lagged by over 3 s, and said that it was whole](bug-search-lagged-and-said-whole.md)
 - [A busy desk's answers were partial without need](bug-busy-search-was-partial-without-need.md)

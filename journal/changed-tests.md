@@ -256,11 +256,11 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `access.test.ts` notes each control as it gets the focus, where it asked after each key. It missed the page's last control once on a busy machine. We infer that the focus came back from the browser between the question and the next key. | As strict: only the keys move the focus there. |
 | The new oracle of `exact-deletes-model.test.ts` expects nothing of a deleted letter that lay among unread ones. | Sound: in the cases that we looked at without that exception, the oracle had guessed the letter's side. It was too loose about letters that were kept, and is now [stricter](bug-retyping-a-fresh-figure-kept-a-digit.md). |
 | The model in `clash-marks-model.test.ts` no longer demands a mark in the one case of [an open bug](bug-java-run-hid-a-clash.md), which its random seed met now and then. That is looser, and the case is now an expected failure. | Looser, and undone with the bug's fix: the oracle is as it was. |
-| The tests' stand-in for a Java laptop (`Reviewer`, with a reach of 0) stamps again when unnamed words have come, as [the Java laptop now does](bug-java-run-hid-a-clash.md). No assertion changed. | Awaits a second reader. |
+| The tests' stand-in for a Java laptop (`Reviewer`, with a reach of 0) stamps again when unnamed words have come, as [the Java laptop now does](bug-java-run-hid-a-clash.md). No assertion changed. | Second reader: the oracle is as strict as at 497a4536, and the stand-in follows a rule that changed on purpose. But it shows less: it searches the whole text before every edit, where Java searches 400 characters, and a run of keys once a second. No test takes a real Java laptop's stamps through this scene. |
 | `ShardTest.aCopiedFolderNeverTakesSilenceForAnAnswer` requires that the folder claims nothing while a home is silent, and `RESTORED` once that has connected. | Stricter, says a second reader. |
 | In `CopyingHomeTest.anOldDiskThatIsStillWriting…`, the two rebooted homes meet before they are cut apart. [They are no sources until then](bug-a-snapshot-relied-on-an-old-disk.md), so the scene could not be staged. It still fails without the fix that it was written for. | As strict, says a second reader. Only the setup differs. |
 | `EquivocationAndLostDiskTest` gave a lone node the first content, which [it no longer takes](bug-revoked-users-edits-saved.md). A fourth node, which is no home of the story, runs beside it for that step, and the offer is repeated. The assertions are the same. | A second reader found it as strict: the dissenter is still shown to hold the other word, and all four nodes must agree in the end. |
-| The simulator's random runs and `UncheckedCluster` now have [the rule for lone nodes](bug-revoked-users-edits-saved.md), as real nodes do. No seed, limit or check changed. | Awaits a second reader. |
+| The simulator's random runs and `UncheckedCluster` now have [the rule for lone nodes](bug-revoked-users-edits-saved.md), as real nodes do. No seed, limit or check changed. | As strict, says a second reader, and nearer to a real node. A lone node's disk now gets rival contents only in its first 2 s, as a real one's does. Scripted scenes still run without the rule. |
 
 ## Newcomers, reverts and refills
 
@@ -271,8 +271,8 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `OldDisksTest.aFormerHomeThatRebooted…` relied on the stall after a blackout. One home now stays down until the newcomer is in sync. | As strict, says a second reader. The old scene must now heal by itself. |
 | `OldDisksTest.aMachineRevertedWithItsMemory…` now takes the machine's clock back too. Its old scene is `aRevertThatEvenTheMachinesOwnClockHides…`, which is still expected to fail. | As strict, says a second reader. The old scene is kept, and the README lists it. |
 | The planted bugs `copy-from-one-home` and `refill-from-predecessor` are quoted again. `keep-catch-up-after-disconnect` also takes out the wait for a registration, which hid it. | As strict, says a second reader. Each is the same fault, and the last shows that two rules now guard against it. |
-| The first half of `ShardTest.aMarkOutlives…` could not fail, since a disk with no past notices no earlier loss. It now has a past, and must notice. `DataFolderTest` reads the new form of `store/volume`. | Meant to be stricter. Awaits a second reader. |
-| In `CopyingHomeTest.anOldDiskWhosePledgeIsInDispute…`, the old disk heard the objection before the second home was back. [It now heeds none until then](bug-a-snapshot-took-a-rival-from-a-former-home.md), so the scene requires the quarantine after that. The assertions are the same, and it catches its bug, which is now planted as `old-disk-skips-pledges`. | Awaits a second reader. |
+| The first half of `ShardTest.aMarkOutlives…` could not fail, since a disk with no past notices no earlier loss. It now has a past, and must notice. `DataFolderTest` reads the new form of `store/volume`. | Stricter, says a second reader: no assertion went, and one was added. `DataFolderTest` is as strict, since only its setup reads that file. |
+| In `CopyingHomeTest.anOldDiskWhosePledgeIsInDispute…`, the old disk heard the objection before the second home was back. [It now heeds none until then](bug-a-snapshot-took-a-rival-from-a-former-home.md), so the scene requires the quarantine after that. The assertions are the same, and it catches its bug, which is now planted as `old-disk-skips-pledges`. | As strict, says a second reader. The quarantine still comes before the second home dies again, and a scene that no seed can stage fails. |
 
 ## The independent check's judge
 
@@ -288,7 +288,7 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | Change | Verdict |
 | --- | --- |
 | `flood` must be saved, and its homes must match, 5 s after its node listens and the typing stops. It had two minutes. | Stricter, by a second reading. See [its times](bug-a-flood-takes-over-five-seconds.md). |
-| `flood` also accepts the refusal of a node that has no news from another rack. Such a node stops taking edits after 2 s, so the round waited for ever for a full one. | Looser, and **undone** by the second reader: the node must say that it is full. One node of another rack, which is no home of the flood, now runs until then. So the round needs six nodes. That change awaits a reader in turn. |
+| `flood` also accepts the refusal of a node that has no news from another rack. Such a node stops taking edits after 2 s, so the round waited for ever for a full one. | Looser, and **undone** by the second reader: the node must say that it is full. One node of another rack, which is no home of the flood, now runs until then. So the round needs six nodes. A third reader found it as strict as at 497a4536 with six nodes or more: the bystander cannot save these stories, and is frozen too before the heal. It is **looser** with fewer, where the round used to run and is now reported as skipped. |
 | The hot story is replaced only when it is full, and that round is then played again. A laptop's share of its process's heap is 18 MB, not 14. | Stricter, by a second reading: the story reaches 1.11 million characters again. The round in which it fills is checked too, and has full typing only on the new, small story. At that size 112 replicas had filled the old heap. |
-| `LaptopMergesKeysTest` expects a delay where it expected a refusal. OWN_SHARE therefore no longer sees "the desk is busy", and gains a limit of 10 s for a save. | The test is as exact. OWN_SHARE was looser, and the second reader [made it see delays again](bug-users-were-told-the-desk-is-busy-with-no-fault.md). It now excuses only as many for each edit as the round with no fault has. |
-| `HostileInputTest.twoContentsOfferedToTwoNodesAtOnceEndAsOne` allows both contents to be dropped if both senders are told so, and checks the text against the acknowledgements ([why](bug-race-test-expected-a-winner.md)). | Awaits a second reader. |
+| `LaptopMergesKeysTest` expects a delay where it expected a refusal. OWN_SHARE therefore no longer sees "the desk is busy", and gains a limit of 10 s for a save. | The test is as exact. OWN_SHARE was looser, and the second reader [made it see delays again](bug-users-were-told-the-desk-is-busy-with-no-fault.md). It now excuses only as many for each edit as the round with no fault has. A third reader found that as strict as at 497a4536 if that round has no delays, and **still looser** if it has some, since one used to fail the run. |
+| `HostileInputTest.twoContentsOfferedToTwoNodesAtOnceEndAsOne` allows both contents to be dropped if both senders are told so, and checks the text against the acknowledgements ([why](bug-race-test-expected-a-winner.md)). | Second reader: the old test was wrong, since R5 already let two homes drop both contents. Only that outcome is newly allowed. The rest is stricter: the text must be the one that was called saved, and two more rounds pause a home. |
