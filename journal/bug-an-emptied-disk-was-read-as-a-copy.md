@@ -8,9 +8,13 @@ the two lost the story just before its disk was read. Both commands took "Not", 
 can take minutes. A node gives whatever its disk has. Meanwhile it may have been wiped, given the shard
 away, or moved a damaged copy aside.
 
-**Fix.** A disk counts only if its home is also in sync after the read.
+**Fix.** A disk counts only if its home is also in sync after the read. That alone left a gap: the home
+might finish refilling between the read and the question. So a node now gives a page of its disk only if
+it is in sync before and after reading it, and lost nothing between. Otherwise it answers 503.
 
-**Test.** `EmptiedHomeTest`. Both of its tests failed without the fix. No test stages it with real nodes.
+**Test.** `EmptiedHomeTest`. Both of its tests failed without the fix.
+`ArchiveTest.anEmptiedHomeDoesNotGiveItsDiskAsACopyUntilItIsRefilled` has real nodes, and got 200 without the
+node's own check. No test stages a loss in the middle of one page.
 
 **Cost.** One more request for each node's status after each disk, which takes 5 s if a node is
 silent. Only a story that no node can load is read in this way.

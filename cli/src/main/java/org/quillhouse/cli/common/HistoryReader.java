@@ -110,8 +110,8 @@ public record HistoryReader(AdminClient admin, ClusterFile cluster) {
         });
   }
 
-  /// It is empty if the home is not in sync after the read. A node gives whatever its disk has, and
-  /// may have been wiped, given the shard away or moved the story aside since it was chosen.
+  /// It is empty if the home is not in sync after the read. A node refuses while it knows that it
+  /// is not, but may not have heard of the latest placement.
   private Optional<BackupEntry> diskOf(String home, String story) {
     var batches = new ArrayList<byte[]>();
     var checksum = new CRC32C();

@@ -16,18 +16,21 @@ import org.quillhouse.node.signoff.feed.WireItem;
 /// little more than the words which it follows.
 ///
 /// @param wordsWeight from which no more words are taken
-record SignOffLimit(long wordsWeight) {
+/// @param keptWeight what the others together may always have, whatever the heaviest user has sent
+record SignOffLimit(long wordsWeight, long keptWeight) {
   private static final long MAX_WORDS_WEIGHT = 16 << 20;
   private static final int SHORT_REASON_LENGTH = 100;
 
   /// A node keeps two bytes for each unit of weight, and loads no story above 3/8 of its heap.
   static SignOffLimit forHeap(long heapBytes) {
-    return new SignOffLimit(Math.min(MAX_WORDS_WEIGHT, heapBytes / 32));
+    return new SignOffLimit(
+        Math.min(MAX_WORDS_WEIGHT, heapBytes / 32),
+        Math.min(MAX_WORDS_WEIGHT / 2, heapBytes / 512));
   }
 
   /// @throws HttpProblem 422 if the story has no room for `request`
   void check(SignOffRequest request, String user, SignOffs signOffs, Instant now) {
-    if (signOffs.weight() < wordsWeight) {
+    if (signOffs.weight() < wordsWeight || hasKeptRoom(user, signOffs)) {
       return;
     }
     WireItem.@Nullable State state =
@@ -63,5 +66,10 @@ record SignOffLimit(long wordsWeight) {
       throw new HttpProblem(
           422, "You have repeated too many kills in this story. Ask a colleague to send this one.");
     }
+  }
+
+  private boolean hasKeptRoom(String user, SignOffs signOffs) {
+    long heaviest = signOffs.weightOfHeaviestUser();
+    return signOffs.weightBy(user) < heaviest && signOffs.weight() - heaviest < keptWeight;
   }
 }

@@ -6,7 +6,9 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.http.HttpProblem;
@@ -74,6 +76,48 @@ class SignOffLimitTest {
     user = "eve";
     copies = 1;
     assertThat(live).isNotEmpty().allMatch(item -> sign(SignOffKind.KILL, item, "", "") != null);
+    assertCanBeLoaded();
+  }
+
+  @Test
+  void anEditorWhoFillsAStoryInEveryWayCannotKeepAColleagueFromCorrectingOrHolding() {
+    String verdict = sign(SignOffKind.RELEASE, null, "", "");
+    user = "mallory";
+    List<String> items = fillWithReleases("");
+    items.forEach(item -> sign(SignOffKind.HOLD, item, "", "\1".repeat(2_000)));
+    items.forEach(item -> sign(SignOffKind.KILL, item, "", "\"".repeat(100)));
+    for (String item : items) {
+      edits.add(
+          new Edit.SignOff(
+              new Author("(sign-off)", 1), edits.size(), null, "vote " + item + " 1 out"));
+    }
+
+    user = "eve";
+    String correction = sign(SignOffKind.CORRECTION, verdict, "", "Not guilty");
+
+    assertThat(correction).isNotNull();
+    assertThat(sign(SignOffKind.HOLD, correction, "", "Wait")).isNotNull();
+  }
+
+  @Test
+  void theRoomThatIsKeptForColleaguesLeavesItSmallEnoughToLoad() {
+    user = "mallory";
+    List<String> items = fillWithReleases("");
+    items.forEach(item -> sign(SignOffKind.HOLD, item, "", "\1".repeat(2_000)));
+    items.forEach(item -> sign(SignOffKind.KILL, item, "", "\"".repeat(100)));
+
+    user = "eve";
+    List<String> kept =
+        Stream.generate(() -> sign(SignOffKind.RELEASE, null, "", ""))
+            .limit(100)
+            .filter(Objects::nonNull)
+            .toList();
+    assertThat(kept)
+        .isNotEmpty()
+        .allMatch(item -> sign(SignOffKind.KILL, item, "", "\"".repeat(100)) != null);
+
+    user = "trudy";
+    assertThat(sign(SignOffKind.RELEASE, null, "", "")).isNull();
     assertCanBeLoaded();
   }
 

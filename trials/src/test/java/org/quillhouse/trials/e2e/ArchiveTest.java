@@ -73,6 +73,30 @@ class ArchiveTest {
     }
   }
 
+  /// It may be in sync again by the time that a command asks for its status.
+  @Test
+  void anEmptiedHomeDoesNotGiveItsDiskAsACopyUntilItIsRefilled() {
+    try (var cluster = LocalCluster.brief(3).start()) {
+      Node emptied = cluster.node("n3");
+      Node away = cluster.node("n2");
+      String edits = "/api/stories/verdict/edits";
+      cluster.kill(List.of(away, emptied));
+      cluster.wipe(emptied);
+      cluster.start(emptied);
+      cluster.awaitStarted(emptied);
+
+      eventually(() -> {
+        var answer = cluster.get(emptied, edits).join();
+        assertThat(answer.status()).isEqualTo(503);
+        assertThat(answer.body()).contains("not in sync");
+      });
+
+      cluster.start(away);
+      cluster.awaitReady();
+      eventually(() -> assertThat(cluster.get(emptied, edits).join().status()).isEqualTo(200));
+    }
+  }
+
   @Test
   void bannedWordsAreForAdminsOnlyOnEveryNodeAndAfterARestore() throws Exception {
     Path backup = dir.resolve("backup");

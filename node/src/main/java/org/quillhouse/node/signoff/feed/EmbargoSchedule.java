@@ -60,17 +60,22 @@ final class EmbargoSchedule {
     this.store = store;
   }
 
-  /// A user may hold no more of an hour than is left for the others.
+  /// A user may hold no more of an hour than is left for the others. A sign-off that is noted has
+  /// its room already, and its first attempt may go out, so a retry of it is never refused.
   ///
-  /// @throws HttpProblem 422 if `user` does
-  void checkRoom(String user, Instant embargo) throws InterruptedException, CoreBusyException {
-    List<Edit.SignOff> notes = store.read(idOf(hourOf(new Place(embargo.toEpochMilli(), ""))));
+  /// @throws HttpProblem 422 if there is no room for `signOff`
+  void checkRoom(SignOffRecord signOff, Instant embargo)
+      throws InterruptedException, CoreBusyException {
+    var due = new Place(embargo.toEpochMilli(), signOff.id());
+    List<Edit.SignOff> notes = store.read(idOf(hourOf(due)));
     long left = MAX_HOUR_WEIGHT - notes.stream().mapToLong(Edit::weight).sum();
     if (left > MAX_HOUR_WEIGHT / 2) {
       return;
     }
-    if (notes.stream().filter(it -> user.equals(noteIn(it).by())).mapToLong(Edit::weight).sum()
-        >= left) {
+    List<Edit.SignOff> own =
+        notes.stream().filter(it -> signOff.by().equals(noteIn(it).by())).toList();
+    if (own.stream().mapToLong(Edit::weight).sum() >= left
+        && own.stream().noneMatch(it -> noteIn(it).due().equals(due))) {
       throw new HttpProblem(
           422,
           "You have too many embargoes in that hour. Choose another, or ask a colleague to sign off.");

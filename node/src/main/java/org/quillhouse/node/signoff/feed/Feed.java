@@ -61,7 +61,7 @@ public final class Feed {
   public void publish(SignOffRecord signOff) throws InterruptedException, CoreBusyException {
     Optional<Instant> embargo = signOff.embargo();
     if (embargo.isPresent()) {
-      embargoSchedule.checkRoom(signOff.by(), embargo.get());
+      embargoSchedule.checkRoom(signOff, embargo.get());
     }
     write(signOff);
   }

@@ -147,6 +147,32 @@ class FeedTest {
   }
 
   @Test
+  void aRetryOfAnEditorsLastEmbargoOfTheHourIsNotRefusedWhileItsFirstAttemptGoesOut()
+      throws Exception {
+    String editor = "m".repeat(128);
+    var filed = new ArrayList<SignOffRecord>();
+    Feed feed = new Server().feed;
+    assertThatThrownBy(
+            () -> {
+              for (int i = 0; i < 10_000; i++) {
+                SignOffRecord next = release(editor, "%0128d".formatted(i), EMBARGO);
+                feed.publish(next);
+                filed.add(next);
+              }
+            })
+        .hasMessageContaining("too many embargoes");
+    SignOffRecord last = filed.getLast();
+    // Its node died before the third write, which a reader of the feed would make.
+    stories.remove(SignOffs.storedAs(last.story()));
+
+    new Server().feed.publish(last);
+
+    assertThat(feed.signOffsOf(last.story()).find(last.id())).isPresent();
+    assertThatThrownBy(() -> feed.publish(release(editor, "another", EMBARGO)))
+        .hasMessageContaining("too many embargoes");
+  }
+
+  @Test
   void aClockThatWasAheadMakesNoOtherNodeMissAStoryOrBreakItsEmbargo() throws Exception {
     poll(NOON.plus(Duration.ofHours(5)));
     new Server().feed.publish(release("budget", NOON.plus(Duration.ofHours(1))));
