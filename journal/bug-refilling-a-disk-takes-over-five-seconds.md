@@ -18,12 +18,15 @@ at a time showed no gain, since the four buckets never supplied that many. The c
 | After | 1.4 | 1.3 |
 
 **Fix.** Every home lists 128 buckets at a time unless stories are queueing. What a complete home has
-missed goes ahead of a shard that is copied whole, and only 32 whole stories go together while memory is short.
+missed goes ahead of a shard that is copied whole. That first fix
+[went wrong with big stories](bug-big-stories-slowed-a-refill.md), and now the size of the stories decides how many go together.
 
 **What is left.** The processors and the network must carry the copy. Real nodes needed 5.9 s for the
 10,000 stories in one run after the fix, on a machine with three times more work than cores. A disk can hold more than any
 network carries in five seconds, so no fix can cover every size. But size is not all: with the fix, a small desk
 took 6.9 s just after every node had restarted ([the run](promise-checks.md#seed-2202-at-eaae441b)).
+One cause of such a delay has since been [staged and fixed](bug-big-stories-slowed-a-refill.md). Whether it was
+that run's is not known.
 
 **Test.** `RefillTimeTest`. Its case with a slow processor is expected to fail.
 

@@ -20,8 +20,14 @@ final class RepairQueue {
   /// times, which is slow on a busy machine unless many stories go together.
   private static final int STORIES_AT_ONCE = 256;
 
-  /// The limit for whole stories while memory is short, since they are then probably large.
-  private static final int FEW_STORIES = 32;
+  /// So many whole stories go together however big they are. If more are asked for than fit, their
+  /// sources keep starting to read them, and giving up for want of room.
+  private static final int BIG_STORIES_AT_ONCE = 12;
+
+  /// About how many of the latest copies decide [#typicalBytes].
+  private static final int RECENT_COPIES = 8;
+
+  private static final int LONG_QUEUE = 32;
 
   private static final class CopyRequest {
     final String peer;
@@ -42,14 +48,19 @@ final class RepairQueue {
 
   private final NodeContext context;
   private final StoryCache stories;
-  private final HeapBudget heapBudget;
+  private final long roomBytes;
   private final Queue<Job> missed = new ArrayDeque<>();
   private final Queue<Job> whole = new ArrayDeque<>();
   private final CoalescingTimer starting;
   private int underWay;
 
+  /// A moving average of the stories copied. A listing gives no sizes, so it starts by assuming big
+  /// ones.
+  private long typicalBytes;
+
   RepairQueue(NodeContext context, StoryCache stories, HeapBudget heapBudget) {
-    this.heapBudget = heapBudget;
+    this.roomBytes = heapBudget.copyingBytes();
+    this.typicalBytes = roomBytes / BIG_STORIES_AT_ONCE;
     this.context = context;
     this.stories = stories;
     this.starting = new CoalescingTimer(context.clock(), this::startMore);
@@ -59,8 +70,11 @@ final class RepairQueue {
     return missed.size() + whole.size() + underWay;
   }
 
-  boolean isBehind() {
-    return missed.size() + whole.size() > FEW_STORIES;
+  /// Whether more stories would only wait. Whole ones that may be big are not queued ahead: each
+  /// source would list them, and every node would load them again for the second copy.
+  boolean isBehind(boolean complete) {
+    return missed.size() + whole.size() > LONG_QUEUE
+        || (!complete && storiesThatFit() < LONG_QUEUE);
   }
 
   /// Tells `done` whether this node's disk now has all that `peer` has of the stories.
@@ -80,9 +94,15 @@ final class RepairQueue {
   }
 
   private boolean mayStartOne() {
-    boolean isWhole = missed.isEmpty();
-    return !(isWhole && whole.isEmpty())
-        && underWay < (isWhole && heapBudget.isShort() ? FEW_STORIES : STORIES_AT_ONCE);
+    if (!missed.isEmpty()) {
+      return underWay < STORIES_AT_ONCE;
+    }
+    return !whole.isEmpty()
+        && underWay < Math.clamp(storiesThatFit(), BIG_STORIES_AT_ONCE, STORIES_AT_ONCE);
+  }
+
+  private long storiesThatFit() {
+    return roomBytes / Math.max(1, typicalBytes);
   }
 
   private void startMore() {
@@ -98,7 +118,14 @@ final class RepairQueue {
   }
 
   private void copy(Job job, HostedStory story) {
-    whileWanted(job, () -> story.copyFrom(job.request().peer, ok -> finish(job, ok)));
+    whileWanted(job, () -> story.copyFrom(job.request().peer, ok -> onCopyEnded(job, story, ok)));
+  }
+
+  private void onCopyEnded(Job job, HostedStory story, boolean copied) {
+    if (copied) {
+      typicalBytes += (story.usedBytes() - typicalBytes) / RECENT_COPIES;
+    }
+    finish(job, copied);
   }
 
   private void whileWanted(Job job, Runnable step) {

@@ -166,6 +166,7 @@ final class UncheckedCluster {
     final Member member;
     final Node node;
     int diskReads;
+    int largestValueWritten;
     private final SimHost host;
     private final SimProcess process;
     private final DurableState disk;
@@ -242,6 +243,11 @@ final class UncheckedCluster {
 
     @Override
     public void write(List<Change> changes, Runnable whenDurable) {
+      for (Change change : changes) {
+        if (change instanceof Put put) {
+          largestValueWritten = Math.max(largestValueWritten, put.value().length);
+        }
+      }
       disk.apply(changes);
       process.schedule(diskMillis, whenDurable);
     }

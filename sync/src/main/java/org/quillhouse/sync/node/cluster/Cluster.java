@@ -34,8 +34,10 @@ public final class Cluster {
         BooleanSupplier isWanted,
         Consumer<Boolean> done);
 
-    /// Whether stories are queueing to be copied.
-    boolean isCopyingBehind();
+    /// Whether more stories to copy would only queue.
+    ///
+    /// @param complete whether they are of a shard that is complete here
+    boolean isCopyingBehind(boolean complete);
   }
 
   private final NodeContext context;

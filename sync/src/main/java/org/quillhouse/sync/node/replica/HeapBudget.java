@@ -33,6 +33,11 @@ public final class HeapBudget {
     return storiesBytes;
   }
 
+  /// How much the stories that are being copied from other nodes should take together.
+  public long copyingBytes() {
+    return heapBytes / 4;
+  }
+
   /// Whether stories that nobody has open must leave memory at once. Below this there is room to
   /// load the largest story.
   public boolean isShort() {

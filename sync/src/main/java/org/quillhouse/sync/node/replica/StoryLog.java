@@ -118,6 +118,10 @@ public final class StoryLog implements GroupCommit.Writer {
   /// Whether the story can leave memory. If not, starts on what will let it.
   public boolean finish() {
     if (records + pledgeRecords > 0 && replica.unsettled().isEmpty() && !writing) {
+      if (pages.maySeal()) {
+        // The tail is one array, and for a large paste that takes several times the story's memory.
+        return false;
+      }
       snapshot();
     }
     return !queued && !writing;

@@ -303,7 +303,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
   }
 
   @Override
-  public boolean isCopyingBehind() {
+  public boolean isCopyingBehind(boolean complete) {
     return false;
   }
 
