@@ -14,11 +14,21 @@ those deletes again. If no form is left and there was no such delete, the writer
 **Cost.** The word is missing until its writer's laptop next has the story open. Such a laptop reads the
 history once for each delete of a character that has several forms. Speed was not measured.
 
-**Still open.** What a delete had seen is read from stamps, which may name too little. A browser's stamp names
-whatever is near. A Java laptop's or a script's names four bursts in a crowd, and a Java delete that goes on
-from the last has none. Its delete of a double then takes the word. In the same way its delete of the only
-form, just after a mending, could be undone once. Believing no short stamp would bring back words that
-browsers have deleted. "in a busy story", in `mending.test.ts`, is expected to fail.
+## Stamps that name too little
 
-A laptop also deletes whatever a colleague's notes call a copy of that colleague's lost words, if its user had
-deleted those. It no longer has the words to compare. "a colleague's false copy" is expected to fail.
+**Cause.** What a delete had seen is read from stamps. In a crowd of more than 16 a stamp names four bursts, and a
+delete that went on from the last had no stamp. A mending took "not named" for "not seen", and deleted the other double.
+
+**Fix.** A mending keeps a form that a crowd's stamp may have left out. Once a story has a recovery's notes, a Java
+laptop's or a script's delete is stamped if any burst has arrived since its last.
+
+**Test.** "in a busy story" and "goes on from its last" in `mending.test.ts`, and their twins in
+`CrossingRecoveriesTest`.
+
+**Cost.** In such a crowd, a word that is deleted just as it is copied or mended can stay, or be typed again once.
+A recovered story has a few more stamps. Speed was not measured.
+
+**Still open.** A *recovery* believes a crowd's stamp, so a double that its user deleted while her laptop waited to
+recover takes the word. Doubting it there would bring back words that were deleted before the restore, which is far
+more common. "before her recovery stays", in `mending.test.ts`, is expected to fail. By reading, a stamp can also
+leave out a double that is not near a browser's caret, or the end of a burst that came back. Those have no test.

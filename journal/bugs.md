@@ -165,6 +165,7 @@ The README's known issues say which are still open.
 - [Two recoveries at the same moment swapped colleagues' words](bug-crossing-recoveries-swapped-words.md) (partly open)
 - [One user's two laptops doubled her words, or brought a deleted one back](bug-crossing-recoveries-doubled-words.md)
 - [Deleting a doubled word by hand lost the word](bug-deleting-a-double-lost-the-word.md) (partly open)
+- [A colleague's false copy made a laptop delete other words](bug-a-false-copy-deleted-other-words.md) (partly open)
 - [A mending tore a corrected word apart](bug-a-mending-tore-words-apart.md)
 - [After one failed read, another desk's copy kept a browser from storing a story](bug-another-desks-copy-stopped-a-browsers-storage.md)
 - [A Java laptop did not remember that a cluster had been given its desk's id](bug-a-java-laptop-kept-a-clusters-first-desk.md)

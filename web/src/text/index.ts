@@ -9,6 +9,7 @@ export {
   type Annotation,
   type Edit,
   type Field,
+  MAX_SAW,
   referencesOf,
   slice,
   totalWeight,
@@ -19,6 +20,7 @@ export { type Id, type IdRange, MAX_STEPS } from "./edit/id";
 export { MalformedError } from "./edit/preconditions";
 export { SECTIONS, type Section } from "./edit/section";
 export type { History } from "./history/history";
+export { REMAKE_PREFIX } from "./history/non-text-edits";
 export { TransactionAssembler } from "./history/transaction-assembler";
 export { covers, raise, type Version, versionWithin, writeVersion } from "./history/version";
 export type { AttributedText, Deed } from "./order/attributed-text";

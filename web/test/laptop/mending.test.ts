@@ -126,21 +126,39 @@ test("no word is moved into the middle of another", () => {
   expect(mended(cluster, "ana", "ben")).toBe("not Guilty ");
 });
 
-knownBug(
-  "a colleague's false copy does not make her laptop delete other words",
-  /'' to be 'Four'/,
-  () => {
-    const anas = lost(["eve", " not"]);
-    anas.delete(authorOf("ana"), 8, 12, 0);
-    const cluster = look("ana", anas);
-    cluster.insert(authorOf("eve", 2), 0, "Four", 0);
-    const steps = { author: authorOf("eve"), from: 0, to: 4 };
-    const [lie = ""] = spellNotes([{ steps, fate: "copied", step: 0 }]);
-    cluster.annotate(authorOf("eve", 2), false, lie);
+/** Eve types `text`, and calls its start a copy of her lost " not". */
+function falseCopy(text: string): Replica {
+  const eves = new Replica();
+  eves.insert(authorOf("eve", 2), 0, text, 0);
+  const steps = { author: authorOf("eve"), from: 0, to: 4 };
+  const [lie = ""] = spellNotes([{ steps, fate: "copied", step: 0 }]);
+  eves.annotate(authorOf("eve", 2), false, lie);
+  return eves;
+}
 
-    expect(mended(cluster, "ana")).toBe("Four");
-  },
-);
+function withEvesWordDeleted(): Replica {
+  const anas = lost(["eve", " not"]);
+  anas.delete(authorOf("ana"), 8, 12, 0);
+  return anas;
+}
+
+test("a colleague's false copy does not make her laptop delete other words", () => {
+  const cluster = look("ana", withEvesWordDeleted());
+
+  expect(mended(pull(cluster, falseCopy("Four")), "ana")).toBe("Four");
+});
+
+test("nor does one that is there before she recovers", () => {
+  const cluster = look("ana", withEvesWordDeleted(), falseCopy("Four"));
+
+  expect(mended(cluster, "ana")).toBe("Four");
+});
+
+knownBug("nor does one that has the same letters", /'hing' to be ' nothing'/, () => {
+  const cluster = look("ana", withEvesWordDeleted());
+
+  expect(mended(pull(cluster, falseCopy(" nothing")), "ana")).toBe(" nothing");
+});
 
 test("a colleague's false order moves nothing", () => {
   const cluster = swapped();
@@ -157,20 +175,77 @@ test("a colleague's false order moves nothing", () => {
   expect(mended(cluster, "ana", "ben")).toBe(" not guilty");
 });
 
+function crowd(cluster: Replica, nonce = 1): Replica {
+  for (let typist = 0; typist < 20; typist++) {
+    const laptop = new Replica();
+    laptop.insert(authorOf(`stringer${typist}`, nonce), 0, ".", 0);
+    pull(cluster, laptop);
+  }
+  return cluster;
+}
+
+function deleteWord(cluster: Replica, author: Author): void {
+  const at = cluster.text().indexOf(" not");
+  cluster.delete(author, at, at + 4, 0);
+}
+
+test("a double that is deleted by hand in a busy story does not take the word", () => {
+  const cluster = crowd(doubled());
+
+  deleteWord(cluster, authorOf("cleo"));
+
+  expect(mended(cluster, "ana").replaceAll(".", "")).toBe(" not");
+});
+
+test("in a busy story a word is typed again in doubt, but only once", () => {
+  const cluster = doubled();
+  const anas = look("ana", copyOf(cluster), cluster);
+  const at = crowd(cluster).text().lastIndexOf(" not");
+  const alone = [at - 4, at].map((from) => {
+    const cleos = copyOf(cluster);
+    cleos.delete(authorOf("cleo"), from, from + 4, 0);
+    return pull(cleos, anas);
+  });
+
+  for (const each of alone) {
+    expect(mended(each, "ana").replaceAll(".", "")).toBe(" not");
+    deleteWord(crowd(each, 2), authorOf("dan"));
+    expect(mended(each, "ana")).not.toContain("not");
+  }
+});
+
+test("a script's delete of a double that goes on from its last does not take the word", () => {
+  // A delete goes on from the last if their ids adjoin.
+  const two = lost(["ana", "xn"]);
+  const scripts = look("ana", copyOf(two));
+  scripts.delete(authorOf("cleo"), 0, 1, 0);
+  const first = scripts.idsBetween(0, 1)[0]?.author;
+  two.insert(authorOf("ben"), 0, "Tally.", 0);
+  const at = pull(scripts, look("ana", two)).text().startsWith("n") ? 0 : 2;
+  expect(scripts.idsBetween(at, at + 1)[0]?.author).toBe(first);
+
+  scripts.delete(authorOf("cleo"), at, at + 1, 0);
+
+  expect(mended(scripts, "ana")).toBe("n");
+});
+
 knownBug(
-  "a double that is deleted by hand in a busy story does not take the word",
-  /to contain ' not'/,
+  "a double that she deletes in a busy story before her recovery stays",
+  /to contain/,
   () => {
-    const cluster = doubled();
-    for (let typist = 0; typist < 20; typist++) {
-      const laptop = new Replica();
-      laptop.insert(authorOf(`stringer${typist}`), 0, ".", 0);
-      pull(cluster, laptop);
-    }
+    const cleos = lost(["ana", " not"]);
+    const cluster = crowd(look("ana", copyOf(cleos)));
+    const at = cleos.text().indexOf(" not");
+    const original = cleos.idsBetween(at, at + 1)[0]?.author;
+    const text = pull(cleos, cluster).text();
+    const from = [text.indexOf(" not"), text.lastIndexOf(" not")].find(
+      (each) => cleos.idsBetween(each, each + 1)[0]?.author === original,
+    ) as number;
+    cleos.delete(authorOf("cleo"), from, from + 4, 0);
 
-    cluster.delete(authorOf("cleo"), 0, 4, 0);
+    pull(cluster, look("cleo", cleos, cluster));
 
-    expect(mended(cluster, "ana")).toContain(" not");
+    expect(mended(cluster, "ana", "cleo")).toContain(" not");
   },
 );
 

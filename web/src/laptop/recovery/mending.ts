@@ -40,6 +40,7 @@ export class Mending {
   readonly #user: string;
   readonly #deletes: FormDeletes;
   readonly #settled = new Set<string>();
+  readonly #spellings = new Map<string, number>();
   #parents: Set<string> | undefined;
 
   constructor(replica: Replica, remakes: Remakes, visible: VisibleText, user: string) {
@@ -48,6 +49,9 @@ export class Mending {
     this.#visible = visible;
     this.#user = user;
     this.#deletes = new FormDeletes(replica.history, remakes);
+    for (const { steps, fate, step } of remakes.notesBy(user)) {
+      if (fate === "spelt") this.#spellings.set(keyOf({ ...steps, number: steps.from }), step);
+    }
     for (const { steps, fate } of remakes.notesBy(user)) {
       if (fate !== "copied" && fate !== "deleted") continue;
       for (const step of idsIn(steps)) this.#dropSurplus(step, fate === "deleted");
@@ -67,11 +71,17 @@ export class Mending {
   #dropSurplus(step: Id, isDeleted: boolean): void {
     const forms = this.#deletes.formsHere(step);
     if (forms.length > 1) for (const { author } of forms) this.doubledAuthors.add(author);
-    const offsets = this.#visible.offsetsOf(forms);
+    const offsets = this.#visible.offsetsOf(forms.filter((form) => this.#isTrueForm(form, step)));
     const mayBeDeleted = offsets.length > 0 && offsets.length < forms.length;
     const kept = isDeleted || (mayBeDeleted && this.#deletes.wasDeleted(forms)) ? 0 : 1;
     for (const offset of offsets.slice(kept)) this.toDelete.add(offset);
     if (forms.length > 1 && offsets.length === 0) this.#bringBack(forms);
+  }
+
+  /** A colleague's note can call any of that colleague's words a copy. */
+  #isTrueForm(form: Id, step: Id): boolean {
+    if (form.author.user === this.#user || keyOf(form) === keyOf(step)) return true;
+    return this.#spellings.get(keyOf(step)) === this.#deletes.codePointOf(form);
   }
 
   /** A person may delete one double while a mending deletes the other. Neither meant both to go. */
@@ -85,7 +95,7 @@ export class Mending {
       deletes.of(form).every((each) => !deletes.isPersons(each) && each.author.user === this.#user);
     const dropped = forms.findLast(isDropped);
     if (!dropped || forms.every(isDropped) || deletes.wasDeleted(forms)) return;
-    if (this.#remakes.wasNotedAsDeleted(first)) return;
+    if (deletes.wasDeletedAgain(forms) || this.#remakes.wasNotedAsDeleted(first)) return;
     this.#retype(dropped, this.#offsetAfter(dropped));
   }
 

@@ -26,6 +26,8 @@ import { Withdrawal } from "./withdrawal";
 /** How far back to look for a copy that has not been deleted since. */
 const MAX_DELETED_COPIES = 1_000;
 const MAX_STEPS_COMPARED = 1 << 20;
+/** Each takes a note. A mending leaves the copies of any more. */
+const MAX_SPELT = 4_096;
 /** How many passages of colleagues' on each side of the user's own have their order noted. */
 const NEIGHBOURS = 4;
 
@@ -75,6 +77,7 @@ export class Recovery {
   readonly #planned = new Set<string>();
   #misplaced: Set<string> | undefined;
   readonly #passages: Id[][] = [];
+  #spelt = 0;
 
   /** @param lost for some authors, the step from which theirs go */
   constructor(replica: Replica, lost: Version, user: string) {
@@ -178,12 +181,28 @@ export class Recovery {
         const forms = deletes.formsHere(character);
         return forms.length < 2 || deletes.leftNone(edit, forms);
       });
-      for (const [steps] of this.#runsOfForms(meant)) {
-        for (const offset of this.#visible.offsetsOf([...idsIn(steps)])) this.#toDelete.add(offset);
-        if (!this.#isLeft({ author: steps.author, number: steps.to - 1 }))
-          this.#note(steps, "deleted", this.#digests.through(steps));
+      const codePoints = meant.map((character) => deletes.codePointOf(character));
+      for (const [steps, index] of this.#runsOfForms(meant)) {
+        const spelling = codePoints.slice(index, index + steps.to - steps.from);
+        for (const [i, form] of [...idsIn(steps)].entries()) {
+          const offset = this.#visible.offsetOf(form);
+          // A colleague's note can call any of that colleague's words a copy.
+          if (offset !== undefined && deletes.codePointOf(form) === spelling[i])
+            this.#toDelete.add(offset);
+        }
+        if (this.#isLeft({ author: steps.author, number: steps.to - 1 })) continue;
+        this.#note(steps, "deleted", this.#digests.through(steps));
+        this.#noteSpelling(steps, spelling);
       }
     }
+  }
+
+  /** The laptop is about to forget these characters, and a `Mending` has to know their copies. */
+  #noteSpelling({ author, from }: IdRange, codePoints: readonly number[]): void {
+    if (author.user === this.#user || this.#spelt + codePoints.length > MAX_SPELT) return;
+    this.#spelt += codePoints.length;
+    for (const [i, codePoint] of codePoints.entries())
+      this.#note({ author, from: from + i, to: from + i + 1 }, "spelt", codePoint);
   }
 
   /**
@@ -465,7 +484,7 @@ export class Recovery {
     const rows = this.#remakes.rows().filter(({ writer }) => this.#isOwnAndWithdrawn(writer));
     const notes = this.#remakes.notes.filter(
       ({ writer, fate }) =>
-        (fate === "given-up" || fate === "deleted") && this.#isOwnAndWithdrawn(writer),
+        ["given-up", "deleted", "spelt"].includes(fate) && this.#isOwnAndWithdrawn(writer),
     );
     // Each only once, or they would double with every restore.
     const distinctRows = new Map(

@@ -10,11 +10,11 @@ import {
   type IdRange,
   MAX_STEPS,
   MalformedError,
+  REMAKE_PREFIX as PREFIX,
   type Version,
 } from "../../text";
 import { IdNumbering } from "./id-numbering";
 
-const PREFIX = "remade ";
 const NOTES_PER_ANNOTATION = 64;
 /** Only false notes give one character more forms than this. */
 const MAX_FORMS = 64;
@@ -23,7 +23,15 @@ const MAX_FORMS = 64;
 export const MENDING = `${PREFIX}AA==`;
 
 /** What became of some steps. `docs/encoding.md` explains each, and their order is in the format. */
-const FATES = ["given-up", "copied", "deleted", "left-out", "preceded", "in-order"] as const;
+const FATES = [
+  "given-up",
+  "copied",
+  "deleted",
+  "left-out",
+  "preceded",
+  "in-order",
+  "spelt",
+] as const;
 
 export interface Note {
   readonly writer: Author;
@@ -31,7 +39,7 @@ export interface Note {
   readonly fate: (typeof FATES)[number];
   /**
    * Of the writer's: the first copy, or the one that precedes. For a delete, its proof. For an order,
-   * the number of its row. Else 0.
+   * the number of its row. For a spelling, the code point. Else 0.
    */
   readonly step: number;
 }
@@ -228,6 +236,7 @@ function isBelievable({ writer, steps, fate, step }: Note, { number }: Annotatio
     case "deleted":
     case "left-out":
     case "in-order":
+    case "spelt":
       return true;
   }
 }

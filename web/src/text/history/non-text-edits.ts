@@ -13,6 +13,9 @@ interface Settings {
   readonly unreplaced: Set<Setting>;
 }
 
+/** How the body of a recovery's notes begins (R8). */
+export const REMAKE_PREFIX = "remade ";
+
 /**
  * One story's edits that are not text: field changes, sign-offs and annotations, kept whole.
  * Of two changes to a field, the one with the higher Lamport time wins, and then the higher id.
@@ -20,11 +23,13 @@ interface Settings {
 export class NonTextEdits {
   readonly all: (Field | SignOff | Annotation)[] = [];
   readonly annotations: Annotation[] = [];
+  hasRemakes = false;
   readonly #fields = new Map<string, Settings>();
 
   add(edit: Field | SignOff | Annotation, lamport: number): void {
     this.all.push(edit);
     if (edit.kind === "annotation") this.annotations.push(edit);
+    this.hasRemakes ||= edit.kind === "annotation" && edit.body.startsWith(REMAKE_PREFIX);
     if (edit.kind !== "field") return;
     const setting = { field: edit, lamport };
     const settings: Settings = this.#fields.get(edit.name) ?? {

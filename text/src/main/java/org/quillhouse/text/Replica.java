@@ -399,7 +399,9 @@ public final class Replica {
   /// @param steps of the whole delete, of which `target` is the first range
   private Edit deleteFirst(Author author, IdRange target, int steps, long epochSeconds) {
     AuthorLog log = history.logs.find(author);
-    boolean continues = log != null && history.lastDeletedBeside(log, target);
+    // The delete of a double must say that it had seen the other, or both would go.
+    boolean continues =
+        log != null && !history.nonTextEdits.hasRemakes() && history.lastDeletedBeside(log, target);
     CausalStamp stamp = stampIfDue(author, log, steps, epochSeconds, continues);
     var delete = new Edit.Delete(author, log == null ? 0 : log.count(), stamp, target, false);
     history.append(log == null ? history.logs.findOrAdd(author) : log, delete);

@@ -17,6 +17,9 @@ import org.quillhouse.text.edit.Id;
 /// One story's edits that are not text: field changes, sign-offs and annotations, kept whole. Of
 /// two, the later is the one with the higher Lamport time, and then the higher id.
 public final class NonTextEdits {
+  /// How the body of a recovery's notes begins (R8).
+  public static final String REMAKE_PREFIX = "remade ";
+
   private record TimedEdit(Edit edit, int lamport) {}
 
   private static final Comparator<TimedEdit> EARLIEST_FIRST =
@@ -28,6 +31,7 @@ public final class NonTextEdits {
 
   private final List<TimedEdit> all = new ArrayList<>();
   private final Map<String, TimedEdit> winners = new TreeMap<>();
+  private boolean hasRemakes;
 
   /// About the memory that keeping `edit` takes. It may be all that keeps the names in it alive.
   static int bytesToKeep(Edit edit) {
@@ -50,9 +54,15 @@ public final class NonTextEdits {
   void add(Edit edit, int lamport) {
     var timed = new TimedEdit(edit, lamport);
     all.add(timed);
+    hasRemakes |= edit instanceof Edit.Annotation note && note.body().startsWith(REMAKE_PREFIX);
     if (edit instanceof Edit.Field field) {
       winners.merge(field.name(), timed, BinaryOperator.maxBy(EARLIEST_FIRST));
     }
+  }
+
+  /// Whether lost steps have been made again, so that words may show twice.
+  public boolean hasRemakes() {
+    return hasRemakes;
   }
 
   Edit.@Nullable Field winner(String name) {

@@ -4,8 +4,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.history.History;
@@ -15,6 +19,9 @@ import org.quillhouse.text.history.Version;
 /// and a [Mending] means nothing at all. It reads the history when first asked, and again for each
 /// delete.
 final class FormDeletes {
+  /// A stamp that had too many bursts to name has at least this many, or follows one that has.
+  private static final int SAW_IN_A_CROWD = 4;
+
   private final History history;
   private final Remakes remakes;
   private final Map<Map.Entry<Author, Integer>, Map<Author, Integer>> pasts = new HashMap<>();
@@ -22,6 +29,7 @@ final class FormDeletes {
   /// By the user who typed the character, and then by the character.
   private final Map<String, Map<Id, List<Id>>> deletes = new HashMap<>();
 
+  private final Map<Id, Predicate<Id>> doubts = new HashMap<>();
   private @Nullable List<Edit> allEdits;
 
   FormDeletes(History history, Remakes remakes) {
@@ -44,22 +52,41 @@ final class FormDeletes {
     return history.areCharacters(character.author(), character.number(), character.number() + 1);
   }
 
-  /// Whether a person deleted the last form that they saw.
+  int codePointOf(Id character) {
+    Edit edit = history.firstEditOf(character.author(), character.number(), character.number() + 1);
+    return ((Edit.Insert) edit).text().codePointAt(0);
+  }
+
+  /// Whether a person deleted the last form that they saw, and cannot have seen more than they
+  /// said.
   boolean wasDeleted(List<Id> forms) {
-    return forms.stream()
-        .flatMap(form -> of(form).stream())
-        .anyMatch(deletion -> isPersons(deletion) && leftNone(deletion, forms));
+    return byPersons(forms)
+        .anyMatch(deletion -> leftNone(deletion, forms, form -> mayHaveSeen(deletion, form)));
+  }
+
+  /// Whether persons have deleted several forms, and by their stamps one of them left none.
+  boolean wasDeletedAgain(List<Id> forms) {
+    return forms.stream().filter(form -> of(form).stream().anyMatch(this::isPersons)).count() > 1
+        && byPersons(forms).anyMatch(deletion -> leftNone(deletion, forms));
+  }
+
+  private Stream<Id> byPersons(List<Id> forms) {
+    return forms.stream().flatMap(form -> of(form).stream()).filter(this::isPersons);
   }
 
   /// Whether each of `forms` was unknown to the maker of `deletion`, or is meant to go too.
   boolean leftNone(Id deletion, List<Id> forms) {
+    return leftNone(deletion, forms, form -> hadSeen(deletion, form));
+  }
+
+  private boolean leftNone(Id deletion, List<Id> forms, Predicate<Id> wasKnown) {
     // A mending is one transaction, which begins at step 1.
     return forms.stream()
         .allMatch(form ->
             of(form).stream()
                     .anyMatch(
                         each -> isPersons(each) || hadSeen(deletion, new Id(each.author(), 1)))
-                || !hadSeen(deletion, form));
+                || !wasKnown.test(form));
   }
 
   boolean isPersons(Id deletion) {
@@ -83,6 +110,34 @@ final class FormDeletes {
     return other.number() < pastOf(step.author(), Integer.MAX_VALUE).getOrDefault(other.author(), 0)
         && other.number()
             < pastOf(step.author(), step.number() + 1).getOrDefault(other.author(), 0);
+  }
+
+  private boolean mayHaveSeen(Id deletion, Id form) {
+    return hadSeen(deletion, form) || doubts.computeIfAbsent(deletion, this::doubtOf).test(form);
+  }
+
+  /// The steps that the maker of `deletion` may have had without room to name them. There are none
+  /// unless enough authors were at work beside it to fill a stamp.
+  private Predicate<Id> doubtOf(Id deletion) {
+    int named =
+        history.editsOf(deletion.author(), 0, deletion.number() + 1).stream()
+            .map(Edit::stamp)
+            .filter(Objects::nonNull)
+            .mapToInt(stamp -> stamp.saw().size())
+            .max()
+            .orElse(0);
+    if (named < SAW_IN_A_CROWD) {
+      return _ -> false;
+    }
+    Map<Author, Integer> past = pastOf(deletion.author(), deletion.number() + 1);
+    var later = new Withdrawal(edits(), Map.of(deletion.author(), deletion.number()));
+    long unnamed =
+        history.version().counts().entrySet().stream()
+            .filter(each ->
+                past.getOrDefault(each.getKey(), 0)
+                    < Math.min(each.getValue(), later.firstStep(each.getKey())))
+            .count();
+    return form -> named + unnamed > CausalStamp.MAX_SAW && !later.has(form);
   }
 
   private Map<Id, List<Id>> deletesOfWordsBy(String user) {

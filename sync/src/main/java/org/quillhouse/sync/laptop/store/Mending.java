@@ -51,6 +51,7 @@ public final class Mending {
   private final String user;
   private final FormDeletes deletes;
   private final Set<Id> settled = new HashSet<>();
+  private final Map<Id, Integer> spellings = new HashMap<>();
   private @Nullable Set<Id> parents;
 
   public Mending(Replica replica, Remakes remakes, String user) {
@@ -60,6 +61,11 @@ public final class Mending {
     history = replica.history();
     visible = new VisibleText(replica);
     deletes = new FormDeletes(history, remakes);
+    for (Note note : remakes.notesBy(user)) {
+      if (note.fate() == Fate.SPELT) {
+        spellings.put(new Id(note.steps().author(), note.steps().from()), note.step());
+      }
+    }
     for (Note note : remakes.notesBy(user)) {
       if (note.fate() == Fate.COPIED || note.fate() == Fate.DELETED) {
         Remakes.idsIn(note.steps()).forEach(step -> dropSurplus(step, note.fate() == Fate.DELETED));
@@ -88,13 +94,21 @@ public final class Mending {
     if (forms.size() > 1) {
       forms.forEach(form -> doubledAuthors.add(form.author()));
     }
-    List<Integer> offsets = visible.offsetsOf(forms);
+    List<Integer> offsets =
+        visible.offsetsOf(forms.stream().filter(form -> isTrueForm(form, step)).toList());
     boolean mayBeDeleted = !offsets.isEmpty() && offsets.size() < forms.size();
     int kept = isDeleted || (mayBeDeleted && deletes.wasDeleted(forms)) ? 0 : 1;
     offsets.stream().skip(kept).forEach(toDelete::set);
     if (forms.size() > 1 && offsets.isEmpty()) {
       bringBack(forms);
     }
+  }
+
+  /// A colleague's note can call any of that colleague's words a copy.
+  private boolean isTrueForm(Id form, Id step) {
+    return form.author().user().equals(user)
+        || form.equals(step)
+        || spellings.getOrDefault(step, -1) == deletes.codePointOf(form);
   }
 
   /// A person may delete one double while a mending deletes the other. Neither meant both to go.
@@ -109,6 +123,7 @@ public final class Mending {
     if (!dropped.isEmpty()
         && dropped.size() < forms.size()
         && !deletes.wasDeleted(forms)
+        && !deletes.wasDeletedAgain(forms)
         && !remakes.wasNotedAsDeleted(first)) {
       retype(dropped.getLast(), offsetAfter(dropped.getLast()));
     }
@@ -122,7 +137,7 @@ public final class Mending {
   private void retype(Id form, int offset) {
     toInsert
         .computeIfAbsent(offset, _ -> new ArrayList<>())
-        .add(new Letter(remakes.formsOf(form).getFirst(), insertOf(form).text().codePointAt(0)));
+        .add(new Letter(remakes.formsOf(form).getFirst(), deletes.codePointOf(form)));
   }
 
   private Edit.Insert insertOf(Id character) {
@@ -142,8 +157,7 @@ public final class Mending {
 
   private boolean isLetter(int offset) {
     Id character = visible.characterAt(offset);
-    return character != null
-        && Character.isLetterOrDigit(insertOf(character).text().codePointAt(0));
+    return character != null && Character.isLetterOrDigit(deletes.codePointOf(character));
   }
 
   /// Splits a row at each character that its writer had in the text and placed its copies by.

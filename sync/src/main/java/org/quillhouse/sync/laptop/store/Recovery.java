@@ -42,6 +42,9 @@ final class Recovery {
 
   private static final int MAX_STEPS_COMPARED = 1 << 20;
 
+  /// Each takes a note. A mending leaves the copies of any more.
+  private static final int MAX_SPELT = 4_096;
+
   /// How many passages of colleagues' on each side of the user's own have their order noted.
   private static final int NEIGHBOURS = 4;
 
@@ -75,6 +78,7 @@ final class Recovery {
   private final IdNumbering copies = new IdNumbering();
   private final Author successor;
   private final Replica after;
+  private int spelt;
 
   Recovery(Replica before, Withdrawal withdrawal, String user) {
     this.before = before;
@@ -194,16 +198,35 @@ final class Recovery {
       List<Id> forms = formDeletes.formsHere(each);
       return forms.size() > 1 && !formDeletes.leftNone(deletion, forms);
     });
-    characters.forEach(each -> visible.offsetsOf(remakes.formsOf(each)).forEach(toDelete::set));
+    for (Id character : characters) {
+      // A colleague's note can call any of that colleague's words a copy.
+      var forms = new ArrayList<>(formDeletes.formsHere(character));
+      forms.removeIf(form -> formDeletes.codePointOf(form) != formDeletes.codePointOf(character));
+      visible.offsetsOf(forms).forEach(toDelete::set);
+    }
     forEachRunOfForms(
         characters,
-        (steps, _) -> {
+        (steps, index) -> {
           if (steps.to() > draft.history().count(steps.author())) {
             boolean isKnown = steps.to() <= before.history().count(steps.author());
             notes.add(
                 new Note(placeholder, steps, Fate.DELETED, isKnown ? digests.through(steps) : 0));
+            noteSpelling(steps, characters.subList(index, index + steps.length()));
           }
         });
+  }
+
+  /// The laptop is about to forget these characters, and a [Mending] has to know their copies.
+  private void noteSpelling(IdRange steps, List<Id> characters) {
+    if (steps.author().user().equals(user) || spelt + steps.length() > MAX_SPELT) {
+      return;
+    }
+    spelt += steps.length();
+    for (int i = 0; i < steps.length(); i++) {
+      var step = new IdRange(steps.author(), steps.from() + i, steps.from() + i + 1);
+      notes.add(
+          new Note(placeholder, step, Fate.SPELT, formDeletes.codePointOf(characters.get(i))));
+    }
   }
 
   /// Gives every form of `characters`, in runs, each with the index of the character that it begins
@@ -432,7 +455,7 @@ final class Recovery {
       }
     }
     remakes.notes().stream()
-        .filter(note -> note.fate() == Fate.GIVEN_UP || note.fate() == Fate.DELETED)
+        .filter(note -> Set.of(Fate.GIVEN_UP, Fate.DELETED, Fate.SPELT).contains(note.fate()))
         .filter(note -> isOwnAndWithdrawn(note.writer()))
         .map(note -> new Note(placeholder, note.steps(), note.fate(), note.step()))
         .distinct()

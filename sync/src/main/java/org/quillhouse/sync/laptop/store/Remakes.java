@@ -23,6 +23,7 @@ import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.NonTextEdits;
 
 /// What a story's annotations say of the lost steps that a [Recovery] has made again. From them a
 /// laptop that returns later knows which words are back already, and under which ids.
@@ -43,10 +44,12 @@ public final class Remakes {
     /// This character, which was left out, came just after what is now the writer's `step`.
     PRECEDED,
     /// These characters came next in the writer's row number `step`.
-    IN_ORDER
+    IN_ORDER,
+    /// This character of a colleague's, which the writer's user had deleted, was code point `step`.
+    SPELT
   }
 
-  private static final String PREFIX = "remade ";
+  private static final String PREFIX = NonTextEdits.REMAKE_PREFIX;
   private static final int NOTES_PER_ANNOTATION = 64;
 
   /// Only false notes give one character more forms than this.
@@ -274,7 +277,7 @@ public final class Remakes {
       case GIVEN_UP -> isOwn;
       case COPIED -> isOwn && note.step() <= annotation.number() - note.steps().length();
       case PRECEDED -> note.step() < annotation.number();
-      case DELETED, LEFT_OUT, IN_ORDER -> true;
+      case DELETED, LEFT_OUT, IN_ORDER, SPELT -> true;
     };
   }
 }

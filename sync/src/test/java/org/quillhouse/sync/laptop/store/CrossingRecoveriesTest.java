@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -294,6 +295,74 @@ class CrossingRecoveriesTest {
     desk.look(0, false);
 
     assertThat(desk.laptops.getFirst().text()).isEqualTo("[一.]!");
+  }
+
+  @Test
+  void aDoubleThatIsDeletedInABusyStoryDoesNotTakeTheWord() {
+    Replica cluster = recovered("ana", lost("ana", " not"));
+    pull(cluster, recoveredOtherwise(" not"));
+    for (int typist = 0; typist < 20; typist++) {
+      var laptop = new Replica();
+      laptop.insert(new Author("stringer" + typist, 1), 0, ".", 0);
+      pull(cluster, laptop);
+    }
+    int at = cluster.text().indexOf(" not");
+
+    cluster.delete(new Author("cleo", 1), at, at + 4, 0);
+
+    assertThat(mendedByAna(cluster).replace(".", "")).isEqualTo(" not");
+  }
+
+  @Test
+  void aDeleteOfADoubleThatGoesOnFromTheLastDoesNotTakeTheWord() {
+    var cleo = new Author("cleo", 1);
+    Replica cluster = recovered("ana", lost("ana", "xn"));
+    cluster.delete(cleo, 0, 1, 0);
+    int at = pull(cluster, recoveredOtherwise("xn")).text().startsWith("n") ? 0 : 2;
+
+    cluster.delete(cleo, at, at + 1, 0);
+
+    assertThat(mendedByAna(cluster)).isEqualTo("n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aColleaguesFalseCopyDoesNotDeleteOtherWords(boolean comesFirst) {
+    Replica anas = lost("eve", " not");
+    anas.delete(new Author("ana", 1), 8, 12, 0);
+    var eve = new Author("eve", 2);
+    var eves = new Replica();
+    eves.insert(eve, 0, "Four", 0);
+    var lie = new Remakes.Note(eve, new IdRange(new Author("eve", 1), 0, 4), Remakes.Fate.COPIED);
+    eves.apply(new Edit.Annotation(eve, 4, null, false, Remakes.spell(List.of(lie)).getFirst()));
+
+    Replica cluster = pull(recovered("ana", comesFirst ? pull(anas, eves) : anas), eves);
+
+    assertThat(mendedByAna(cluster)).isEqualTo("Four");
+  }
+
+  /// What is lost follows a script's word, so no laptop can send it as it is.
+  private static Replica lost(String user, String text) {
+    var old = new Replica();
+    old.insert(new Author("robot", 1), 0, "Verdict:", 0);
+    old.insert(new Author(user, 1), old.length(), text, 0);
+    return old;
+  }
+
+  private static Replica recovered(String user, Replica laptop) {
+    var lost = new Withdrawal(editsOf(laptop), Map.of(new Author("robot", 1), 0));
+    return new Recovery(laptop, lost, user).replica();
+  }
+
+  /// By a laptop of Ana's that had more, so its copy is another.
+  private static Replica recoveredOtherwise(String text) {
+    Replica old = lost("ana", text);
+    old.insert(new Author("ben", 1), 0, "Tally.", 0);
+    return recovered("ana", old);
+  }
+
+  private static String mendedByAna(Replica cluster) {
+    return new Recovery(cluster, new Withdrawal(List.of(), Map.of()), "ana").replica().text();
   }
 
   private static List<String> lettersOf(String text) {
