@@ -20,7 +20,8 @@ history once for each delete of a character that has several forms. Speed was no
 delete that went on from the last had no stamp. A mending took "not named" for "not seen", and deleted the other double.
 
 **Fix.** A mending keeps a form that a crowd's stamp may have left out. Once a story has a recovery's notes, a Java
-laptop's or a script's delete is stamped if any burst has arrived since its last.
+laptop's or a script's delete is stamped if any burst has arrived since its last. A first try doubted a
+recovery's own deletes too, and seed 3314 of the Java fuzzer brought a deleted letter back.
 
 **Test.** "in a busy story" and "goes on from its last" in `mending.test.ts`, and their twins in
 `CrossingRecoveriesTest`.

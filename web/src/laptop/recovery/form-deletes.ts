@@ -1,5 +1,5 @@
 import { type Author, type Edit, type History, type Id, MAX_SAW, referencesOf } from "../../text";
-import { idsIn, type Remakes } from "./remakes";
+import { idsIn, isRemake, type Remakes } from "./remakes";
 import { Withdrawal } from "./withdrawal";
 
 /** A stamp that had too many bursts to name has at least this many, or follows one that has. */
@@ -121,7 +121,11 @@ export class FormDeletes {
     const named = this.#history
       .editsOf(author, 0, number + 1)
       .reduce((most, { stamp }) => Math.max(most, stamp?.saw.length ?? 0), 0);
-    if (named < SAW_IN_A_CROWD) return () => false;
+    // A recovery deletes every form that it has, and then writes its notes.
+    const isRecovery = this.#history
+      .editsOf(author, number, this.#history.count(author))
+      .some(isRemake);
+    if (named < SAW_IN_A_CROWD || isRecovery) return () => false;
     const past = this.pastOf(author, number + 1);
     const later = new Withdrawal(this.edits, new Map([[author, number]]));
     const unnamed = [...this.#history.version()].filter(

@@ -126,7 +126,11 @@ final class FormDeletes {
             .mapToInt(stamp -> stamp.saw().size())
             .max()
             .orElse(0);
-    if (named < SAW_IN_A_CROWD) {
+    // A recovery deletes every form that it has, and then writes its notes.
+    boolean isRecovery =
+        history.editsOf(deletion.author(), deletion.number(), Integer.MAX_VALUE).stream()
+            .anyMatch(Remakes::isRemake);
+    if (named < SAW_IN_A_CROWD || isRecovery) {
       return _ -> false;
     }
     Map<Author, Integer> past = pastOf(deletion.author(), deletion.number() + 1);
