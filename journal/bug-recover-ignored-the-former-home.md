@@ -15,4 +15,5 @@ unless that is silent or the newest home is complete.
 
 **Cost.** One more source for a recovery, and a second's wait if it is silent. Not measured. After two
 lost disks, a stale pledge of the former home can double a clone's words. We prefer that to losing
-saved ones. A former home that is switched off is not waited for, so start it first.
+saved ones. A former home that is switched off is
+[waited for by the command](bug-recover-went-on-without-a-former-home.md).

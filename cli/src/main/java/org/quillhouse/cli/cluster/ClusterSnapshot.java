@@ -2,8 +2,10 @@ package org.quillhouse.cli.cluster;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.quillhouse.node.membership.MembershipReport;
 import org.quillhouse.node.membership.Roster;
+import org.quillhouse.node.membership.Roster.Standing;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.cluster.ShardStatus;
@@ -58,6 +60,19 @@ record ClusterSnapshot(Map<String, MembershipReport> reports) {
         .flatMap(placement -> placement.names().stream())
         .filter(home -> !answers(home))
         .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /// The former homes of these shards that do not answer, and may have the only copy of a saved
+  /// edit. That is ruled out if the home that took the slot is complete. A retired node is gone for
+  /// good, but one that is still retiring has not handed everything over.
+  List<String> silentFormerHomes(List<Placement> placements) {
+    return placements.stream()
+        .filter(it -> it.replaced() != null && !isComplete(it.newest().name(), it))
+        .map(it -> Objects.requireNonNull(it.replaced()))
+        .distinct()
+        .filter(node -> !answers(node) && !roster().is(node, Standing.RETIRED))
         .sorted()
         .toList();
   }

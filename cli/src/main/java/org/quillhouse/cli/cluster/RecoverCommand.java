@@ -1,7 +1,9 @@
 package org.quillhouse.cli.cluster;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.cli.common.Plurals;
 import org.quillhouse.node.config.SetupException;
@@ -21,6 +23,7 @@ import picocli.CommandLine.Spec;
           + " A copied data folder counts as lost until it has caught up.",
       "An edit that only those two disks held is lost, unless its laptop sends it again."
           + " All three homes must be running, so first start the lost ones with empty disks."
+          + " So must the node that a shard last left, which may have the only copy of an edit."
     })
 final class RecoverCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
@@ -35,6 +38,15 @@ final class RecoverCommand implements Callable<Integer> {
           "Instead, gives your word that these nodes' data folders are up to date, after a copy or"
               + " a reboot, so that they do not wait for a home that is down. If one is old, reads may be too.")
   List<String> trusted = List.of();
+
+  @Option(
+      names = "--without",
+      paramLabel = "NODE",
+      arity = "1..*",
+      description =
+          "Goes on without these former homes, which are gone for good. An edit that only they"
+              + " still held is lost.")
+  List<String> givenUp = List.of();
 
   @Override
   public Integer call() throws InterruptedException {
@@ -65,21 +77,25 @@ final class RecoverCommand implements Callable<Integer> {
     var progress = new ProgressPrinter(spec.commandLine().getErr());
     try (var nodes = new RunningNodes(dir.folder())) {
       ClusterSnapshot first = nodes.snapshot();
+      for (String node : givenUp) {
+        if (first.roster().find(node).isEmpty()) {
+          throw new SetupException("the cluster has no node called " + node);
+        }
+      }
       List<Placement> stranded =
           first.placements().stream().filter(it -> first.partialHomes(it).size() > 1).toList();
-      // A home that is only switched off still has its disk, so nothing is decided without it.
+      // A node that is only switched off still has its disk, so nothing is decided without it.
       List<Placement> lost =
-          stranded.stream().filter(it -> it.names().stream().allMatch(first::answers)).toList();
+          stranded.stream().filter(it -> silentSources(first, List.of(it)).isEmpty()).toList();
       rebuild(lost, nodes, progress);
       if (!lost.isEmpty()) {
         spec.commandLine().getOut().println("Rebuilt " + Plurals.shards(lost.size()) + ".");
       }
       if (lost.size() < stranded.size()) {
         throw new SetupException(
-            "%s cannot be rebuilt until you start %s, with an empty disk if need be"
+            "%s cannot be rebuilt until you start %s"
                 .formatted(
-                    Plurals.shards(stranded.size() - lost.size()),
-                    String.join(", ", first.silentHomes(stranded))));
+                    Plurals.shards(stranded.size() - lost.size()), whatToStart(first, stranded)));
       }
       if (stranded.isEmpty()) {
         spec.commandLine().getOut().println("No shard has lost two disks.");
@@ -87,7 +103,37 @@ final class RecoverCommand implements Callable<Integer> {
     }
   }
 
-  private static void rebuild(List<Placement> lost, RunningNodes nodes, ProgressPrinter progress)
+  /// The homes and former homes of these shards that must answer, and do not.
+  private List<String> silentSources(ClusterSnapshot snapshot, List<Placement> placements) {
+    return Stream.concat(
+            snapshot.silentHomes(placements).stream(),
+            awaitedFormerHomes(snapshot, placements).stream())
+        .distinct()
+        .toList();
+  }
+
+  private List<String> awaitedFormerHomes(ClusterSnapshot snapshot, List<Placement> placements) {
+    return snapshot.silentFormerHomes(placements).stream()
+        .filter(node -> !givenUp.contains(node))
+        .toList();
+  }
+
+  private String whatToStart(ClusterSnapshot snapshot, List<Placement> stranded) {
+    var parts = new ArrayList<String>();
+    List<String> homes = snapshot.silentHomes(stranded);
+    if (!homes.isEmpty()) {
+      parts.add(String.join(", ", homes) + ", with an empty disk if need be");
+    }
+    List<String> former = awaitedFormerHomes(snapshot, stranded);
+    if (!former.isEmpty()) {
+      parts.add(
+          "the former home %s, which may have the only copy of saved edits; if that disk is gone for good, add --without %s"
+              .formatted(String.join(" and ", former), String.join(" ", former)));
+    }
+    return String.join(", and ", parts);
+  }
+
+  private void rebuild(List<Placement> lost, RunningNodes nodes, ProgressPrinter progress)
       throws InterruptedException {
     while (true) {
       ClusterSnapshot snapshot = nodes.snapshot();
@@ -100,16 +146,18 @@ final class RecoverCommand implements Callable<Integer> {
       if (left.isEmpty()) {
         return;
       }
+      List<Placement> ready =
+          left.stream().filter(it -> awaitedFormerHomes(snapshot, List.of(it)).isEmpty()).toList();
       // Sent again in each round, since a node that restarts forgets the request.
       for (String node : snapshot.reports().keySet()) {
         nodes.recover(
             node,
-            left.stream()
+            ready.stream()
                 .filter(it -> snapshot.partialHomes(it).contains(node))
                 .map(Placement::shard)
                 .toList());
       }
-      List<String> silent = snapshot.silentHomes(left);
+      List<String> silent = silentSources(snapshot, left);
       progress.sayAndPause(
           "%d of %d shards rebuilt%s"
               .formatted(
