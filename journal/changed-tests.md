@@ -282,6 +282,7 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | Embargoes are compared with what nodes' clocks read, since [three rounds](promise-checks.md#browsers-sign-ins-clocks-disks-and-upgrades) set them wrong. | Second reader: with right clocks each of the seven comparisons reduces to the old one, with the same 50 ms. While any clock is past an embargo, a withdrawal is not required to work. That is only in the new rounds, and is promise 19's limit. |
 | The check kills a browser without waiting for its token to reach the disk. `clash-marks.test.ts` removes the token where it cleared local storage, which [no longer signs out](bug-a-crash-undid-a-sign-out.md). `offline.test.ts` has its kill in a fixture. | Second reader: the first is stricter, since the kill can come sooner. The second still leaves a browser with no user and the same unsent edits, and the third is the same code. No assertion changed. |
 | `recovery.test.ts` gives `Recovery` a user in place of an author and a time. Its four known bugs are tests with the same assertions, as are those of `remade-edits.test.ts` and `RebaseMarksTest`, which has moved to `sync`. | A second reader found the assertions as strict. "Two laptops of one user" now has two identical recoveries, so `mending.test.ts` adds two that differ. The random tests are new, so narrowing their order check loosened no older test. Each case that it leaves out [now has a test](bug-crossing-recoveries-swapped-words.md) that is expected to fail. |
+| Two expected failures of `mending.test.ts`, the false copy and the double in a busy story, are now ordinary tests. | Second reader: the first is as strict, and the second stricter, since it needs the word exactly once. What is left of each bug has a new expected failure. |
 
 ## The fault run under load
 
