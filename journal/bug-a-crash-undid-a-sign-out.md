@@ -20,3 +20,6 @@ page now writes it again. Both tests in `token.test.ts` failed first.
 **Cost.** One more database, `quillhouse.sign-in`, one read of it for each page, and one fsync for each
 sign-in or sign-out (not measured). If IndexedDB fails, or takes over 2 s, the page goes on with local
 storage alone, and a crash can then still undo the change.
+
+**Still open.** That last case. "if IndexedDB fails" and "if IndexedDB is slow", in `token.test.ts`, are expected
+to fail. They use fake storage, and stage the crash by putting back what local storage had before the sign-out.

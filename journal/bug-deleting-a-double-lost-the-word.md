@@ -31,5 +31,11 @@ A recovered story has a few more stamps. Speed was not measured.
 
 **Still open.** A *recovery* believes a crowd's stamp, so a double that its user deleted while her laptop waited to
 recover takes the word. Doubting it there would bring back words that were deleted before the restore, which is far
-more common. "before her recovery stays", in `mending.test.ts`, is expected to fail. By reading, a stamp can also
-leave out a double that is not near a browser's caret, or the end of a burst that came back. Those have no test.
+more common. "before her recovery stays", in `mending.test.ts`, is expected to fail.
+
+A browser's delete that goes on from its last, within a burst's 10 s, gets a new stamp only for what has arrived
+within 400 characters. So a double that arrives further off counts as unseen, and a mending deletes the same letters
+from it: "not guilty" was left as "guilty". "if its double is far", in `mending.test.ts`, is expected to fail, and its
+twin with a near double passes. No fix has been tried.
+
+By reading, a stamp can also leave out the end of a burst that came back. That has no test.

@@ -1,9 +1,15 @@
+import { Text } from "@codemirror/state";
 import { expect, test } from "vitest";
+import type { Passage, Story } from "../../src/laptop";
 import { Recovery } from "../../src/laptop/recovery/recovery";
 import { spellNotes } from "../../src/laptop/recovery/remakes";
+import { findPassage, passageAt } from "../../src/page/comments/passages";
 import { Author, Replica, type SectionChange } from "../../src/text";
 import { knownBug } from "../known-bug";
 import { Reviewer } from "../page/support/reviewer";
+
+/** How near to an edit a browser looks for steps that its stamp must name. */
+const BROWSER_REACH = 400;
 
 const authorOf = (user: string, nonce = 1) => Author.of(user, String(nonce).padStart(16, "0"));
 
@@ -272,3 +278,54 @@ knownBug(
     expect(mended(pull(cluster, anas), "cleo", "ben")).toBe(" not");
   },
 );
+
+/**
+ * Cleo is deleting from the start of a copy of Ana's words when their double arrives, `distance`
+ * characters on. A second later she deletes "not " too, key by key.
+ */
+function afterDeletingWithADoubleAt(distance: number): string {
+  const old = lost(["ana", "xnot guilty".padEnd(distance, ".")]);
+  const one = look("ana", copyOf(old));
+  old.insert(authorOf("ben"), 0, "Tally.", 0);
+  const other = look("ana", old);
+  const leading = copyOf(one, other).idsBetween(0, 1)[0]?.author;
+  const isOneFirst = one.idsBetween(0, 1)[0]?.author === leading;
+  const cleos = pull(new Replica(BROWSER_REACH), isOneFirst ? one : other);
+  // The reach is counted from the end of the caret's own piece of text.
+  cleos.insert(authorOf("cleo"), 20, ".", 0);
+  cleos.delete(authorOf("cleo"), 0, 1, 0);
+  pull(cleos, one, other);
+  for (const _ of "not ") cleos.delete(authorOf("cleo"), 0, 1, 1);
+  expect(cleos.text().replaceAll(".", "")).toBe("guiltyxnot guilty");
+
+  return mended(copyOf(cleos), "ana").replaceAll(".", "");
+}
+
+test("a word that she deletes in a browser stays if its double is near", () => {
+  expect(afterDeletingWithADoubleAt(100)).toContain("not ");
+});
+
+knownBug(
+  "a word that she deletes in a browser stays if its double is far",
+  /'guilty' to contain/,
+  () => {
+    expect(afterDeletingWithADoubleAt(500)).toContain("not ");
+  },
+);
+
+knownBug("a comment keeps its passage when that is moved", /once mended.*'' to be 'guilty'/, () => {
+  const cluster = swapped();
+  // A passage needs only carets, which a story gets from its replica.
+  const story = cluster as unknown as Story;
+  const doc = () => Text.of([cluster.text()]);
+  const passage = passageAt(story, doc(), { from: 1, to: 7 }) as Passage;
+  const commented = () => {
+    const range = findPassage(story, doc(), passage);
+    return range && cluster.text().slice(range.from, range.to);
+  };
+  expect(commented()).toBe("guilty");
+
+  expect(mended(cluster, "ana", "ben")).toBe(" not guilty");
+
+  expect(commented(), "once mended").toBe("guilty");
+});

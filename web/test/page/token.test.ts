@@ -2,6 +2,7 @@ import "fake-indexeddb/auto";
 import { IDBFactory } from "fake-indexeddb";
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { readTokenChange } from "../../src/page/durable-token";
+import { knownBug } from "../known-bug";
 
 const local = new Map<string, string>();
 
@@ -70,3 +71,37 @@ test("signing in and out works without IndexedDB", async () => {
   await tab.keepToken(undefined);
   expect((await openTab()).currentToken()).toBeUndefined();
 });
+
+/** Ana signs out, and the browser dies before local storage has written that. Who is signed in next? */
+async function tokenAfterACrash(fault: () => unknown): Promise<string | undefined> {
+  const tab = await openTab();
+  await tab.keepToken("ana");
+  const onDisk = new Map(local);
+  fault();
+  const signingOut = tab.keepToken(undefined);
+  if (fault === stallOnce) vi.advanceTimersByTime(2_000);
+  await signingOut;
+  expect(tab.currentToken()).toBeUndefined();
+
+  for (const [key, value] of onDisk) local.set(key, value);
+  return (await openTab()).currentToken();
+}
+
+const failOnce = () =>
+  vi.spyOn(indexedDB, "open").mockImplementationOnce(() => {
+    throw new DOMException("The disk failed", "UnknownError");
+  });
+
+test("a crash does not undo a sign-out", async () => {
+  expect(await tokenAfterACrash(() => {})).toBeUndefined();
+});
+
+for (const [how, fault] of Object.entries({ fails: failOnce, "is slow": stallOnce })) {
+  knownBug(
+    `a crash does not undo a sign-out if IndexedDB ${how}`,
+    /after the crash.*'ana'/,
+    async () => {
+      expect(await tokenAfterACrash(fault), "after the crash").toBeUndefined();
+    },
+  );
+}
