@@ -14,6 +14,8 @@ node refuses, for now, an edit from a laptop or a guest that would take its stor
 
 **Cost.** With a heap under about 256 MB, an edit of 300,000 pieces in a large story may wait on its
 laptop until the heap is larger. With the default heap none does. Not measured.
+`BigStoriesTest.aHugeEditIsSavedInTheEndThoughTheHeapIsSmall` shows the wait with 8 MB and 25,000 ranges,
+and is expected to fail.
 
 **What it relies on.** Homes must have the same heap, and it must not be made smaller. A home never
 refuses another home, so three that each took the largest edit at once could still pass 3/4.

@@ -21,3 +21,6 @@ that handed everything over long ago, if its successor has lost its disk.
 
 **What is left.** The check is the command's. If the former home falls silent after the homes have
 been told to recover, and before they have copied from it, they still go on after a second.
+`RecoverDuringMoveTest.aFormerHomeThatFallsSilentAfterTheHomesAreToldIsWaitedFor` is expected to fail: a read
+lacks the saved edit. The former home must have been away until just before the command. Once it had been
+back for a second, a home had copied the edit anyway.

@@ -27,5 +27,14 @@ refusal, both clients send one large offer, and widen the window by what is answ
 **Cost.** A user who repeats edits can have a node do twice the work that it could before. Core time is
 limited as it was. After a refusal, an upload needs four round trips to regain its window.
 
-**Not shown.** Each refused story still sends one offer a second or so. By arithmetic, about 500 stories
-of random letters, all refused at once, would use up the rate again. That was not run.
+**What is left.** Each refused story still sends one offer a second or so, and over about 500 stories of
+random letters use up the rate again. In the simulator, looked at every 10 s:
+
+| Upload | The limit needs, s | Outcome |
+| --- | --: | --- |
+| 15 MB in 500 stories | 7 | Saved by 20 s |
+| 21 MB in 700 stories | 13 | Saved by 50 s |
+| 15 MB in 1,000 stories | 7 | 537 stories unsaved at both 10 and 20 s, and all saved by 40 s |
+| 30 MB in 1,000 stories | 22 | 763 stories unsaved from 10 s until the run ended at 60 s |
+
+`BulkUploadTest.theRetriesOfHundredsOfRefusedStoriesDoNotUseUpTheRate` is the third, and is expected to fail.

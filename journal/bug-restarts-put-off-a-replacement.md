@@ -15,3 +15,7 @@ with every shard copied after 60 s. A restart of the node that would stand in st
 must still wait. The scene with real processes was run by hand, once before the fix and once after.
 
 **Cost.** None.
+
+**What is left.** `RestartingStandInTest.aStandInThatKeepsRestartingReplacesADeadNode` is expected to fail.
+With a wait of 60 s, a stand-in that restarts every 45 s asks for no shard in 15 minutes. It is a unit test that
+makes a new `Absences` and `ShardMover` for each start, as `Membership` does, so a fix there must change it too.

@@ -204,7 +204,7 @@ The README's known issues say which are still open.
 - [Refilling big stories overflowed a small heap](bug-a-refill-overflowed-a-small-heap.md) (partly open)
 - [On slow nodes, backlogs kept a crowd's keys waiting for seconds](bug-backlogs-shut-out-keys-on-slow-nodes.md)
 - [A script that timed out on a loaded machine gave no reason](bug-a-script-gave-no-reason-on-a-loaded-machine.md)
-- [A large upload used up its own rate limit, and might never be saved](bug-repeated-offers-used-up-the-rate.md) (perhaps open from about 500 stories)
+- [A large upload used up its own rate limit, and might never be saved](bug-repeated-offers-used-up-the-rate.md) (open from about 500 refused stories)
 - [A flood of pastes takes over five seconds to save (open)](bug-a-flood-takes-over-five-seconds.md)
 - [Backlogs take over five seconds on busy processors (open)](bug-backlogs-take-over-five-seconds-on-busy-processors.md)
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.ReadResult;
 import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 
@@ -184,6 +186,22 @@ class BigStoriesTest {
 
     assertThat(story.unsaved()).isOne();
     assertThat(ana.refusals).contains("this node is short of memory");
+    assertThat(readAfterCrashing(cluster, story)).isInstanceOf(ReadResult.Found.class);
+  }
+
+  /// The wait that the test above requires is the lesser evil. A cure replaces that test with this.
+  @Test
+  @KnownBug("this node is short of memory")
+  void aHugeEditIsSavedInTheEndThoughTheHeapIsSmall() {
+    var cluster = new UncheckedCluster(3, 8 << 20);
+    Laptop ana = cluster.laptop("ana", cluster.servers.getFirst(), true);
+    OpenStory story = deleteRanges(cluster, ana, 25_000);
+
+    cluster.pass(60_000);
+
+    assertThat(story.unsaved())
+        .as("the edits that wait after a minute, refused with %s", Set.copyOf(ana.refusals))
+        .isZero();
     assertThat(readAfterCrashing(cluster, story)).isInstanceOf(ReadResult.Found.class);
   }
 

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.laptop.OpenStory;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 
 /// One feed of the fault run's `flood`, when neither processors nor network are short. Its rate
@@ -29,7 +30,21 @@ class BulkUploadTest {
         43, 16, () -> new String(random.ints(15_000, 'a', 'z').toArray(), 0, 15_000));
   }
 
+  /// The rate limit needs under seven seconds for these 15 MB.
+  @Test
+  @KnownBug("the stories that are not saved")
+  void theRetriesOfHundredsOfRefusedStoriesDoNotUseUpTheRate() {
+    var random = new SplittableRandom(1);
+
+    assertSavedWithin(
+        20_000, 1_000, 1, () -> new String(random.ints(15_000, 'a', 'z').toArray(), 0, 15_000));
+  }
+
   private void assertSavedWithinFiveSeconds(int storyCount, int pastes, Supplier<String> paste) {
+    assertSavedWithin(4_999, storyCount, pastes, paste);
+  }
+
+  private void assertSavedWithin(int millis, int storyCount, int pastes, Supplier<String> paste) {
     Laptop feed = cluster.laptop("feed", cluster.servers.getFirst(), true);
     List<OpenStory> stories =
         IntStream.range(0, storyCount).mapToObj(i -> feed.open("s" + i)).toList();
@@ -40,7 +55,7 @@ class BulkUploadTest {
     cluster.pass(10_000);
 
     feed.machine.online();
-    cluster.pass(4_999);
+    cluster.pass(millis);
 
     assertThat(stories.stream().filter(story -> story.unsaved() > 0).count())
         .as("the stories that are not saved")

@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.protocol.NewcomerStage;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.actors.HostileClient;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
@@ -58,7 +59,31 @@ class RecoverDuringMoveTest {
     assertThat(scene.awaitInSync(b, 5_000)).isTrue();
   }
 
+  /// `c` is back just in time to answer the command, and is cut off before anybody has copied it.
+  @Test
+  @KnownBug("lacks what was saved before")
+  void aFormerHomeThatFallsSilentAfterTheHomesAreToldIsWaitedFor() {
+    loseTwoDisks(List.of(c));
+    scene.partition();
+    scene.passUntil(() -> nodeOf(b).isReachable(c.member.name()));
+    assertThat(List.of(a, b, d)).noneMatch(home -> scene.isOnDisk(home, FORGER));
+
+    recover();
+    scene.partition(List.of(c));
+    scene.pass(5_000);
+
+    assertThat(scene.read(a)).isIn(NOT_NOW, "guilty");
+    scene.partition();
+    scene.pass(5_000);
+    assertThat(scene.read(a)).isEqualTo("guilty");
+  }
+
   private void loseTwoDisks() {
+    loseTwoDisks(List.of());
+  }
+
+  /// @param away the nodes that stay cut off when the empty disks start
+  private void loseTwoDisks(List<SimServer> away) {
     scene.partition(List.of(a));
     forger.equivocate(STORY, b, FORGER, "guilty");
     scene.pass(2_000);
@@ -84,7 +109,7 @@ class RecoverDuringMoveTest {
                 DiskLayout.newcomerStage(ScriptedWorld.SHARDS.of(STORY), NewcomerStage.VOTING)));
     a.start();
     List.of(b, d).forEach(home -> scene.restartWith(home, new DurableState()));
-    scene.partition();
+    scene.partition(away);
     scene.pass(3_000);
     assertThat(scene.read(a)).isEqualTo(NOT_NOW);
   }
