@@ -4,6 +4,7 @@ A reviewer who wrote none of the product repeats one check of [the promises](../
 against their wording at dde8ae29, and every run is recorded here. At dde8ae29 no run lost a saved
 edit, but **promises 7, 15, 19 and 25 were broken**. At 8c8e7de8 one run of a larger check broke none.
 In four later runs **a refilling disk was too slow for promise 7**. The last, at eaae441b, had its fix.
+After a second fix, one run at 29a80759 broke none, but a refill had only 0.3 s to spare.
 
 The check is [`trials/promises`](../trials/promises/README.md), and shares no code with the product. It starts each node
 as a process in its own network namespace, with TLS and HAProxy. In each round it causes one fault,
@@ -30,6 +31,7 @@ cores to be 60% busy in the calm round, and every run so far was above that.
 | 3add8f22 | 2104 | 6 | 38 | 288,889 | 76 | 5.2 | 7, by the mended judge |
 | 497a4536 | 2201 | 6 | 38 | 296,128 | 77 | 5.1 | 7, by the mended judge |
 | eaae441b | 2202 | 6 | 48 | 366,542 | 65 | 6.9 | 7 |
+| 29a80759 | 2203 | 6 | 48 | 352,593 | 74 | 4.7 | none |
 
 ## Seeds 1 to 5, at dde8ae29
 
@@ -311,6 +313,50 @@ These promise less at eaae441b than at dde8ae29, and not only in availability:
 | 8, in editor.md | A delete leaves selected words that have been on the screen for under a second. |
 
 Promises 2 and 14 gave up availability after a reboot or a suspension, which the list allows. No round does either.
+
+## Seed 2203, at 29a80759
+
+All 48 rounds took 1,055 s, and **everything that the run checks held, promise 7 by only 0.3 s**. It was run once,
+by a third reviewer. Laptops typed 406 keys a second in the calm round. No judge had changed since seed 2202.
+The earlier short run with this seed had other rounds and older code.
+
+| Round with a lost or old disk | Slowest match, s | From when the node listened, s | Cores busy, % | With seed 2202, s |
+| --- | --: | --: | --: | --: |
+| `browsers+upgrade` | 4.67 | 5.0 | 98 | 6.93 |
+| `forgery` | 4.21 | 5.7 | 81 | 1.47 |
+| `wiped-disk` | 3.80 | 5.0 | 82 | 4.91 |
+| `old-disk` | 2.86 | | 89 | 4.93 |
+| `flipped-bit` | 2.86 | | 93 | 2.58 |
+| `cut-log` | 2.73 | | 94 | 2.09 |
+| `states-and-comments` | 2.56 | | 91 | 2.09 |
+| `copied-over` | 2.36 | | 76 | 3.07 |
+| `browser-review` and the three with a lone witness, whose refills began earlier | 0.7 to 1.5 | | 84 to 92 | |
+
+**This does not clear the slow refill.** The five seconds count from the last key, which in the first three rounds came
+0.3 to 1.5 s after the emptied node listened. In `forgery` that node still lacked a closed story of 1,303 characters
+5.4 s after it listened, so the round might have failed if typing had stopped sooner. In all three the last copy was
+a small story on the emptied node. The rounds also came in another order: `browsers+upgrade` was the 14th and not
+the 23rd, so it had less to copy. The run cannot show whether [the second fix](bug-big-stories-slowed-a-refill.md) helped.
+
+The record was also read without the judge's allowances:
+
+- No read of a PUT needed a limit to excuse it. No revoked user saved an edit or read a story, though 9 of 107
+  revocations had unconfirmed nodes, two of them in several racks. No probe of the 61 archived stories was served.
+- The slowest save took 1.1 s in an outage, and 0.4 s under attack. All 2,385 refusals were retryable,
+  but for three more of expired tokens.
+- Laptops answered 167 edits with an error, 163 of them deletes, in calm as under faults. The record does not keep
+  the reasons. Most likely a colleague had just shortened the text.
+- 510 of 2,704 lists and searches said `partial`, and none of 36 in the calm round.
+- 9 of 4,029 sign-offs were named in `tooLate`, and each went to every customer. Each had been followed 27 to 51 ms
+  before its embargo ended, and that was acknowledged after the end. One was followed by a hold, which took four tries.
+  The judge allows this, but it is the limit that promise 19 has gained since dde8ae29.
+- Items were listed before their embargo 34 times, and listed items got 403 25 times. All were in the two rounds whose
+  clocks are seconds or hours off, which promise 19 allows.
+- No poll of the feed reported a `delayed` item, so that part of promise 19 was not tried.
+- Browsers made 370 edits, which cannot rule out a rare wrong delete.
+
+Of [the documents that promised less](#the-documents-against-the-frozen-list), promises 4 and 12 have their conditions back.
+For 17, a story now keeps 8 MB for other editors' sign-offs, but can still be filled. The rows for 19, 24 and 8 stand.
 
 ## What no run checked
 
