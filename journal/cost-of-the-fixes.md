@@ -1,9 +1,10 @@
 # What the fixes cost the main job
 
-Typing and saving cost the same after the fixes as before them, within the spread of the runs. What
-they did cost is availability in rare faults, which [each bug's file](bugs.md) describes.
+Typing and saving take as long after the fixes as before them, within the spread of the runs. They
+may have cost some processor time, and did cost availability in rare faults, which
+[each bug's file](bugs.md) describes.
 
-Each pair of commits ran in turn, four times each, on one machine of 32 cores that did nothing else:
+Each pair of commits ran in turn, on one machine of 32 cores that did nothing else:
 
 ```sh
 ./quillhouse bench desk --nodes 9 --scale 0.3 --runs 1 --seconds 30
@@ -26,3 +27,17 @@ The rows are in the order of the runs. The last was the slowest, and we do not k
 | 497a4536 | 7.7 | 5.1 | 11.8 | 26 | 4.4 | 375 |
 | dde8ae29 | 7.8 | 4.9 | 11.7 | 35 | 4.3 | 358 |
 | 497a4536 | 9.5 | 5.7 | 14.5 | 78 | 4.9 | 328 |
+
+## dde8ae29 and 29a80759
+
+The whole run, with its start and the typing of the big story, took 7% more processor time: a median
+of 696 s (658 to 697) against 650 s (634 to 691). Three runs each do not settle that.
+
+| Commit | Hot story: saved p99, ms | Hot story: seen p50, ms | Hot story: seen p99, ms | Slowest key seen, ms | Nodes' CPU, cores | Largest node, MB |
+| --- | --: | --: | --: | --: | --: | --: |
+| dde8ae29 | 7.5 | 4.9 | 12.0 | 21 | 4.3 | 312 |
+| 29a80759 | 7.2 | 4.9 | 11.1 | 24 | 4.3 | 365 |
+| dde8ae29 | 8.1 | 5.1 | 12.4 | 18 | 4.4 | 334 |
+| 29a80759 | 7.7 | 5.0 | 11.5 | 18 | 4.3 | 381 |
+| dde8ae29 | 7.0 | 4.7 | 10.8 | 21 | 4.2 | 400 |
+| 29a80759 | 8.0 | 5.2 | 12.3 | 21 | 4.5 | 380 |
