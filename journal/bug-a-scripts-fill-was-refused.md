@@ -1,7 +1,7 @@
 # A script's replacement of a fresh headline is sometimes refused (open)
 
 The editor is unchanged, and no words are lost in silence. The test that met this by chance now selects
-with Ctrl+A and types, as a person does.
+with Ctrl+A and types, as a person does. So does one in `history.test.ts`, which had not failed.
 
 **How it showed.** One run of the suite failed in `headline.test.ts`. Playwright's `fill` replaced a headline
 that had just arrived, and the page said "That edit was not made". With eight runs at once, that

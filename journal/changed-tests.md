@@ -293,4 +293,9 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | The hot story is replaced only when it is full, and that round is then played again. A laptop's share of its process's heap is 18 MB, not 14. | Stricter, by a second reading: the story reaches 1.11 million characters again. The round in which it fills is checked too, and has full typing only on the new, small story. At that size 112 replicas had filled the old heap. |
 | `LaptopMergesKeysTest` expects a delay where it expected a refusal. OWN_SHARE therefore no longer sees "the desk is busy", and gains a limit of 10 s for a save. | The test is as exact. OWN_SHARE was looser, and the second reader [made it see delays again](bug-users-were-told-the-desk-is-busy-with-no-fault.md). It now excuses only as many for each edit as the round with no fault has. A third reader found that as strict as at 497a4536 if that round has no delays, and **still looser** if it has some, since one used to fail the run. |
 | `HostileInputTest.twoContentsOfferedToTwoNodesAtOnceEndAsOne` allows both contents to be dropped if both senders are told so, and checks the text against the acknowledgements ([why](bug-race-test-expected-a-winner.md)). | Second reader: the old test was wrong, since R5 already let two homes drop both contents. Only that outcome is newly allowed. The rest is stricter: the text must be the one that was called saved, and two more rounds pause a home. |
-| One case each in `headline.test.ts` and `history.test.ts` replaces the headline with Ctrl+A and keys, where it used `fill` ([why](bug-a-scripts-fill-was-refused.md)). | Its assertions are the same, but it no longer meets that open bug. Awaits a second reader. |
+
+## A race in the editor
+
+| Change | Verdict |
+| --- | --- |
+| One case each in `headline.test.ts` and `history.test.ts` replaces the headline with Ctrl+A and keys, where it used `fill` ([why](bug-a-scripts-fill-was-refused.md)). | Looser, says a second reader. The assertions are the same, but no test now meets that open bug. `fill` should return once it is fixed. |
