@@ -11,6 +11,10 @@
 if [[ $(locale charmap 2>/dev/null) == ANSI_X3.4-1968 ]]; then export LC_ALL=C.UTF-8; fi
 
 launch() {
+  # Netty's leak detection names the code that forgot to release a buffer. It is off because it takes
+  # stack traces on the network's path; neither its gain nor its cost was measured, and it has no
+  # journal entry. If direct memory grows, set -Dio.netty.leakDetection.level=paranoid in
+  # QUILLHOUSE_JAVA_OPTS.
   options=(--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow
     -XX:+UseCompactObjectHeaders -XX:+PerfDisableSharedMem -XX:+DisplayVMOutputToStderr
     -Dio.netty.leakDetection.level=disabled -Xlog:disable -Xlog:all=warning:stderr
@@ -23,6 +27,8 @@ launch() {
       options+=("@$node_options")
       # A cache that does not suit this JVM or its options is ignored. But the machine code in one
       # would be run unchecked, and crashes a processor that lacks an instruction of the builder's.
+      # So AOTAdapterCaching is off. It gained nothing clear (starts of 797 and 783 ms, one run each:
+      # journal/bugs.md). Turn it on only if the cache never leaves the machine that made it.
       [[ -f $cache && ! ${QUILLHOUSE_JAVA_OPTS:-} =~ Xshare|SharedArchive|AOT ]] &&
         options+=("-XX:AOTCache=$cache" '-Xlog:aot*=off,cds*=off:stderr'
           -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching)

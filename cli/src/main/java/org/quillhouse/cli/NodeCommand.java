@@ -17,7 +17,9 @@ final class NodeCommand implements Callable<Integer> {
   @Parameters(paramLabel = "CONFIG", description = "The node's node.json.")
   Path config;
 
-  /// For `up`, whose nodes must not outlive it even if it is killed outright.
+  /// For `up`, whose nodes must not outlive it even if it is killed outright. It is off because a
+  /// service has no input, and would stop at once. Turn it on only from a parent that holds the
+  /// pipe open. There is no gain to measure, and no journal entry.
   @Option(names = STOP_WITH_STDIN, hidden = true)
   boolean stopWithStdin;
 

@@ -37,10 +37,16 @@ public final class Logs extends ContextAwareBase implements Configurator {
     Logger root = context.getLogger(Logger.ROOT_LOGGER_NAME);
     root.setLevel(Level.WARN);
     root.addAppender(stderr);
+    // The level `debug` says more of what this node does. It is off because the extra lines bury
+    // the warnings, and can crowd them out of the log's queue. Turn it on while tracing a fault.
+    // Neither its gain nor its cost was measured, and it has no journal entry.
     context
         .getLogger("org.quillhouse")
         .setLevel(Level.toLevel(System.getProperty("quillhouse.log"), Level.INFO));
-    // These print a stack trace for each retry; the membership package says in a line what matters.
+    // Helix's and ZooKeeper's own logs are off, because they print a stack trace for each retry,
+    // and the membership package says in a line what matters. Turn them on when a node does not
+    // join or is not replaced, and that line does not say why. They once explained a slow return to
+    // Helix (journal/engine.md). Their gain and cost were not measured.
     Level engine = Level.toLevel(System.getProperty("quillhouse.log.helix"), Level.OFF);
     context.getLogger("org.apache.helix").setLevel(engine);
     context.getLogger("org.apache.zookeeper").setLevel(engine);

@@ -15,12 +15,16 @@ import org.slf4j.LoggerFactory;
 /// and the JVM's compilers. When a node fails, these all wake on the survivors, just as those take
 /// over its laptops.
 ///
-/// It is on with `-Dquillhouse.nice=10`, which suits only a machine that runs nothing but nodes.
-/// Elsewhere, other programs could starve this work. Linux has a nice value for each thread, and a
-/// new thread inherits its starter's.
+/// Linux has a nice value for each thread, and a new thread inherits its starter's.
 final class Niceness {
   private static final Logger LOG = LoggerFactory.getLogger(Niceness.class);
+
+  /// `-Dquillhouse.nice=10` cut the hot story's worst wait after a node's kill from 433 ms to 237,
+  /// and from 552 ms to 247, in one run each. It is off by default because other programs could
+  /// starve the lowered threads. Turn it on where a machine runs nothing but nodes, as the systemd
+  /// unit does. See journal/failover-costs.md.
   private static final int NICE = Integer.getInteger("quillhouse.nice", 0);
+
   private static final int PRIO_PROCESS = 0;
   private static final int CALLING_THREAD = 0;
 

@@ -47,6 +47,9 @@ final class AddCommand implements Callable<Integer> {
       description = "The new node.")
   NodeSpec node;
 
+  /// Returns at once, so that one script can add a node and then start it. It is off because an
+  /// exit with 0 then says nothing of whether the node joined. Turn it on in scripts that check
+  /// `status` afterwards. The time saved was not measured, and it has no journal entry.
   @Option(names = "--no-wait", description = "Only writes the folder.")
   boolean noWait;
 

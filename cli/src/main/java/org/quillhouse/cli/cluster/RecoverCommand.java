@@ -30,6 +30,10 @@ final class RecoverCommand implements Callable<Integer> {
 
   @Mixin FolderOption dir;
 
+  /// Brings back shards that wait for a dead home; the time saved is the rest of that outage, and
+  /// was not measured. It is off because no node can tell a current copy from an old one, and an
+  /// old one gives old text. Use it only when you know that no snapshot was restored. See
+  /// journal/bug-two-restored-homes-lost-edits-in-silence.md.
   @Option(
       names = "--trust-copy",
       paramLabel = "NODE",
@@ -39,6 +43,9 @@ final class RecoverCommand implements Callable<Integer> {
               + " a reboot, so that they do not wait for a home that is down. If one is old, reads may be too.")
   List<String> trusted = List.of();
 
+  /// Lets a shard be rebuilt although a former home does not answer; there is no gain to measure.
+  /// It is off because that home may have the last copy of a saved edit. Use it only when its disk
+  /// is gone for good. See journal/bug-recover-went-on-without-a-former-home.md.
   @Option(
       names = "--without",
       paramLabel = "NODE",

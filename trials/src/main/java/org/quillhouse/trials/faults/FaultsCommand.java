@@ -70,6 +70,9 @@ public final class FaultsCommand implements Callable<Integer> {
   @Option(names = "--minutes", description = "Starts no round after this long (default: no limit).")
   private double minutes = Double.POSITIVE_INFINITY;
 
+  /// Runs what production runs. It is off because handshakes take processor time from nodes that
+  /// share one machine: a restarted rack was ready in 18 to 22 s, and without TLS in 15
+  /// (journal/restarting.md). Turn it on after a change to connections, and before a release.
   @Option(names = "--tls", description = "Uses TLS everywhere.")
   private boolean tls;
 
@@ -79,6 +82,7 @@ public final class FaultsCommand implements Callable<Integer> {
           "A new folder for the record and logs (default: a temporary one, kept on failure).")
   private @Nullable Path keptDir;
 
+  /// No choice of the user's: the command sets it when it runs itself again in its own namespaces.
   @Option(names = ISOLATED, hidden = true)
   private boolean isolated;
 

@@ -30,6 +30,9 @@ public final class BenchOptions {
   @Option(names = "--nodes", description = "The size of the cluster to start (default: 30).")
   int nodes = FULL_NODES;
 
+  /// Runs what production runs. It is off because handshakes take processor time from nodes that
+  /// share one machine: a restarted rack was ready in 18 to 22 s, and without TLS in 15
+  /// (journal/restarting.md). Turn it on for figures that should hold for a real desk.
   @Option(names = "--tls", description = "Starts that cluster with TLS.")
   boolean tls;
 

@@ -10,7 +10,9 @@ public final class ProseGenerator {
   /// The word of this rank is about one in sixty.
   private static final int ENDS_PARAGRAPH = 6;
 
-  /// `-Dquillhouse.oneParagraph=true` gives the editor its hardest case.
+  /// `-Dquillhouse.oneParagraph=true` gives the editor its hardest case, which showed 177 ms from
+  /// key to paint before it was tuned. It is off because real stories have paragraphs. Turn it on
+  /// when you change how the editor draws text. See journal/editor.md.
   private static final String BREAK = Boolean.getBoolean("quillhouse.oneParagraph") ? " " : "\n";
 
   private static final String CONSONANTS = "bcddfghhllmmnnnprrrssstttvw";
