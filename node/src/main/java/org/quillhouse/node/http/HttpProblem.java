@@ -30,6 +30,14 @@ public final class HttpProblem extends RuntimeException {
     return new HttpProblem(503, detail);
   }
 
+  public int status() {
+    return status;
+  }
+
+  public String detail() {
+    return detail;
+  }
+
   ApiResponse response() {
     String title = HttpResponseStatus.valueOf(status).reasonPhrase();
     byte[] body = Json.MAPPER.writeValueAsBytes(new Document("about:blank", title, status, detail));

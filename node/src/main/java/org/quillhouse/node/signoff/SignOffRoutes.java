@@ -132,6 +132,22 @@ public final class SignOffRoutes {
       store.announce(archived.latestOf(story));
       return ApiResponse.json(signOffs.summaryOf(earlierAttempt.get()));
     }
+    SignOffRecord signOff =
+        new SignOffAttempts(store, draft, user, signOffRequest)
+            .admit(() -> prepare(signOffRequest, request, story, signOffs));
+    feed.publish(signOff);
+    if (archived.find(story).isPresent()) {
+      store.announce(archived.latestOf(story));
+    }
+    return ApiResponse.json(feed.signOffsOf(story).summaryOf(signOff));
+  }
+
+  /// Makes all the checks, and saves the words.
+  private SignOffRecord prepare(
+      SignOffRequest signOffRequest, ApiRequest request, String story, SignOffs signOffs)
+      throws InterruptedException, CoreBusyException {
+    String draft = request.name("story");
+    String user = request.user();
     limit.check(signOffRequest, user, signOffs, clock.instant());
     SignedText words = signOffRequest.wordsToProve();
     if (words != null) {
@@ -144,15 +160,12 @@ public final class SignOffRoutes {
                 .saved(user, draft, saved -> VersionedText.of(words, saved))
                 .orElseThrow(VersionedText::notSaved);
     SignOffRecord signOff = signOffRequest.check(story, user, signOffs, proof, clock.instant());
+    feed.checkRoom(signOff);
     if (words != null && proof != null) {
       textStore.put(story, words, proof.text());
       request.checkTokenAgain().run();
     }
-    feed.publish(signOff);
-    if (archived.find(story).isPresent()) {
-      store.announce(archived.latestOf(story));
-    }
-    return ApiResponse.json(feed.signOffsOf(story).summaryOf(signOff));
+    return signOff;
   }
 
   /// A story that carries an archived one on shares its sign-offs, so that it can update or kill

@@ -9,7 +9,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.signoff.feed.Feed;
@@ -19,16 +20,15 @@ import org.quillhouse.node.signoff.feed.SignOffStore;
 import org.quillhouse.node.signoff.feed.SignedText;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.trials.KnownBug;
 
-/// A first attempt is held up before its first write, while its editor's other sign-offs use up the
-/// hour's room for embargoes.
+/// A first attempt is held up before one of its writes, while its editor's other sign-offs use up
+/// the hour's room for embargoes.
 class OvertakenSignOffTest {
   private static final Instant NOON = Instant.parse("2031-05-01T12:00:00Z");
 
   private final class Store implements SignOffStore {
     private final Map<String, List<Edit.SignOff>> stories = new HashMap<>();
-    private boolean hasStalled;
+    private int writes;
 
     @Override
     public List<Edit.SignOff> read(String story) {
@@ -38,8 +38,7 @@ class OvertakenSignOffTest {
     @Override
     public void enter(String story, String statement)
         throws InterruptedException, CoreBusyException {
-      if (!hasStalled) {
-        hasStalled = true;
+      if (++writes == stalledWrite) {
         fillTheHourAndRetry();
       }
       List<Edit.SignOff> edits = stories.computeIfAbsent(story, _ -> new ArrayList<>());
@@ -50,32 +49,52 @@ class OvertakenSignOffTest {
     public void announce(String story) {}
   }
 
-  private final Feed feed = new Feed(new Store());
+  private final Store store = new Store();
+  private final Feed feed = new Feed(store);
   private final SignOffRecord rates = release("rates");
-  private boolean isRetryRefused;
+  private int stalledWrite;
+  private int retryStatus;
 
-  @Test
-  @KnownBug("refused and published")
-  void aSignOffWhoseRetryWasRefusedDoesNotGoOut() throws InterruptedException, CoreBusyException {
-    feed.publish(rates);
+  @ParameterizedTest
+  @CsvSource({"1, 422, 422", "2, 503, 200", "3, 200, 200", "4, 200, 200"})
+  void aSignOffWhoseRetryWasRefusedDoesNotGoOut(int stalledWrite, int toRetry, int toFirst)
+      throws InterruptedException, CoreBusyException {
+    this.stalledWrite = stalledWrite;
+
+    int firstStatus = attempt();
 
     boolean isPublished = feed.signOffsOf("rates").find(rates.id()).isPresent();
-    assertThat(isRetryRefused && isPublished).as("refused and published").isFalse();
+    assertThat(retryStatus == 422 && isPublished).as("refused and published").isFalse();
+    assertThat(List.of(retryStatus, firstStatus)).containsExactly(toRetry, toFirst);
+    assertThat(isPublished).isEqualTo(firstStatus == 200);
   }
 
   private void fillTheHourAndRetry() throws InterruptedException, CoreBusyException {
     assertThatThrownBy(
             () -> {
               for (int i = 0; i < 10_000; i++) {
-                feed.publish(release("%0128d".formatted(i)));
+                feed.publish(checked(release("%0128d".formatted(i))));
               }
             })
         .hasMessageContaining("too many embargoes");
+    retryStatus = attempt();
+  }
+
+  private int attempt() throws InterruptedException, CoreBusyException {
+    var request = new SignOffRequest(SignOffKind.RELEASE, NOON, null, rates.words(), "");
     try {
-      feed.publish(rates);
-    } catch (HttpProblem _) {
-      isRetryRefused = true;
+      feed.publish(
+          new SignOffAttempts(store, "rates", rates.by(), request).admit(() -> checked(rates)));
+      return 200;
+    } catch (HttpProblem problem) {
+      return problem.status();
     }
+  }
+
+  private SignOffRecord checked(SignOffRecord signOff)
+      throws InterruptedException, CoreBusyException {
+    feed.checkRoom(signOff);
+    return signOff;
   }
 
   private static SignOffRecord release(String story) {

@@ -110,6 +110,25 @@ final class SignOffTest {
         .containsExactly("SEAT-0", "SEAT-1", "SEAT-2");
   }
 
+  /// The second request stands for an attempt that was held up on its way to a node.
+  @Test
+  void aRequestThatWasRefusedDoesNotGoOutThoughItHasBecomeValid() {
+    Story story = desk.write("toll", "Three dead.", FIELDS);
+    String first = desk.sign(one, "toll", release(story));
+    ObjectNode kill = request("kill").put("follows", first).put("revision", 3);
+    assertThat(
+            SignOffFixture.firstAnswer(() -> desk.post(one, desk.editorToken, "toll", kill))
+                .status())
+        .isEqualTo(422);
+    String update = desk.sign(one, "toll", approval("update", story, 0, 5).put("follows", first));
+
+    Answer late =
+        SignOffFixture.firstAnswer(() -> desk.post(other, desk.editorToken, "toll", kill));
+
+    assertThat(late.status()).isEqualTo(422);
+    assertThat(ids(desk.poll(other))).containsExactlyInAnyOrder(first, update);
+  }
+
   @Test
   void aScriptSignsOffWhatTheProofShows() {
     desk.write("scores", "2-1", Map.of());

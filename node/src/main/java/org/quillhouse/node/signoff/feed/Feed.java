@@ -58,15 +58,15 @@ public final class Feed {
   }
 
   /// @throws HttpProblem 422 if its editor has too many embargoes in its hour
-  public void publish(SignOffRecord signOff) throws InterruptedException, CoreBusyException {
+  public void checkRoom(SignOffRecord signOff) throws InterruptedException, CoreBusyException {
     Optional<Instant> embargo = signOff.embargo();
     if (embargo.isPresent()) {
       embargoSchedule.checkRoom(signOff, embargo.get());
     }
-    write(signOff);
   }
 
-  private void write(SignOffRecord signOff) throws InterruptedException, CoreBusyException {
+  /// Refuses nothing. If it throws, the sign-off may still go out.
+  public void publish(SignOffRecord signOff) throws InterruptedException, CoreBusyException {
     Optional<Instant> embargo = signOff.embargo();
     if (embargo.isPresent()) {
       embargoSchedule.note(signOff, embargo.get());
@@ -201,7 +201,7 @@ public final class Feed {
     for (Edit.SignOff edit : feedLog.read(entry.volume()).entries()) {
       SignOffRecord signOff = SignOffRecord.decode(edit.statement());
       if (signOff.id().equals(entry.id()) && signOff.story().equals(entry.story())) {
-        write(signOff);
+        publish(signOff);
         return;
       }
     }

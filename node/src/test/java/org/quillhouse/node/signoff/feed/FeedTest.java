@@ -137,13 +137,13 @@ class FeedTest {
     assertThatThrownBy(
             () -> {
               for (int i = 0; i < 10_000; i++) {
-                feed.publish(release("m".repeat(128), "%0128d".formatted(i), EMBARGO));
+                publishIfRoom(feed, release("m".repeat(128), "%0128d".formatted(i), EMBARGO));
               }
             })
         .hasMessageContaining("too many embargoes");
 
-    feed.publish(release("budget", EMBARGO));
-    feed.publish(release("m".repeat(128), "later", EMBARGO.plusSeconds(3_600)));
+    publishIfRoom(feed, release("budget", EMBARGO));
+    publishIfRoom(feed, release("m".repeat(128), "later", EMBARGO.plusSeconds(3_600)));
   }
 
   @Test
@@ -156,7 +156,7 @@ class FeedTest {
             () -> {
               for (int i = 0; i < 10_000; i++) {
                 SignOffRecord next = release(editor, "%0128d".formatted(i), EMBARGO);
-                feed.publish(next);
+                publishIfRoom(feed, next);
                 filed.add(next);
               }
             })
@@ -165,10 +165,10 @@ class FeedTest {
     // Its node died before the third write, which a reader of the feed would make.
     stories.remove(SignOffs.storedAs(last.story()));
 
-    new Server().feed.publish(last);
+    publishIfRoom(new Server().feed, last);
 
     assertThat(feed.signOffsOf(last.story()).find(last.id())).isPresent();
-    assertThatThrownBy(() -> feed.publish(release(editor, "another", EMBARGO)))
+    assertThatThrownBy(() -> publishIfRoom(feed, release(editor, "another", EMBARGO)))
         .hasMessageContaining("too many embargoes");
   }
 
@@ -552,6 +552,12 @@ class FeedTest {
     Feed.Page page = new Server().feed.after(cursor, now);
     cursor = FeedCursor.parse(page.cursor());
     return page.items().stream().map(SignOffs.Summary::id).toList();
+  }
+
+  private static void publishIfRoom(Feed feed, SignOffRecord signOff)
+      throws InterruptedException, CoreBusyException {
+    feed.checkRoom(signOff);
+    feed.publish(signOff);
   }
 
   private void fillAVolume() throws InterruptedException, CoreBusyException {

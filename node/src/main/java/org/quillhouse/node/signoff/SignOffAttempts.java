@@ -1,0 +1,96 @@
+package org.quillhouse.node.signoff;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.http.ConcurrencyLimit;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.signoff.feed.SignOffRecord;
+import org.quillhouse.node.signoff.feed.SignOffStore;
+import org.quillhouse.node.signoff.feed.SignedText;
+import org.quillhouse.sync.Names;
+import org.quillhouse.text.edit.Edit;
+
+/// The attempts at one request for a sign-off, on all nodes. Its checks depend on the time and on
+/// other sign-offs, so one attempt may pass them and another fail. This keeps any from being
+/// published once another has been refused.
+///
+/// Each request has an internal story. An attempt writes there that it has passed, or that the
+/// request is refused, and then reads. So of two that disagree, at least one sees the other (R10).
+/// One that has passed gives up if it sees a refusal. A refusal is told only if all that passed
+/// have given up, and until then the answer is 503.
+///
+/// It costs a sign-off one write and two reads. For any thread.
+final class SignOffAttempts {
+  private static final String PASSED = "passed ";
+  private static final String GAVE_UP = "gave-up ";
+  private static final String REFUSED = "refused ";
+
+  private record Refusal(int status, String detail) {}
+
+  private final SignOffStore store;
+  private final String id;
+
+  SignOffAttempts(SignOffStore store, String story, String user, SignOffRequest request) {
+    this.store = store;
+    String hash = SignedText.sha256Of(Json.MAPPER.writeValueAsString(List.of(user, request)));
+    this.id = Names.attachedTo(story, "attempts." + hash);
+  }
+
+  /// Returns what `checks` makes, which may then be published.
+  ///
+  /// @throws HttpProblem 403 or 422 only if no attempt has been or will be published
+  SignOffRecord admit(ConcurrencyLimit.Work<SignOffRecord> checks)
+      throws InterruptedException, CoreBusyException {
+    throwIfRefused();
+    SignOffRecord signOff;
+    try {
+      signOff = checks.run();
+    } catch (HttpProblem problem) {
+      if (problem.status() == 403 || problem.status() == 422) {
+        var refusal = new Refusal(problem.status(), problem.detail());
+        store.enter(id, REFUSED + Json.MAPPER.writeValueAsString(refusal));
+        throwIfRefused();
+      }
+      throw problem;
+    }
+    String attempt = UUID.randomUUID().toString();
+    store.enter(id, PASSED + attempt);
+    if (refusalIn(store.read(id)).isPresent()) {
+      store.enter(id, GAVE_UP + attempt);
+      throwIfRefused();
+    }
+    return signOff;
+  }
+
+  private void throwIfRefused() throws InterruptedException, CoreBusyException {
+    Refusal refusal = refusalIn(store.read(id)).orElse(null);
+    if (refusal == null) {
+      return;
+    }
+    // A read is not atomic. Only one that began after the refusal was saved has all that passed.
+    List<Edit.SignOff> attempts = store.read(id);
+    if (withPrefix(GAVE_UP, attempts).containsAll(withPrefix(PASSED, attempts))) {
+      throw new HttpProblem(refusal.status(), refusal.detail());
+    }
+    throw HttpProblem.notNow(
+        "Another attempt at this sign-off may still go out. This one was refused: "
+            + refusal.detail());
+  }
+
+  private static Optional<Refusal> refusalIn(List<Edit.SignOff> attempts) {
+    return withPrefix(REFUSED, attempts).stream()
+        .findFirst()
+        .map(json -> Json.MAPPER.readValue(json, Refusal.class));
+  }
+
+  private static List<String> withPrefix(String prefix, List<Edit.SignOff> attempts) {
+    return attempts.stream()
+        .map(Edit.SignOff::statement)
+        .filter(it -> it.startsWith(prefix))
+        .map(it -> it.substring(prefix.length()))
+        .toList();
+  }
+}
