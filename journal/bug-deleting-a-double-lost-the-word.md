@@ -14,28 +14,40 @@ those deletes again. If no form is left and there was no such delete, the writer
 **Cost.** The word is missing until its writer's laptop next has the story open. Such a laptop reads the
 history once for each delete of a character that has several forms. Speed was not measured.
 
-## Stamps that name too little
+## Stamps that named too little
 
-**Cause.** What a delete had seen is read from stamps. In a crowd of more than 16 a stamp names four bursts, and a
-delete that went on from the last had no stamp. A mending took "not named" for "not seen", and deleted the other double.
+A delete's stamps now name every form that its maker had, and a laptop removes a last form only on that evidence.
+Before, a mending guessed what a stamp had left out, and each guess had a hole.
 
-**Fix.** A mending keeps a form that a crowd's stamp may have left out. Once a story has a recovery's notes, a Java
-laptop's or a script's delete is stamped if any burst has arrived since its last. A first try doubted a
-recovery's own deletes too, and seed 3314 of the Java fuzzer brought a deleted letter back.
+**How it showed.** Reviewers staged a word that went altogether: in a crowd of more than 16, where a stamp names
+four bursts; and when its double arrived over 400 characters from somebody who was deleting key by key. Three
+more ways were found by reading, and then staged: the double was the end of a burst that came back; the copy had
+arrived and its notes had not; or two people each deleted one double, which took a third copy too.
 
-**Test.** "in a busy story" and "goes on from its last" in `mending.test.ts`, and their twins in
-`CrossingRecoveriesTest`.
+**Cause.** A stamp says what its author had *at least*. Recoveries and mendings took "not named" for "not had".
 
-**Cost.** In such a crowd, a word that is deleted just as it is copied or mended can stay, or be typed again once.
-A recovered story has a few more stamps. Speed was not measured.
+**Fix.** All forms of a character are by one user. Once that user has written notes, a delete of her words names
+the latest step of each of her authors (`UnnamedForms`), in browsers, Java laptops and PUTs alike. A recovery's
+first step is an empty note, so whoever has a copy knows to do that. If 16 names are too few, the stamp is full
+of that user, and such a delete takes no other form. Nor does one whose maker had a form and did not know it
+to be deleted.
 
-**Still open.** A *recovery* believes a crowd's stamp, so a double that its user deleted while her laptop waited to
-recover takes the word. Doubting it there would bring back words that were deleted before the restore, which is far
-more common. "before her recovery stays", in `mending.test.ts`, is expected to fail.
+**Test.** In `mending.test.ts`: "before her recovery stays", "if its double is far", and the five after `thinned`.
+In Java, `CrossingRecoveriesTest.whoeverDeletesADoubleByHandLosesNoLetter` in a busy story, and
+`PlanBuilderTest.aDeleteInABusyStoryNames…`.
 
-A browser's delete that goes on from its last, within a burst's 10 s, gets a new stamp only for what has arrived
-within 400 characters. So a double that arrives further off counts as unseen, and a mending deletes the same letters
-from it: "not guilty" was left as "guilty". "if its double is far", in `mending.test.ts`, is expected to fail, and its
-twin with a near double passes. No fix has been tried.
+**Cost.** One more step for each recovery. A delete of a recovered user's words reads her authors, and is
+stamped if she has typed since the last. If she has had 16 authors in the story, a word that is deleted just as it
+is copied can stay, marked. Deletes by older clients are believed too, so in a crowd they can take a word.
+Speed was not measured.
 
-By reading, a stamp can also leave out the end of a burst that came back. That has no test.
+**Still open,** on the safe side. A crowd's stamp may leave out a colleague's delete of the other double, and a
+third copy then stays, marked ("deleted in turn", expected to fail). Naming everybody who has deleted the user's words
+would fill the stamp in the same crowd. Of 12,000 random runs with doubles deleted by hand, half of them in a crowd,
+none lost a letter and one kept a deleted letter.
+
+| Also considered | Why not |
+| --- | --- |
+| Doubting a stamp if a crowd was at work beside it | That was the first fix. A recovery could not use it, since it would bring back words that were deleted before the restore. And words that were deleted on purpose stayed. |
+| A note beside each delete of a double | It is a step, so every caller that counts a transaction's steps would have to know of it. Nodes would have to follow links between forms for a PUT. |
+| Never deleting a last form | Every word that was deleted after the backup would come back, if its writer recovered first. |

@@ -300,3 +300,10 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | --- | --- |
 | One case each in `headline.test.ts` and `history.test.ts` replaces the headline with Ctrl+A and keys, where it used `fill` ([why](bug-a-scripts-fill-was-refused.md)). | Looser, says a second reader. The assertions are the same, but no test now meets that open bug. `fill` should return once it is fixed. |
 | `OvertakenSignOffTest` sends its attempts through `SignOffAttempts`, as a node does, and stalls at each of four writes. Two cases of `FeedTest` call `checkRoom`, which `publish` used to call ([why](bug-a-refused-retry-went-out.md)). | Stricter, says its author: it also demands each status. No second reader yet. |
+
+
+## Deletes of doubles
+
+| Change | Verdict |
+| --- | --- |
+| `CrossingRecoveriesTest.whoeverDeletesADoubleByHandLosesNoLetter` no longer takes a new author for each such delete, and also runs in a crowd ([why](bug-deleting-a-double-lost-the-word.md)). | Stricter, says its author: the new author only spared the code a case. No second reader yet. |

@@ -19,6 +19,7 @@ export { EditRows } from "./edit/edit-rows";
 export { type Id, type IdRange, MAX_STEPS } from "./edit/id";
 export { MalformedError } from "./edit/preconditions";
 export { SECTIONS, type Section } from "./edit/section";
+export { NO_BURST } from "./history/author-log";
 export type { History } from "./history/history";
 export { REMAKE_PREFIX } from "./history/non-text-edits";
 export { TransactionAssembler } from "./history/transaction-assembler";

@@ -190,6 +190,97 @@ function crowd(cluster: Replica, nonce = 1): Replica {
   return cluster;
 }
 
+/** Each way in which Cleo can delete one " not" of those that she has. */
+function thinned(cleos: Replica, user = "cleo"): Replica[] {
+  return [...cleos.text().matchAll(/ not/g)].map(({ index }) => {
+    const laptop = copyOf(cleos);
+    laptop.delete(authorOf(user), index, index + 4, 0);
+    return laptop;
+  });
+}
+
+test("a double that she deletes before the notes of its copy have come stays", () => {
+  const cleos = lost(["ana", " not"]);
+  const cluster = look("ana", copyOf(cleos));
+  for (const edit of cluster.history.lacking(() => 0, Infinity).slice(0, -1)) cleos.apply(edit);
+
+  for (const laptop of thinned(crowd(cleos))) {
+    const after = crowd(copyOf(cluster));
+    pull(after, look("cleo", laptop, after));
+    expect(mended(after, "ana", "cleo")).toContain(" not");
+  }
+});
+
+test("a double stays if she deletes the end of a burst that came back", () => {
+  const old = new Replica();
+  old.insert(authorOf("ana"), 0, "I", 0);
+  const cleos = copyOf(old);
+  // Ben's stamp names the start of the burst, which takes it out of the frontier.
+  cleos.insert(authorOf("ben"), 0, ".", 0);
+  for (const letter of " not") old.insert(authorOf("ana"), old.length, letter, 0);
+  const anas = look("ana", copyOf(old), cleos);
+  for (let typist = 0; typist < 5; typist++) {
+    const laptop = new Replica();
+    laptop.insert(authorOf(`stringer${typist}`), 0, ".", 0);
+    pull(cleos, laptop);
+  }
+
+  for (const laptop of thinned(pull(cleos, anas, old)))
+    expect(mended(laptop, "ana").replaceAll(".", "")).toBe("I not");
+});
+
+test("a double stays if its writer has had more authors than a stamp can name", () => {
+  const cluster = doubled();
+  for (let nonce = 2; nonce < 40; nonce++) {
+    const laptop = new Replica();
+    laptop.annotate(authorOf("ana", nonce), false, "remade ");
+    laptop.insert(authorOf("ana", nonce), 0, ".", 0);
+    pull(cluster, laptop);
+  }
+
+  for (const laptop of thinned(cluster)) expect(mended(laptop, "ana")).toContain(" not");
+});
+
+test("two who each delete a double do not take a third copy with them", () => {
+  const old = lost(["ana", " not"]);
+  const [first, second, third] = ["ben", "eve", "fay"].map((user) => {
+    old.insert(authorOf(user), 0, "Tally.", 0);
+    return look("ana", copyOf(old));
+  }) as [Replica, Replica, Replica];
+  const both = copyOf(first, second);
+
+  const cluster = copyOf(thinned(both)[0] as Replica, thinned(both, "dan")[1] as Replica, third);
+
+  expect(mended(cluster, "ana")).toBe(" not");
+});
+
+test("a word that is deleted in a busy story just as it is copied again goes", () => {
+  const old = lost(["ana", " not"]);
+  const cluster = crowd(look("ana", copyOf(old)));
+  old.insert(authorOf("ben"), 0, "Tally.", 0);
+
+  deleteWord(cluster, authorOf("cleo"));
+
+  expect(mended(pull(cluster, look("ana", old)), "ana")).not.toContain("not");
+});
+
+knownBug(
+  "in a busy story a word goes if its doubles are deleted in turn as it is copied again",
+  /not to contain/,
+  () => {
+    const old = lost(["ana", " not"]);
+    const [first, second, third] = ["ben", "eve", "fay"].map((user) => {
+      old.insert(authorOf(user), 0, "Tally.", 0);
+      return look("ana", copyOf(old));
+    }) as [Replica, Replica, Replica];
+    const cluster = crowd(thinned(copyOf(first, second))[0] as Replica);
+
+    deleteWord(cluster, authorOf("dan"));
+
+    expect(mended(pull(cluster, third), "ana")).not.toContain("not");
+  },
+);
+
 function deleteWord(cluster: Replica, author: Author): void {
   const at = cluster.text().indexOf(" not");
   cluster.delete(author, at, at + 4, 0);
@@ -235,25 +326,21 @@ test("a script's delete of a double that goes on from its last does not take the
   expect(mended(scripts, "ana")).toBe("n");
 });
 
-knownBug(
-  "a double that she deletes in a busy story before her recovery stays",
-  /to contain/,
-  () => {
-    const cleos = lost(["ana", " not"]);
-    const cluster = crowd(look("ana", copyOf(cleos)));
-    const at = cleos.text().indexOf(" not");
-    const original = cleos.idsBetween(at, at + 1)[0]?.author;
-    const text = pull(cleos, cluster).text();
-    const from = [text.indexOf(" not"), text.lastIndexOf(" not")].find(
-      (each) => cleos.idsBetween(each, each + 1)[0]?.author === original,
-    ) as number;
-    cleos.delete(authorOf("cleo"), from, from + 4, 0);
+test("a double that she deletes in a busy story before her recovery stays", () => {
+  const cleos = lost(["ana", " not"]);
+  const cluster = crowd(look("ana", copyOf(cleos)));
+  const at = cleos.text().indexOf(" not");
+  const original = cleos.idsBetween(at, at + 1)[0]?.author;
+  const text = pull(cleos, cluster).text();
+  const from = [text.indexOf(" not"), text.lastIndexOf(" not")].find(
+    (each) => cleos.idsBetween(each, each + 1)[0]?.author === original,
+  ) as number;
+  cleos.delete(authorOf("cleo"), from, from + 4, 0);
 
-    pull(cluster, look("cleo", cleos, cluster));
+  pull(cluster, look("cleo", cleos, cluster));
 
-    expect(mended(cluster, "ana", "cleo")).toContain(" not");
-  },
-);
+  expect(mended(cluster, "ana", "cleo")).toContain(" not");
+});
 
 knownBug(
   "a word that is typed on while it is moved keeps what was typed",
@@ -305,13 +392,9 @@ test("a word that she deletes in a browser stays if its double is near", () => {
   expect(afterDeletingWithADoubleAt(100)).toContain("not ");
 });
 
-knownBug(
-  "a word that she deletes in a browser stays if its double is far",
-  /'guilty' to contain/,
-  () => {
-    expect(afterDeletingWithADoubleAt(500)).toContain("not ");
-  },
-);
+test("a word that she deletes in a browser stays if its double is far", () => {
+  expect(afterDeletingWithADoubleAt(500)).toContain("not ");
+});
 
 knownBug("a comment keeps its passage when that is moved", /once mended.*'' to be 'guilty'/, () => {
   const cluster = swapped();

@@ -1,21 +1,27 @@
-import { type Author, type Edit, type History, type Id, MAX_SAW, referencesOf } from "../../text";
-import { idsIn, isRemake, type Remakes } from "./remakes";
-import { Withdrawal } from "./withdrawal";
-
-/** A stamp that had too many bursts to name has at least this many, or follows one that has. */
-const SAW_IN_A_CROWD = 4;
+import {
+  type Author,
+  type Edit,
+  type History,
+  type Id,
+  MAX_SAW,
+  NO_BURST,
+  referencesOf,
+} from "../../text";
+import { idsIn, type Remakes } from "./remakes";
 
 /**
  * What the deletes of a character's forms meant. Whoever deletes a double means no more than that, and
  * a mending means nothing at all. It reads the history when first asked, and again for each delete.
+ *
+ * A delete's stamps name every form that its maker had, or else show that they could not
+ * (`UnnamedForms`). So nothing here is a guess.
  */
 export class FormDeletes {
   readonly #history: History;
   readonly #remakes: Remakes;
   readonly #pasts = new Map<string, Map<Author, number>>();
   /** By the user who typed the character, and then by the character. */
-  readonly #deletes = new Map<string, Map<string, Id[]>>();
-  readonly #doubts = new Map<string, (form: Id) => boolean>();
+  readonly #deletes = new Map<string, Map<string, Edit[]>>();
   #allEdits: readonly Edit[] | undefined;
 
   constructor(history: History, remakes: Remakes) {
@@ -39,36 +45,39 @@ export class FormDeletes {
     return text.codePointAt(0) as number;
   }
 
-  /** Whether a person deleted the last form that they saw, and cannot have seen more than they said. */
+  /** Whether a person deleted the last form that they had. Only then may a laptop delete the rest. */
   wasDeleted(forms: readonly Id[]): boolean {
-    return this.#byPersons(forms).some((deletion) =>
-      this.leftNone(deletion, forms, (form) => this.#mayHaveSeen(deletion, form)),
-    );
+    return this.#byPersons(forms).some((deletion) => this.leftNone(deletion, forms));
   }
 
-  /** Whether persons have deleted several forms, and by their stamps one of them left none. */
-  wasDeletedAgain(forms: readonly Id[]): boolean {
-    return (
-      forms.filter((form) => this.#byPersons([form]).length > 0).length > 1 &&
-      this.#byPersons(forms).some((deletion) => this.leftNone(deletion, forms))
-    );
+  /** Whether persons have between them deleted all the forms that one of them had. */
+  wereDeletedTogether(forms: readonly Id[]): boolean {
+    const others = forms.filter((form) => this.#byPersons([form]).length === 0);
+    return this.#byPersons(forms).some((deletion) => this.leftNone(deletion, others));
   }
 
-  #byPersons(forms: readonly Id[]): Id[] {
+  areAllByPersons(forms: readonly Id[]): boolean {
+    return forms.every((form) => this.#byPersons([form]).length > 0);
+  }
+
+  #byPersons(forms: readonly Id[]): Edit[] {
     return forms.flatMap((form) => this.of(form).filter((each) => this.isPersons(each)));
   }
 
-  /** Whether each of `forms` was unknown to the maker of `deletion`, or is meant to go too. */
-  leftNone(
-    deletion: Id,
-    forms: readonly Id[],
-    wasKnown = (form: Id) => this.#hadSeen(deletion, form),
-  ): boolean {
-    // A mending is one transaction, which begins at step 1.
-    const wasMended = ({ author }: Id) => this.#hadSeen(deletion, { author, number: 1 });
+  /** Whether the maker of `deletion` knew each of `forms` to be deleted, or did not have it. */
+  leftNone(deletion: Edit, forms: readonly Id[]): boolean {
+    const wasSeen = (other: Edit) =>
+      other.author === deletion.author
+        ? other.number <= deletion.number
+        : // A mending is one transaction, which begins at step 1.
+          this.#hadSeen(deletion, {
+            author: other.author,
+            number: this.isPersons(other) ? other.end - 1 : 1,
+          });
     return forms.every(
       (form) =>
-        this.of(form).some((each) => this.isPersons(each) || wasMended(each)) || !wasKnown(form),
+        this.of(form).some(wasSeen) ||
+        !(this.#hadSeen(deletion, form) || this.#hadNoRoom(deletion, form.author.user)),
     );
   }
 
@@ -76,7 +85,7 @@ export class FormDeletes {
     return !this.#remakes.menders.has(author);
   }
 
-  of(form: Id): Id[] {
+  of(form: Id): Edit[] {
     const { user } = form.author;
     let deletes = this.#deletes.get(user);
     if (!deletes) {
@@ -106,33 +115,12 @@ export class FormDeletes {
     return seen;
   }
 
-  #mayHaveSeen(deletion: Id, form: Id): boolean {
-    if (this.#hadSeen(deletion, form)) return true;
-    const doubt = this.#doubts.get(keyOf(deletion)) ?? this.#doubtOf(deletion);
-    this.#doubts.set(keyOf(deletion), doubt);
-    return doubt(form);
-  }
-
-  /**
-   * The steps that the maker of a delete may have had without room to name them. There are none
-   * unless enough authors were at work beside it to fill a stamp.
-   */
-  #doubtOf({ author, number }: Id): (form: Id) => boolean {
-    const named = this.#history
-      .editsOf(author, 0, number + 1)
-      .reduce((most, { stamp }) => Math.max(most, stamp?.saw.length ?? 0), 0);
-    // A recovery deletes every form that it has, and then writes its notes.
-    const isRecovery = this.#history
-      .editsOf(author, number, this.#history.count(author))
-      .some(isRemake);
-    if (named < SAW_IN_A_CROWD || isRecovery) return () => false;
-    const past = this.pastOf(author, number + 1);
-    const later = new Withdrawal(this.edits, new Map([[author, number]]));
-    const unnamed = [...this.#history.version()].filter(
-      ([other, count]) =>
-        (past.get(other) ?? 0) < Math.min(count, later.firstSteps.get(other) ?? Infinity),
-    ).length;
-    return (form) => named + unnamed > MAX_SAW && !later.has(form);
+  /** Whether its stamp is full of `user`'s authors, so that it may have left some out. */
+  #hadNoRoom({ author, number }: Id, user: string): boolean {
+    const { causalIndex, logs } = this.#history;
+    const burst = logs.of(author).burstOf(number);
+    const saw = burst === NO_BURST ? [] : causalIndex.stamp(burst).saw;
+    return saw.length === MAX_SAW && saw.every((step) => step.author.user === user);
   }
 
   /** The first question is shared by all of an author's deletes, and mostly settles it. */

@@ -94,8 +94,8 @@ export class Mending {
     const isDropped = (form: Id) =>
       deletes.of(form).every((each) => !deletes.isPersons(each) && each.author.user === this.#user);
     const dropped = forms.findLast(isDropped);
-    if (!dropped || forms.every(isDropped) || deletes.wasDeleted(forms)) return;
-    if (deletes.wasDeletedAgain(forms) || this.#remakes.wasNotedAsDeleted(first)) return;
+    if (!dropped || forms.every(isDropped) || deletes.wereDeletedTogether(forms)) return;
+    if (this.#remakes.wasNotedAsDeleted(first)) return;
     this.#retype(dropped, this.#offsetAfter(dropped));
   }
 

@@ -18,7 +18,7 @@ import { standingHandIns } from "../story-state";
 import { FormDeletes } from "./form-deletes";
 import { IdNumbering } from "./id-numbering";
 import { Mending } from "./mending";
-import { idsIn, MENDING, type Note, Remakes, rangesOf, spellNotes } from "./remakes";
+import { COPYING, idsIn, MENDING, type Note, Remakes, rangesOf, spellNotes } from "./remakes";
 import { TypedDigests } from "./typed-digests";
 import { VisibleText } from "./visible-text";
 import { Withdrawal } from "./withdrawal";
@@ -104,12 +104,13 @@ export class Recovery {
       this.#noteOrder();
     }
     const isMending = lost.size === 0 && this.#toDelete.size + this.#toInsert.size > 0;
-    const splices = this.#splices(draft, isMending ? 1 : 0);
+    const opening = isMending ? MENDING : this.#toInsert.size > 0 ? COPYING : undefined;
+    const splices = this.#splices(draft, opening ? 1 : 0);
     this.#noteWhatIsLeftOut();
     // Not the present time, which no other laptop would share.
     const seconds = users.reduce((last, { stamp }) => Math.max(last, stamp?.epochSeconds ?? 0), 0);
     const write = (into: Replica, author: Author) => {
-      if (isMending) into.annotate(author, false, MENDING);
+      if (opening) into.annotate(author, false, opening);
       makeSplices(into, splices, author, seconds);
       const ofComments = this.#redoFieldsAndComments(into, author, own, seconds);
       const notes = [...this.#notes, ...ofComments, ...this.#withdrawnNotes()];
@@ -179,7 +180,7 @@ export class Recovery {
       // The delete of a double is not made again, since that would take every form.
       const meant = [...idsIn(edit.target)].filter((character) => {
         const forms = deletes.formsHere(character);
-        return forms.length < 2 || deletes.leftNone(edit, forms);
+        return deletes.areAllByPersons(forms) || deletes.leftNone(edit, forms);
       });
       const codePoints = meant.map((character) => deletes.codePointOf(character));
       for (const [steps, index] of this.#runsOfForms(meant)) {

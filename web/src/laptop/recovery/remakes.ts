@@ -22,6 +22,9 @@ const MAX_FORMS = 64;
 /** The first step of an author whose deletes take out forms, and say nothing of what a person wants. */
 export const MENDING = `${PREFIX}AA==`;
 
+/** The first step of a recovery that makes copies, so that whoever has one knows that it may be one. */
+export const COPYING = PREFIX;
+
 /** What became of some steps. `docs/encoding.md` explains each, and their order is in the format. */
 const FATES = [
   "given-up",
@@ -163,7 +166,7 @@ function compareIds(a: Id, b: Id): number {
   return compareAuthors(a.author, b.author) || a.number - b.number;
 }
 
-export function beginsMending({ number, body }: Annotation): boolean {
+function beginsMending({ number, body }: Annotation): boolean {
   return number === 0 && body === MENDING;
 }
 

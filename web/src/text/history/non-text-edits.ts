@@ -23,13 +23,17 @@ export const REMAKE_PREFIX = "remade ";
 export class NonTextEdits {
   readonly all: (Field | SignOff | Annotation)[] = [];
   readonly annotations: Annotation[] = [];
-  hasRemakes = false;
+  /** By user, the authors that have written a recovery's notes. */
+  readonly writersOfNotes = new Map<string, Set<Author>>();
   readonly #fields = new Map<string, Settings>();
 
   add(edit: Field | SignOff | Annotation, lamport: number): void {
     this.all.push(edit);
     if (edit.kind === "annotation") this.annotations.push(edit);
-    this.hasRemakes ||= edit.kind === "annotation" && edit.body.startsWith(REMAKE_PREFIX);
+    if (edit.kind === "annotation" && edit.body.startsWith(REMAKE_PREFIX)) {
+      const writers = this.writersOfNotes.get(edit.author.user) ?? new Set();
+      this.writersOfNotes.set(edit.author.user, writers.add(edit.author));
+    }
     if (edit.kind !== "field") return;
     const setting = { field: edit, lamport };
     const settings: Settings = this.#fields.get(edit.name) ?? {

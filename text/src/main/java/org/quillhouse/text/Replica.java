@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.ApplyResult;
@@ -22,6 +23,7 @@ import org.quillhouse.text.history.AuthorLog;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Piece;
 import org.quillhouse.text.history.TextBuilder;
+import org.quillhouse.text.history.UnnamedForms;
 import org.quillhouse.text.history.Version;
 import org.quillhouse.text.order.ChangeListener;
 import org.quillhouse.text.order.PieceTree;
@@ -53,6 +55,7 @@ public final class Replica {
   private int transactionStepsLeft;
 
   private @Nullable UnnamedWords unnamedWords;
+  private @Nullable UnnamedForms unnamedForms;
 
   /// Where in the body a typist is making an edit, for as long as that call lasts.
   private @Nullable Span typistsPlace;
@@ -192,7 +195,7 @@ public final class Replica {
     if (target == null) {
       return deleteAll(author, idsBetween(from, to), epochSeconds);
     }
-    Edit edit = deleteFirst(author, target, to - from, epochSeconds);
+    Edit edit = deleteFirst(beginDelete(author), target, to - from, epochSeconds);
     run.deleted(from, to);
     return List.of(edit);
   }
@@ -340,7 +343,7 @@ public final class Replica {
 
   private Edit.Insert stampedIfDue(Edit.Insert bare, @Nullable AuthorLog log, long epochSeconds) {
     CausalStamp stamp =
-        stampIfDue(bare.author(), log, bare.length(), epochSeconds, bare.continuesRun());
+        stampIfDue(bare.author(), log, bare.length(), epochSeconds, bare.continuesRun(), List.of());
     if (stamp == null) {
       return bare;
     }
@@ -349,8 +352,15 @@ public final class Replica {
   }
 
   /// The stamp for the first of the `steps` that one call takes, unless they need none.
+  ///
+  /// @param required authors that it must name, before all others
   private @Nullable CausalStamp stampIfDue(
-      Author author, @Nullable AuthorLog log, int steps, long epochSeconds, boolean continues) {
+      Author author,
+      @Nullable AuthorLog log,
+      int steps,
+      long epochSeconds,
+      boolean continues,
+      List<Author> required) {
     int begun = steps;
     if (transactionStepsLeft > 0) {
       checkArgument(steps <= transactionStepsLeft, "the edit is longer than its transaction");
@@ -359,6 +369,13 @@ public final class Replica {
     }
     UnnamedWords words = searchNearTypist(author, epochSeconds, continues && steps == 1);
     List<Author> near = words == null ? List.of() : words.found();
+    if (!required.isEmpty()) {
+      near =
+          Stream.concat(required.stream(), near.stream())
+              .distinct()
+              .limit(CausalStamp.MAX_SAW)
+              .toList();
+    }
     if (begun <= 1
         && near.isEmpty()
         && !history.causalIndex.isStampDue(log, epochSeconds, continues)) {
@@ -396,13 +413,21 @@ public final class Replica {
     return words;
   }
 
+  private UnnamedForms beginDelete(Author author) {
+    if (unnamedForms == null || !unnamedForms.typist.equals(author)) {
+      unnamedForms = new UnnamedForms(history, author);
+    }
+    unnamedForms.beginDelete();
+    return unnamedForms;
+  }
+
   /// @param steps of the whole delete, of which `target` is the first range
-  private Edit deleteFirst(Author author, IdRange target, int steps, long epochSeconds) {
+  private Edit deleteFirst(UnnamedForms forms, IdRange target, int steps, long epochSeconds) {
+    Author author = forms.typist;
     AuthorLog log = history.logs.find(author);
-    // The delete of a double must say that it had seen the other, or both would go.
-    boolean continues =
-        log != null && !history.nonTextEdits.hasRemakes() && history.lastDeletedBeside(log, target);
-    CausalStamp stamp = stampIfDue(author, log, steps, epochSeconds, continues);
+    boolean continues = log != null && history.lastDeletedBeside(log, target);
+    CausalStamp stamp =
+        stampIfDue(author, log, steps, epochSeconds, continues, forms.take(target.author().user()));
     var delete = new Edit.Delete(author, log == null ? 0 : log.count(), stamp, target, false);
     history.append(log == null ? history.logs.findOrAdd(author) : log, delete);
     return delete;
@@ -412,9 +437,15 @@ public final class Replica {
     long steps = targets.stream().mapToLong(IdRange::length).sum();
     checkArgument(history.count(author) + steps <= Id.MAX_STEPS, "a step number is out of range");
     var edits = new ArrayList<Edit>(targets.size());
-    edits.add(deleteFirst(author, targets.getFirst(), (int) steps, epochSeconds));
+    UnnamedForms forms = beginDelete(author);
+    edits.add(deleteFirst(forms, targets.getFirst(), (int) steps, epochSeconds));
     for (IdRange target : targets.subList(1, targets.size())) {
-      edits.add(new Edit.Delete(author, edits.getLast().end(), null, target, false));
+      List<Author> required = forms.take(target.author().user());
+      CausalStamp stamp =
+          required.isEmpty()
+              ? null
+              : history.causalIndex.newStampNaming(author, epochSeconds, required);
+      edits.add(new Edit.Delete(author, edits.getLast().end(), stamp, target, false));
       history.append(edits.getLast());
     }
     return edits;

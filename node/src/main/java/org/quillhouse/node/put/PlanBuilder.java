@@ -12,6 +12,7 @@ import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.history.UnnamedForms;
 
 /// Turns splices into one transaction by a new author. It neither changes the story nor copies it,
 /// so its memory depends on the change alone. Used once.
@@ -24,28 +25,35 @@ final class PlanBuilder {
   private final Author author;
   private final PutMemory memory;
   private final List<Edit> edits = new ArrayList<>();
-  private @Nullable CausalStamp firstStamp;
+  private final UnnamedForms forms;
+  private int steps;
+  private long epochSeconds;
 
   PlanBuilder(Replica story, Section section, Author author, PutMemory memory) {
     this.story = story;
     this.section = section;
     this.author = author;
     this.memory = memory;
+    forms = new UnnamedForms(story.history(), author);
   }
 
   /// @param splices from the end backwards, as [TextDiff] gives them
   List<Edit> build(List<Splice> splices, long epochSeconds) {
-    int steps =
+    this.epochSeconds = epochSeconds;
+    steps =
         splices.stream()
             .mapToInt(it -> it.deleted() + it.inserted().codePointCount(0, it.inserted().length()))
             .sum();
-    firstStamp = story.history().causalIndex.newStamp(author, epochSeconds, null).covering(steps);
     for (Splice splice : withOneForEachGap(splices)) {
       delete(splice.at(), splice.at() + splice.deleted());
       if (!splice.inserted().isEmpty()) {
         add(
             story.draftInsert(
-                new Id(author, number()), stamp(), section, splice.at(), splice.inserted()));
+                new Id(author, number()),
+                stamp(List.of()),
+                section,
+                splice.at(),
+                splice.inserted()));
       }
     }
     return edits;
@@ -82,7 +90,7 @@ final class PlanBuilder {
 
   private void delete(@Nullable IdRange ids) {
     if (ids != null) {
-      add(new Edit.Delete(author, number(), stamp(), ids, false));
+      add(new Edit.Delete(author, number(), stamp(forms.take(ids.author().user())), ids, false));
     }
   }
 
@@ -100,7 +108,11 @@ final class PlanBuilder {
     return edits.isEmpty() ? 0 : edits.getLast().end();
   }
 
-  private @Nullable CausalStamp stamp() {
-    return edits.isEmpty() ? firstStamp : null;
+  private @Nullable CausalStamp stamp(List<Author> required) {
+    if (!edits.isEmpty() && required.isEmpty()) {
+      return null;
+    }
+    CausalStamp stamp = story.history().causalIndex.newStampNaming(author, epochSeconds, required);
+    return edits.isEmpty() ? stamp.covering(steps) : stamp;
   }
 }

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Section;
 
 /// Compares a plan with the same changes typed on a copy of the story.
@@ -57,6 +60,28 @@ class PlanBuilderTest {
             new PlanBuilder(story, Section.BODY, ROBOT, new PutMemory("", _ -> {}))
                 .build(List.of(new Splice(0, 20_000, "")), 0))
         .hasSize(1);
+  }
+
+  /// Or a mending would take the delete of one double for a delete of the word.
+  @Test
+  void aDeleteInABusyStoryNamesEveryAuthorWhoMayHaveADouble() {
+    var story = new Replica();
+    var copier = new Author("ana", 2);
+    story.insert(new Author("ana", 1), 0, " not", 0);
+    story.apply(new Edit.Annotation(copier, 0, null, false, "remade "));
+    story.insert(copier, 4, " not", 0);
+    for (int typist = 0; typist < 20; typist++) {
+      story.apply(new Replica().insert(new Author("stringer", typist), 0, ".", 0));
+    }
+    var splices = List.of(new Splice(20, 0, "!"), new Splice(0, 4, ""));
+
+    List<Edit> plan =
+        new PlanBuilder(story, Section.BODY, ROBOT, new PutMemory("", _ -> {})).build(splices, 0);
+
+    assertThat(plan.stream().map(Edit::stamp).filter(Objects::nonNull).map(CausalStamp::saw))
+        .anyMatch(saw -> saw.contains(new Id(copier, 4)));
+    plan.forEach(story::apply);
+    assertThat(story.text().replace(".", "")).isEqualTo(" not!");
   }
 
   private static Replica typed(Random random) {

@@ -5,11 +5,14 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
@@ -31,7 +34,7 @@ public final class NonTextEdits {
 
   private final List<TimedEdit> all = new ArrayList<>();
   private final Map<String, TimedEdit> winners = new TreeMap<>();
-  private boolean hasRemakes;
+  private final Map<String, Set<Author>> writersOfNotes = new TreeMap<>();
 
   /// About the memory that keeping `edit` takes. It may be all that keeps the names in it alive.
   static int bytesToKeep(Edit edit) {
@@ -54,15 +57,17 @@ public final class NonTextEdits {
   void add(Edit edit, int lamport) {
     var timed = new TimedEdit(edit, lamport);
     all.add(timed);
-    hasRemakes |= edit instanceof Edit.Annotation note && note.body().startsWith(REMAKE_PREFIX);
+    if (edit instanceof Edit.Annotation note && note.body().startsWith(REMAKE_PREFIX)) {
+      writersOfNotes.computeIfAbsent(note.author().user(), _ -> new TreeSet<>()).add(note.author());
+    }
     if (edit instanceof Edit.Field field) {
       winners.merge(field.name(), timed, BinaryOperator.maxBy(EARLIEST_FIRST));
     }
   }
 
-  /// Whether lost steps have been made again, so that words may show twice.
-  public boolean hasRemakes() {
-    return hasRemakes;
+  /// Empty unless lost steps of `user`'s have been made again, so that words may show twice.
+  Set<Author> writersOfNotes(String user) {
+    return writersOfNotes.getOrDefault(user, Set.of());
   }
 
   Edit.@Nullable Field winner(String name) {

@@ -5,7 +5,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.Author;
@@ -18,18 +17,18 @@ import org.quillhouse.text.history.Version;
 /// What the deletes of a character's forms meant. Whoever deletes a double means no more than that,
 /// and a [Mending] means nothing at all. It reads the history when first asked, and again for each
 /// delete.
+///
+/// A delete's stamps name every form that its maker had, or else show that they could not
+/// (`UnnamedForms`). So nothing here is a guess.
 final class FormDeletes {
-  /// A stamp that had too many bursts to name has at least this many, or follows one that has.
-  private static final int SAW_IN_A_CROWD = 4;
-
   private final History history;
   private final Remakes remakes;
   private final Map<Map.Entry<Author, Integer>, Map<Author, Integer>> pasts = new HashMap<>();
 
   /// By the user who typed the character, and then by the character.
-  private final Map<String, Map<Id, List<Id>>> deletes = new HashMap<>();
+  private final Map<String, Map<Id, List<Edit>>> deletes = new HashMap<>();
 
-  private final Map<Id, Predicate<Id>> doubts = new HashMap<>();
+  private final Map<Id, List<Id>> named = new HashMap<>();
   private @Nullable List<Edit> allEdits;
 
   FormDeletes(History history, Remakes remakes) {
@@ -57,43 +56,46 @@ final class FormDeletes {
     return ((Edit.Insert) edit).text().codePointAt(0);
   }
 
-  /// Whether a person deleted the last form that they saw, and cannot have seen more than they
-  /// said.
+  /// Whether a person deleted the last form that they had. Only then may a laptop delete the rest.
   boolean wasDeleted(List<Id> forms) {
-    return byPersons(forms)
-        .anyMatch(deletion -> leftNone(deletion, forms, form -> mayHaveSeen(deletion, form)));
+    return byPersons(forms).anyMatch(deletion -> leftNone(deletion, forms));
   }
 
-  /// Whether persons have deleted several forms, and by their stamps one of them left none.
-  boolean wasDeletedAgain(List<Id> forms) {
-    return forms.stream().filter(form -> of(form).stream().anyMatch(this::isPersons)).count() > 1
-        && byPersons(forms).anyMatch(deletion -> leftNone(deletion, forms));
+  /// Whether persons have between them deleted all the forms that one of them had.
+  boolean wereDeletedTogether(List<Id> forms) {
+    List<Id> others = forms.stream().filter(form -> !areAllByPersons(List.of(form))).toList();
+    return byPersons(forms).anyMatch(deletion -> leftNone(deletion, others));
   }
 
-  private Stream<Id> byPersons(List<Id> forms) {
+  boolean areAllByPersons(List<Id> forms) {
+    return forms.stream().allMatch(form -> of(form).stream().anyMatch(this::isPersons));
+  }
+
+  private Stream<Edit> byPersons(List<Id> forms) {
     return forms.stream().flatMap(form -> of(form).stream()).filter(this::isPersons);
   }
 
-  /// Whether each of `forms` was unknown to the maker of `deletion`, or is meant to go too.
-  boolean leftNone(Id deletion, List<Id> forms) {
-    return leftNone(deletion, forms, form -> hadSeen(deletion, form));
-  }
-
-  private boolean leftNone(Id deletion, List<Id> forms, Predicate<Id> wasKnown) {
-    // A mending is one transaction, which begins at step 1.
+  /// Whether the maker of `deletion` knew each of `forms` to be deleted, or did not have it.
+  boolean leftNone(Edit deletion, List<Id> forms) {
     return forms.stream()
         .allMatch(form ->
-            of(form).stream()
-                    .anyMatch(
-                        each -> isPersons(each) || hadSeen(deletion, new Id(each.author(), 1)))
-                || !wasKnown.test(form));
+            of(form).stream().anyMatch(other -> hadSeenDelete(deletion, other))
+                || !(hadSeen(deletion, form) || hadNoRoom(deletion, form.author().user())));
   }
 
-  boolean isPersons(Id deletion) {
+  private boolean hadSeenDelete(Edit deletion, Edit other) {
+    if (other.author().equals(deletion.author())) {
+      return other.number() <= deletion.number();
+    }
+    // A mending is one transaction, which begins at step 1.
+    return hadSeen(deletion, new Id(other.author(), isPersons(other) ? other.end() - 1 : 1));
+  }
+
+  boolean isPersons(Edit deletion) {
     return !remakes.isMender(deletion.author());
   }
 
-  List<Id> of(Id form) {
+  List<Edit> of(Id form) {
     return deletes
         .computeIfAbsent(form.author().user(), this::deletesOfWordsBy)
         .getOrDefault(form, List.of());
@@ -106,52 +108,35 @@ final class FormDeletes {
   }
 
   /// The first question is shared by all of an author's deletes, and mostly settles it.
-  private boolean hadSeen(Id step, Id other) {
+  private boolean hadSeen(Edit step, Id other) {
     return other.number() < pastOf(step.author(), Integer.MAX_VALUE).getOrDefault(other.author(), 0)
         && other.number()
             < pastOf(step.author(), step.number() + 1).getOrDefault(other.author(), 0);
   }
 
-  private boolean mayHaveSeen(Id deletion, Id form) {
-    return hadSeen(deletion, form) || doubts.computeIfAbsent(deletion, this::doubtOf).test(form);
+  /// Whether its stamp is full of `user`'s authors, so that it may have left some out.
+  private boolean hadNoRoom(Edit deletion, String user) {
+    List<Id> saw =
+        named.computeIfAbsent(new Id(deletion.author(), deletion.number()), this::namedAt);
+    return saw.size() == CausalStamp.MAX_SAW
+        && saw.stream().allMatch(step -> step.author().user().equals(user));
   }
 
-  /// The steps that the maker of `deletion` may have had without room to name them. There are none
-  /// unless enough authors were at work beside it to fill a stamp.
-  private Predicate<Id> doubtOf(Id deletion) {
-    int named =
-        history.editsOf(deletion.author(), 0, deletion.number() + 1).stream()
-            .map(Edit::stamp)
-            .filter(Objects::nonNull)
-            .mapToInt(stamp -> stamp.saw().size())
-            .max()
-            .orElse(0);
-    // A recovery deletes every form that it has, and then writes its notes.
-    boolean isRecovery =
-        history.editsOf(deletion.author(), deletion.number(), Integer.MAX_VALUE).stream()
-            .anyMatch(Remakes::isRemake);
-    if (named < SAW_IN_A_CROWD || isRecovery) {
-      return _ -> false;
-    }
-    Map<Author, Integer> past = pastOf(deletion.author(), deletion.number() + 1);
-    var later = new Withdrawal(edits(), Map.of(deletion.author(), deletion.number()));
-    long unnamed =
-        history.version().counts().entrySet().stream()
-            .filter(each ->
-                past.getOrDefault(each.getKey(), 0)
-                    < Math.min(each.getValue(), later.firstStep(each.getKey())))
-            .count();
-    return form -> named + unnamed > CausalStamp.MAX_SAW && !later.has(form);
+  private List<Id> namedAt(Id step) {
+    return history.editsOf(step.author(), 0, step.number() + 1).reversed().stream()
+        .map(Edit::stamp)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .map(CausalStamp::saw)
+        .orElse(List.of());
   }
 
-  private Map<Id, List<Id>> deletesOfWordsBy(String user) {
-    var found = new HashMap<Id, List<Id>>();
+  private Map<Id, List<Edit>> deletesOfWordsBy(String user) {
+    var found = new HashMap<Id, List<Edit>>();
     for (Edit edit : edits()) {
       if (edit instanceof Edit.Delete delete && delete.target().author().user().equals(user)) {
         for (Id target : Remakes.idsIn(delete.target())) {
-          found
-              .computeIfAbsent(target, _ -> new ArrayList<>())
-              .add(new Id(edit.author(), edit.number()));
+          found.computeIfAbsent(target, _ -> new ArrayList<>()).add(edit);
         }
       }
     }

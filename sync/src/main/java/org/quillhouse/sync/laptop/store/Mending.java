@@ -122,8 +122,7 @@ public final class Mending {
     List<Id> dropped = forms.stream().filter(this::isDropped).toList();
     if (!dropped.isEmpty()
         && dropped.size() < forms.size()
-        && !deletes.wasDeleted(forms)
-        && !deletes.wasDeletedAgain(forms)
+        && !deletes.wereDeletedTogether(forms)
         && !remakes.wasNotedAsDeleted(first)) {
       retype(dropped.getLast(), offsetAfter(dropped.getLast()));
     }

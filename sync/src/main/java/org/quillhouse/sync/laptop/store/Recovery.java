@@ -103,7 +103,8 @@ final class Recovery {
     }
     boolean isMending =
         withdrawal.firstSteps().isEmpty() && !(toDelete.isEmpty() && toInsert.isEmpty());
-    List<TextSplice> splices = splices(isMending ? 1 : 0);
+    String opening = isMending ? Remakes.MENDING : toInsert.isEmpty() ? "" : Remakes.COPYING;
+    List<TextSplice> splices = splices(opening.isEmpty() ? 0 : 1);
     noteWhatIsLeftOut();
     repeatWithdrawnNotes();
     // Not the present time, which no other laptop would share.
@@ -115,12 +116,12 @@ final class Recovery {
             .mapToLong(CausalStamp::epochSeconds)
             .max()
             .orElse(0);
-    write(draft, placeholder, isMending, splices, seconds);
+    write(draft, placeholder, opening, splices, seconds);
     byte[] written = Batch.encode(draft.history().editsOf(placeholder, 0, Integer.MAX_VALUE));
     successor =
         unusedAuthor(before, user, Shards.hash(new String(written, StandardCharsets.ISO_8859_1)));
     after = new Rebase(before, withdrawal.firstSteps()).replica();
-    write(after, successor, isMending, splices, seconds);
+    write(after, successor, opening, splices, seconds);
   }
 
   Author successor() {
@@ -164,9 +165,9 @@ final class Recovery {
   }
 
   private void write(
-      Replica into, Author author, boolean isMending, List<TextSplice> splices, long seconds) {
-    if (isMending) {
-      into.apply(new Edit.Annotation(author, 0, null, false, Remakes.MENDING));
+      Replica into, Author author, String opening, List<TextSplice> splices, long seconds) {
+    if (!opening.isEmpty()) {
+      into.apply(new Edit.Annotation(author, 0, null, false, opening));
     }
     TextSplice.makeAll(into, splices, author, seconds);
     redoFields(into, author, seconds);
@@ -192,11 +193,10 @@ final class Recovery {
 
   /// The delete of a double is not made again, since that would take every form.
   private void planDelete(Edit.Delete delete) {
-    var deletion = new Id(delete.author(), delete.number());
     var characters = new ArrayList<>(Remakes.idsIn(delete.target()));
     characters.removeIf(each -> {
       List<Id> forms = formDeletes.formsHere(each);
-      return forms.size() > 1 && !formDeletes.leftNone(deletion, forms);
+      return !formDeletes.areAllByPersons(forms) && !formDeletes.leftNone(delete, forms);
     });
     for (Id character : characters) {
       // A colleague's note can call any of that colleague's words a copy.

@@ -59,6 +59,10 @@ public final class Remakes {
   /// wants.
   static final String MENDING = PREFIX + "AA==";
 
+  /// The first step of a recovery that makes copies, so that whoever has one knows that it may be
+  /// one.
+  static final String COPYING = PREFIX;
+
   /// Lost characters, in the order in which the writer's laptop had them.
   record Row(Author writer, List<IdRange> characters) {}
 

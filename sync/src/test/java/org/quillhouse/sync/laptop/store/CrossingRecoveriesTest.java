@@ -68,12 +68,22 @@ class CrossingRecoveriesTest {
       for (String letter : lettersOf(text)) {
         if (text.indexOf(letter) != text.lastIndexOf(letter) && thinned.add(letter)) {
           int at = random.nextBoolean() ? text.indexOf(letter) : text.lastIndexOf(letter);
-          // A new author, since a delete that goes on from the last does not say what it had seen.
-          era++;
           laptop.delete(new Author(USERS.get(who), 10L * era + who), at, at + 1, 0);
           return;
         }
       }
+    }
+
+    /// More people than a stamp can name type a letter each, unaware of each other.
+    List<String> crowd() {
+      var typed = new ArrayList<String>();
+      for (int typist = 0; typist < 20; typist++) {
+        var laptop = new Replica();
+        typed.add(Character.toString(0x4e00 + letters++));
+        laptop.insert(new Author("stringer" + typist, letters), 0, typed.getLast(), 0);
+        pull(cluster, laptop);
+      }
+      return typed;
     }
 
     /// Ben's and Ana's lost words come back in the other order.
@@ -203,8 +213,9 @@ class CrossingRecoveriesTest {
   }
 
   /// A laptop shows doubles from when it has caught up until it has recovered or mended.
-  @Test
-  void whoeverDeletesADoubleByHandLosesNoLetter() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whoeverDeletesADoubleByHandLosesNoLetter(boolean isBusy) {
     var failures = new ArrayList<String>();
     for (int seed = 0; seed < Integer.getInteger("crossings", 300); seed++) {
       var random = new Random(seed * 0x9e3779b97f4a7c15L);
@@ -219,6 +230,9 @@ class CrossingRecoveriesTest {
       desk.restore();
       for (int events = 40; events > 0; events--) {
         int who = random.nextInt(USERS.size());
+        if (isBusy && events % 12 == 0) {
+          expected.addAll(desk.crowd());
+        }
         switch (random.nextInt(8)) {
           case 0, 1, 2 -> desk.look(who, false);
           case 3, 4 -> desk.send(who);
@@ -323,6 +337,23 @@ class CrossingRecoveriesTest {
     cluster.delete(cleo, at, at + 1, 0);
 
     assertThat(mendedByAna(cluster)).isEqualTo("n");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDoubleStaysIfItsWriterHasHadMoreAuthorsThanAStampCanName(boolean isFirst) {
+    Replica cluster = pull(recovered("ana", lost("ana", " not")), recoveredOtherwise(" not"));
+    for (int nonce = 2; nonce < 40; nonce++) {
+      var laptop = new Replica();
+      laptop.apply(new Edit.Annotation(new Author("ana", nonce), 0, null, false, "remade "));
+      laptop.insert(new Author("ana", nonce), 0, ".", 0);
+      pull(cluster, laptop);
+    }
+    int at = isFirst ? cluster.text().indexOf(" not") : cluster.text().lastIndexOf(" not");
+
+    cluster.delete(new Author("cleo", 1), at, at + 4, 0);
+
+    assertThat(mendedByAna(cluster)).contains(" not");
   }
 
   @ParameterizedTest
