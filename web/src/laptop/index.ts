@@ -26,7 +26,7 @@ export {
 export { type Network, webSockets } from "./connection/network";
 export { Laptop, type LaptopOptions } from "./laptop";
 export type { Person } from "./presence";
-export { isRemake } from "./recovery/remakes";
+export { isRemake, Remakes } from "./recovery/remakes";
 export { parseId, spellId } from "./spelled-id";
 export { IndexedDbStorage } from "./store/indexed-db-storage";
 export type { Storage, StorySummary } from "./store/storage";

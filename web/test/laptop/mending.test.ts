@@ -396,10 +396,14 @@ test("a word that she deletes in a browser stays if its double is far", () => {
   expect(afterDeletingWithADoubleAt(500)).toContain("not ");
 });
 
-knownBug("a comment keeps its passage when that is moved", /once mended.*'' to be 'guilty'/, () => {
+test.each([
+  ["", 0, "guilty"],
+  [", and its first letter is then deleted", 1, "uilty"],
+])("a comment keeps its passage when that is moved%s", (_, deleted, words) => {
   const cluster = swapped();
-  // A passage needs only carets, which a story gets from its replica.
-  const story = cluster as unknown as Story;
+  // A passage needs only carets and annotations, which a story gets from its replica.
+  const { annotations } = cluster.history;
+  const story = Object.assign(cluster, { annotations }) as unknown as Story;
   const doc = () => Text.of([cluster.text()]);
   const passage = passageAt(story, doc(), { from: 1, to: 7 }) as Passage;
   const commented = () => {
@@ -409,6 +413,7 @@ knownBug("a comment keeps its passage when that is moved", /once mended.*'' to b
   expect(commented()).toBe("guilty");
 
   expect(mended(cluster, "ana", "ben")).toBe(" not guilty");
+  if (deleted) cluster.delete(authorOf("cleo"), 5, 5 + deleted, 0);
 
-  expect(commented(), "once mended").toBe("guilty");
+  expect(commented(), "once mended").toBe(words);
 });

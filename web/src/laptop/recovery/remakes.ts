@@ -68,8 +68,8 @@ export class Remakes {
   readonly #copies: Links = new Map();
   readonly #originals: Links = new Map();
 
-  constructor(history: History) {
-    const annotations = history.annotations.filter(isRemake);
+  constructor(story: Pick<History, "annotations">) {
+    const annotations = story.annotations.filter(isRemake);
     for (const { author } of annotations.filter(beginsMending)) this.menders.add(author);
     this.notes = annotations.flatMap(readNotes);
     for (const { writer, steps, fate, step } of this.notes) {

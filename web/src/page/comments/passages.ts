@@ -1,5 +1,13 @@
 import type { Text } from "@codemirror/state";
-import { MAX_QUOTE_LENGTH, type Passage, type Story } from "../../laptop";
+import {
+  type Annotation,
+  type Id,
+  isRemake,
+  MAX_QUOTE_LENGTH,
+  type Passage,
+  Remakes,
+  type Story,
+} from "../../laptop";
 import { placeOf } from "../character-place";
 
 export interface Range {
@@ -11,6 +19,9 @@ export interface Range {
 const SEARCH_REACH = 5_000;
 /** Shorter words could well be there by chance, so they count only at their old place. */
 const DISTINCTIVE_LENGTH = 16;
+
+/** For each story's annotations, how many have been read, and the recoveries' notes among them. */
+const notesRead = new WeakMap<readonly Annotation[], { count: number; remakes: Remakes }>();
 
 /** The passage that a range of the body is, unless it is empty. `doc` is the story's text. */
 export function passageAt(story: Story, doc: Text, range: Range): Passage | undefined {
@@ -29,11 +40,15 @@ export function quoteOf(doc: Text, { from, to }: Range): string {
  * Where a passage is now: from its first character to its last, with all that has been typed
  * between them. It is empty if the words are gone, and undefined if they have yet to arrive.
  *
- * An undo, a restore and a cut and paste all make new characters. So if the old ones are gone, the
+ * It follows words that a recovery or a mending has typed again, by their notes.
+ * An undo, a restore and a cut and paste all make new characters too. So if the old ones are gone, the
  * same words are taken in their place, provided that they are nearby and cannot be mistaken.
  */
 export function findPassage(story: Story, doc: Text, passage: Passage): Range | undefined {
   const [first, last] = [placeOf(story, passage.first), placeOf(story, passage.last)];
+  const isWhole = [first, last].every((end) => end && end.from < end.to);
+  const copied = isWhole ? undefined : findCopy(story, passage);
+  if (copied) return copied;
   if (!first || !last) return undefined;
   if (first.from < last.to) return { from: first.from, to: last.to };
 
@@ -45,4 +60,31 @@ export function findPassage(story: Story, doc: Text, passage: Passage): Range | 
   const at = nearby.indexOf(quote);
   const isUnique = at >= 0 && !nearby.includes(quote, at + 1);
   return isUnique ? { from: start + at, to: start + at + quote.length } : gone;
+}
+
+/** Between other forms of the passage's ends: those that are shown, or else two that one author typed. */
+function findCopy(story: Story, { first, last }: Passage): Range | undefined {
+  const remakes = remakesOf(story);
+  const placesOf = (end: Id) =>
+    remakes.formsOf(end).flatMap((form) => {
+      const place = placeOf(story, form);
+      return place ? { ...place, author: form.author, isShown: place.from < place.to } : [];
+    });
+  const [starts, ends] = [placesOf(first), placesOf(last)];
+  const pairs = starts.flatMap((start) =>
+    ends.filter((end) => start.from < end.to).map((end) => ({ start, end })),
+  );
+  const pair =
+    pairs.find(({ start, end }) => start.isShown && end.isShown) ??
+    pairs.find(({ start, end }) => start.author === end.author);
+  return pair && { from: pair.start.from, to: pair.end.to };
+}
+
+function remakesOf(story: Story): Remakes {
+  const { annotations } = story;
+  const read = notesRead.get(annotations);
+  const isCurrent = read && !annotations.slice(read.count).some(isRemake);
+  const remakes = isCurrent ? read.remakes : new Remakes(story);
+  notesRead.set(annotations, { count: annotations.length, remakes });
+  return remakes;
 }
