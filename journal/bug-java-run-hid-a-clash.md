@@ -22,6 +22,11 @@ give the mark, with a TypeScript stand-in for the rule, and its oracle again has
 can name 16 authors, where it named 4. An edit in a new place visits up to 512 pieces, and a delete twice that.
 Speed and size were not measured. No format changed.
 
-**Still open,** in both clients: the same, if the words are in one sentence but over 400 characters or 256
-pieces away. `clash-marks-model.test.ts` has it as an expected failure. Looking as far as a sentence can go,
-8,000 characters, would cure most of it at twenty times the search. That was not tried, for lack of time.
+## Further away in a long sentence
+
+Both clients still hid the clash if the words were in one sentence but over 400 characters or 256 pieces away.
+The review now calls a delete harmless, as one of words that the other side never had, only within that reach
+(`StampReach`). "600 characters", in `clash-marks-model.test.ts`, is its test.
+
+**Cost.** Such a sentence is also marked if the other side really never had the words. Deleted text between the two
+counts towards the distance. Having every key look 8,000 characters each way would have cost twenty times the search.

@@ -13,7 +13,7 @@ export type {
   Run,
   Section,
 } from "../text";
-export { Author, SECTIONS } from "../text";
+export { Author, MAX_PIECES_NEAR, SECTIONS } from "../text";
 export type { Clock } from "./clock";
 export {
   type CommentEvent,
@@ -25,6 +25,7 @@ export {
 } from "./comment-codec";
 export { type Network, webSockets } from "./connection/network";
 export { Laptop, type LaptopOptions } from "./laptop";
+export { REVIEW_REACH } from "./local-story";
 export type { Person } from "./presence";
 export { isRemake, Remakes } from "./recovery/remakes";
 export { parseId, spellId } from "./spelled-id";

@@ -26,4 +26,4 @@ export { TransactionAssembler } from "./history/transaction-assembler";
 export { covers, raise, type Version, versionWithin, writeVersion } from "./history/version";
 export type { AttributedText, Deed } from "./order/attributed-text";
 export type { Change, SectionChange } from "./order/text-order";
-export { type Caret, type FieldChange, Replica, type Run } from "./replica";
+export { type Caret, type FieldChange, MAX_PIECES_NEAR, Replica, type Run } from "./replica";

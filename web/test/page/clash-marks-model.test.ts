@@ -1,7 +1,6 @@
 import fc from "fast-check";
 import { expect, test } from "vitest";
 import { sentencesOf } from "../../src/page/review/sentences";
-import { knownBug } from "../known-bug";
 import { Reviewer } from "./support/reviewer";
 
 const RUNS = { numRuns: Number(process.env.RUNS ?? 1_000) };
@@ -182,8 +181,8 @@ test.each([0, 400])(
   },
 );
 
-knownBug("a run goes on 600 characters from words being deleted", /no mark/, () => {
-  expect(marksOfARunBesideADelete(400, "so ".repeat(200)), "no mark").toHaveLength(1);
+test("so is a run that goes on 600 characters from words being deleted", () => {
+  expect(marksOfARunBesideADelete(400, "so ".repeat(200))).toHaveLength(1);
 });
 
 test("a wording that was on nobody's screen when they typed is marked", () => {

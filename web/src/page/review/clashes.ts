@@ -1,6 +1,7 @@
 import type { Author, Deed } from "../../laptop";
 import { type Causality, type Effect, firstWhere, groupBy, had } from "./edit-effects";
 import type { Checker, ReviewAnnotations, UnseenReason } from "./review-annotations";
+import { StampReach } from "./stamp-reach";
 
 /**
  * A sentence that needs more comparisons than this (a few milliseconds) is marked without proof.
@@ -115,6 +116,7 @@ export class Clashes {
     const outside = new Set(effects.filter((effect) => !latest?.covers(effect)));
     if (outside.size === 0) return;
     const lists = groupBy(effects, ({ author }) => author);
+    const reach = new StampReach(effects);
     let comparisons = 0;
     for (const one of effects.toReversed()) {
       const clashes = this.#claimedBy(one, lists);
@@ -124,7 +126,8 @@ export class Clashes {
       }
       const checkers = clashes.length > 0 ? checkersOf(one) : [];
       for (const clash of clashes) {
-        const isHarm = clash.reason !== "concurrent" || !isHarmless(this.#story, one, clash.other);
+        const isHarm =
+          clash.reason !== "concurrent" || !isHarmless(this.#story, reach, one, clash.other);
         if (isHarm && !checkers.some((checker) => checker.covers(clash.other))) yield clash;
       }
       comparisons += clashes.length + checkers.length;
@@ -181,13 +184,13 @@ function inOrder(a: Deed, b: Deed): number {
 
 /**
  * Whether two concurrent effects cannot make a new wording: both deleted the same text, or one
- * deleted text that the other's author had never seen.
+ * deleted text that the other's author had never seen. Stamps can tell that only of nearby text.
  */
-function isHarmless(story: Causality, a: Effect, b: Effect): boolean {
+function isHarmless(story: Causality, reach: StampReach, a: Effect, b: Effect): boolean {
   const alsoCut = ({ stretch }: Effect, { author }: Effect) =>
     stretch.deleted.some((deed) => deed.author === author);
   const neverHad = (cut: Effect, by: Effect) =>
-    cut.kind === "deleted" && story.concurrent(cut.stretch.typed, by);
+    cut.kind === "deleted" && story.concurrent(cut.stretch.typed, by) && reach.spans(cut, by);
   const bothCut = a.kind === "deleted" && b.kind === "deleted";
   return (bothCut && (alsoCut(a, b) || alsoCut(b, a))) || neverHad(a, b) || neverHad(b, a);
 }
