@@ -19,8 +19,16 @@ once. It checks the refusal and the option, and does not stage the lost edit.
 A placement does not say whether its move was finished, so the command also asks for a former home
 that handed everything over long ago, if its successor has lost its disk.
 
-**What is left.** The check is the command's. If the former home falls silent after the homes have
-been told to recover, and before they have copied from it, they still go on after a second.
-`RecoverDuringMoveTest.aFormerHomeThatFallsSilentAfterTheHomesAreToldIsWaitedFor` is expected to fail: a read
-lacks the saved edit. The former home must have been away until just before the command. Once it had been
-back for a second, a home had copied the edit anyway.
+## It fell silent during the command
+
+**How it showed.** By reading, and then staged. The check was the command's alone. If the former home fell
+silent after the homes had been told to recover, they went on after a second, and a read lacked the saved edit.
+
+**Fix.** The command names the former homes to each home, and that waits for them however long they are
+silent. Only another command with `--without`, or retiring the node, ends the wait.
+
+**Test.** `RecoverDuringMoveTest.aFormerHomeThatFallsSilentAfterTheHomesAreToldIsWaitedFor`.
+
+**Cost.** Availability, as above. The body of `/api/cluster/recover` has changed.
+
+The same mistake lost edits [after two moves](bug-recover-forgot-the-home-before-last.md).

@@ -19,7 +19,8 @@ The README's known issues say which are still open.
 - [A snapshot took a rival from a former home, and saved steps were dropped](bug-a-snapshot-took-a-rival-from-a-former-home.md)
 - [A story whose log needed over 5/8 of the heap did not load](bug-large-log-never-loaded.md) (open for small heaps)
 - [`cluster recover` ignored the former home, and saved a second content](bug-recover-ignored-the-former-home.md)
-- [`cluster recover` went on without a former home that was switched off](bug-recover-went-on-without-a-former-home.md) (open if it falls silent during the command)
+- [`cluster recover` went on without a former home that was switched off](bug-recover-went-on-without-a-former-home.md)
+- [`cluster recover` forgot the home before last](bug-recover-forgot-the-home-before-last.md)
 - [Two complete copies needed an operator when a newcomer and a home were lost](bug-two-copies-need-an-operator.md)
 - [A node that rejoined with a quarantine needed an operator after one lost disk](bug-rejoining-with-a-quarantine-stalls.md)
 - [Open: a cloned laptop in dispute saves nothing while a home is down](bug-clone-waits-for-the-third-home.md)

@@ -307,3 +307,9 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | Change | Verdict |
 | --- | --- |
 | `CrossingRecoveriesTest.whoeverDeletesADoubleByHandLosesNoLetter` no longer takes a new author for each such delete, and also runs in a crowd ([why](bug-deleting-a-double-lost-the-word.md)). | Stricter, says its author: the new author only spared the code a case. No second reader yet. |
+
+## The cluster's open bugs
+
+| Change | Verdict |
+| --- | --- |
+| `RecoverDuringMoveTest.aFormerHomeThatIsDeadDoesNotHoldUpTheRebuilding` is now `…HoldsUpTheRebuildingOnlyUntilItIsGivenUp`. It demanded [the bug](bug-recover-went-on-without-a-former-home.md). It now demands a wait, and then the same rebuilding once the operator gives the node up. | Not yet read by a second person. |

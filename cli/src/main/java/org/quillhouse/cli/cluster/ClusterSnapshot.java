@@ -2,12 +2,13 @@ package org.quillhouse.cli.cluster;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Optional;
 import org.quillhouse.node.membership.MembershipReport;
 import org.quillhouse.node.membership.Roster;
-import org.quillhouse.node.membership.Roster.Standing;
+import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.cluster.FormerHomes;
 import org.quillhouse.sync.node.cluster.ShardStatus;
 
 /// The cluster at one moment, put together from the nodes that answered, of which there is at least
@@ -64,17 +65,14 @@ record ClusterSnapshot(Map<String, MembershipReport> reports) {
         .toList();
   }
 
-  /// The former homes of these shards that do not answer, and may have the only copy of a saved
-  /// edit. That is ruled out if the home that took the slot is complete. A retired node is gone for
-  /// good, but one that is still retiring has not handed everything over.
-  List<String> silentFormerHomes(List<Placement> placements) {
-    return placements.stream()
-        .filter(it -> it.replaced() != null && !isComplete(it.newest().name(), it))
-        .map(it -> Objects.requireNonNull(it.replaced()))
-        .distinct()
-        .filter(node -> !answers(node) && !roster().is(node, Standing.RETIRED))
-        .sorted()
-        .toList();
+  /// The other nodes that may have some of this shard. A retired node is gone for good, but one
+  /// that is still retiring has not handed everything over.
+  List<String> formerHomes(Placement placement) {
+    return FormerHomes.of(
+        placement,
+        roster().members().stream().map(Member::name).toList(),
+        node ->
+            Optional.ofNullable(reports.get(node)).map(it -> it.shards().get(placement.shard())));
   }
 
   /// Why these shards may be stuck, as a suffix for a progress line. Empty if no reason is known.

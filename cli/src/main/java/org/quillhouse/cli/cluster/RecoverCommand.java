@@ -1,12 +1,17 @@
 package org.quillhouse.cli.cluster;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.cli.common.Plurals;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.membership.ClusterRoutes;
 import org.quillhouse.sync.Placement;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -23,7 +28,7 @@ import picocli.CommandLine.Spec;
           + " A copied data folder counts as lost until it has caught up.",
       "An edit that only those two disks held is lost, unless its laptop sends it again."
           + " All three homes must be running, so first start the lost ones with empty disks."
-          + " So must the node that a shard last left, which may have the only copy of an edit."
+          + " So must any node that a shard may have left, since that may have the only copy of an edit."
     })
 final class RecoverCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
@@ -54,6 +59,10 @@ final class RecoverCommand implements Callable<Integer> {
           "Goes on without these former homes, which are gone for good. An edit that only they"
               + " still held is lost.")
   List<String> givenUp = List.of();
+
+  /// For each stranded shard, the other nodes that its homes must copy. It is settled at the start,
+  /// so that one which falls silent later is waited for.
+  private final Map<Integer, List<String>> formerHomes = new HashMap<>();
 
   @Override
   public Integer call() throws InterruptedException {
@@ -91,6 +100,11 @@ final class RecoverCommand implements Callable<Integer> {
       }
       List<Placement> stranded =
           first.placements().stream().filter(it -> first.partialHomes(it).size() > 1).toList();
+      for (Placement placement : stranded) {
+        formerHomes.put(
+            placement.shard(),
+            first.formerHomes(placement).stream().filter(it -> !givenUp.contains(it)).toList());
+      }
       // A node that is only switched off still has its disk, so nothing is decided without it.
       List<Placement> lost =
           stranded.stream().filter(it -> silentSources(first, List.of(it)).isEmpty()).toList();
@@ -119,10 +133,19 @@ final class RecoverCommand implements Callable<Integer> {
         .toList();
   }
 
+  /// A shard needs none if its newest home is complete, since that has all that they had saved.
   private List<String> awaitedFormerHomes(ClusterSnapshot snapshot, List<Placement> placements) {
-    return snapshot.silentFormerHomes(placements).stream()
-        .filter(node -> !givenUp.contains(node))
+    return placements.stream()
+        .filter(it -> !snapshot.isComplete(it.newest().name(), it))
+        .flatMap(it -> formerHomesOf(it.shard()).stream())
+        .filter(node -> !snapshot.answers(node))
+        .distinct()
+        .sorted()
         .toList();
+  }
+
+  private List<String> formerHomesOf(int shard) {
+    return formerHomes.getOrDefault(shard, List.of());
   }
 
   private String whatToStart(ClusterSnapshot snapshot, List<Placement> stranded) {
@@ -134,7 +157,7 @@ final class RecoverCommand implements Callable<Integer> {
     List<String> former = awaitedFormerHomes(snapshot, stranded);
     if (!former.isEmpty()) {
       parts.add(
-          "the former home %s, which may have the only copy of saved edits; if that disk is gone for good, add --without %s"
+          "the possible former home %s, which may have the only copy of saved edits; if that disk is gone for good, add --without %s"
               .formatted(String.join(" and ", former), String.join(" ", former)));
     }
     return String.join(", and ", parts);
@@ -153,15 +176,17 @@ final class RecoverCommand implements Callable<Integer> {
       if (left.isEmpty()) {
         return;
       }
-      List<Placement> ready =
-          left.stream().filter(it -> awaitedFormerHomes(snapshot, List.of(it)).isEmpty()).toList();
       // Sent again in each round, since a node that restarts forgets the request.
       for (String node : snapshot.reports().keySet()) {
         nodes.recover(
             node,
-            ready.stream()
+            left.stream()
                 .filter(it -> snapshot.partialHomes(it).contains(node))
                 .map(Placement::shard)
+                .collect(groupingBy(this::formerHomesOf))
+                .entrySet()
+                .stream()
+                .map(group -> new ClusterRoutes.Recovery(group.getValue(), group.getKey()))
                 .toList());
       }
       List<String> silent = silentSources(snapshot, left);

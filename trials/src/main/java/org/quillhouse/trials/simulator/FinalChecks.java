@@ -312,7 +312,9 @@ final class FinalChecks {
     for (SimServer server : cluster.servers()) {
       server
           .node()
-          .ifPresent(node -> IntStream.range(0, cluster.shards.count()).forEach(node::recover));
+          .ifPresent(node ->
+              IntStream.range(0, cluster.shards.count())
+                  .forEach(shard -> node.recover(shard, List.of())));
     }
     shardsSettle();
     Violation.unless(

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.cluster.FormerHomes;
 import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.NodeMetadata;
@@ -211,8 +212,15 @@ final class Operator {
     placements.stream().flatMap(this::homesOf).forEach(SimServer::reinstallIfGone);
     world.time.runFor(REINSTALL_MICROS);
     for (Placement placement : placements) {
+      // The operator gives up those that do not answer, since every fault is healed.
+      List<String> formerHomes =
+          FormerHomes.of(
+              placement,
+              cluster.servers().stream().filter(views::containsKey).map(SimServer::name).toList(),
+              name -> statusOf(cluster.server(name), placement.shard()));
       homesOf(placement)
-          .forEach(home -> home.node().ifPresent(node -> node.recover(placement.shard())));
+          .forEach(
+              home -> home.node().ifPresent(node -> node.recover(placement.shard(), formerHomes)));
     }
   }
 

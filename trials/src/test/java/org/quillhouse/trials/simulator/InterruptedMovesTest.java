@@ -212,7 +212,7 @@ class InterruptedMovesTest {
           scene.pass(5_000);
           assertThat(scene.read(scene.c)).isEqualTo(ScriptedCluster.NOT_NOW);
 
-          List.of(scene.a, successor).forEach(home -> nodeOf(home).recover(SHARD));
+          scene.recover(List.of(scene.a, successor));
           assertThat(scene.awaitInSync(successor, 5_000)).isTrue();
           assertThat(scene.read(scene.c)).isEqualTo("not guilty");
           return true;

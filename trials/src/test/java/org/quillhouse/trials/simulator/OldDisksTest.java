@@ -107,7 +107,7 @@ class OldDisksTest {
     scene.pass(5_000);
     assertThat(scene.read(b)).isEqualTo(NOT_NOW);
 
-    List.of(a, c).forEach(home -> nodeOf(home).recover(SHARD));
+    List.of(a, c).forEach(home -> nodeOf(home).recover(SHARD, List.of()));
     assertThat(scene.awaitInSync(a, 5_000)).isTrue();
     assertThat(scene.awaitInSync(c, 5_000)).isTrue();
   }

@@ -75,7 +75,7 @@ class RareMovesTest {
       for (String home : cluster.placementOf(STORY).names()) {
         Node node = cluster.server(home).node().orElseThrow();
         if (!node.shards().get(SHARD).fit() || node.shards().get(SHARD).copied()) {
-          node.recover(SHARD);
+          node.recover(SHARD, List.of());
           time.runFor(10 * EventQueue.MILLI);
         }
       }

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.protocol.NewcomerStage;
 import org.quillhouse.text.edit.Author;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.actors.HostileClient;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
@@ -49,19 +48,20 @@ class RecoverDuringMoveTest {
   }
 
   @Test
-  void aFormerHomeThatIsDeadDoesNotHoldUpTheRebuilding() {
+  void aFormerHomeThatIsDeadHoldsUpTheRebuildingOnlyUntilItIsGivenUp() {
     loseTwoDisks();
     c.crash(true);
     scene.pass(2_000);
-
     recover();
+    assertThat(scene.awaitInSync(b, 5_000)).isFalse();
+
+    recover(c);
 
     assertThat(scene.awaitInSync(b, 5_000)).isTrue();
   }
 
   /// `c` is back just in time to answer the command, and is cut off before anybody has copied it.
   @Test
-  @KnownBug("lacks what was saved before")
   void aFormerHomeThatFallsSilentAfterTheHomesAreToldIsWaitedFor() {
     loseTwoDisks(List.of(c));
     scene.partition();
@@ -114,7 +114,7 @@ class RecoverDuringMoveTest {
     assertThat(scene.read(a)).isEqualTo(NOT_NOW);
   }
 
-  private void recover() {
-    List.of(a, b, d).forEach(home -> nodeOf(home).recover(ScriptedWorld.SHARDS.of(STORY)));
+  private void recover(SimServer... givenUp) {
+    scene.recover(List.of(a, b, d), givenUp);
   }
 }

@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.node.cluster.FormerHomes;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.NodeMetadata;
 import org.quillhouse.sync.protocol.NewcomerStage;
@@ -182,6 +183,20 @@ final class ScriptedCluster {
   Placement granted() {
     return requireNonNull(
         world.cluster.placementStore.entries().get(ScriptedWorld.SHARDS.of(STORY)));
+  }
+
+  /// Tells `homes` to rebuild the story's shard, as `cluster recover --without` does.
+  void recover(List<SimServer> homes, SimServer... givenUp) {
+    int shard = ScriptedWorld.SHARDS.of(STORY);
+    List<String> formerHomes =
+        FormerHomes.of(
+            world.cluster.placementOf(STORY),
+            world.cluster.servers().stream()
+                .filter(it -> !List.of(givenUp).contains(it))
+                .map(SimServer::name)
+                .toList(),
+            name -> world.cluster.server(name).node().map(it -> it.shards().get(shard)));
+    homes.forEach(home -> nodeOf(home).recover(shard, formerHomes));
   }
 
   /// Starts a laptop that can reach only `home`. All that are started so have the same author.

@@ -140,7 +140,7 @@ class UnreadableStoryTest {
     for (int round = 0; round < 3; round++) {
       for (SimServer home : List.of(b, c)) {
         if (!nodeOf(home).shards().get(SHARD).fit()) {
-          nodeOf(home).recover(SHARD);
+          nodeOf(home).recover(SHARD, List.of());
         }
       }
       scene.pass(1_000);

@@ -22,7 +22,8 @@ enum ReplicaState {
   /// that it had when it left. So the successor is a source even if that never finished copying.
   RETURNING,
 
-  /// Partial, and an operator has said that whatever the other two homes have is all there is.
+  /// Partial, and an operator has said that whatever the other two homes and the former ones have
+  /// is all there is.
   RECOVERING,
 
   /// It was complete at some unknown time, since the data folder is a copy (R16). It must catch up

@@ -190,7 +190,7 @@ class ShardTest {
     node.pass(60_000);
     assertThat(node.shard().state()).isEqualTo(ReplicaState.PARTIAL);
 
-    node.shard().recover();
+    node.shard().recover(List.of());
     node.pass(100);
 
     assertThat(node.shard().state()).isEqualTo(ReplicaState.IN_SYNC);
