@@ -116,7 +116,7 @@ The README's known issues say which are still open.
 ## The editor
 
 - [A Firefox test clicked a button as it moved](bug-firefox-test-missed-a-moving-button.md)
-- [A script's replacement of a fresh headline is sometimes refused](bug-a-scripts-fill-was-refused.md) (open)
+- [A script's replacement of a fresh headline was refused, or replaced the wrong words](bug-a-scripts-fill-was-refused.md)
 - [The test of two rival contents expected a winner](bug-race-test-expected-a-winner.md)
 - [Typing over a selection deleted a colleague's words](bug-selection-took-a-colleagues-words.md)
 - [Dragging a passage deleted what a colleague typed in it](bug-drag-dropped-a-colleagues-words.md)

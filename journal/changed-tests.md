@@ -313,3 +313,4 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | Change | Verdict |
 | --- | --- |
 | `RecoverDuringMoveTest.aFormerHomeThatIsDeadDoesNotHoldUpTheRebuilding` is now `…HoldsUpTheRebuildingOnlyUntilItIsGivenUp`. It demanded [the bug](bug-recover-went-on-without-a-former-home.md). It now demands a wait, and then the same rebuilding once the operator gives the node up. | Not yet read by a second person. |
+| That bug is fixed, and both cases use `fill` again. | Exactly as they were before that change. |

@@ -342,6 +342,121 @@ describe("words that arrive just before a selection are chosen", () => {
   });
 });
 
+describe("a selection that the browser has yet to report", () => {
+  /** Selects in the page. Its `selectionchange` never comes, as if it waited behind other tasks. */
+  async function selectUnreported(box: Locator, from?: number, to?: number): Promise<void> {
+    await box.evaluate(
+      (box, [from, to]) => {
+        const { view } = (box as unknown as { cmTile: { view: EditorView } }).cmTile;
+        const hide = (event: Event) => event.isTrusted && event.stopImmediatePropagation();
+        addEventListener("selectionchange", hide, true);
+        // CodeMirror would also find it when it next measures the page.
+        Object.assign(view, { measure() {} });
+        const start = view.domAtPos(from ?? 0);
+        const end = view.domAtPos(to ?? view.state.doc.length);
+        getSelection()?.setBaseAndExtent(start.node, start.offset, end.node, end.offset);
+      },
+      [from, to],
+    );
+  }
+
+  function pasteHtml({ editor }: Tab, html: string): Promise<void> {
+    return editor.evaluate((editor, html) => {
+      const clipboardData = new DataTransfer();
+      clipboardData.setData("text/html", html);
+      editor.dispatchEvent(new ClipboardEvent("paste", { clipboardData, cancelable: true }));
+    }, html);
+  }
+
+  /** Ana has a caret in "Dead: 12", and for her no time passes after Ben has added a 5. */
+  async function justAfterAFive() {
+    const [ana, ben] = await twoWith("Dead: 12");
+    await ana.press("ControlOrMeta+Home");
+    await ana.page.evaluate(() => {
+      const now = performance.now();
+      performance.now = () => now;
+    });
+    await ben.type("5");
+    await ana.shows("Dead: 125");
+    return [ana, ben] as const;
+  }
+
+  test("is replaced if it is the whole text, as by Playwright's fill", async () => {
+    const [ana, ben] = await justAfterAFive();
+    await selectUnreported(ana.editor);
+
+    await ana.page.keyboard.insertText("None hurt");
+
+    await agreeOn("None hurt", ana, ben);
+  });
+
+  test("chooses no fresh letter otherwise, since a keyboard's correction looks the same", async () => {
+    const [ana, ben] = await justAfterAFive();
+    await selectUnreported(ana.editor, 6, 9);
+
+    await ana.page.keyboard.insertText("twelve");
+
+    await ana.page.getByText(REFUSED).waitFor();
+    await ana.page.keyboard.insertText("!");
+    await agreeOn("!Dead: 125", ana, ben);
+  });
+
+  test("leaves the caret after a correction by Android's keyboard", async () => {
+    const [ana, ben] = await twoWith("He is gilty", ANDROID);
+    await ana.press("ControlOrMeta+End");
+    await selectUnreported(ana.editor, 6, 11);
+
+    for (const text of ["guilty", "."]) await ana.page.keyboard.insertText(text);
+
+    await agreeOn("He is guilty.", ana, ben);
+  });
+
+  test.each<[string, (ana: Tab) => Promise<unknown>, string]>([
+    ["text without a key", (ana) => ana.page.keyboard.insertText("fraud"), "fraud"],
+    ["a paste of HTML", (ana) => pasteHtml(ana, "<b>fraud</b>"), "fraud"],
+  ])("is what %s replaces, and the one before it stays", async (_, act, typed) => {
+    const [ana, ben] = await twoWith(VERDICT);
+    await ana.select("guilty");
+    await selectUnreported(ana.editor, VERDICT.indexOf("murder"), VERDICT.length - 1);
+
+    await act(ana);
+
+    await agreeOn(VERDICT.replace("murder", typed), ana, ben);
+  });
+
+  test.each<[string, (ana: Tab, ben: Tab) => Promise<unknown>, string]>([
+    [
+      "a colleague's key",
+      async (ana, ben) => {
+        await ben.type("!");
+        await ana.shows(`${VERDICT}!`);
+      },
+      "!",
+    ],
+    [
+      "a redraw for a colleague's selection",
+      async (ana, ben) => {
+        await ben.select("jury");
+        await ana.editor.evaluate(async (editor) => {
+          const { view } = (editor as unknown as { cmTile: { view: EditorView } }).cmTile;
+          const { state } = view;
+          while (view.state === state) await new Promise((wake) => setTimeout(wake, 20));
+        });
+      },
+      "",
+    ],
+  ])("outlasts %s", async (_, disturb, added) => {
+    const [ana, ben] = await twoWith(VERDICT);
+    await ana.select("guilty");
+    await selectUnreported(ana.editor, VERDICT.indexOf("murder"), VERDICT.length - 1);
+    await disturb(ana, ben);
+
+    await ana.type("fraud");
+
+    await agreeOn(VERDICT.replace("murder", "fraud") + added, ana, ben);
+  });
+});
+
 test("Backspace does not take a letter that arrives just before the caret is placed", async () => {
   const [ana, ben] = await twoWith("Dead: 12");
   await ana.press("ControlOrMeta+Home");

@@ -121,8 +121,7 @@ test("the body is the first CodeMirror view, and a script's positions and events
 
   await java.call("field", { story, name: "headline", value: "From a script" });
   await ana.shows("From a script", ana.headline);
-  await ana.headline.press("ControlOrMeta+a");
-  await ana.type("From the page");
+  await ana.headline.fill("From the page");
   await ana.editor.fill("Body");
 
   await expect.poll(() => java.call("text", { story })).toMatchObject({ text: "Body", length: 4 });

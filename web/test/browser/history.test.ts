@@ -52,8 +52,7 @@ test("restoring a version gives exactly its text and headline, and struck-out wo
   await ana.type("DRAFT ");
   await ana.press("ControlOrMeta+End");
   await ana.type("\nMy last line");
-  await ana.headline.press("ControlOrMeta+a");
-  await ana.type("Dozens dead");
+  await ana.headline.fill("Dozens dead");
   const now = await ana.text();
 
   await ana.button("History").click();

@@ -1,5 +1,6 @@
 import { StateEffect, StateField } from "@codemirror/state";
 import { Decoration, type DecorationSet, EditorView } from "@codemirror/view";
+import { redraw } from "../editor/unreported-selection";
 import { highlights } from "../review/highlights";
 import type { Range } from "./passages";
 
@@ -26,7 +27,7 @@ export function highlightComments(view: EditorView, all: Range[], current: Range
     true,
   );
   if (spelled(wanted) !== spelled(view.state.field(commentHighlights)))
-    view.dispatch({ effects: replace.of(wanted) });
+    redraw(view, { effects: replace.of(wanted) });
 }
 
 /** For comparing two sets. `RangeSet.eq` overlooks marks. */

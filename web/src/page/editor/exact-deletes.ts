@@ -2,6 +2,7 @@ import {
   Annotation,
   EditorState,
   type Extension,
+  Prec,
   Text,
   Transaction,
   type TransactionSpec,
@@ -12,6 +13,7 @@ import { RecentArrivals } from "../recent-arrivals";
 import { READING_MILLIS } from "../review/reading-delay";
 import { CaretSurroundings } from "./caret-surroundings";
 import { beforeEdit } from "./story-binding";
+import { readFinalSelection } from "./unreported-selection";
 
 interface Range {
   readonly from: number;
@@ -158,6 +160,23 @@ export function exactDeletes(
     return { changes: safe, userEvent: "input.replace.all" };
   };
 
+  /**
+   * Text can come without a key, together with the selection that it replaces. A keyboard may have
+   * made that to correct a word, so it shows no more of what the user has read than a correction does.
+   */
+  const refusesText = ({ inputType, cancelable }: InputEvent, view: EditorView): boolean => {
+    if (inputType !== "insertText" || !cancelable || view.compositionStarted) return false;
+    const [before, readBefore] = [view.state.selection, readMillis];
+    if (!readFinalSelection(view)) return false;
+    readMillis = readBefore;
+    const { main } = view.state.selection;
+    if (main.empty || isSelectionNamed || !hasChanged(story, main, firstTooRecent)) return false;
+    onRefused(CHANGED);
+    // The next key must not replace those words either.
+    view.dispatch({ selection: { anchor: before.main.head }, userEvent: "delete.selection" });
+    return true;
+  };
+
   return [
     EditorState.transactionFilter.of(filter),
     beforeEdit.of(({ startState, changes }) => {
@@ -182,6 +201,7 @@ export function exactDeletes(
           view.dispatch({ selection: { anchor: state.selection.main.head }, userEvent: "select" });
       }
     }),
+    Prec.highest(EditorView.domEventHandlers({ beforeinput: refusesText })),
     EditorView.domEventObservers({
       // An input method replaces the selection in the DOM, and would lose its place if words came back.
       compositionstart(_, view) {

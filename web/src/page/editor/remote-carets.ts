@@ -10,6 +10,7 @@ import type { AttributedText, Caret, Deed, Person, Story } from "../../laptop";
 import { element } from "../element";
 import { throttle } from "../throttle";
 import { inColourOf } from "../user-colours";
+import { redraw } from "./unreported-selection";
 
 /** More carets than this would hide the text, so only the most recently moved are drawn. */
 const MAX_DRAWN = 24;
@@ -31,7 +32,7 @@ export function remoteCarets(story: Story): Extension {
     const refresh = throttle(REFRESH_MILLIS, () => {
       const before = onScreen;
       onScreen = peopleOnScreen(story, view);
-      if (before.length + onScreen.length > 0) view.dispatch({ effects: refreshed.of(null) });
+      if (before.length + onScreen.length > 0) redraw(view, { effects: refreshed.of(null) });
     });
     story.onPeople(refresh);
     // A name label must fade after 4 s even if nothing else happens.

@@ -17,6 +17,7 @@ import {
   type TransactionSpec,
 } from "@codemirror/state";
 import { keymap, ViewPlugin } from "@codemirror/view";
+import { redraw } from "./unreported-selection";
 
 /** About half a minute of the busiest story. */
 const CHANGES_BETWEEN_DIVIDERS = 20_000;
@@ -73,7 +74,7 @@ export const myHistory: Extension = [
   ViewPlugin.define((view) => {
     setInterval(() => {
       const due = dividerIfDue(view.state);
-      if (due) view.dispatch(due);
+      if (due) redraw(view, due);
     }, 1_000);
     return {};
   }),

@@ -1,6 +1,7 @@
 import { EditorView } from "@codemirror/view";
 import { SECTIONS, type Story } from "../../laptop";
 import { SCROLL_MARGINS, type SectionViews } from "../editor/editor";
+import { redraw } from "../editor/unreported-selection";
 import type { Notices } from "../notices";
 import { throttle } from "../throttle";
 
@@ -53,7 +54,7 @@ export class Following {
       actions: { "Stop following": () => this.#stop() },
     });
     if (caret && !this.#isOnScreen(caret)) {
-      caret.view.dispatch({ effects: EditorView.scrollIntoView(caret.position, { y: "center" }) });
+      redraw(caret.view, { effects: EditorView.scrollIntoView(caret.position, { y: "center" }) });
     }
   }
 

@@ -1,0 +1,56 @@
+import { type Extension, Prec, type TransactionSpec } from "@codemirror/state";
+import { EditorView, ViewPlugin } from "@codemirror/view";
+import type { Story } from "../../laptop";
+
+/**
+ * Has CodeMirror take the browser's selection now, and returns whether that was news.
+ *
+ * A browser reports a selection made by a finger, a menu or a script in a task of its own, which
+ * other work can overtake. Until then CodeMirror has the selection before it, so an edit would
+ * replace the wrong words, and a redraw would put that one back. Only a key makes it look for itself.
+ */
+export function readSelection(view: EditorView): boolean {
+  if (view.root.activeElement !== view.contentDOM) return false;
+  const { selection } = view.state;
+  document.dispatchEvent(new Event("selectionchange"));
+  return !view.state.selection.eq(selection);
+}
+
+/** Not CodeMirror's public interface. `exact-deletes.test.ts` fails if it is renamed. */
+interface AndroidInput {
+  readonly inputState: { endAndroidSelection(): void };
+}
+
+/**
+ * The same, just before an edit. On Android, CodeMirror leaves the browser's caret alone for a second
+ * after a selection has grown, since a finger may be dragging it. The edit would then lose the caret.
+ */
+export function readFinalSelection(view: EditorView): boolean {
+  const isNews = readSelection(view);
+  (view as unknown as AndroidInput).inputState.endAndroidSelection();
+  return isNews;
+}
+
+/** Dispatches what the user did not ask for, such as new highlights, and keeps their selection. */
+export function redraw(view: EditorView, spec: TransactionSpec = {}): void {
+  readSelection(view);
+  view.dispatch(spec);
+}
+
+/** Reads the selection before colleagues' edits and the clipboard. `exactDeletes` does for typing. */
+export function keepSelectionCurrent(story: Story): Extension {
+  const read = (_: Event, view: EditorView) => void readFinalSelection(view);
+  return [
+    ViewPlugin.define((view) => ({ destroy: story.beforeArrival(() => readSelection(view)) })),
+    Prec.highest(
+      EditorView.domEventObservers({
+        cut: read,
+        copy: read,
+        paste: read,
+        // An input method replaces the selection, so CodeMirror may delete the one that it knows.
+        compositionstart: (_, view) =>
+          void (view.state.selection.main.empty || readFinalSelection(view)),
+      }),
+    ),
+  ];
+}
