@@ -17,9 +17,21 @@ independent check no longer waits for the token to reach the disk before it kill
 yields to the later change. And a sign-out that missed IndexedDB left the old token there for good. The next
 page now writes it again. Both tests in `token.test.ts` failed first.
 
-**Cost.** One more database, `quillhouse.sign-in`, one read of it for each page, and one fsync for each
-sign-in or sign-out (not measured). If IndexedDB fails, or takes over 2 s, the page goes on with local
-storage alone, and a crash can then still undo the change.
+**A failing or slow IndexedDB.** A write that failed, or took 2 s, was given up, and the page showed the sign-out
+as finished. A page that started also used the token in local storage if the read took 2 s. Now:
 
-**Still open.** That last case. "if IndexedDB fails" and "if IndexedDB is slow", in `token.test.ts`, are expected
-to fail. They use fake storage, and stage the crash by putting back what local storage had before the sign-out.
+- The write is tried again at once, and then until it works, also by later pages. It never replaces a later change.
+- After two attempts every tab is signed out all the same, but the page says "Still signing out", and why,
+  until the write is done. No page can do more with a disk that takes no writes.
+- A page that has a token waits up to 15 s for the read, and tries it twice.
+
+The two tests of `token.test.ts` that were expected to fail now pass, and it has three more. They use fake storage, and
+stage the crash by putting back what local storage had before. `sign-out.test.ts` checks the page's words.
+
+**Cost.** One more database, `quillhouse.sign-in`, one read of it for each page, and one fsync for each
+sign-in or sign-out (not measured). If IndexedDB hangs, a sign-in or sign-out takes 4 s, and a signed-in page
+starts after 17 s. Both took 2 s. A browser that has no IndexedDB at all says "Still signing out" above the form
+until the next sign-in.
+
+**Still open.** If IndexedDB cannot be read after the crash, the page trusts local storage. Otherwise a reporter whose
+storage has failed would be signed out by every new page. "if IndexedDB cannot be read afterwards" is expected to fail.

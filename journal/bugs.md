@@ -148,7 +148,7 @@ The README's known issues say which are still open.
 - [The top bar's buttons moved under the pointer](bug-top-bar-buttons-moved.md)
 - [Notices said that edits were on the laptop when its storage had failed](bug-notices-said-edits-were-on-the-laptop.md)
 - [A colleague's selection was drawn twice](bug-selection-drawn-twice.md)
-- [A crash of the browser undid a sign-out, or a sign-in](bug-a-crash-undid-a-sign-out.md) (open if IndexedDB fails)
+- [A crash of the browser undid a sign-out, or a sign-in](bug-a-crash-undid-a-sign-out.md) (open if IndexedDB cannot be read afterwards)
 - [The browser benchmark could wait for ever, and say nothing](bug-browser-benchmark-could-wait-for-ever.md) (the cause is open)
 
 ## The client libraries

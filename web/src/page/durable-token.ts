@@ -19,8 +19,15 @@ export function readTokenChange(): Promise<TokenChange | undefined> {
   return transact("readonly", (store) => store.get(KEY));
 }
 
+/** Leaves a later change alone, since a write that was held up can come at any time. */
 export async function writeTokenChange(change: TokenChange): Promise<void> {
-  await transact("readwrite", (store) => store.put(change, KEY));
+  await transact("readwrite", (store) => {
+    const last: IDBRequest<TokenChange | undefined> = store.get(KEY);
+    last.onsuccess = () => {
+      if ((last.result?.serial ?? 0) <= change.serial) store.put(change, KEY);
+    };
+    return last;
+  });
 }
 
 async function transact<T>(

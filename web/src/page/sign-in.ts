@@ -1,10 +1,19 @@
 import { button, type Child, element } from "./element";
 import { providerName, signInHere, signInInAnotherWindow } from "./oidc-provider";
 import { isAccepted } from "./sign-in-link";
-import { keepToken, onNewToken, tokenIn } from "./token";
+import {
+  currentToken,
+  isTokenDurable,
+  keepToken,
+  onNewToken,
+  onTokenDurable,
+  tokenIn,
+} from "./token";
 import { topBar } from "./top-bar";
 
 const COMPLAINT_MILLIS = 3_000;
+const SIGN_OUT_UNFINISHED =
+  "This browser has not yet stored the sign-out, so a crash could undo it. Wait, or quit the browser before you leave.";
 
 function signInForm(...otherButtons: Child[]): HTMLElement {
   const input = element("input", { required: "", autocomplete: "off", spellcheck: "false" });
@@ -50,12 +59,23 @@ function withProvider(form: HTMLElement, signIn: () => void): HTMLElement {
 export function askToSignIn(heading = "Sign in to the desk"): Promise<string> {
   return new Promise((resolve) => {
     onNewToken(resolve);
+    const title = element("h1", {}, heading);
+    const warning = element("p", { role: "alert" }, SIGN_OUT_UNFINISHED);
+    const refresh = () => {
+      // Somebody who saw the usual page would walk away from a shared computer.
+      const isUnfinished = currentToken() === undefined && !isTokenDurable();
+      title.textContent = isUnfinished ? "Still signing out" : heading;
+      warning.hidden = !isUnfinished;
+    };
+    onTokenDurable(refresh);
+    refresh();
     document.body.replaceChildren(
       topBar(),
       element(
         "main",
         { class: "message" },
-        element("h1", {}, heading),
+        title,
+        warning,
         withProvider(
           element(
             "div",

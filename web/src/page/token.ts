@@ -5,10 +5,16 @@ import { onRememberedElsewhere, recall, remember } from "./preferences";
 
 /** A storage that hangs must not keep anybody from signing in or out. */
 const STORAGE_MILLIS = 2_000;
+/** A token in local storage may have been signed out since, so IndexedDB gets longer to say so. */
+const READ_MILLIS = 15_000;
+const MAX_RETRY_MILLIS = 60_000;
 
 const listeners = new Listeners();
 /** Kept here too, for a browser whose storage does not work. */
 let token = recall("token");
+/** The latest change that this page knows to be on disk. */
+let durableSerial = 0;
+const durableListeners = new Listeners();
 
 onRememberedElsewhere("token", (changed) => {
   token = changed;
@@ -44,9 +50,12 @@ export function currentUser(): string | undefined {
  * one that a node has made or accepted.
  */
 export async function keepToken(accepted: string | undefined): Promise<void> {
-  const change = { token: accepted, serial: Math.max(Date.now(), rememberedSerial() + 1) };
+  const change = {
+    token: accepted,
+    serial: Math.max(Date.now(), rememberedSerial() + 1, durableSerial + 1),
+  };
   // On disk first, so that no tab shows a change that a crash could undo.
-  await waitBriefly(writeTokenChange(change));
+  await makeDurable(change);
   // Another tab may have made a later change meanwhile.
   if (change.serial >= rememberedSerial()) apply(change);
 }
@@ -55,15 +64,50 @@ export async function keepToken(accepted: string | undefined): Promise<void> {
  * Makes the last sign-in or sign-out again, if a crash has taken it from local storage. If it is
  * IndexedDB that missed it, the earlier token must not stay there.
  */
-export function recoverToken(): Promise<void> {
-  return waitBriefly(
-    readTokenChange().then(async (last) => {
-      const serial = rememberedSerial();
-      if (last !== undefined && last.serial > serial) apply(last);
-      else if ((last?.serial ?? 0) < serial)
-        await writeTokenChange({ token: recall("token"), serial });
-    }),
-  );
+export async function recoverToken(): Promise<void> {
+  const reading = readTokenChange()
+    .catch(readTokenChange)
+    .then((last) => {
+      if (last !== undefined && last.serial > rememberedSerial()) apply(last);
+      onDurable(last?.serial ?? 0);
+    });
+  await waitBriefly(reading, token === undefined ? STORAGE_MILLIS : READ_MILLIS);
+  const serial = rememberedSerial();
+  if (durableSerial < serial) await waitBriefly(makeDurable({ token: recall("token"), serial }));
+}
+
+/** Whether a crash could not undo the last sign-in or sign-out. */
+export function isTokenDurable(): boolean {
+  return durableSerial >= rememberedSerial();
+}
+
+export function onTokenDurable(listener: () => void): void {
+  durableListeners.add(listener);
+}
+
+/** Waits for two attempts, and goes on trying until the change is on disk or has been replaced. */
+async function makeDurable(change: TokenChange): Promise<void> {
+  const attempt = async () => {
+    if (isSettled(change)) return;
+    await waitBriefly(writeTokenChange(change).then(() => onDurable(change.serial)));
+  };
+  const retryAfter = (millis: number) => {
+    if (isSettled(change)) return;
+    const next = Math.min(2 * millis, MAX_RETRY_MILLIS);
+    setTimeout(() => attempt().then(() => retryAfter(next)), millis);
+  };
+  await attempt();
+  await attempt();
+  retryAfter(STORAGE_MILLIS);
+}
+
+function isSettled({ serial }: TokenChange): boolean {
+  return serial <= durableSerial || serial < rememberedSerial();
+}
+
+function onDurable(serial: number): void {
+  durableSerial = Math.max(durableSerial, serial);
+  durableListeners.tell();
 }
 
 function apply(change: TokenChange): void {
@@ -77,9 +121,9 @@ function rememberedSerial(): number {
   return Number(recall("token-serial")) || 0;
 }
 
-function waitBriefly(work: Promise<void>): Promise<void> {
+function waitBriefly(work: Promise<void>, millis = STORAGE_MILLIS): Promise<void> {
   return new Promise((goOn) => {
-    setTimeout(goOn, STORAGE_MILLIS);
+    setTimeout(goOn, millis);
     work.then(goOn, () => goOn());
   });
 }

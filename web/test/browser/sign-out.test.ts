@@ -147,3 +147,26 @@ test("a browser that crashes just after a sign-out comes back signed out", async
   await after.page.getByText("Sign in to the desk").waitFor();
   expect(await storedToken(after)).toBeUndefined();
 });
+
+test("a sign-out that the disk has not taken is not shown as finished", async () => {
+  const ana = await arrive("ana");
+  const home = await ana.machine.visit(desk);
+  await ana.page.close();
+  const failWrites = () => {
+    const { transaction } = IDBDatabase.prototype;
+    IDBDatabase.prototype.transaction = function (this: IDBDatabase, stores, mode, options) {
+      if (this.name === "quillhouse.sign-in" && mode === "readwrite" && !("isMended" in window))
+        throw new DOMException("The disk failed", "UnknownError");
+      return transaction.call(this, stores, mode, options);
+    };
+  };
+  await home.page.addInitScript(failWrites);
+  await home.page.evaluate(failWrites);
+
+  await home.button("Sign out").click();
+
+  await home.page.getByRole("heading", { name: "Still signing out" }).waitFor();
+  expect(await storedToken(home)).toBeUndefined();
+  await home.page.evaluate(() => void Object.assign(window, { isMended: true }));
+  await home.page.getByText("Sign in to the desk").waitFor({ timeout: 70_000 });
+});

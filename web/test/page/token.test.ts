@@ -1,7 +1,7 @@
 import "fake-indexeddb/auto";
 import { IDBFactory } from "fake-indexeddb";
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
-import { readTokenChange } from "../../src/page/durable-token";
+import { readTokenChange, writeTokenChange } from "../../src/page/durable-token";
 import { knownBug } from "../known-bug";
 
 const local = new Map<string, string>();
@@ -96,12 +96,75 @@ test("a crash does not undo a sign-out", async () => {
   expect(await tokenAfterACrash(() => {})).toBeUndefined();
 });
 
-for (const [how, fault] of Object.entries({ fails: failOnce, "is slow": stallOnce })) {
-  knownBug(
-    `a crash does not undo a sign-out if IndexedDB ${how}`,
-    /after the crash.*'ana'/,
-    async () => {
-      expect(await tokenAfterACrash(fault), "after the crash").toBeUndefined();
-    },
-  );
+test.each(Object.entries({ fails: failOnce, "is slow": stallOnce }))(
+  "a crash does not undo a sign-out if IndexedDB %s",
+  async (_, fault) => {
+    expect(await tokenAfterACrash(fault), "after the crash").toBeUndefined();
+  },
+);
+
+const failAlways = () =>
+  vi.spyOn(indexedDB, "open").mockImplementation(() => {
+    throw new DOMException("The disk failed", "UnknownError");
+  });
+
+test("a sign-out is not called finished while IndexedDB fails, and is stored once that works", async () => {
+  await (await openTab()).keepToken("ana");
+  const fault = failAlways();
+  await (await openTab()).keepToken(undefined);
+  const tab = await openTab();
+  await vi.advanceTimersByTimeAsync(600_000);
+  expect([tab.currentToken(), tab.isTokenDurable()]).toEqual([undefined, false]);
+
+  fault.mockRestore();
+  const stored = new Promise<void>(tab.onTokenDurable);
+  await vi.advanceTimersByTimeAsync(60_000);
+  await stored;
+
+  expect(tab.isTokenDurable()).toBe(true);
+  expect((await readTokenChange())?.token).toBeUndefined();
+});
+
+test("a write that was held up does not replace a later sign-out", async () => {
+  await writeTokenChange({ token: undefined, serial: 2 });
+
+  await writeTokenChange({ token: "ana", serial: 1 });
+
+  expect(await readTokenChange()).toEqual({ token: undefined, serial: 2 });
+});
+
+/** The sign-out is in IndexedDB alone. */
+async function signOutAndCrash(): Promise<void> {
+  const tab = await openTab();
+  await tab.keepToken("ana");
+  const onDisk = new Map(local);
+  await tab.keepToken(undefined);
+  for (const [key, value] of onDisk) local.set(key, value);
 }
+
+test("a crash does not undo a sign-out if IndexedDB is slow afterwards", async () => {
+  await signOutAndCrash();
+  const open = indexedDB.open.bind(indexedDB);
+  const held = {} as IDBOpenDBRequest;
+  vi.spyOn(indexedDB, "open").mockReturnValueOnce(held);
+  vi.resetModules();
+  const tab = await import("../../src/page/token");
+  const atStart = tab.recoverToken().then(tab.currentToken);
+
+  await vi.advanceTimersByTimeAsync(14_000);
+  const opening = open("quillhouse.sign-in");
+  opening.onsuccess = (event) => Object.assign(held, { result: opening.result }).onsuccess?.(event);
+
+  expect(await atStart).toBeUndefined();
+});
+
+knownBug(
+  "a crash does not undo a sign-out if IndexedDB cannot be read afterwards",
+  /after the crash.*'ana'/,
+  async () => {
+    await signOutAndCrash();
+    failAlways();
+
+    expect((await openTab()).currentToken(), "after the crash").toBeUndefined();
+  },
+);
