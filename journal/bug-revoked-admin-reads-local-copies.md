@@ -16,8 +16,8 @@ So one of those would have to be given up. A newer token is no proof either, sin
 just as well. Such a node no longer [takes edits](bug-revoked-users-edits-saved.md), so its copies
 have only what it held when it was cut off.
 
-**Test.** `RevocationTest.aNodeThatIsAloneShowsARevokedAdminNothing` checks what is mended, and is
-then expected to fail.
+**Test.** `RevocationTest.aNodeThatIsAloneShowsARevokedAdminNothing` checks what is mended, and that an admin
+who is not revoked gets an answer to `?copy=local`. The node cannot tell the two apart, so it is then expected to fail.
 
 **Cost.** Those GETs with an admin's own token need two racks, and take 2 s longer while a node is
 down. The commands are not affected.

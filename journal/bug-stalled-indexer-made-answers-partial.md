@@ -14,3 +14,8 @@ and searches them in a small index of its own.
   characters which the index has never read, or read too long ago. So does a node with too little
   processor time to read the changed stories in 1.5 s. The promise is to say so.
   `NeedlessPartialTest` is expected to fail.
+- **An attempt that was undone.** A list needs no index of a story's words, so we let it read stories eight times as
+  large. Its answer was then whole. But a story of two million characters in 200,000 pieces took 0.3 to 0.9 s
+  for each different question, on the one thread that lists share (six readings, on a busy machine). A reading may begin
+  1.9 s after its question, just before the gathering node gives up. By reading, such a node's rows would then all be
+  lost, where now they come, marked `partial`. Searches would have gained nothing.

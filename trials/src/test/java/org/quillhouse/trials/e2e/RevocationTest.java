@@ -139,6 +139,7 @@ class RevocationTest {
     try (LocalCluster cluster = LocalCluster.brief(3).start()) {
       Node away = cluster.node("n3");
       String old = cluster.token("mallory", "admin");
+      String anas = cluster.token("ana", "admin");
       String text = "/api/stories/verdict/text";
       var put = cluster.request(away, text).PUT(BodyPublishers.ofString("Guilty."));
       SignOffFixture.firstAnswer(() -> cluster.send(put.copy(), old).join());
@@ -153,6 +154,9 @@ class RevocationTest {
           .as("what is mended")
           .doesNotContain(200);
       var local = cluster.request(away, text + "?copy=local");
+      assertThat(SignOffFixture.firstAnswer(() -> cluster.send(local.copy(), anas).join()).status())
+          .as("what an admin who is not revoked must get")
+          .isIn(200, 404);
       assertThat(SignOffFixture.firstAnswer(() -> cluster.send(local.copy(), old).join()).status())
           .as("the node's own copy")
           .isEqualTo(401);
