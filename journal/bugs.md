@@ -84,7 +84,7 @@ The README's known issues say which are still open.
 - [An item that was killed as its embargo ended reached only some customers](bug-late-kill-reaches-only-some.md)
 - [Many heavy sign-offs of one story stopped the whole feed](bug-many-sign-offs-stopped-the-feed.md)
 - [A story with too many sign-offs refused kills](bug-a-full-story-refused-kills.md)
-- [Copies of votes could outgrow the bound on a story's sign-offs](bug-votes-outgrew-a-storys-sign-offs.md) (partly fixed)
+- [Copies of votes could outgrow the bound on a story's sign-offs](bug-votes-outgrew-a-storys-sign-offs.md)
 - [One hour's embargoes could grow until they stopped the feed](bug-an-hours-embargoes-had-no-bound.md)
 - [A retry was refused for lack of room, although its first attempt went out](bug-a-refused-retry-went-out.md)
 - [One editor could fill a story's sign-offs, and keep colleagues from correcting it](bug-one-editor-filled-a-storys-sign-offs.md)

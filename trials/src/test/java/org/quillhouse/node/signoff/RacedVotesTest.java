@@ -19,7 +19,6 @@ import org.quillhouse.node.signoff.feed.SignedText;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
-import org.quillhouse.trials.KnownBug;
 
 /// An editor fills one story with embargoed releases, and has every node vote on them at once.
 class RacedVotesTest {
@@ -54,7 +53,6 @@ class RacedVotesTest {
   }
 
   @Test
-  @KnownBug("bytes of the sign-offs")
   void theStorysSignOffsCanStillBeLoaded() throws InterruptedException, CoreBusyException {
     List<String> ids = fillWithReleases();
     List<Edit.SignOff> releases = List.copyOf(saved);
