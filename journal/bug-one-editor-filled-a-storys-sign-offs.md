@@ -11,8 +11,25 @@ is refused now.
 
 **Test.** `SignOffLimitTest.anEditorWhoFillsAStoryInEveryWayCannotKeepAColleagueFromCorrectingOrHolding`.
 
-**Cost.** A full story's sign-offs can be larger by that room, and by the kills of its items. The room is shared,
-so two editors together can still fill a story.
+**Cost.** A full story's sign-offs can be larger by that room, and by the kills of its items.
 
 **An attempt that failed.** Keeping a quarter of the limit for words made the worst story too large for a small
 heap (`theRoomThatIsKeptForColleaguesLeavesItSmallEnoughToLoad`).
+
+## Two editors
+
+**How it showed.** By reading. That room is shared, so a second editor could use it up, and all others then got 422.
+
+**Fix.** As much again is divided by rank. The second heaviest editor may have 1/2 of it, the third 1/6, the fourth
+1/12, and so on, which adds up to 1. Nobody can use another's share, and nothing that was taken before is refused now.
+
+**Test.** `SignOffLimitTest.twoEditorsWhoFillAStoryTogetherCannotKeepAColleagueFromCorrecting` and
+`anyNumberOfEditorsLeaveItSmallEnoughToLoad`.
+
+**Cost.** A full story can be larger by that room, and by one sign-off for each share.
+
+**Limit.** Shares end at 256 bytes, which is the 64th editor at a heap of 512 MB and the 181st at 4 GB. A story of
+bounded size cannot keep room for any number of users, and promise 17 does not cover many stolen tokens.
+
+**An attempt that failed.** Ending the shares at a total weight, and not at a rank. If that weight left room to kill
+every item, one editor could reach it alone.

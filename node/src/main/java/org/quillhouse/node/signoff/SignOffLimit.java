@@ -16,10 +16,14 @@ import org.quillhouse.node.signoff.feed.WireItem;
 /// little more than the words which it follows.
 ///
 /// @param wordsWeight from which no more words are taken
-/// @param keptWeight what the others together may always have, whatever the heaviest user has sent
+/// @param keptWeight what the others together may always have, whatever the heaviest user has sent.
+///   As much again is divided among them, for when some have used that up.
 record SignOffLimit(long wordsWeight, long keptWeight) {
   private static final long MAX_WORDS_WEIGHT = 16 << 20;
   private static final int SHORT_REASON_LENGTH = 100;
+
+  /// A share may be passed by one sign-off, so the number of shares needs a bound too.
+  private static final int SMALLEST_SHARE_WEIGHT = 256;
 
   /// A node keeps two bytes for each unit of weight, and loads no story above 3/8 of its heap.
   static SignOffLimit forHeap(long heapBytes) {
@@ -70,6 +74,12 @@ record SignOffLimit(long wordsWeight, long keptWeight) {
 
   private boolean hasKeptRoom(String user, SignOffs signOffs) {
     long heaviest = signOffs.weightOfHeaviestUser();
-    return signOffs.weightBy(user) < heaviest && signOffs.weight() - heaviest < keptWeight;
+    if (signOffs.weightBy(user) < heaviest && signOffs.weight() - heaviest < keptWeight) {
+      return true;
+    }
+    // The second heaviest user has 1/2, the third 1/6, the fourth 1/12. Such shares add up to 1.
+    long ahead = signOffs.usersAsHeavyAs(user);
+    long share = ahead == 0 ? 0 : keptWeight / (ahead * (ahead + 1));
+    return share >= SMALLEST_SHARE_WEIGHT && signOffs.weightBy(user) < share;
   }
 }

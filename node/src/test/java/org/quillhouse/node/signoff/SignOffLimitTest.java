@@ -116,8 +116,34 @@ class SignOffLimitTest {
         .isNotEmpty()
         .allMatch(item -> sign(SignOffKind.KILL, item, "", "\"".repeat(100)) != null);
 
-    user = "trudy";
     assertThat(sign(SignOffKind.RELEASE, null, "", "")).isNull();
+    assertCanBeLoaded();
+  }
+
+  @Test
+  void twoEditorsWhoFillAStoryTogetherCannotKeepAColleagueFromCorrecting() {
+    String verdict = sign(SignOffKind.RELEASE, null, "", "");
+    for (String hostile : List.of("mallory", "trudy")) {
+      user = hostile;
+      List<String> items = releaseUntilRefused("");
+      items.forEach(item -> sign(SignOffKind.HOLD, item, "", "\1".repeat(2_000)));
+      items.forEach(item -> sign(SignOffKind.KILL, item, "", "\"".repeat(100)));
+    }
+
+    user = "eve";
+    assertThat(sign(SignOffKind.CORRECTION, verdict, "", "Not guilty")).isNotNull();
+  }
+
+  @Test
+  void anyNumberOfEditorsLeaveItSmallEnoughToLoad() {
+    var items = new ArrayList<>(fillWithReleases(""));
+    items.forEach(item -> sign(SignOffKind.HOLD, item, "", "\1".repeat(2_000)));
+    for (int editor = 0; editor < 50; editor++) {
+      user = "editor" + editor;
+      items.addAll(releaseUntilRefused(""));
+    }
+
+    assertThat(items).allMatch(item -> sign(SignOffKind.KILL, item, "", "\"".repeat(100)) != null);
     assertCanBeLoaded();
   }
 
@@ -128,6 +154,12 @@ class SignOffLimitTest {
   }
 
   private List<String> fillWithReleases(String slug) {
+    List<String> items = releaseUntilRefused(slug);
+    assertThat(items).hasSizeGreaterThan(10);
+    return items;
+  }
+
+  private List<String> releaseUntilRefused(String slug) {
     var items = new ArrayList<String>();
     for (String id = sign(SignOffKind.RELEASE, null, slug, "");
         id != null;
@@ -135,7 +167,6 @@ class SignOffLimitTest {
       items.add(id);
       assertThat(items).hasSizeLessThan(1_000);
     }
-    assertThat(items).hasSizeGreaterThan(10);
     return items;
   }
 
