@@ -27,8 +27,10 @@ refusal, both clients send one large offer, and widen the window by what is answ
 **Cost.** A user who repeats edits can have a node do twice the work that it could before. Core time is
 limited as it was. After a refusal, an upload needs four round trips to regain its window.
 
-**What is left.** Each refused story still sends one offer a second or so, and over about 500 stories of
-random letters use up the rate again. In the simulator, looked at every 10 s:
+## Hundreds of stories
+
+**How it showed.** Each refused story still sent one offer a second or so, and over about 500 stories of
+random letters used up the rate again. In the simulator, looked at every 10 s:
 
 | Upload | The limit needs, s | Outcome |
 | --- | --: | --- |
@@ -37,4 +39,11 @@ random letters use up the rate again. In the simulator, looked at every 10 s:
 | 15 MB in 1,000 stories | 7 | 537 stories unsaved at both 10 and 20 s, and all saved by 40 s |
 | 30 MB in 1,000 stories | 22 | 763 stories unsaved from 10 s until the run ended at 60 s |
 
-`BulkUploadTest.theRetriesOfHundredsOfRefusedStoriesDoNotUseUpTheRate` is the third, and is expected to fail.
+**Fix.** In both clients, refused offers of 2 KB or more take turns on their connection, at 2 MB a second in all. They
+then use at most a quarter of the default rate, however many stories there are. Keys do not wait for those turns.
+
+**Tests.** `BulkUploadTest.theRetriesOfHundredsOfRefusedStoriesDoNotUseUpTheRate` is the third row, and
+`anUploadOfAThousandStoriesDoesNotStall` the fourth. Also `refused-offers.test.ts`.
+
+**Cost.** After a refusal for any reason, the last of 1,000 large offers waits about 5 s for its retry, where it waited
+at most 1 s. A node whose `weight_per_second` is set below a quarter of the default can still be kept over it.

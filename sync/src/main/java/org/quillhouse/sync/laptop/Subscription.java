@@ -589,11 +589,13 @@ final class Subscription implements NodeConnection.Stream {
     }
     refused = true;
     permanentRefusal = retryable ? null : reason;
+    int retryBytes = inFlight.stream().mapToInt(Offer::bytes).max().orElse(0);
     forgetOffers();
     if (retryable) {
       windowWeight = REFUSED_WINDOW_WEIGHT;
       long mostMillis = Math.min(1_000, 25L << Math.min(++refusals, 6));
-      clock.schedule(mostMillis - context.random().nextLong(mostMillis / 2), this::offerAgain);
+      long backOffMillis = mostMillis - context.random().nextLong(mostMillis / 2);
+      clock.schedule(Math.max(backOffMillis, connection.bookRetry(retryBytes)), this::offerAgain);
     }
     context.listener().onRefused(localStory.story(), retryable, reason);
   }

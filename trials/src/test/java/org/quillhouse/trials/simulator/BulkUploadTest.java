@@ -8,7 +8,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.laptop.OpenStory;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 
 /// One feed of the fault run's `flood`, when neither processors nor network are short. Its rate
@@ -32,12 +31,20 @@ class BulkUploadTest {
 
   /// The rate limit needs under seven seconds for these 15 MB.
   @Test
-  @KnownBug("the stories that are not saved")
   void theRetriesOfHundredsOfRefusedStoriesDoNotUseUpTheRate() {
     var random = new SplittableRandom(1);
 
     assertSavedWithin(
         20_000, 1_000, 1, () -> new String(random.ints(15_000, 'a', 'z').toArray(), 0, 15_000));
+  }
+
+  /// The rate limit needs 22 s for these 30 MB.
+  @Test
+  void anUploadOfAThousandStoriesDoesNotStall() {
+    var random = new SplittableRandom(1);
+
+    assertSavedWithin(
+        60_000, 1_000, 2, () -> new String(random.ints(15_000, 'a', 'z').toArray(), 0, 15_000));
   }
 
   private void assertSavedWithinFiveSeconds(int storyCount, int pastes, Supplier<String> paste) {
