@@ -81,7 +81,7 @@ The README's known issues say which are still open.
 
 - [An item that was killed under embargo went out](bug-killed-item-went-out.md)
 - [An item that went out was called "withdrawn before it went out"](bug-item-that-went-out-called-withdrawn.md)
-- [An item that was killed as its embargo ended reached only some customers](bug-late-kill-reaches-only-some.md)
+- [An item that was killed as its embargo ended reached only some customers](bug-late-kill-reaches-only-some.md) (open for a kill that is saved too late)
 - [Many heavy sign-offs of one story stopped the whole feed](bug-many-sign-offs-stopped-the-feed.md)
 - [A story with too many sign-offs refused kills](bug-a-full-story-refused-kills.md)
 - [Copies of votes could outgrow the bound on a story's sign-offs](bug-votes-outgrew-a-storys-sign-offs.md)

@@ -15,6 +15,7 @@ import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.signoff.SignOffRequest;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.trials.KnownBug;
 
 /// A kill that is saved while one customer's poll is letting its item out, as in `FeedTest`.
 class LateKillTest {
@@ -66,6 +67,36 @@ class LateKillTest {
 
     assertThat(tooLate).containsExactly(release.id());
     assertThat(customer.got).contains(release.id(), kill.id());
+  }
+
+  @Test
+  void aKillThatWasSavedUnderEmbargoHoldsThoughItsNodeDiedBeforeItCouldVote() throws Exception {
+    SignOffRecord release = release();
+    SignOffRecord kill = killOf(release);
+    var customer = new Customer();
+
+    feed().publish(kill);
+    customer.poll(feed());
+
+    assertThat(customer.got).containsExactly(kill.id());
+  }
+
+  /// Promise 19, if "killed" means that a node has the request. It is held up before its first
+  /// write.
+  @Test
+  @KnownBug("an item that was killed under embargo")
+  void anItemThatIsKilledUnderEmbargoIsNeverListed() throws Exception {
+    SignOffRecord release = release();
+    SignOffRecord kill = killOf(release);
+    var customer = new Customer();
+
+    customer.poll(feed());
+    feed().publish(kill);
+
+    assertThat(kill.takenAt()).isBefore(EMBARGO);
+    assertThat(customer.got)
+        .as("an item that was killed under embargo")
+        .doesNotContain(release.id());
   }
 
   private SignOffRecord release() throws InterruptedException, CoreBusyException {
