@@ -3,9 +3,17 @@ import { stemmer } from "stemmer";
 /** Made on first use, since it would hold up the opening of every story. */
 let words: Intl.Segmenter | undefined;
 
-/** A word or an ideograph. On a whole story this is far quicker than the segmenter. */
-const QUICK_WORD =
-  /[\p{sc=Han}\p{sc=Hiragana}]|(?:(?![\p{sc=Han}\p{sc=Hiragana}])[\p{L}\p{M}\p{N}])+/gu;
+/** Scripts that are written without spaces. */
+const UNSPACED = String.raw`[\p{sc=Han}\p{sc=Hiragana}\p{sc=Thai}\p{sc=Lao}\p{sc=Khmer}\p{sc=Myanmar}]`;
+
+/** A word or one letter of those. On a whole story this is far quicker than the segmenter. */
+const QUICK_WORD = new RegExp(
+  String.raw`${UNSPACED}|(?:(?!${UNSPACED})[\p{L}\p{M}\p{N}\u00ad\u200c\u200d\u2060])+`,
+  "gu",
+);
+
+/** French and Italian join these to the next word with an apostrophe. */
+const ELIDED = /^(?:[cdjlmnst]|(?:jus|lors|puis|quoi)?qu|un|(?:a|da|de|ne|su)ll)['’]/;
 
 /** How far apart the words of one hit may lie. */
 const HIT_LENGTH = 100;
@@ -15,8 +23,9 @@ export function termOf(word: string): string {
   return stemmer(
     word
       .normalize("NFD")
-      .replace(/\p{M}/gu, "")
+      .replace(/[\p{M}\p{Cf}]/gu, "")
       .toLowerCase()
+      .replace(ELIDED, "")
       .replaceAll("ς", "σ")
       .replace(/['’]s$/, "")
       .replaceAll("’", "'"),
@@ -26,7 +35,8 @@ export function termOf(word: string): string {
 /** `text` cut into its words and what lies between them. */
 export function segmentsOf(text: string): string[] {
   words ??= new Intl.Segmenter(undefined, { granularity: "word" });
-  return Array.from(words.segment(text), ({ segment }) => segment);
+  // The segmenter takes a narrow no-break space for part of a word.
+  return Array.from(words.segment(text), ({ segment }) => segment.split(/(\u202f)/)).flat();
 }
 
 export function termsOf(text: string): Set<string> {

@@ -8,13 +8,13 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 
 /// Takes the case and the accents off a word in any script, whether an accent is part of its letter
-/// or follows it.
+/// or follows it. Invisible characters, such as soft hyphens and direction marks, go too.
 final class CaseAndAccentFilter extends TokenFilter {
   /// The accents of Latin, Greek and Cyrillic, and the optional vowel points of Hebrew and Arabic.
   /// Other marks stay, since those of Hindi, Thai or Japanese make another word.
   private static final Pattern ACCENTS =
       Pattern.compile(
-          "[\\p{Mn}&&[\\x{300}-\\x{6ff}\\x{1ab0}-\\x{1aff}\\x{1dc0}-\\x{1dff}\\x{fe20}-\\x{fe2f}]]");
+          "\\p{Cf}|[\\p{Mn}&&[\\x{300}-\\x{6ff}\\x{1ab0}-\\x{1aff}\\x{1dc0}-\\x{1dff}\\x{fe20}-\\x{fe2f}]]");
 
   private final CharTermAttribute word = addAttribute(CharTermAttribute.class);
 

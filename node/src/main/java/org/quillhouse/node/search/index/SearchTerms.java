@@ -17,6 +17,7 @@ import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+import org.apache.lucene.analysis.util.ElisionFilter;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
@@ -31,12 +32,20 @@ final class SearchTerms {
   static final String FIELD = "words";
 
   /// An index that was made by another version of these rules is built again.
-  static final String VERSION = "4";
+  static final String VERSION = "5";
+
+  /// French and Italian join these to the next word with an apostrophe.
+  private static final CharArraySet ELIDED =
+      new CharArraySet(
+          List.of(
+              "c d j l m n s t qu jusqu lorsqu puisqu quoiqu un all dall dell nell sull"
+                  .split(" ", -1)),
+          true);
 
   static final Analyzer ANALYZER = analyzer();
 
   private static final Pattern QUOTES = Pattern.compile("[\"“”]");
-  private static final Pattern SPACES = Pattern.compile("\\s+");
+  private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}]+");
   private static final int EXCERPT_CHARS = 200;
   private static final int LEAD_IN_CHARS = 50;
 
@@ -50,7 +59,8 @@ final class SearchTerms {
       @Override
       protected TokenStreamComponents createComponents(String field) {
         var tokens = new StandardTokenizer();
-        var plain = new ASCIIFoldingFilter(new LowerCaseFilter(new CaseAndAccentFilter(tokens)));
+        var words = new ElisionFilter(new CaseAndAccentFilter(new WordSplitter(tokens)), ELIDED);
+        var plain = new ASCIIFoldingFilter(new LowerCaseFilter(words));
         return new TokenStreamComponents(
             tokens, new PorterStemFilter(new EnglishPossessiveFilter(plain)));
       }
@@ -88,9 +98,10 @@ final class SearchTerms {
   static List<Stretch> stretchesOf(String text, int words) throws IOException {
     var starts = new ArrayDeque<Integer>();
     var stretches = new ArrayList<Stretch>();
-    try (var tokens = new StandardTokenizer()) {
+    var tokenizer = new StandardTokenizer();
+    tokenizer.setReader(new StringReader(text));
+    try (var tokens = new WordSplitter(tokenizer)) {
       var offset = tokens.addAttribute(OffsetAttribute.class);
-      tokens.setReader(new StringReader(text));
       tokens.reset();
       for (int count = 0; tokens.incrementToken(); count++) {
         if (count % words == 0) {

@@ -53,7 +53,31 @@ final class StoryIndexTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ガス, カス", "कुल, कल"})
+  @CsvSource(
+      quoteCharacter = '"',
+      value = {
+        "«\u202fMacron\u202f», Macron",
+        "10:30\u202fAM, AM",
+        "Apple\u200f, Apple",
+        "said \u2066Jones\u2069, Jones",
+        "Bundes\u00adkanzler, Bundeskanzler",
+        "東京で地震, 東京\u3000地震",
+        "alpha x beta, alpha\u00a0beta",
+        "à l’Élysée, Elysee",
+        "dell'Italia, Italia",
+        "à l’Élysée, l'Elysee",
+        "เดินทางไปกรุงเทพวันนี้, กรุงเทพ"
+      })
+  void aWordIsFoundWhateverStandsBesideIt(String written, String sought) throws IOException {
+    try (var index = open()) {
+      put(index, "story", "", written);
+
+      assertThat(find(index, sought)).containsExactly("story");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ガス, カス", "कुल, कल", "ข้าว, ขาว"})
   void aMarkThatMakesAnotherWordIsKept(String written, String sought) throws IOException {
     try (var index = open()) {
       put(index, "story", "", written);

@@ -1,0 +1,64 @@
+package org.quillhouse.node.search.index;
+
+import java.io.IOException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.lucene.analysis.TokenFilter;
+import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
+import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
+
+/// Cuts what Unicode's rules take for one word and a reader does not. A narrow no-break space ends
+/// a word, as in French punctuation. Scripts that are written without spaces are cut into letters,
+/// as Chinese is, so that a word is found as a phrase.
+final class WordSplitter extends TokenFilter {
+  private static final String UNSPACED = "\\p{sc=Thai}\\p{sc=Lao}\\p{sc=Khmer}\\p{sc=Myanmar}";
+  private static final Pattern PART =
+      Pattern.compile("[" + UNSPACED + "]|[^\\x{202f}" + UNSPACED + "]+");
+  private static final char FIRST_THAI = 0xe00;
+
+  private final CharTermAttribute word = addAttribute(CharTermAttribute.class);
+  private final OffsetAttribute offset = addAttribute(OffsetAttribute.class);
+  private final Matcher parts = PART.matcher("");
+  private boolean isSplitting;
+  private int start;
+
+  WordSplitter(TokenStream tokens) {
+    super(tokens);
+  }
+
+  @Override
+  public boolean incrementToken() throws IOException {
+    while (!isSplitting || !parts.find()) {
+      isSplitting = false;
+      if (!input.incrementToken()) {
+        return false;
+      }
+      if (!mayHaveParts()) {
+        return true;
+      }
+      parts.reset(word.toString());
+      start = offset.startOffset();
+      isSplitting = true;
+    }
+    clearAttributes();
+    word.append(parts.group());
+    offset.setOffset(start + parts.start(), start + parts.end());
+    return true;
+  }
+
+  @Override
+  public void reset() throws IOException {
+    super.reset();
+    isSplitting = false;
+  }
+
+  private boolean mayHaveParts() {
+    for (int i = 0; i < word.length(); i++) {
+      if (word.charAt(i) >= FIRST_THAI) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
