@@ -167,6 +167,7 @@ final class UncheckedCluster {
     final Node node;
     int diskReads;
     int largestValueWritten;
+    private long stalledUntilMillis;
     private final SimHost host;
     private final SimProcess process;
     private final DurableState disk;
@@ -222,6 +223,10 @@ final class UncheckedCluster {
           });
     }
 
+    void stallWritesFor(int millis) {
+      stalledUntilMillis = process.nowMillis() + millis;
+    }
+
     /// Whether it is still paying for edits that it has saved.
     boolean isWorking() {
       return !process.isRunning();
@@ -249,7 +254,7 @@ final class UncheckedCluster {
         }
       }
       disk.apply(changes);
-      process.schedule(diskMillis, whenDurable);
+      process.schedule(Math.max(diskMillis, stalledUntilMillis - process.nowMillis()), whenDurable);
     }
 
     @Override

@@ -103,6 +103,8 @@ final class EditAdmission {
       }
     } else if (lacksMemoryFor(subscriber, edits)) {
       subscriber.refuse(true, "this node is short of memory");
+    } else if (story.upstreams.isDiskBehind() && !isTyping(edits)) {
+      subscriber.refuse(true, "this node's disk is behind");
     } else {
       admitAll(subscriber, edits, checksums);
       story.settle();
@@ -182,7 +184,7 @@ final class EditAdmission {
         .anyMatch(entry -> since.applyAsLong(entry) >= to);
   }
 
-  /// Other homes are never refused: they must be able to catch up for anything to be saved.
+  /// Other homes are not refused for this: they must be able to catch up for anything to be saved.
   private boolean isFullFor(Subscriber subscriber) {
     if (subscriber.isFromStorer() || replica.unsavedBytes() < FAIR_SHARE_BYTES) {
       return false;
@@ -195,9 +197,11 @@ final class EditAdmission {
 
   private boolean lacksMemoryFor(Subscriber subscriber, List<Edit> edits) {
     return !subscriber.isFromStorer()
-        && (EditLists.weight(edits) > TYPING_WEIGHT
-            ? heapBudget.isExhausted()
-            : heapBudget.isOverfull());
+        && (isTyping(edits) ? heapBudget.isOverfull() : heapBudget.isExhausted());
+  }
+
+  private static boolean isTyping(List<Edit> edits) {
+    return EditLists.weight(edits) <= TYPING_WEIGHT;
   }
 
   private void admitAll(Subscriber subscriber, List<Edit> edits, SenderChecksums checksums) {
