@@ -42,6 +42,7 @@ The README's known issues say which are still open.
 - [Two snapshots that no peer can detect give old text](bug-two-snapshots-give-old-text.md) (open if restored in place)
 - [After a reboot, late news of an old rollback voided a good mark](bug-a-reboot-let-old-news-void-a-mark.md)
 - [A blackout during a move needed an operator](bug-a-blackout-during-a-move-needs-an-operator.md) (open for a node that rejoins)
+- [One slow fsync stopped a node that was catching up](bug-a-slow-fsync-stopped-a-node-that-was-catching-up.md)
 
 ## ZooKeeper and membership
 
@@ -76,6 +77,7 @@ The README's known issues say which are still open.
 - [A slow client was cut off before it could read its 503](bug-slow-put-missed-its-refusal.md)
 - [A reporter made a story that browsers did not open](bug-story-that-browsers-do-not-open.md) (open: a review still freezes the page)
 - [A busy robot was refused for good after 3.5 hours](bug-a-busy-robot-was-refused-for-good.md)
+- [A paused node repeated a revocation, and voided the new token](bug-a-late-revocation-voided-a-new-token.md)
 
 ## The wire, scripts and backups
 
@@ -226,6 +228,7 @@ The README's known issues say which are still open.
 - [After a restore with more shards, the desk forgot that a story was on the wire](bug-successor-lost-its-wire-state.md)
 - [A clock that was set back froze a search](bug-clock-set-back-froze-search.md)
 - [A flipped bit in the search index hid a story](bug-flipped-bit-hid-a-story.md)
+- [Search missed words beside invisible marks, and called its answer whole](bug-search-missed-words-beside-invisible-marks.md)
 
 ## Earlier bugs
 

@@ -53,7 +53,7 @@ final class RevokeCommand implements Runnable {
 
   private Outcome revoke(ClusterFolder folder) {
     try (var admin = new AdminClient(folder)) {
-      return admin.order(RevocationRoutes.PATH, new RevocationRoutes.Order(user), Outcome.class);
+      return admin.order(RevocationRoutes.PATH, new RevocationRoutes.Order(user), 0, Outcome.class);
     }
   }
 }

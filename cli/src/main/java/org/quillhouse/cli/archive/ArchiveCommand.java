@@ -143,13 +143,23 @@ public final class ArchiveCommand implements Callable<Integer> {
         admin.order(
             ArchiveRoutes.PATH,
             new ArchiveRoutes.Order(replaced, successor),
+            0,
             ArchiveRoutes.Outcome.class);
       }
       System.err.println(
           replaced + " is archived too. What people have written there is not carried on.");
     }
+    long notBeforeMillis =
+        known.stream()
+            .filter(it -> it.story().equals(story))
+            .mapToLong(Succession::replaceableAtMillis)
+            .max()
+            .orElse(0);
     return admin.order(
-        ArchiveRoutes.PATH, new ArchiveRoutes.Order(story, successor), ArchiveRoutes.Outcome.class);
+        ArchiveRoutes.PATH,
+        new ArchiveRoutes.Order(story, successor),
+        notBeforeMillis,
+        ArchiveRoutes.Outcome.class);
   }
 
   /// Such as `budget.3170`: the lowest number that puts it in the shard of the story's sign-offs,

@@ -20,6 +20,11 @@ public record ArchivedStories(GossipMap orders) {
   ///
   /// @param origin the first story of their line, under whose id the sign-offs of all are kept
   public record Succession(String story, String successor, String origin, long epochSeconds) {
+    /// The earliest time that an order can have, and win over this one.
+    public long replaceableAtMillis() {
+      return (epochSeconds + 1) * 1000;
+    }
+
     public Map<String, GossipMap.Entry> asOrder() {
       var order = new HashMap<String, GossipMap.Entry>();
       order.put(SUCCESSOR + story, new GossipMap.Entry(epochSeconds, successor));

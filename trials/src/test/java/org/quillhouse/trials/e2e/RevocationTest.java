@@ -11,12 +11,14 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.token.Tokens;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
@@ -215,6 +217,59 @@ class RevocationTest {
         assertThat(firstAnswer(cluster, node, "none", after)).isEqualTo(404);
       }
     }
+  }
+
+  /// The command gives up on the paused node, whose socket keeps the request until it goes on.
+  @Test
+  void aRevocationThatAPausedNodeHandlesLateVoidsNoLaterToken() throws InterruptedException {
+    try (LocalCluster cluster = LocalCluster.brief(3).start()) {
+      Node paused = cluster.node("n1");
+      cluster.pause(List.of(paused));
+      String old = cluster.token("ana", "reporter");
+      Launcher.run("revoke", "ana", "--dir", cluster.dir().toString()).orThrow();
+      String later = cluster.token("ana", "reporter");
+
+      cluster.resume(List.of(paused));
+      // This takes over a second, and comes after the request that waited.
+      Launcher.run("revoke", "ana2", "--dir", cluster.dir().toString());
+
+      for (Node node : cluster.nodes()) {
+        assertThat(firstAnswer(cluster, node, "none", old)).isEqualTo(401);
+        assertThat(firstAnswer(cluster, node, "none", later)).isEqualTo(404);
+      }
+    }
+  }
+
+  /// As when a node is paused between telling the time and taking the order.
+  @Test
+  void anOrderThatArrivesLateUndoesNothingThatCameAfterIt() throws InterruptedException {
+    try (LocalCluster cluster = LocalCluster.brief(3).start()) {
+      Node node = cluster.node("n1");
+      long before = System.currentTimeMillis() - 10_000;
+      String later = cluster.token("ana", "reporter");
+      List<String> successors =
+          IntStream.iterate(2, i -> i + 1)
+              .mapToObj(i -> "s." + i)
+              .filter(id -> Shards.positionOf(id) == Shards.positionOf("s"))
+              .limit(2)
+              .toList();
+      String archiving = "{\"story\":\"s\",\"successor\":\"%s\"}";
+      assertThat(order(cluster, "/api/archive", archiving.formatted(successors.get(1))))
+          .isEqualTo(200);
+
+      assertThat(order(cluster, "/api/revocations?at=" + before, "{\"user\":\"ana\"}"))
+          .isEqualTo(200);
+      assertThat(firstAnswer(cluster, node, "none", later)).isEqualTo(404);
+      assertThat(
+              order(cluster, "/api/archive?at=" + before, archiving.formatted(successors.get(0))))
+          .isEqualTo(409);
+    }
+  }
+
+  private static int order(LocalCluster cluster, String path, String json) {
+    var post = cluster.request(cluster.node("n1"), path).POST(BodyPublishers.ofString(json));
+    return SignOffFixture.firstAnswer(() -> cluster.send(post.copy(), cluster.adminToken()).join())
+        .status();
   }
 
   /// A story with two of its homes among `nodes`.
