@@ -29,20 +29,28 @@ each, on a busy machine).
 **Still open.** The wrong order is shown, marked, until the mending is saved. That is normally under a
 second, and longer if the laptop is cut off just then.
 
-A copy that somebody has typed beside is not moved, since those words would stay behind. If that is so of
-both copies, they stay swapped: "both typed on", in `recovery.test.ts`, is expected to fail. Moving the
-user's own later words along was not tried.
+Each of these has a test that is expected to fail. Every attempt below made its test pass, unless it says otherwise,
+and was undone.
 
-Each of these has a test that is expected to fail, too.
-
-| What happens | Test | Why it is open |
+| What happens | Test | What was tried, and why it failed |
 | --- | --- | --- |
-| Words that were typed unaware of each other come back in the other order. | `recovery-order.test.ts` | No laptop need ever have seen their order. |
-| A laptop that had only the earlier words moves its copy by those alone. | The same | Not tried. |
-| A restore in the middle of a crossing forgets an order. | The same | Not tried. |
-| A recovery is still unsent when lost edits come back. | `recovery-fuzz.test.ts` | Not tried. |
-| Words that are typed on a copy while it is moved stay behind. | `mending.test.ts` | Only their typist's laptop may make them again. |
-| A copy that is deleted while it is moved shows until its writer's laptop mends again. | The same | If the deleter's laptop went by the writer's notes, a false note could make it delete words in any story. |
+| Both copies are typed on, so neither is moved. | `recovery.test.ts` | Moving the user's own later words along. Those are the words that people are typing in: a colleague's "not" in "as not charged" stayed behind, and gave " not not at all guilty as charged". |
+| Words that are typed on a copy while it is moved stay behind. | `mending.test.ts` | Moving the copy back, for the colleague's laptop to move its own. Typing at the edge of the passage hangs on the same characters. So a right "He is not guilty at all" became "He is guilty not at all" for good. |
+| A restore in the middle of a crossing forgets an order. | `recovery-order.test.ts` | Noting each passage's two kept neighbours in its row. Laptops then moved words to and fro: see below. |
+| A recovery is still unsent when lost edits come back. | `recovery-fuzz.test.ts` | The same, which did not cure it. The only laptop that may move the word never knew its neighbour. |
+| Words that were typed unaware of each other come back in the other order. | `recovery-order.test.ts` | The same, which did not cure it. No laptop ever had both originals. Notes would have to carry the lost characters' parents, which was not tried. |
+| A copy that is deleted while it is moved shows until its writer's laptop mends again. | `mending.test.ts` | Not tried. Only the deleter's laptop is left to act, and it would have to believe the writer's notes. A [false copy](bug-a-false-copy-deleted-other-words.md) could then delete words in any story. A check of the copy's place failed there. |
+
+One case is fixed: a laptop that had only the earlier words put its copy before what a colleague had typed on, if that
+had been made again. It now goes past that user's copies too ("only the earlier words", in `recovery-order.test.ts` and
+`CrossingRecoveriesTest`). These are the same random runs of that class, with several restores:
+
+| Rule | Runs | Out of order, typed in turn | Out of order, typed unaware | Over 20 rounds of mending |
+| --- | --: | --: | --: | --: |
+| Before that fix | 12,001 | 2 | 155 | 0 |
+| With it | 12,001 | 3 | 149 | 0 |
+| With a wider form of it, and neighbours in rows | 11,500 | 9 | 163 | 12 |
+| The same, only for passages without copies | 12,001 | 8 | 152 | 1 |
 
 The random tests check order only if the lost edits were typed in turn, and if each restore came after
 the last was mended. Otherwise they check that each letter is there once. Even with one restore and edits

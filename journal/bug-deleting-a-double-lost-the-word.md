@@ -11,8 +11,12 @@ those deletes again. If no form is left and there was no such delete, the writer
 
 **Test.** `mending.test.ts`, and `CrossingRecoveriesTest.whoeverDeletesADoubleByHandLosesNoLetter`.
 
-**Cost.** The word is missing until its writer's laptop next has the story open. Such a laptop reads the
-history once for each delete of a character that has several forms. Speed was not measured.
+**Cost.** Such a laptop reads the history once for each delete of a character that has several forms. Speed was
+not measured.
+
+**Still open.** The word is missing until its writer's laptop next has the story open ("though its writer has left",
+expected to fail). The two deletes are unaware of each other, and no laptop may type in another user's name. So only
+leaving every double to a person could prevent it, and two persons could still delete one each.
 
 ## Stamps that named too little
 

@@ -68,6 +68,13 @@ test.each([0, 4])("a word stays if a person and a mending each delete one of its
   expect(mended(cluster, "ana")).toBe("");
 });
 
+knownBug("and it does so though its writer has left", /'' to be ' not'/, () => {
+  const cluster = doubled();
+  const anas = look("ana", copyOf(cluster), cluster);
+
+  for (const cleos of thinned(cluster)) expect(mended(pull(cleos, anas), "cleo")).toBe(" not");
+});
+
 test("a word that is deleted after its double was mended stays deleted", () => {
   const cluster = doubled();
   mended(cluster, "ana");

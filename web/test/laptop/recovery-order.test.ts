@@ -1,4 +1,4 @@
-import { expect } from "vitest";
+import { expect, test } from "vitest";
 import { Recovery } from "../../src/laptop/recovery/recovery";
 import { Remakes } from "../../src/laptop/recovery/remakes";
 import { Author, Replica } from "../../src/text";
@@ -77,7 +77,7 @@ knownBug("words that were typed unaware of each other keep their order", /'\[cba
   expect(settle()).toBe("[bca]");
 });
 
-knownBug("a laptop that had only the earlier words does not spoil the order", /'\[adbc\]'/, () => {
+test("a laptop that had only the earlier words does not spoil the order", () => {
   const { ben, anasOther, restore, settle } = newDesk();
   ben.read().type(1, "a");
   anasOther.read().type(2, "b");

@@ -125,6 +125,13 @@ export class Mending {
     return this.#deletes.pastOf(character.author, Infinity).has(copy.author);
   }
 
+  /** What an author typed on may have been made again, under another author of the same user. */
+  #isBy(offset: number, author: Author): boolean {
+    const character = this.#visible.characterAt(offset);
+    if (character?.author.user !== author.user) return false;
+    return character.author === author || this.#remakes.isCopy(character);
+  }
+
   #isInsideWord(offset: number): boolean {
     const sides = [offset - 1, offset].flatMap((each) => this.#visible.characterAt(each) ?? []);
     return TWO_LETTERS.test(sides.map((each) => this.#textOf(each)).join(""));
@@ -166,8 +173,7 @@ export class Mending {
     }
     const isNew = (offset: number) => !byOffset.has(offset) && !isInTheWay(offset);
     for (const placed of byOffset.values()) {
-      const goesOn = (offset: number) =>
-        isNew(offset) && this.#visible.characterAt(offset)?.author === placed.form.author;
+      const goesOn = (offset: number) => isNew(offset) && this.#isBy(offset, placed.form.author);
       const isTyped = (offset: number) => isNew(offset) && this.#wasTypedSince(offset, placed.form);
       while (!placed.isMovable && goesOn(placed.end)) placed.end++;
       while (isTyped(placed.end) && this.#isInsideWord(placed.end)) placed.end++;

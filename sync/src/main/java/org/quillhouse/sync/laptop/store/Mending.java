@@ -210,9 +210,12 @@ public final class Mending {
         && deletes.pastOf(character.author(), Integer.MAX_VALUE).containsKey(copy.author());
   }
 
+  /// What an author typed on may have been made again, under another author of the same user.
   private boolean isBy(int offset, Author author) {
     Id character = visible.characterAt(offset);
-    return character != null && character.author().equals(author);
+    return character != null
+        && character.author().user().equals(author.user())
+        && (character.author().equals(author) || remakes.isCopy(character));
   }
 
   /// By offset, in the row's order.

@@ -282,6 +282,23 @@ class CrossingRecoveriesTest {
   }
 
   @Test
+  void aLaptopThatHadOnlyTheEarlierWordsDoesNotSpoilTheOrder() {
+    var desk = new Desk();
+    for (int[] act : new int[][] {{1, 1}, {3, 2}, {1, 2}, {1, 2}}) {
+      pull(desk.laptops.get(act[0]), desk.cluster);
+      desk.edit(act[0], act[1], false);
+      desk.send(act[0]);
+    }
+    String whole = desk.cluster.text();
+    desk.restore();
+
+    List.of(3, 1).forEach(who -> desk.look(who, false));
+    List.of(1, 3).forEach(desk::send);
+
+    assertThat(desk.mend()).isEqualTo(whole);
+  }
+
+  @Test
   void twoLaptopsOfOneUserThatDoTheSameMakeTheSameEdits() {
     var desk = new Desk();
     desk.edit(1, 0, false);
