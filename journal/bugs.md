@@ -75,7 +75,7 @@ The README's known issues say which are still open.
 - [A PUT that came a line at a time was cut off](bug-streamed-put-was-cut-off.md)
 - [PUTs that found no room were cut off, and not told "not now"](bug-crowded-puts-got-no-answer.md)
 - [A slow client was cut off before it could read its 503](bug-slow-put-missed-its-refusal.md)
-- [A reporter made a story that browsers did not open](bug-story-that-browsers-do-not-open.md) (open: a review still freezes the page)
+- [A reporter made a story that browsers did not open](bug-story-that-browsers-do-not-open.md) (partly open)
 - [A busy robot was refused for good after 3.5 hours](bug-a-busy-robot-was-refused-for-good.md)
 - [A paused node repeated a revocation, and voided the new token](bug-a-late-revocation-voided-a-new-token.md)
 

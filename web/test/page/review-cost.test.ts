@@ -1,4 +1,6 @@
 import { expect, test } from "vitest";
+import type { Story } from "../../src/laptop";
+import { CaretSurroundings } from "../../src/page/editor/caret-surroundings";
 import { Author } from "../../src/text";
 import { deleteEdit, fieldEdit, insertEdit } from "../../src/text/edit/edit";
 import { idRange } from "../../src/text/edit/id";
@@ -36,23 +38,54 @@ test("overlapping cuts that all look like moves cost a review no more than their
   expect(questionsFor(1_200)).toBeLessThan(4 * questionsFor(300));
 });
 
-knownBug("a step of a review reads few of the pieces hidden at one place", /in one step/, () => {
-  const { replica, story, marks } = new Reviewer("eve").rewrite("[|The jury is out.]");
-  const [mallory, letters] = [Author.of("mallory", "0000000000000001"), 20_000];
-  for (let step = 0; step < letters; step++) {
+const LETTERS = 420_000;
+
+/** Hides separate letters at one end of the text. */
+function hideLetters({ replica, marks }: Reviewer): void {
+  const mallory = Author.of("mallory", "0000000000000001");
+  for (let step = 0; step < LETTERS; step++) {
     replica.apply(insertEdit(mallory, step, step ? undefined : STAMP, undefined, "right", "x"));
   }
-  replica.apply(deleteEdit(mallory, letters, STAMP, idRange(mallory, 0, letters), false));
+  replica.apply(deleteEdit(mallory, LETTERS, STAMP, idRange(mallory, 0, LETTERS), false));
+  marks.scan.sweep();
+}
+
+test("a review reads under half of the pieces hidden at one place, once, and marks all the text", () => {
+  const text = `The jury is out.${" It will be back.".repeat(500)}`;
+  const eve = new Reviewer("eve").rewrite(`[|${text}]`);
+  const { story } = eve;
+  hideLetters(eve);
   let read = 0;
-  const { stretches } = story;
-  story.stretches = (from, to) => {
-    const found = stretches(from, to);
+  const counted = <T>(found: readonly T[]) => {
     read += found.length;
     return found;
   };
-  while (!marks.scan.finished) {
-    read = 0;
-    marks.scan.step();
-    expect(read, "pieces read in one step").toBeLessThan(letters / 2);
-  }
+  const { stretches, firstStretches } = story;
+  story.stretches = (from, to) => counted(stretches(from, to));
+  story.firstStretches = (from, to, most) => counted(firstStretches(from, to, most));
+
+  // Any sentence may have been moved from among those pieces, away from a clash.
+  expect(eve.marked()).toEqual([text]);
+  eve.splice(eve.text.length, 0, " Soon.");
+  eve.rewrite("is [|still ]");
+  expect(eve.check(true).marked()).toEqual([eve.text]);
+
+  expect(read, "pieces read").toBeLessThan(LETTERS / 2);
+});
+
+knownBug("a caret that is put beside hidden pieces reads few of them", /pieces read/, () => {
+  const eve = new Reviewer("eve").rewrite("[|The jury is out.]");
+  hideLetters(eve);
+  let read = 0;
+  const stretches = (from: number, to: number) => {
+    const found = eve.replica.stretches(from, to);
+    read += found.length;
+    return found;
+  };
+
+  new CaretSurroundings({ ...eve.story, stretches } as unknown as Story, () => false).onPlaced(
+    eve.replica.stretches(0, eve.text.length).find(({ length }) => length === 0)?.at ?? 0,
+  );
+
+  expect(read, "pieces read").toBeLessThan(LETTERS / 2);
 });

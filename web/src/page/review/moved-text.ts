@@ -53,7 +53,14 @@ type Rescanner = Pick<ClashScan<unknown>, "revisit" | "sweep">;
 
 export type Movable = Pick<
   Story,
-  "length" | "stretches" | "concurrent" | "caretAt" | "positionOf" | "counts" | "runs"
+  | "length"
+  | "stretches"
+  | "firstStretches"
+  | "concurrent"
+  | "caretAt"
+  | "positionOf"
+  | "counts"
+  | "runs"
 >;
 
 /**
@@ -102,16 +109,22 @@ export class MovedText {
     return this.#cutWords?.areIn(excerpt.slice(from, to)) ?? false;
   }
 
-  /** Brings up to date what is known of the cuts among `stretches`, which are all those of a range. */
-  follow(stretches: readonly AttributedText[], range: Range): void {
+  /**
+   * Reads all the stretches of a range, and brings up to date what is known of the cuts among them.
+   * Undefined if that would take more than `most` stretches.
+   */
+  readAndFollow(range: Range, most: number): readonly AttributedText[] | undefined {
     const story = this.#story;
-    for (let margin = 0, all = stretches; ; margin = 4 * margin + 1_024) {
+    let stretches: readonly AttributedText[] | undefined;
+    for (let margin = 0; ; margin = 4 * margin + 1_024) {
       const [from, to] = [Math.max(0, range.from - margin), range.to + margin];
-      if (margin > 0) all = story.stretches(from, to);
+      const all = story.firstStretches(from, to, most + 1);
+      if (all.length > most) return undefined;
+      stretches ??= all;
       const cuts = this.#cutsIn(all, from === 0, to >= story.length, range);
       if (!cuts) continue;
       for (const cut of cuts) this.#follow(cut);
-      return;
+      return stretches;
     }
   }
 
