@@ -11,7 +11,8 @@ const shownWords = (tab: Tab) => dialogOf(tab).locator(".cm-line").allTextConten
 
 async function send(tab: Tab): Promise<void> {
   await dialogOf(tab).getByRole("button", { name: /^Send/ }).click();
-  await dialogOf(tab).waitFor({ state: "detached" });
+  // If the dialog stays, the failure shows what it says.
+  await expect.poll(() => dialogOf(tab).locator(".dialog-actions").allTextContents()).toEqual([]);
 }
 
 /** Presses the button, and the form does not let it through. */
@@ -75,6 +76,24 @@ test("invisible characters are shown, in fields too, and must be confirmed or re
     },
     { text: `Jones bribed Smi\u00adth.\n${honest}` },
   ]);
+});
+
+test("removing invisible characters between two nodes is not taken for a colleague's change", async () => {
+  const ana = await editorWith("Rates rise.");
+  await ana.headline.fill("Rates\u200b up");
+  await ana.says("Saved");
+  await ana.button("Sign off…").click();
+  ana.proxy.cut();
+  await ana.says(/^Offline/);
+
+  await ana.button("Remove them").click();
+
+  await expect
+    .poll(() => dialogOf(ana).locator("dd.headline").allTextContents())
+    .toEqual(["Rates up"]);
+  ana.proxy.mend();
+  await ana.says("Saved");
+  await send(ana);
 });
 
 test("an unfinished embargo is kept, and blocks every editor until it is finished", async () => {
