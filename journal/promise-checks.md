@@ -5,6 +5,7 @@ against their wording at dde8ae29, and every run is recorded here. At dde8ae29 n
 edit, but **promises 7, 15, 19 and 25 were broken**. At 8c8e7de8 one run of a larger check broke none.
 In four later runs **a refilling disk was too slow for promise 7**. The last, at eaae441b, had its fix.
 After a second fix, one run at 29a80759 broke none, but a refill had only 0.3 s to spare.
+At b896882c **promises 7 and 25 were broken**, and new rounds and scripts broke 15, 19 and 22.
 
 The check is [`trials/promises`](../trials/promises/README.md), and shares no code with the product. It starts each node
 as a process in its own network namespace, with TLS and HAProxy. In each round it causes one fault,
@@ -15,7 +16,7 @@ it pass. [An earlier check](independent-check.md) used other drivers.
 
 ## Runs
 
-Add a row for each run. All had 8 cores, or from seed 2102 on 10, of a machine whose other cores were busy. The aim is for those
+Add a row for each run. All had 8 cores, or for seeds 2102 to 2203 10, of a machine whose other cores were busy. The aim is for those
 cores to be 60% busy in the calm round, and every run so far was above that.
 
 | Commit | Seed | Nodes | Rounds | Edits | Busy in calm, % | Slowest match, s | Promises broken |
@@ -32,6 +33,9 @@ cores to be 60% busy in the calm round, and every run so far was above that.
 | 497a4536 | 2201 | 6 | 38 | 296,128 | 77 | 5.1 | 7, by the mended judge |
 | eaae441b | 2202 | 6 | 48 | 366,542 | 65 | 6.9 | 7 |
 | 29a80759 | 2203 | 6 | 48 | 352,593 | 74 | 4.7 | none |
+| b896882c | 2301 | 6 | 48 | 405,663 | 91 | 13.0 | 7, 25 |
+| b896882c | 2305, with `MACHINES` | 6 | 28 | 238,397 | 82 | 5.5 | 7, 15 |
+| 64db7fc7 | 2308 | 6 | 15 | 79,963 | 85 | 3.0 | none |
 
 ## Seeds 1 to 5, at dde8ae29
 
@@ -358,7 +362,69 @@ The record was also read without the judge's allowances:
 Of [the documents that promised less](#the-documents-against-the-frozen-list), promises 4 and 12 have their conditions back.
 For 17, a story now keeps 8 MB for other editors' sign-offs, but can still be filled. The rows for 19, 24 and 8 stand.
 
+## Seed 2301, at b896882c
+
+All 48 rounds took 1,327 s, and **broke promises 7 and 25**. It was run once, by a fourth reviewer, on 8 cores where the last
+runs had 10. Laptops typed 403 keys a second in the calm round. No judge had changed since seed 2202.
+
+**7 was broken 94 times in 5,520 cases.**
+
+- 91 were in `browsers+upgrade`, with the cores 100% busy. The emptied node was seen to lack 31 closed stories of under 4,600
+  characters after the limit, the last at 12.5 s. This is [the slow refill](bug-refilling-a-disk-takes-over-five-seconds.md).
+  For the other 60 only the answer was late. The driver held many of those polls back, since it counts a browser's unsaved
+  edits against every story.
+- In `large-pastes`, three single keys took 5.1 s to save.
+- The next slowest refills took 4.8, 4.7 and 4.4 s.
+
+**25 was broken 4 times in 2,329 cases, by a new bug.** Up to 41 s after `clock-hours-off`, lists from that node's rack
+claimed to be whole, and lacked four of the latest stories. `IndexInput.changedAtMillis` takes the node's time even if that is
+far behind the author's, and the index keeps it. On three idle nodes, a clock that was ten minutes slow for 5 s kept a new story
+off that node's list 35 s later. With a right clock it came first.
+
+A second checker, which shares no code with the judge, read the record without the judge's allowances:
+
+- All that anybody had been shown was in every later read, and no deleted character came back, in 21,955 reads.
+- No read of a PUT went back or needed an excuse. No revoked user read or saved anything.
+- Each customer got exactly the sign-offs that were not withdrawn. None of the 12 in `tooLate` had a follower that was acknowledged under embargo.
+- A node that was cut off found an archived story once, in an answer that said `partial`. Promise 26 allows that.
+
+The judge is kinder than docs/promises.md in four ways. It requires a read to have what was saved, but not what was only shown.
+It excuses any late PUT without `If-Match`, and a revoked user's edit if any node did not confirm. And of each outage of 12 s,
+it times only the keys of the first two seconds.
+
+## Power cuts, suspensions, full disks and Firefox
+
+[These rounds](../trials/promises/README.md#power-cuts-suspensions-full-disks-and-bad-lines) were added after seed 2301, and run only if asked for.
+No limit, timing or workload of the others changed. Seed 2308 tried 15 of those with the changed driver.
+The short runs had 10 to 24 laptops, on cores that other work kept busy.
+
+| Commit | Seed | Nodes | Rounds | Promises broken |
+| --- | --: | --: | --: | --- |
+| b896882c | 2302 | 3 | 6 | 18 and 21, by a stall in a seventh round, which was stopped: see below |
+| b896882c | 2303 | 6 | 12 | none |
+| b896882c | 2304, Firefox | 3 | 4 | 1, 2, 5, 8, 11 and 12, by the driver and by refused keys: see below |
+| b896882c | 2306, Firefox | 3 | 6 | 14, by the driver, which took a failed request for an error of the page |
+| b896882c | 2307, Firefox | 3 | 8 | none |
+| 64db7fc7 | 2309 | 9 | 3 | 19: see below |
+
+No saved edit was lost by a power cut, a full disk or a device's snapshot.
+
+- **A reboot beside a lost home stops saving**, as design.md says. In seed 2302 one home lost its disk and two rebooted, and nothing
+  was saved until the run was stopped five minutes later. Such rounds now end with `--trust-copy`. In seed 2305 a home rebooted while a dead node
+  was being replaced. Keys waited up to 98 s, until the dead node returned, which broke 15. That round is not among the defaults.
+- Seed 2305 also broke 7 26 times, by at most 0.5 s, in `rolling-reboot` and `power+two-homes-down`. The cores were 99% busy, and no copy was seen to differ after the limit.
+- **A full cursor hides how much is late.** With 31 delayed items, six polls of seed 2309 said that there were no more, and lacked up to 61.
+  Among those were kills in healthy shards. wire.md says that a cursor stops there, but promise 19 says that the others are listed.
+  All came after the heal, and polls with 16 to 19 delayed items held.
+- **In Firefox, a key beyond the BMP is refused**, with a notice. Firefox types it in two halves, and the editor takes neither. All 217 such keys
+  of seed 2304 were refused. A bare editable element takes them. The keys came from WebDriver, and no real keyboard was tried.
+  The driver now has Firefox send them whole. It had also read the screen too early there.
+- **A machine that wakes from a suspension trusts what it knew before.** No round showed this, but a script on three nodes did. Each case
+  below broke in three tries of three, and in none if the monotonic clock ran on, as in a pause.
+  - It takes the edits of a user who was revoked while it slept, and they are saved (22). `WaitingOffers` takes its last ping for recent.
+  - If its peers are out of reach for a moment, its lists and searches are as old as the sleep for 0.7 s, and claim to be whole (25).
+
 ## What no run checked
 
-An upgrade between two releases, near-simultaneous changes for promise 27, any browser but Chromium,
+An upgrade between two releases, near-simultaneous changes for promise 27, any browser but Chromium and Firefox,
 and the full size. [The check's README](../trials/promises/README.md#what-it-cannot-see) has the whole list.

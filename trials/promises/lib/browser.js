@@ -5,6 +5,7 @@ const fs = require('node:fs');
 const { createRequire } = require('node:module');
 const path = require('node:path');
 const { key } = require('./atoms');
+const { launchFirefox } = require('./firefox');
 const { scratch } = require('./processes');
 const { fact, record } = require('./record');
 const { Random, now, sha256, sleep, within } = require('./util');
@@ -29,7 +30,11 @@ function observe() {
   let action = {};
   for (const type of ['keydown', 'beforeinput', 'input', 'mousedown', 'mouseup']) {
     addEventListener(type, () => { if (view()) action.before ??= screen(); }, true);
-    addEventListener(type, event => { if (view()) action.after = { ...screen(), by: event.key ?? type }; });
+    addEventListener(type, event => {
+      const note = () => { if (view()) action.after = { ...screen(), by: event.key ?? type }; };
+      note();
+      if (/Firefox/.test(navigator.userAgent)) queueMicrotask(note); // There the editor reads a key only after its event.
+    });
   }
   window.check = {
     takeAction() { const taken = action; action = {}; return taken; },
@@ -60,10 +65,10 @@ class Browser {
 
   async #launch() {
     const { chromium } = createRequire(path.resolve('web/package.json'))('playwright-core');
-    const program = process.env.CHROMIUM ?? execFileSync('sh', ['-c', 'command -v chromium || command -v chromium-browser'], { encoding: 'utf8' }).trim();
+    const program = process.env.FIREFOX ?? process.env.CHROMIUM ?? execFileSync('sh', ['-c', 'command -v chromium || command -v chromium-browser'], { encoding: 'utf8' }).trim();
     const executablePath = scratch(`${this.name}.sh`);
     fs.writeFileSync(executablePath, `#!/bin/sh\necho $$ >${executablePath}.pid\nexec setpriv --pdeathsig KILL ${this.place.prefix.join(' ')} ${program} "$@"\n`, { mode: 0o755 });
-    this.context = await chromium.launchPersistentContext(scratch(`${this.name}.profile`), {
+    this.context = process.env.FIREFOX ? await launchFirefox(executablePath, this.place, scratch(`${this.name}.profile`), { ...process.env, TMPDIR: scratch(), HOME: scratch() }) : await chromium.launchPersistentContext(scratch(`${this.name}.profile`), {
       executablePath, args: ['--ignore-certificate-errors'], viewport: { width: 1280, height: 1100 }, env: { ...process.env, TMPDIR: scratch() }, handleSIGINT: false, handleSIGTERM: false, handleSIGHUP: false,
     });
     this.context.setDefaultTimeout(30_000);

@@ -1,5 +1,5 @@
-// Loaded into each node with LD_PRELOAD. The file that $DIALS names holds two numbers of 64 bits, which may change at any time:
-// milliseconds to add to the time of day, and what fsync does (enum below). The monotonic clock is left alone, as NTP leaves it.
+// Loaded into each node with LD_PRELOAD. The file that $DIALS names holds three numbers of 64 bits, which may change at any time:
+// milliseconds to add to the time of day, what fsync does (enum below), and milliseconds to add to the monotonic clock after a boot or a suspension.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -13,7 +13,7 @@
 #include <unistd.h>
 
 enum { WORKS, HANGS, FAILS };
-struct dials { int64_t clock_millis, sync; };
+struct dials { int64_t clock_millis, sync, monotonic_millis; };
 
 static struct dials none;
 static volatile struct dials *dials = &none;
@@ -34,6 +34,7 @@ static struct timespec shifted(struct timespec time, int64_t millis) {
 int clock_gettime(clockid_t clock, struct timespec *time) {
   int result = REAL(clock_gettime)(clock, time);
   if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) *time = shifted(*time, dials->clock_millis);
+  if (result == 0 && (clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE)) *time = shifted(*time, dials->monotonic_millis);
   return result;
 }
 
@@ -44,9 +45,9 @@ int gettimeofday(struct timeval *restrict time, void *restrict zone) {
   return 0;
 }
 
-// The kernel keeps the true time, so a deadline by the time of day is shifted back. No monotonic deadline is as large as one.
+// The kernel keeps the true time, so a deadline is shifted back. No monotonic deadline is as large as one by the time of day.
 int pthread_cond_timedwait(pthread_cond_t *restrict condition, pthread_mutex_t *restrict mutex, const struct timespec *restrict until) {
-  struct timespec really = until->tv_sec > 1000000000 ? shifted(*until, -dials->clock_millis) : *until;
+  struct timespec really = shifted(*until, until->tv_sec > 1000000000 ? -dials->clock_millis : -dials->monotonic_millis);
   return REAL(pthread_cond_timedwait)(condition, mutex, &really);
 }
 

@@ -10,12 +10,13 @@ const SYNC = ['works', 'hangs', 'fails'];
 class Shim {
   #node;
   #setting;
+  #monotonicMs = 0;
 
   constructor(node) {
     this.#node = node;
     this.env = { LD_PRELOAD: scratch('shim.so'), DIALS: scratch(`${node}.dials`) };
     if (!fs.existsSync(this.env.LD_PRELOAD)) execFileSync('cc', ['-O2', '-shared', '-fPIC', '-o', this.env.LD_PRELOAD, `${__dirname}/shim.c`, '-ldl']);
-    fs.writeFileSync(this.env.DIALS, Buffer.alloc(16));
+    fs.writeFileSync(this.env.DIALS, Buffer.alloc(24));
   }
 
   #turn(dial, value) {
@@ -32,6 +33,12 @@ class Shim {
     this.#setting = aheadMs === 0 ? undefined : { node: this.#node, aheadMs, from };
     if (this.#setting) record.clocks.push(this.#setting);
   }
+
+  /** The monotonic clock starts again, as it is 20 s after a boot. */
+  boot() { this.#turn(2, (this.#monotonicMs = 20_000 - Number(process.hrtime.bigint() / 1_000_000n))); }
+
+  /** The monotonic clock has missed that much, as in a suspension. */
+  miss(ms) { this.#turn(2, (this.#monotonicMs -= Math.round(ms))); }
 
   setSync(what) { this.#turn(1, SYNC.indexOf(what)); }
 }
