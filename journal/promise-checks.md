@@ -36,6 +36,7 @@ cores to be 60% busy in the calm round, and every run so far was above that.
 | b896882c | 2301 | 6 | 48 | 405,663 | 91 | 13.0 | 7, 25 |
 | b896882c | 2305, with `MACHINES` | 6 | 28 | 238,397 | 82 | 5.5 | 7, 15 |
 | 64db7fc7 | 2308 | 6 | 15 | 79,963 | 85 | 3.0 | none |
+| 772970b7 | 2310, with `MACHINES` | 6 | 16 | 85,797 | 85 | 3.1 | none |
 
 ## Seeds 1 to 5, at dde8ae29
 
