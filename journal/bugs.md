@@ -55,7 +55,7 @@ The README's known issues say which are still open.
 - [A new node at a retired node's address could not be reached](bug-reused-address-could-not-be-reached.md)
 - [A taken ZooKeeper port leaked files and threads](bug-zookeeper-retries-leaked-files.md)
 - [A wiped member of ZooKeeper was slow to rejoin](bug-wiped-zookeeper-member-slow-to-rejoin.md) (open if a second host dies first)
-- [Restarts of a ZooKeeper host put off a dead node's replacement for ever](bug-restarts-put-off-a-replacement.md) (open if the stand-in itself restarts)
+- [Restarts of a ZooKeeper host put off a dead node's replacement for ever](bug-restarts-put-off-a-replacement.md)
 
 ## Callers and quotas
 

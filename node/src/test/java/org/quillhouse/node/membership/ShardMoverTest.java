@@ -3,11 +3,13 @@ package org.quillhouse.node.membership;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.membership.Roster.Standing;
 import org.quillhouse.node.membership.ShardMover.Join;
 import org.quillhouse.sync.Member;
@@ -23,10 +25,14 @@ class ShardMoverTest {
   private static final List<Member> FOUNDERS = members("a1", "a2", "b1", "b2", "c1");
 
   private final List<Placement> placements = new ArrayList<>(Placement.first(SHARDS, FOUNDERS));
-  private final Absences absences = new Absences();
+  private final Absences absences;
   private Roster roster = rosterOf(FOUNDERS, Standing.SERVING);
   private List<Member> alive = FOUNDERS;
   private List<Member> notYetInHelix = List.of();
+
+  ShardMoverTest(@TempDir Path data) {
+    absences = new Absences(data, WAIT_MILLIS);
+  }
 
   @Test
   void aWholeClusterHasNothingToMove() {
@@ -85,7 +91,7 @@ class ShardMoverTest {
     absences.observe(List.of(), false, 100_000);
     miss("a1", true, 101_000, 110_000);
 
-    assertThat(absences.longerThan(WAIT_MILLIS)).isEmpty();
+    assertThat(absences.longAbsent()).isEmpty();
   }
 
   @Test
@@ -151,7 +157,7 @@ class ShardMoverTest {
     var reachable = Stream.concat(alive.stream(), notYetInHelix.stream());
     var view =
         new ShardMover.View(
-            shards, reachable.map(Member::name).collect(toSet()), absences.longerThan(WAIT_MILLIS));
+            shards, reachable.map(Member::name).collect(toSet()), absences.longAbsent());
 
     return mover.step(assignment(), roster, view, nowMillis);
   }
