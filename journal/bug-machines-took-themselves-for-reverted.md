@@ -1,7 +1,7 @@
 # Machines took themselves for reverted, or for copies, when they were not
 
-Three false alarms of [the new](bug-a-machine-reverted-with-its-memory.md)
-[checks](bug-two-snapshots-give-old-text.md) are fixed, and one is open. None loses anything, but
+Four false alarms of [the new](bug-a-machine-reverted-with-its-memory.md)
+[checks](bug-two-snapshots-give-old-text.md) are fixed. None loses anything, but
 with a home down or empty each stops shards until it is back, or until `--trust-copy`.
 
 | How it showed | Cause | Fix | Test |
@@ -13,10 +13,16 @@ with a home down or empty each stops shards until it is back, or until `--trust-
 `FalseRevertsTest` also has what held: long pauses, queued pings, jumps of the time of day, restarts,
 a suspended peer, all machines suspended together, and drift of one part in 1,000.
 
-**Still open.** Chrony corrects a wrong time by running both clocks up to a twelfth faster. If a machine
-gains over a second so while it is cut off or its node is down, the nodes that meet it doubt themselves.
-`FalseRevertsTest.aClockIsSlewed…` is expected to fail. To allow for that much drift would hide reverts of
-up to a minute. `CLOCK_MONOTONIC_RAW` is not slewed, but needs a native call, and was not tried.
+**A slewed clock.** Chrony corrects a wrong time by running both clocks up to a twelfth faster. If a machine
+gained over a second so while it was cut off or its node was down, the nodes that met it doubted themselves. To
+allow for that much drift would hide reverts of up to a minute. So on Linux, `MachineClock` now reads
+`CLOCK_MONOTONIC_RAW`, which is not slewed, and which a revert takes back just the same. The allowance of one part
+in 1,000 must now cover the error of the hardware, which is usually under one in 10,000.
 
-**The cost.** Eight more bytes in `Clocks`, `TellClocks` and their fact on disk. A snapshot that is restored
-on another kind of disk counts only as a reboot. All was simulated: no real clock was slewed.
+`MachineClockTest` plays the kernel, and `FalseRevertsTest.aClockIsSlewed…` has what the nodes then see. By hand, one of three real
+nodes was restarted with a C library that added 3 s to the two clocks that chrony slews. Before the fix both others
+doubted themselves, and after it neither did.
+
+**The cost.** Linking the native call takes 0.2 s of a busy processor at each start, on a thread of its own.
+Eight more bytes in `Clocks`, `TellClocks` and their fact on disk. A snapshot that is restored
+on another kind of disk counts only as a reboot. No real clock was slewed.

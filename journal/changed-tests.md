@@ -316,3 +316,9 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | Change | Verdict |
 | --- | --- |
 | `RecoverDuringMoveTest.aFormerHomeThatIsDeadDoesNotHoldUpTheRebuilding` is now `…HoldsUpTheRebuildingOnlyUntilItIsGivenUp`. It demanded [the bug](bug-recover-went-on-without-a-former-home.md). It now demands a wait, and then the same rebuilding once the operator gives the node up. | Not yet read by a second person. |
+
+## A slewed clock
+
+| Change | Verdict |
+| --- | --- |
+| `FalseRevertsTest.aClockIsSlewed…` slews only the time of day, since the machine's clock is [no longer one that chrony slews](bug-machines-took-themselves-for-reverted.md). The old code passes it in this form, so `MachineClockTest` is the test of the fix. | Not yet read by a second person. |

@@ -6,8 +6,9 @@ public interface Clock {
   /// Is never negative, never goes back, and means nothing outside this process.
   long nowMillis();
 
-  /// Never jumps, and is the same in all processes of a machine until it reboots. It goes on while
-  /// a process is paused, and stands still while the machine is. It may be negative.
+  /// Never jumps, is never slewed to correct the time of day, and is the same in all processes of a
+  /// machine until it reboots. It goes on while a process is paused, and stands still while the
+  /// machine is. It may be negative.
   default long machineMillis() {
     return nowMillis();
   }

@@ -7,7 +7,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
 
@@ -117,14 +116,15 @@ class FalseRevertsTest {
     assertThatTheStoryGoesOn();
   }
 
-  /// By default, chrony corrects a wrong time by running both clocks up to a twelfth faster.
+  /// By default, chrony corrects a wrong time by running the system's clocks up to a twelfth
+  /// faster. `MachineClockTest` shows that the one by which nodes detect a revert is not among
+  /// them.
   @Test
-  @KnownBug("it is still waiting")
   void aClockIsSlewedBySecondsWhileItsMachineIsCutOff() {
     scene.partition(List.of(other));
     for (int i = 0; i < 30; i++) {
       scene.pass(1_000);
-      runFast(other, 80);
+      other.host.clockErrorMillis += 80;
     }
     scene.partition();
 

@@ -25,7 +25,7 @@ public final class RevertDetector {
 
   private static final int MISSED_MILLIS = 1_000;
 
-  /// Two clocks may drift apart by one part in this many, while NTP corrects only their frequency.
+  /// Two clocks may drift apart by one part in this many, since nothing corrects their frequency.
   private static final int DRIFT = 1_000;
 
   /// The pairs are on disk, since the snapshot may be from a time when the node was not running.
