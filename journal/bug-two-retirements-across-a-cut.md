@@ -16,8 +16,17 @@ nodes, and `RetirementsAcrossACutTest` for the node in common.
 can be retired. A command that is killed at the wrong moment holds up the next for a minute.
 `/api/cluster/reserve-roster` replaces `/api/cluster/advance-roster`.
 
-A reservation is in memory and lasts a minute. If the node in common restarts or the command is paused
-between reserving and handing out, while a second command runs, both can still get through. The first
-fix's fallback covers that: the shards stay where they are, and `status` asks for a node.
-`aReservationOutlastsARestart` is expected to fail. Writing the reservation to disk was not tried, and
-would not cover the pause.
+**A restart forgot the reservation**, which was only in memory. It is now in `reserved-roster.json` too, and
+after a restart its minute begins when a command next asks. `aReservationOutlastsARestart` tests that. It costs
+one fsync on each node for each command.
+
+**Still open.** A reservation lasts a minute. If the command is paused for that long between reserving and handing
+out, while a second runs, both get through. The first fix's fallback covers that: the shards stay where they
+are, and `status` asks for a node. `aCommandThatWasPausedHandsOutNothingAfterAnother` is expected to fail.
+
+| Option, by reasoning | Why not |
+| --- | --- |
+| The command looks at its clock before it hands out | It can be paused just after that. |
+| Nodes refuse a roster whose reservation has been replaced | Those on its own side of the cut have seen no other, take it, and pass it on. |
+| Reservations never end | A killed command blocks all others, and two can block each other. |
+| Ballots in two rounds, as in Paxos | It would work, and was not tried: it is a second protocol for agreeing, for a bug that loses nothing. |

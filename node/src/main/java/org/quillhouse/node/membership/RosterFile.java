@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
 import org.quillhouse.node.config.ChecksummedJson;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
@@ -12,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /// This node's copy of the roster, in memory and in `roster.json`. Every node has one, so a file
 /// that cannot be read or written, or fails its checksum, is worth a warning and no more. Any
-/// thread may read it; merging waits for the disk, so the node's own thread must not.
+/// thread may read it; merging and reserving wait for the disk, so the node's own thread must not.
 final class RosterFile {
   private static final Logger LOG = LoggerFactory.getLogger(RosterFile.class);
 
@@ -20,21 +21,18 @@ final class RosterFile {
   static final long RESERVATION_MILLIS = 60_000;
 
   private final Path file;
+  private final Path reservationFile;
   private volatile Roster roster;
-  private Roster reserved = new Roster(List.of());
-  private long reservedMillis;
+  private Roster reserved;
+
+  /// Empty for a reservation from before this start, whose time begins when a command next asks.
+  private OptionalLong reservedMillis = OptionalLong.empty();
 
   RosterFile(NodeConfig config) {
     file = config.data().resolve("roster.json");
-    Roster known = Roster.of(config);
-    if (Files.exists(file)) {
-      try {
-        known = known.merge(ChecksummedJson.read(file, Roster.class));
-      } catch (SetupException e) {
-        LOG.warn("{}; the other nodes have copies", e.getMessage());
-      }
-    }
-    roster = known;
+    reservationFile = config.data().resolve("reserved-roster.json");
+    roster = Roster.of(config).merge(read(file));
+    reserved = read(reservationFile);
   }
 
   Roster get() {
@@ -45,26 +43,43 @@ final class RosterFile {
   /// it out. Refuses if whoever decided on it did not know all that this node knows or has
   /// promised.
   synchronized boolean reserve(Roster decided, long nowMillis) {
-    boolean isTaken =
-        nowMillis - reservedMillis < RESERVATION_MILLIS && !decided.includes(reserved);
+    long sinceMillis = reservedMillis.orElse(nowMillis);
+    reservedMillis = OptionalLong.of(sinceMillis);
+    boolean isTaken = nowMillis - sinceMillis < RESERVATION_MILLIS && !decided.includes(reserved);
     if (isTaken || !decided.includes(roster)) {
       return false;
     }
+    write(reservationFile, decided);
     reserved = decided;
-    reservedMillis = nowMillis;
+    reservedMillis = OptionalLong.of(nowMillis);
     return true;
   }
 
   synchronized Roster merge(Roster other) {
     Roster merged = roster.merge(other);
     if (!merged.equals(roster)) {
-      try {
-        ChecksummedJson.write(file, merged);
-      } catch (IOException e) {
-        LOG.warn("Cannot write {}: {}", file, e.toString());
-      }
+      write(file, merged);
       roster = merged;
     }
     return merged;
+  }
+
+  private static Roster read(Path file) {
+    if (Files.exists(file)) {
+      try {
+        return ChecksummedJson.read(file, Roster.class);
+      } catch (SetupException e) {
+        LOG.warn("{}; the other nodes have copies", e.getMessage());
+      }
+    }
+    return new Roster(List.of());
+  }
+
+  private static void write(Path file, Roster roster) {
+    try {
+      ChecksummedJson.write(file, roster);
+    } catch (IOException e) {
+      LOG.warn("Cannot write {}: {}", file, e.toString());
+    }
   }
 }

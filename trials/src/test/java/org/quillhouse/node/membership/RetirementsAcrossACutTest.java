@@ -21,7 +21,7 @@ import org.quillhouse.trials.KnownBug;
 /// needs a majority, so they have one node in common. Only that node's roster is real here, and
 /// [TwoRetirementsTest] has the command that reaches no majority.
 class RetirementsAcrossACutTest {
-  private static final String RESERVED = "the second command has a reservation too";
+  private static final String RACKS = "the racks that keep a node";
   private static final Member N1 = new Member("n1", "r1", "http://127.0.0.1:7400");
   private static final Member N2 = new Member("n2", "r2", "http://127.0.0.2:7400");
   private static final Member N3 = new Member("n3", "r3", "http://127.0.0.3:7400");
@@ -53,7 +53,6 @@ class RetirementsAcrossACutTest {
   }
 
   @Test
-  @KnownBug(RESERVED)
   void aReservationOutlastsARestart(@TempDir Path dir) throws IOException {
     ClusterFolder folder = found(dir);
     RosterFile common = rosterOf(folder, N2);
@@ -62,8 +61,29 @@ class RetirementsAcrossACutTest {
     RosterFile restarted = rosterOf(folder, N2);
 
     assertThat(restarted.reserve(restarted.get().with(N4, Standing.RETIRING), 1))
-        .as(RESERVED)
+        .as("the second command has a reservation too")
         .isFalse();
+    assertThat(
+            restarted.reserve(
+                restarted.get().with(N4, Standing.RETIRING), 1 + RosterFile.RESERVATION_MILLIS))
+        .as("if the first was killed")
+        .isTrue();
+  }
+
+  @Test
+  @KnownBug(RACKS)
+  void aCommandThatWasPausedHandsOutNothingAfterAnother(@TempDir Path dir) throws IOException {
+    RosterFile common = rosterOf(found(dir), N2);
+    Roster first = common.get().with(N1, Standing.RETIRING);
+    Roster second = common.get().with(N4, Standing.RETIRING);
+    assertThat(common.reserve(first, 0)).isTrue();
+    if (common.reserve(second, RosterFile.RESERVATION_MILLIS)) {
+      common.merge(second);
+    }
+
+    common.merge(first);
+
+    assertThat(common.get().staying().stream().map(Member::rack)).as(RACKS).contains("r1");
   }
 
   private static ClusterFolder found(Path dir) {
