@@ -13,4 +13,16 @@ steps, then fsync that both have promised, and only then is the laptop told. So 
 been tried. It would be the first way to overrule a pledge, and every rule for a home that is copying
 would have to carry both records. A mistake there saves words twice, and this bug costs only time.
 
+**Tried in the model.** Both small changes save a clone's words twice, and `ProtocolModelTest` keeps both.
+
+| Change | `./quillhouse model` | What goes wrong |
+| --- | --- | --- |
+| Two final quarantines are enough | `forger rebase rebase_on_two` | The third home returns with a pledge, and one of the two follows it. 10 steps, and no disk is lost. |
+| The two also never follow a pledge | The same with `refuse_pledges wipe` | One of the two loses its disk, and is refilled with the third's pledge. 15 steps. It holds without `wipe`. |
+
+No other rule for the refilled home can mend the second. It sees one source with a pledge and one with a final
+quarantine. Its lost disk may have been the second pledge, so that the words were shown and must be kept. Or it may
+have been the second quarantine, so that they were made again and must be dropped. The surviving disks are the same in
+both cases. So one of them must record more before the laptop is told, and that is the second round.
+
 **The test.** `StalledShardTest.clonesInDisputeAreSavedWhileOneHomeIsDown` is expected to fail.

@@ -38,9 +38,11 @@ import static org.quillhouse.trials.model.Scenario.Feature.ONE_VOTE;
 import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.READ;
 import static org.quillhouse.trials.model.Scenario.Feature.REBASE;
+import static org.quillhouse.trials.model.Scenario.Feature.REBASE_ON_TWO;
 import static org.quillhouse.trials.model.Scenario.Feature.REBOOT;
 import static org.quillhouse.trials.model.Scenario.Feature.RECORDS;
 import static org.quillhouse.trials.model.Scenario.Feature.REFILL_FROM_PREDECESSOR;
+import static org.quillhouse.trials.model.Scenario.Feature.REFUSE_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.RESTORES_SNAPSHOTS;
 import static org.quillhouse.trials.model.Scenario.Feature.ROLLBACK;
 import static org.quillhouse.trials.model.Scenario.Feature.SKIP_QUARANTINED;
@@ -238,7 +240,9 @@ final class ProtocolModel {
 
   /// A pledge takes the place of any content that is neither pledged nor saved.
   private void pledge(ModelState state, int home, int content, Steps steps) {
-    if (!state.nodes[home].pledged && !state.nodes[home].knowsSaved && !scenario.has(NO_PLEDGES)) {
+    ModelNode self = state.nodes[home];
+    boolean refuses = scenario.has(REFUSE_PLEDGES) && hasOnlyAQuarantine(self) && !self.isCopying();
+    if (!self.pledged && !self.knowsSaved && !refuses && !scenario.has(NO_PLEDGES)) {
       steps.automatic(
           content == X ? "%s pledges X" : "%s pledges Y",
           home,
@@ -483,7 +487,7 @@ final class ProtocolModel {
     Predicate<ModelNode> isFinal =
         it -> hasOnlyAQuarantine(it) && (!it.votesProvisionally() || scenario.has(EARLY_REBASE));
     for (int placement = 0; placement <= state.placement; placement++) {
-      if (count(state, placement, isFinal) == 3) {
+      if (count(state, placement, isFinal) >= (scenario.has(REBASE_ON_TWO) ? 2 : 3)) {
         steps.external("the laptop makes its edits AGAIN", A, next -> next.rebased = true);
       }
     }

@@ -79,6 +79,10 @@ record Scenario(Set<Feature> features) {
     STALE_PLEDGES,
     /// A newcomer's quarantine is final before it is complete (R8).
     EARLY_REBASE,
+    /// Two final quarantines let the laptop make its edits again (R8).
+    REBASE_ON_TWO,
+    /// A home with a final quarantine takes over no pledge (R5).
+    REFUSE_PLEDGES,
     /// A newcomer's vote is one of three before it is complete (R5).
     COUNT_NEWCOMER,
     /// A home is complete once it has copied one other (R11).

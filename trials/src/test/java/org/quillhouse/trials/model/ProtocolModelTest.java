@@ -26,9 +26,11 @@ import static org.quillhouse.trials.model.Scenario.Feature.ONE_VOTE;
 import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.READ;
 import static org.quillhouse.trials.model.Scenario.Feature.REBASE;
+import static org.quillhouse.trials.model.Scenario.Feature.REBASE_ON_TWO;
 import static org.quillhouse.trials.model.Scenario.Feature.REBOOT;
 import static org.quillhouse.trials.model.Scenario.Feature.RECORDS;
 import static org.quillhouse.trials.model.Scenario.Feature.REFILL_FROM_PREDECESSOR;
+import static org.quillhouse.trials.model.Scenario.Feature.REFUSE_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.RESTORES_SNAPSHOTS;
 import static org.quillhouse.trials.model.Scenario.Feature.ROLLBACK;
 import static org.quillhouse.trials.model.Scenario.Feature.TRUST_COPY;
@@ -67,6 +69,8 @@ class ProtocolModelTest {
         arguments(Scenario.of(READ, FORGER, MOVE, TRUST_DIGESTS), OLD_READ),
         arguments(Scenario.of(FORGER, CLONE, MOVE, EARLY_QUARANTINE), LOST),
         arguments(Scenario.of(FORGER, MOVE, REBASE, EARLY_REBASE), TWICE_SAVED),
+        arguments(Scenario.of(FORGER, REBASE, REBASE_ON_TWO), TWICE_SAVED),
+        arguments(Scenario.of(FORGER, WIPE, REBASE, REBASE_ON_TWO, REFUSE_PLEDGES), TWICE_SAVED),
         arguments(Scenario.of(READ, WIPE, COPY_FROM_ONE), ONE_COPY),
         arguments(Scenario.of(READ, MOVE, ROLLBACK, REFILL_FROM_PREDECESSOR), ONE_COPY),
         arguments(Scenario.of(MOVE, RECORDS, WIPE, NO_REGISTERING), ONE_COPY),
