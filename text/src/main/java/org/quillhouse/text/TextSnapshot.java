@@ -1,7 +1,5 @@
 package org.quillhouse.text;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,7 +20,9 @@ import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.AuthorLog;
 import org.quillhouse.text.history.AuthorLog.Kind;
 import org.quillhouse.text.history.AuthorLogs;
+import org.quillhouse.text.history.Characters;
 import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.LongText;
 import org.quillhouse.text.history.Piece;
 import org.quillhouse.text.history.Version;
 import org.quillhouse.text.order.Tombstones;
@@ -36,8 +36,9 @@ import org.quillhouse.text.order.TreeWalk;
 public final class TextSnapshot {
   private static final int WALK_BYTES_A_SPAN = 24;
 
-  /// For the text as bytes, and as the string and the JSON that a reader may make of them.
-  private static final int TEXT_BYTES_A_SLOT = 4;
+  /// For each byte in which the history stores characters: the text in parts and joined, and the
+  /// history itself, which its story's leaving memory does not free while it is being read.
+  private static final int TEXT_BYTES_A_STORED_BYTE = 4;
 
   private final AuthorLogs logs;
   private final Version version;
@@ -95,7 +96,7 @@ public final class TextSnapshot {
     return logs.stream()
         .mapToLong(log ->
             (long) WALK_BYTES_A_SPAN * log.spanCount()
-                + (long) TEXT_BYTES_A_SLOT * log.slots.count())
+                + (long) TEXT_BYTES_A_STORED_BYTE * log.characters.sizeBytes())
         .sum();
   }
 
@@ -106,7 +107,9 @@ public final class TextSnapshot {
 
   /// As much of the body as lies from `from` up to `to`. O(story).
   public String text(int from, int to) {
-    return read(from, to).body().text();
+    var text = new LongText();
+    read(new Excerpt(from, to, text::append), new Tombstones(logs));
+    return text.join();
   }
 
   /// The identity of the character at each position of the body, or nothing for a position outside
@@ -145,7 +148,14 @@ public final class TextSnapshot {
 
   /// The body.
   public byte[] utf8() {
-    return read(0, Integer.MAX_VALUE).body().out.toBytes();
+    var out = new ByteWriter();
+    var tombstones = new Tombstones(logs);
+    out.resize(tombstones.visibleCount());
+    read(
+        new Excerpt(
+            0, Integer.MAX_VALUE, (characters, from, to) -> characters.writeUtf8(from, to, out)),
+        tombstones);
+    return out.toBytes();
   }
 
   /// The value of each field that is not empty, with the headline and the note among them. Those
@@ -155,7 +165,7 @@ public final class TextSnapshot {
     var fields = new TreeMap<String, String>();
     fieldChanges().forEach(change -> fields.put(change.name(), change.value()));
     Map<String, String> known = shortTexts;
-    fields.putAll(known != null ? known : read(0, 0).shortTexts());
+    fields.putAll(known != null ? known : read(nothing(), new Tombstones(logs)));
     fields.values().removeIf(String::isEmpty);
     return fields;
   }
@@ -163,25 +173,34 @@ public final class TextSnapshot {
   /// A section as it would read had each author stopped after `keptSteps`. What others typed among
   /// the words that are left out stays where it is.
   public String textKeeping(Section section, ToIntFunction<Author> keptSteps) {
-    var whole = new Excerpt(0, Integer.MAX_VALUE);
+    var text = new LongText();
+    var whole = new Excerpt(0, Integer.MAX_VALUE, text::append);
     walk(Map.of(section, whole), new Tombstones(logs, log -> keptSteps.applyAsInt(log.author)));
-    return whole.text();
+    return text.join();
   }
 
-  private record Reading(Excerpt body, Map<String, String> shortTexts) {}
-
-  private Reading read(int from, int to) {
-    var body = new Excerpt(from, to);
-    var headline = new Excerpt(0, Edit.Field.MAX_VALUE_BYTES);
-    var note = new Excerpt(0, Edit.Field.MAX_VALUE_BYTES);
+  /// Fills `body`, and returns the headline and the note.
+  private Map<String, String> read(Excerpt body, Tombstones tombstones) {
+    var headline = new LongText();
+    var note = new LongText();
     walk(
-        Map.of(Section.BODY, body, Section.HEADLINE, headline, Section.NOTE, note),
-        new Tombstones(logs));
+        Map.of(
+            Section.BODY,
+            body,
+            Section.HEADLINE,
+            new Excerpt(0, Edit.Field.MAX_VALUE_BYTES, headline::append),
+            Section.NOTE,
+            new Excerpt(0, Edit.Field.MAX_VALUE_BYTES, note::append)),
+        tombstones);
     var texts =
         Map.of(
-            Section.HEADLINE.fieldName(), headline.text(), Section.NOTE.fieldName(), note.text());
+            Section.HEADLINE.fieldName(), headline.join(), Section.NOTE.fieldName(), note.join());
     shortTexts = texts;
-    return new Reading(body, texts);
+    return texts;
+  }
+
+  private Excerpt nothing() {
+    return new Excerpt(0, 0, (_, _, _) -> {});
   }
 
   private void walk(Map<Section, Excerpt> wanted, Tombstones tombstones) {
@@ -189,14 +208,11 @@ public final class TextSnapshot {
         logs,
         tombstones,
         new TreeWalk.Visitor() {
-          private Excerpt excerpt = new Excerpt(0, 0);
+          private Excerpt excerpt = nothing();
 
           @Override
           public void begin(Section section) {
-            excerpt = wanted.getOrDefault(section, new Excerpt(0, 0));
-            if (section == Section.BODY) {
-              excerpt.reserve(tombstones.visibleCount());
-            }
+            excerpt = wanted.getOrDefault(section, nothing());
           }
 
           @Override
@@ -206,20 +222,22 @@ public final class TextSnapshot {
         });
   }
 
-  /// Gathers a range of one section from its pieces.
+  private interface Sink {
+    /// Takes slots of one chunk.
+    void append(Characters characters, int from, int to);
+  }
+
+  /// Passes on a range of one section from its pieces.
   private final class Excerpt {
-    private final ByteWriter out = new ByteWriter();
     private final int from;
     private final int to;
+    private final Sink sink;
     private int position;
 
-    Excerpt(int from, int to) {
+    Excerpt(int from, int to, Sink sink) {
       this.from = from;
       this.to = to;
-    }
-
-    void reserve(int atMost) {
-      out.resize(Math.clamp((long) to - from, 0, atMost));
+      this.sink = sink;
     }
 
     void take(long piece) {
@@ -228,12 +246,8 @@ public final class TextSnapshot {
       position += Piece.visible(piece);
       int count = Math.clamp(to, 0, position) - start;
       if (count > 0) {
-        logs.get(Piece.author(Piece.first(piece))).characters.writeUtf8(slot, slot + count, out);
+        sink.append(logs.get(Piece.author(Piece.first(piece))).characters, slot, slot + count);
       }
-    }
-
-    String text() {
-      return new String(out.toBytes(), UTF_8);
     }
   }
 

@@ -10,6 +10,8 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
@@ -51,14 +53,28 @@ class TextSnapshotTest {
         step -> new Edit.Insert(ANA, step, null, new Id(ANA, step - 1), Side.LEFT, "x"));
   }
 
+  /// A node borrows the estimate from its heap budget, and dies if the read takes far more.
+  @ParameterizedTest
+  @ValueSource(strings = {"x", "é", "ж", "東", "😀", "“guilty” "})
+  void aLongTextInAnyScriptIsReadInTheMemoryThatItAsksFor(String letters) {
+    String text = letters.repeat(500_000);
+    var replica = new Replica();
+    replica.insert(ANA, 0, text, 0);
+
+    assertReadWithinItsEstimate(TextSnapshot.of(replica.history()), text);
+  }
+
   private static void assertReadWithinItsEstimate(IntFunction<Edit> afterTheFirst) {
     int spans = 200_000;
     var history = new History();
     history.apply(new Edit.Insert(ANA, 0, null, null, Side.RIGHT, "x"));
     IntStream.range(1, spans).mapToObj(afterTheFirst).forEach(history::apply);
-    TextSnapshot snapshot = TextSnapshot.of(history);
+    assertReadWithinItsEstimate(TextSnapshot.of(history), "x".repeat(spans));
+  }
+
+  private static void assertReadWithinItsEstimate(TextSnapshot snapshot, String text) {
     // The first read also loads classes.
-    assertThat(snapshot.text()).hasSize(spans);
+    assertThat(snapshot.text().equals(text)).isTrue();
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
 

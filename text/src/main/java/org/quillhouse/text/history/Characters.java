@@ -108,7 +108,7 @@ public final class Characters {
     }
   }
 
-  int sizeBytes() {
+  public int sizeBytes() {
     return fullBytes + last.length;
   }
 
