@@ -207,7 +207,7 @@ The README's known issues say which are still open.
 - [One user's flood of reads got colleagues' reads of big stories 503](bug-a-flood-of-reads-kept-others-from-reading.md)
 - [Refilling a disk took over five seconds for a few hundred stories](bug-refilling-a-disk-takes-over-five-seconds.md) (open for large disks)
 - [Big stories slowed the refilling of a disk](bug-big-stories-slowed-a-refill.md)
-- [Refilling big stories overflowed a small heap](bug-a-refill-overflowed-a-small-heap.md) (partly open)
+- [Refilling big stories overflowed a small heap](bug-a-refill-overflowed-a-small-heap.md)
 - [On slow nodes, backlogs kept a crowd's keys waiting for seconds](bug-backlogs-shut-out-keys-on-slow-nodes.md)
 - [A script that timed out on a loaded machine gave no reason](bug-a-script-gave-no-reason-on-a-loaded-machine.md)
 - [A large upload used up its own rate limit, and might never be saved](bug-repeated-offers-used-up-the-rate.md) (open from about 500 refused stories)

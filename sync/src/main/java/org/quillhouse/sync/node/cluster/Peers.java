@@ -92,6 +92,11 @@ public final class Peers {
     }
   }
 
+  /// What waits to be sent on the connections that this node has dialled.
+  public long queuedBytes() {
+    return peers.values().stream().mapToLong(Peer::queuedBytes).sum();
+  }
+
   public long reachable() {
     return peers.values().stream().filter(Peer::isAnswering).count();
   }

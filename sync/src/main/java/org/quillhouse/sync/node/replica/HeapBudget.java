@@ -13,6 +13,7 @@ public final class HeapBudget {
   private final long heapBytes;
   private long storiesBytes;
   private long lentBytes;
+  private long transitBytes;
 
   public HeapBudget(long heapBytes) {
     this.heapBytes = heapBytes;
@@ -20,9 +21,15 @@ public final class HeapBudget {
 
   /// Lends room for a short job, such as building a text, if that leaves a quarter of the heap.
   public synchronized boolean tryBorrow(long bytes) {
-    boolean fits = leavesAQuarter(bytes);
+    boolean fits = leavesAQuarter(bytes <= SMALL_BYTES ? bytes : bytes + transitBytes);
     lentBytes += fits ? bytes : 0;
     return fits;
+  }
+
+  /// Notes what is queued for other nodes, and what they have offered that is in no story yet. Only
+  /// big loans wait for that. A story must not, since those offers may be waiting for it to load.
+  public synchronized void setTransitBytes(long bytes) {
+    transitBytes = bytes;
   }
 
   public synchronized void giveBack(long bytes) {

@@ -1,0 +1,62 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.laptop.OpenStory;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.trials.simulator.UncheckedCluster.Server;
+
+/// A node must not lend, for building a text, the memory that a paste takes between two nodes.
+class MemoryInTransitTest {
+  private static final long HEAP_BYTES = 96L << 20;
+  private static final int MEGABYTE = 1 << 20;
+  private static final String PASTE = randomText();
+
+  private final UncheckedCluster cluster = new UncheckedCluster(3, HEAP_BYTES);
+  private final Server sender = cluster.servers.get(0);
+  private final Server receiver = cluster.servers.get(1);
+  private final OpenStory story = cluster.laptop("ana", sender, true).open("verdict");
+
+  @Test
+  void whatIsQueuedForAPeerIsNotLent() {
+    story.insert(0, PASTE);
+    cluster.millisUntil(() -> receiver.node.meter(Meter.UPLOADS_BYTES) > 0);
+    Runnable mend = cluster.cutOff(receiver);
+    cluster.pass(500);
+
+    assertThatAMegabyteIsKeptBackUntil(sender, mend);
+  }
+
+  @Test
+  void whatAPeerHasOfferedInPartIsNotLent() {
+    story.insert(0, PASTE);
+    cluster.millisUntil(() -> receiver.node.meter(Meter.UPLOADS_BYTES) > MEGABYTE);
+    Runnable mend = cluster.cutOff(receiver);
+    cluster.pass(500);
+
+    assertThatAMegabyteIsKeptBackUntil(receiver, mend);
+  }
+
+  private void assertThatAMegabyteIsKeptBackUntil(Server server, Runnable mend) {
+    assertThat(lendsAllButAMegabyte(server)).isFalse();
+    mend.run();
+    cluster.millisUntil(() -> story.unsaved() == 0);
+    cluster.pass(10_000);
+    assertThat(lendsAllButAMegabyte(server)).isTrue();
+  }
+
+  private static boolean lendsAllButAMegabyte(Server server) {
+    HeapBudget budget = server.node.heapBudget();
+    return budget.tryBorrow(HEAP_BYTES / 4 * 3 - budget.storiesBytes() - MEGABYTE);
+  }
+
+  /// It does not compress.
+  private static String randomText() {
+    var text = new StringBuilder();
+    new SplittableRandom(1).ints(1_500_000, 0x20000, 0x30000).forEach(text::appendCodePoint);
+    return text.toString();
+  }
+}
