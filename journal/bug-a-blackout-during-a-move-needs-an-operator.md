@@ -23,6 +23,10 @@ what its sources lack, and a snapshot may lack anything. So it does not rely on 
 newcomer that loses power between registering and writing its mark cannot be told from a snapshot of a
 complete one. That takes one round trip and one fsync. Both need `--trust-copy`, which `status` names.
 
+Two shortcuts for the rejoining node were considered, and neither was coded. Counting it as clean if its old copy has
+only saved steps seldom helps, since a log does not say what is saved. Having it delete the old copy first breaks R14,
+since the home that it replaces is dead and cannot confirm anything.
+
 **Tests.** `OldDisksTest.aBlackoutDuringAMoveNeedsNoOperator` and `NewcomerRecordTest`, in which
 `aBlackoutWhileANodeRejoinsNeedsNoOperator` is expected to fail.
 
