@@ -176,3 +176,13 @@ test("Ctrl+Enter leads from the text to the Wire pane, and Escape leads back", a
 
   await ana.shows("Flash!");
 });
+
+test("Backspace takes one space from the start of a line, as it does anywhere else", async () => {
+  const ana = await arrive("ana", 0);
+  await ana.type("    ");
+
+  await ana.press("Backspace");
+  await ana.type("12");
+
+  await expect.poll(savedText).toBe("   12");
+});

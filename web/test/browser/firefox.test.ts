@@ -84,6 +84,14 @@ describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () =
     await ana.shows("12not ");
   });
 
+  test("a character that comes as two keys, one for each half, is typed whole", async () => {
+    const ana = await open();
+
+    await ana.type("a😀b𠮷c");
+
+    await ana.shows("a😀b𠮷c");
+  });
+
   test("what is typed offline outlives a reload, and merges when the network returns", async () => {
     const [ana, ben] = await Promise.all([open(), arrive("ben", 1)]);
     await ana.type("The jury is out.");
