@@ -1,5 +1,11 @@
 import type { Author } from "../text";
 
+/** An author, and how many of its steps this tab has made. */
+export interface AuthorInUse {
+  readonly author: Author;
+  readonly stepsMade: number;
+}
+
 /**
  * The author under which one tab edits one story. It is drawn at random, and never read from
  * storage (R8).
@@ -12,13 +18,22 @@ export class CurrentAuthor {
   last: Author;
   readonly #draw: () => Author;
   readonly #stepsOf: (author: Author) => number;
-  #stepsMade = 0;
+  #stepsMade: number;
 
-  /** @param stepsOf how many steps of an author have come to the tab */
-  constructor(draw: () => Author, stepsOf: (author: Author) => number) {
+  /**
+   * @param stepsOf how many steps of an author have come to the tab
+   * @param earlier what the tab had in use when it closed the story. It too is replaced unless the
+   *   story has exactly its steps, since storage may have lost some.
+   */
+  constructor(draw: () => Author, stepsOf: (author: Author) => number, earlier?: AuthorInUse) {
     this.#draw = draw;
     this.#stepsOf = stepsOf;
-    this.last = draw();
+    this.last = earlier?.author ?? draw();
+    this.#stepsMade = earlier?.stepsMade ?? 0;
+  }
+
+  get inUse(): AuthorInUse | undefined {
+    return this.#stepsMade > 0 ? { author: this.last, stepsMade: this.#stepsMade } : undefined;
   }
 
   /** The author of the next edit. */

@@ -5,6 +5,7 @@ import { CoalescingTimer } from "./coalescing-timer";
 import { Failover } from "./connection/failover";
 import { type Network, webSockets } from "./connection/network";
 import { probingFirst } from "./connection/ready-probe";
+import type { AuthorInUse } from "./current-author";
 import type { LaptopContext } from "./laptop-context";
 import { Listeners } from "./listeners";
 import { LocalStory, type LocalStoryOwner } from "./local-story";
@@ -58,6 +59,8 @@ export class Laptop {
   readonly #localStories = new Map<string, LocalStory>();
   readonly #open = new Map<string, Promise<Story>>();
   readonly #storageFailures = new Map<string, string>();
+  /** By story. A run goes on over a close only if its author does. */
+  readonly #closedAuthors = new Map<string, AuthorInUse>();
   readonly #closing = new Set<Promise<void>>();
   #role: Role;
   #issuer: string;
@@ -252,10 +255,14 @@ export class Laptop {
   /** @param copy a story's id, or the name of one of its copies */
   #load(copy: string): LocalStory {
     const id = storyOf(copy);
-    // Always a new author: storage may have lost steps of the last, whose ids would be used again.
-    const localStory = new LocalStory(this.#context, this.#localStoryOwner, copy, () =>
-      Author.of(this.user, drawNonce()),
+    const localStory = new LocalStory(
+      this.#context,
+      this.#localStoryOwner,
+      copy,
+      () => Author.of(this.user, drawNonce()),
+      this.#closedAuthors.get(id),
     );
+    this.#closedAuthors.delete(id);
     this.#localStories.set(id, localStory);
     void localStory.loading.then(() => {
       if (this.#localStories.get(id) === localStory)
@@ -267,6 +274,8 @@ export class Laptop {
   #release(localStory: LocalStory): void {
     if (this.#localStories.get(localStory.story) !== localStory) return;
     this.#localStories.delete(localStory.story);
+    const { authorInUse } = localStory;
+    if (authorInUse) this.#closedAuthors.set(localStory.story, authorInUse);
     const closing = localStory.close().then(() => {
       this.#closing.delete(closing);
       this.#listeners.tell();

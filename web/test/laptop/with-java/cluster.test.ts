@@ -439,3 +439,16 @@ test("a download that breaks off shows none of a paste, in that tab, another, or
   await until(() => expect(other.shown.length).toBeGreaterThan("!Markets".length));
   expect([reader, other].map(({ shown }) => shown === `!Markets${paste}`)).toEqual([true, true]);
 });
+
+test("a story that is closed and opened again goes on under its author, so a run stays whole", async () => {
+  const { tab, editor } = await typing(machineOf("ana"));
+  await until(() => expect(editor.story.unstored).toBe(0));
+  editor.story.close();
+
+  const again = await tab.open(id);
+  await saved(again);
+  again.type(" fall");
+
+  expect(again.story.text()).toBe("Markets fall");
+  expect(again.story.counts().size).toBe(1);
+});
