@@ -38,6 +38,8 @@ public record SignOffRecord(
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant takenAt) {
   public static final int FORMAT = 1;
   private static final int ID_DIGITS = 32;
+  private static final String WITHDRAWS = ",\"withdraws\":true}";
+  private static final String TAKEN_AT_EPOCH = ",\"takenAt\":\"1970-01-01T00:00:00Z\"}";
   private static final ObjectReader READER =
       Json.MAPPER
           .readerFor(SignOffRecord.class)
@@ -47,11 +49,19 @@ public record SignOffRecord(
   public record Origin(String id, Instant signedAt) {}
 
   static SignOffRecord decode(String json) {
-    SignOffRecord signOff = READER.readValue(json);
+    SignOffRecord signOff = READER.readValue(inTodaysForm(json));
     if (signOff.format != FORMAT) {
       throw new IllegalStateException("a sign-off has the unknown format " + signOff.format);
     }
     return signOff;
+  }
+
+  /// Earlier builds kept only that a sign-off came under an embargo, and not when. The earliest
+  /// time keeps withdrawn whatever it may have withdrawn.
+  private static String inTodaysForm(String json) {
+    return json.endsWith(WITHDRAWS)
+        ? json.substring(0, json.length() - WITHDRAWS.length()) + TAKEN_AT_EPOCH
+        : json;
   }
 
   public String encode() {

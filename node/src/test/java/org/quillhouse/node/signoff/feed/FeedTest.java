@@ -505,6 +505,25 @@ class FeedTest {
         .containsExactly("real");
   }
 
+  @Test
+  void aKillUnderEmbargoFromAnEarlierBuildStillWithdraws() {
+    SignOffRecord rates = release("rates", EMBARGO);
+    String kill =
+        """
+        {"format":1,"story":"rates","by":"eve","signedAt":"2031-05-01T13:00:00Z","kind":"kill",\
+        "follows":"%s","origin":{"id":"%s","signedAt":"2031-05-01T12:00:00Z"},"revision":2,\
+        "words":null,"fields":{},"reason":"Wrong","withdraws":true}\
+        """
+            .formatted(rates.id(), rates.id());
+    var history = new History();
+    history.apply(new Edit.SignOff(new Server().author, 0, null, rates.encode()));
+    history.apply(new Edit.SignOff(new Server().author, 0, null, kill));
+
+    assertThat(SignOffs.in(history).summaries())
+        .extracting(SignOffs.Summary::withdrawn)
+        .containsExactly(true, false);
+  }
+
   /// Ids are hashes of these bytes, and later sign-offs name those ids.
   @Test
   void aStatementKeepsItsBytes() {
