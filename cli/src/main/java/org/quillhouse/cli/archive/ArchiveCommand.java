@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -130,35 +131,33 @@ public final class ArchiveCommand implements Callable<Integer> {
             .archivedStories()
             .orElseThrow(
                 () -> new SetupException("nodes in two racks do not answer; run it again"));
-    Optional<String> earlier =
-        known.stream()
-            .filter(it -> it.story().equals(story))
-            .map(Succession::successor)
-            .findFirst();
+    Optional<String> earlier = find(story, known).map(Succession::successor);
     String successor = earlier.filter(_ -> !again).orElseGet(() -> unusedId(reader, known));
-    if (again && earlier.isPresent()) {
-      // Otherwise it would stay open to everybody, with the words that were to be left out.
-      String replaced = earlier.get();
-      if (known.stream().noneMatch(it -> it.story().equals(replaced))) {
-        admin.order(
-            ArchiveRoutes.PATH,
-            new ArchiveRoutes.Order(replaced, successor),
-            0,
-            ArchiveRoutes.Outcome.class);
-      }
-      System.err.println(
-          replaced + " is archived too. What people have written there is not carried on.");
+    // Each story in which it was carried on is closed, or the last would stay open to everybody,
+    // with the words that were to be left out. There are several if this command was cut short.
+    var replaced = new LinkedHashSet<String>();
+    while (again && earlier.isPresent() && replaced.add(earlier.get())) {
+      earlier = find(earlier.get(), known).map(Succession::successor);
     }
-    long notBeforeMillis =
-        known.stream()
-            .filter(it -> it.story().equals(story))
-            .mapToLong(Succession::replaceableAtMillis)
-            .max()
-            .orElse(0);
+    // The last comes first, so that a command that is cut short leaves none out of the line.
+    for (String id : replaced.reversed()) {
+      order(admin, id, successor, known);
+      System.err.println(
+          id + " is archived too. What people have written there is not carried on.");
+    }
+    return order(admin, story, successor, known);
+  }
+
+  private static Optional<Succession> find(String id, List<Succession> known) {
+    return known.stream().filter(it -> it.story().equals(id)).findFirst();
+  }
+
+  private static ArchiveRoutes.Outcome order(
+      AdminClient admin, String id, String successor, List<Succession> known) {
     return admin.order(
         ArchiveRoutes.PATH,
-        new ArchiveRoutes.Order(story, successor),
-        notBeforeMillis,
+        new ArchiveRoutes.Order(id, successor),
+        find(id, known).map(Succession::replaceableAtMillis).orElse(0L),
         ArchiveRoutes.Outcome.class);
   }
 

@@ -70,6 +70,14 @@ class ArchiveTest {
       assertThat(replaced.status()).isEqualTo(403);
       assertThat(replaced.body()).contains(third);
       assertThat(desk.signOffs(n1, third)).hasSize(2);
+
+      // As if `--again` had been stopped after its first order, which closed `third`.
+      String unwritten = run(cluster, "archive " + third).orThrow().strip();
+      String last = run(cluster, "archive trial --without mallory --again").orThrow().strip();
+      for (String closed : List.of(third, unwritten)) {
+        assertThat(desk.get(n1, "/api/stories/" + closed + "/text").body())
+            .contains("carries on as " + last + ".");
+      }
     }
   }
 
