@@ -43,6 +43,7 @@ The README's known issues say which are still open.
 - [After a reboot, late news of an old rollback voided a good mark](bug-a-reboot-let-old-news-void-a-mark.md)
 - [A blackout during a move needed an operator](bug-a-blackout-during-a-move-needs-an-operator.md) (open for a node that rejoins)
 - [One slow fsync stopped a node that was catching up](bug-a-slow-fsync-stopped-a-node-that-was-catching-up.md)
+- [An older build opened a newer data folder, and left it looking damaged](bug-an-older-build-opened-a-newer-folder.md)
 
 ## ZooKeeper and membership
 
@@ -114,6 +115,9 @@ The README's known issues say which are still open.
 - [`cat` waited for ever if its node stopped in the middle of the answer](bug-cat-hung-in-an-answer.md)
 - [Junk in a story's history stops every PUT to it (partly open)](bug-junk-stopped-every-put.md)
 - [Three things that the operations guide said were not so](bug-operations-guide-was-untrue.md)
+- [A kill from an earlier build made the whole feed answer 500](bug-an-old-kill-broke-the-feed.md)
+- [An interrupted `archive --again` sent people to a story that did not exist](bug-an-interrupted-archive-named-a-missing-story.md)
+- [`restore` and `up` in a copied cluster folder changed the original](bug-a-copied-folder-changed-the-original.md)
 
 ## The editor
 
@@ -154,6 +158,8 @@ The README's known issues say which are still open.
 - [A colleague's selection was drawn twice](bug-selection-drawn-twice.md)
 - [A crash of the browser undid a sign-out, or a sign-in](bug-a-crash-undid-a-sign-out.md) (open if IndexedDB cannot be read afterwards)
 - [The browser benchmark could wait for ever, and say nothing](bug-browser-benchmark-could-wait-for-ever.md) (the cause is open)
+- [One Backspace took two spaces at the start of a line](bug-backspace-took-two-spaces.md)
+- [In Firefox, a character beyond U+FFFF could not be typed by key](bug-firefox-could-not-type-an-emoji.md)
 
 ## The client libraries
 
@@ -188,6 +194,7 @@ The README's known issues say which are still open.
 - [A Java clone's next key landed in its twin's words](bug-clones-caret-moved.md)
 - [Three futures of the Java library never completed](bug-java-futures-never-completed.md)
 - [A tab sent most of an upload again while it dialled the node that had it](bug-upload-was-sent-again-while-redialling.md)
+- [In TypeScript, closing and reopening a story ended a run](bug-reopening-a-story-ended-a-run.md)
 
 ## The five seconds
 

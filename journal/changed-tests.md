@@ -322,3 +322,5 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | Change | Verdict |
 | --- | --- |
 | `FalseRevertsTest.aClockIsSlewed…` slews only the time of day, since the machine's clock is [no longer one that chrony slews](bug-machines-took-themselves-for-reverted.md). The old code passes it in this form, so `MachineClockTest` is the test of the fix. | Not yet read by a second person. |
+| That bug is fixed, and both cases use `fill` again. | Exactly as they were before that change. |
+| `UpgradeTest`, its two patches and `RocksDiskTest.aLaterFormatIsLeftAlone` name data folder formats that are one higher ([why](bug-an-older-build-opened-a-newer-folder.md)). | Not yet read by a second person. |

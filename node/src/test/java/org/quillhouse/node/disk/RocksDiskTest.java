@@ -147,12 +147,24 @@ final class RocksDiskTest {
   @Test
   void aLaterFormatIsLeftAlone() throws IOException {
     write(put("a"));
-    Files.writeString(file("stamp.json"), "{\"format\":3}");
+    Files.writeString(file("stamp.json"), "{\"format\":4}");
 
     assertThatThrownBy(() -> read(""))
         .isInstanceOf(SetupException.class)
-        .hasMessageContaining("format 3");
+        .hasMessageContaining("format 4");
     assertThat(config.data().resolve("store")).isNotEmptyDirectory();
+  }
+
+  /// Builds that know only format 2 crash on today's facts, and leave the store looking damaged.
+  @Test
+  void aFolderInFormatTwoIsReadAndThenKeepsOlderBuildsOut() throws IOException {
+    write(put("a"));
+    Path stamp = file("stamp.json");
+    Files.writeString(stamp, Files.readString(stamp).replaceFirst("(\"format\" ?: ?)\\d+", "$12"));
+
+    assertThat(read("a")).isNotEmpty();
+
+    assertThat(Files.readString(stamp)).containsPattern("\"format\" ?: ?3");
   }
 
   @Test

@@ -116,7 +116,7 @@ final class UpgradeTest {
       cluster.stop(cluster.node("n1"));
       assertFails(
           current.run("node", cluster.node("n1").config().toString()),
-          "is in format 3, and this build reads format 2: use a newer release");
+          "is in format 4, and this build reads format 2 to 3: use a newer release");
       String token = cluster.token("hana", "reporter");
       try (var train = new LaptopUsers(cluster, dir.resolve("train"), current.launcher())) {
         assertThat(
@@ -169,10 +169,11 @@ final class UpgradeTest {
       cluster.stop(odd);
 
       Map<Path, String> before = filesIn(cluster.node("n3").data());
-      String tooOld = "is in format 2, and this build reads format 8 to 9: use an older release";
-      assertFails(distant.run("node", odd.config().toString()), tooOld);
-      assertFails(distant.run("inspect", odd.data().toString(), "--story", STORY), tooOld);
-      assertFails(distant.run("restore", backup, "--dir", desk), tooOld);
+      String tooOld = "is in format %d, and this build reads format 8 to 9: use an older release";
+      assertFails(distant.run("node", odd.config().toString()), tooOld.formatted(3));
+      assertFails(
+          distant.run("inspect", odd.data().toString(), "--story", STORY), tooOld.formatted(3));
+      assertFails(distant.run("restore", backup, "--dir", desk), tooOld.formatted(2));
       assertThat(filesIn(odd.data())).isEqualTo(before);
 
       // With an empty disk it starts, and meets the other nodes, ZooKeeper and a laptop.
