@@ -118,6 +118,7 @@ The README's known issues say which are still open.
 - [A kill from an earlier build made the whole feed answer 500](bug-an-old-kill-broke-the-feed.md)
 - [An interrupted `archive --again` sent people to a story that did not exist](bug-an-interrupted-archive-named-a-missing-story.md)
 - [`restore` and `up` in a copied cluster folder changed the original](bug-a-copied-folder-changed-the-original.md)
+- [With many delayed items, the feed withheld kills from healthy shards](bug-a-full-cursor-withheld-kills.md)
 
 ## The editor
 

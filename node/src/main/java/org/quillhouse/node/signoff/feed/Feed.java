@@ -173,26 +173,27 @@ public final class Feed {
         new FeedPage(
             this, now, Stream.of(cursor.delayed(), filed, noted).flatMap(List::stream).toList());
     page.add(cursor.delayed());
-    int filedRead = page.add(filed);
-    int notedRead = page.add(noted);
+    FeedCursor.Overflow earlier = cursor.overflow();
+    if (earlier != null && page.delayed().size() < cursor.delayed().size()) {
+      // A shard is back, so some of the overflow may be too.
+      var back =
+          new FeedCursor(earlier.volume(), Map.of(), earlier.schedulePlace(), page.delayed(), null);
+      return new Page(page.items(), back.encode(), true, page.delayed().size() + earlier.count());
+    }
+    FeedCursor.Overflow overflow = cursor.overflowWith(page.add(filed) + page.add(noted), from);
 
     var counts = new TreeMap<>(cursor.counts());
-    unread.subList(0, filedRead).forEach(edit -> counts.put(edit.author().nonce(), edit.end()));
-    EmbargoSchedule.Place reached =
-        notedRead == noted.size()
-            ? due.reached()
-            : notedRead == 0 ? from : due.notes().get(notedRead - 1).due();
-    boolean isRead = filedRead == unread.size();
+    unread.subList(0, filed.size()).forEach(edit -> counts.put(edit.author().nonce(), edit.end()));
+    boolean isRead = filed.size() == unread.size();
     FeedCursor next =
         isRead && volume.isFinal()
-            ? new FeedCursor(cursor.volume() + 1, Map.of(), reached, page.delayed())
-            : new FeedCursor(cursor.volume(), counts, reached, page.delayed());
-    boolean isStuck = filedRead < filed.size() || notedRead < noted.size();
+            ? new FeedCursor(cursor.volume() + 1, Map.of(), due.reached(), page.delayed(), overflow)
+            : new FeedCursor(cursor.volume(), counts, due.reached(), page.delayed(), overflow);
     return new Page(
         page.items(),
         next.encode(),
-        !isStuck && (!isRead || volume.isFinal() || !reached.equals(present)),
-        next.delayed().size());
+        !isRead || volume.isFinal() || !due.reached().equals(present),
+        next.owedCount());
   }
 
   /// Publishes an entry of the feed log that its story lacks. That takes all three writes, since it

@@ -5,6 +5,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.sync.Names;
 import org.quillhouse.text.codec.ByteReader;
@@ -18,11 +19,13 @@ import org.quillhouse.text.codec.MalformedException;
 /// @param schedulePlace how far the [EmbargoSchedule] has been read
 /// @param delayed what it has passed and is still owed, because that story's sign-offs could not be
 ///   read
+/// @param overflow more that it is owed, if `delayed` had no room
 public record FeedCursor(
     int volume,
     Map<Long, Integer> counts,
     EmbargoSchedule.Place schedulePlace,
-    List<Entry> delayed) {
+    List<Entry> delayed,
+    @Nullable Overflow overflow) {
   private static final int FORMAT = 2;
 
   /// With the counts of a full volume, this keeps a request's line under 4 KB.
@@ -35,8 +38,27 @@ public record FeedCursor(
     static final int FROM_SCHEDULE = -1;
   }
 
+  /// Delayed entries that are only counted. To get them, the reader goes back to where the first
+  /// was passed, and reads all that followed again.
+  record Overflow(int volume, EmbargoSchedule.Place schedulePlace, int count) {}
+
   FeedCursor(int volume, EmbargoSchedule.Place schedulePlace) {
-    this(volume, Map.of(), schedulePlace, List.of());
+    this(volume, Map.of(), schedulePlace, List.of(), null);
+  }
+
+  /// Its overflow, after a page that read the schedule `from` there has added `count` entries.
+  @Nullable Overflow overflowWith(int count, EmbargoSchedule.Place from) {
+    if (overflow == null) {
+      return count == 0 ? null : new Overflow(volume, from, count);
+    }
+    return new Overflow(
+        overflow.volume,
+        from.compareTo(overflow.schedulePlace) < 0 ? from : overflow.schedulePlace,
+        Math.clamp((long) overflow.count + count, 0, Integer.MAX_VALUE / 2));
+  }
+
+  int owedCount() {
+    return delayed.size() + (overflow == null ? 0 : overflow.count);
   }
 
   static boolean canCarry(List<Entry> delayed) {
@@ -56,16 +78,18 @@ public record FeedCursor(
       for (int left = in.readCount(); left > 0; left--) {
         counts.put(in.readLong(), in.readInt());
       }
-      var schedulePlace = new EmbargoSchedule.Place(in.readVarint(), in.readString());
+      EmbargoSchedule.Place schedulePlace = readPlace(in);
       var delayed = new ArrayList<Entry>();
       for (int left = in.readCount(); left > 0; left--) {
         delayed.add(new Entry(in.readString(), in.readString(), in.readInt() - 1));
       }
+      Overflow overflow =
+          in.hasMore() ? new Overflow(in.readInt(), readPlace(in), in.readInt()) : null;
       in.expectEnd();
       if (!canCarry(delayed) || !delayed.stream().map(Entry::story).allMatch(Names::isValid)) {
         throw new MalformedException("no node delayed these");
       }
-      return new FeedCursor(volume, counts, schedulePlace, delayed);
+      return new FeedCursor(volume, counts, schedulePlace, delayed, overflow);
     } catch (IllegalArgumentException | MalformedException _) {
       throw HttpProblem.badRequest("That is not a cursor.");
     }
@@ -80,11 +104,24 @@ public record FeedCursor(
       out.writeLong(nonce);
       out.writeVarint(count);
     });
-    out.writeVarint(schedulePlace.epochMillis());
-    out.writeString(schedulePlace.id());
+    write(schedulePlace, out);
     out.writeVarint(delayed.size());
     delayed.forEach(entry -> write(entry, out));
+    if (overflow != null) {
+      out.writeVarint(overflow.volume);
+      write(overflow.schedulePlace, out);
+      out.writeVarint(overflow.count);
+    }
     return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+  }
+
+  private static EmbargoSchedule.Place readPlace(ByteReader in) {
+    return new EmbargoSchedule.Place(in.readVarint(), in.readString());
+  }
+
+  private static void write(EmbargoSchedule.Place place, ByteWriter out) {
+    out.writeVarint(place.epochMillis());
+    out.writeString(place.id());
   }
 
   private static void write(Entry entry, ByteWriter out) {

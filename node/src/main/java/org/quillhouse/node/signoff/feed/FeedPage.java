@@ -6,10 +6,12 @@ import static java.util.stream.Collectors.groupingBy;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
@@ -28,7 +30,7 @@ final class FeedPage {
   private final Map<String, Future<SignOffs>> stories = new HashMap<>();
   private final ReentrantLock finishing = new ReentrantLock();
   private final List<SignOffs.Summary> items = new ArrayList<>();
-  private final List<FeedCursor.Entry> delayed = new ArrayList<>();
+  private final Set<FeedCursor.Entry> delayed = new LinkedHashSet<>();
 
   /// Begins to look up `entries`, which are all that may be added.
   FeedPage(Feed feed, Instant now, List<FeedCursor.Entry> entries) {
@@ -43,22 +45,20 @@ final class FeedPage {
         });
   }
 
-  /// Adds entries in order, and returns how many: fewer than all only if the cursor can carry no
-  /// more delayed ones.
+  /// Adds entries in order, and returns how many were delayed and did not fit in a cursor.
   int add(List<FeedCursor.Entry> entries) throws InterruptedException, CoreBusyException {
-    for (int done = 0; done < entries.size(); done++) {
-      FeedCursor.Entry entry = entries.get(done);
+    int overflow = 0;
+    for (FeedCursor.Entry entry : entries) {
       try {
         find(entry).ifPresent(items::add);
       } catch (HttpProblem _) {
-        delayed.add(entry);
-        if (!FeedCursor.canCarry(delayed)) {
-          delayed.removeLast();
-          return done;
+        if (delayed.add(entry) && !FeedCursor.canCarry(delayed())) {
+          delayed.remove(entry);
+          overflow++;
         }
       }
     }
-    return entries.size();
+    return overflow;
   }
 
   List<SignOffs.Summary> items() {

@@ -213,7 +213,7 @@ class FeedTest {
   }
 
   @Test
-  void aCursorThatCanCarryNoMoreDelayedItemsWaitsAndMissesNone() throws Exception {
+  void aCursorThatCanCarryNoMoreDelayedItemsStaysSmallAndMissesNone() throws Exception {
     var server = new Server();
     var all = new ArrayList<String>();
     for (int i = 0; i < 3 * Feed.PAGE_ITEMS; i++) {
@@ -227,6 +227,34 @@ class FeedTest {
 
     unreadable.clear();
     assertThat(poll(NOON.plusSeconds(600))).hasSameElementsAs(all);
+  }
+
+  @Test
+  void aCursorThatCanCarryNoMoreDelayedItemsCountsThemAndListsTheOthers() throws Exception {
+    var server = new Server();
+    var late = new ArrayList<String>();
+    for (int i = 0; i < 2 * FeedLog.FULL_ENTRIES; i++) {
+      late.add("late-" + i);
+      server.feed.publish(release(late.getLast(), i % 4 == 0 ? NOON.plusSeconds(1 + i) : null));
+    }
+    server.feed.publish(release("flash", null));
+    server.feed.publish(release("rates", NOON.plusSeconds(500)));
+    late.forEach(story -> unreadable.add(SignOffs.storedAs(story)));
+    Instant now = NOON.plusSeconds(600);
+
+    assertThat(Set.copyOf(poll(now))).containsExactlyInAnyOrder("flash", "rates");
+    assertThat(server.feed.after(cursor, now).delayed()).isGreaterThanOrEqualTo(late.size());
+    server.feed.publish(release("weather", null));
+    assertThat(poll(now)).containsExactly("weather");
+
+    late.subList(0, 100).forEach(story -> unreadable.remove(SignOffs.storedAs(story)));
+    assertThat(poll(now)).containsAll(late.subList(0, 100));
+    assertThat(server.feed.after(cursor, now).delayed()).isGreaterThanOrEqualTo(late.size() - 100);
+
+    unreadable.clear();
+    assertThat(poll(now)).containsAll(late.subList(100, late.size()));
+    assertThat(server.feed.after(cursor, now).delayed()).isZero();
+    assertThat(poll(now)).isEmpty();
   }
 
   @Test
@@ -250,7 +278,7 @@ class FeedTest {
     var claim = new FeedCursor.Entry("rates", rates.id(), FeedCursor.Entry.FROM_SCHEDULE);
     cursor =
         new FeedCursor(
-            0, Map.of(), EmbargoSchedule.Place.at(NOON.plusSeconds(600)), List.of(claim));
+            0, Map.of(), EmbargoSchedule.Place.at(NOON.plusSeconds(600)), List.of(claim), null);
 
     assertThat(poll(NOON)).isEmpty();
     assertThat(poll(NOON.plusSeconds(60))).containsExactly("rates");
