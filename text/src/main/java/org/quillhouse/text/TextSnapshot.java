@@ -81,6 +81,12 @@ public final class TextSnapshot {
         .toList();
   }
 
+  /// Whether every edit is a field change. O(authors), unless each edit is a single step.
+  public boolean hasOnlyFields() {
+    return logs.stream().allMatch(log -> log.count() == log.spanCount())
+        && logs.stream().mapToLong(AuthorLog::count).sum() == fieldChanges().size();
+  }
+
   /// The story as it was at `earlier`, which this must cover. Empty if no replica can have had that
   /// version, because it lacks a character that its edits refer to, or ends inside a transaction.
   /// O(spans).

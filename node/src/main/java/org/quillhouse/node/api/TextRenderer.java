@@ -16,6 +16,7 @@ import java.util.function.Supplier;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.ReadResult;
 import org.quillhouse.text.TextSnapshot;
@@ -94,8 +95,8 @@ public final class TextRenderer {
   private OptionalLong joinReadersOf(String user, String story)
       throws InterruptedException, CoreBusyException {
     long asked = asks.incrementAndGet();
-    Optional<TextSnapshot> found =
-        contentOf(core.await(answer -> node.readTextFor(user, story, answer)));
+    ReadResult<TextSnapshot> result = core.await(answer -> node.readTextFor(user, story, answer));
+    Optional<TextSnapshot> found = contentOf(result).filter(StoryExistence::exists);
     if (found.isEmpty()) {
       return OptionalLong.empty();
     }

@@ -11,6 +11,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.TextHash;
+import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
@@ -23,7 +24,7 @@ import org.quillhouse.text.history.History;
 /// proposed it, and only then compares the texts. A retry needs nothing that this object holds.
 public final class PutAttempt {
   /// The story's field that holds the [PutLog]s.
-  public static final String FIELD = "put";
+  public static final String FIELD = StoryExistence.PUT_FIELD;
 
   /// A node answers a PUT within this time.
   static final Duration TIMEOUT = Duration.ofSeconds(30);

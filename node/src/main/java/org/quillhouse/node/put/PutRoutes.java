@@ -23,6 +23,7 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.protocol.Protocol;
@@ -139,7 +140,7 @@ public final class PutRoutes {
       throws InterruptedException, CoreBusyException {
     Optional<TextSnapshot> saved =
         TextRenderer.contentOf(core.await(answer -> node.readTextFor(user, story, answer)));
-    return saved.map(TextSnapshot::bytesToRead);
+    return saved.filter(StoryExistence::exists).map(TextSnapshot::bytesToRead);
   }
 
   private PutAttempt.Outcome run(ApiRequest request, PutAttempt attempt)

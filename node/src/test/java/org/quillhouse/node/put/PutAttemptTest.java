@@ -14,7 +14,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
@@ -157,6 +159,31 @@ class PutAttemptTest {
       }
 
       assertThat(saved.text()).isEqualTo(WANTED);
+    }
+  }
+
+  @Test
+  void aNewStoryExistsOnlyOnceItsFirstPutIsWhole() {
+    for (Section section : List.of(Section.BODY, Section.HEADLINE)) {
+      for (String wanted : List.of("Jury out", "")) {
+        var story = new Replica();
+        var attempt = new PutAttempt("robot", section, wanted, _ -> true, _ -> {}, random, CLOCK);
+        for (var step = attempt.next(story);
+            !(step instanceof PutAttempt.Done);
+            step = attempt.next(story)) {
+          if (step instanceof PutAttempt.Send send) {
+            send.edits().forEach(story::apply);
+          } else if (step instanceof PutAttempt.Write write) {
+            for (String value : write.values()) {
+              story.setField(new Author("robot", 1), PutAttempt.FIELD, value, 0);
+              if (StoryExistence.exists(TextSnapshot.of(story.history()))) {
+                assertThat(story.text(section)).isEqualTo(wanted);
+              }
+            }
+          }
+        }
+        assertThat(StoryExistence.exists(TextSnapshot.of(story.history()))).isTrue();
+      }
     }
   }
 

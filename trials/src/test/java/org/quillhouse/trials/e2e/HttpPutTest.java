@@ -67,6 +67,23 @@ class HttpPutTest {
   }
 
   @Test
+  void aNewStoryIsNotThereUntilItsFirstPutIsWhole() {
+    for (int i = 0; i < 5; i++) {
+      String path = "first" + i + "/text";
+      var answer = send(n1, path, "Hello", robot);
+      while (!answer.isDone()) {
+        Answer read = get(path);
+        if (read.status() == 200) {
+          assertThat(read.body()).isEqualTo("Hello");
+        }
+      }
+    }
+
+    assertThat(put(n1, "blank/text?allow-empty=true", "").status()).isEqualTo(200);
+    assertThat(LaptopUsers.savedText(cluster, n2, "blank")).isEmpty();
+  }
+
+  @Test
   void aChangeInSeveralPlacesIsOneEdit() {
     put(n1, "toll/text", "At least 12 died. More soon. Police said 12 died.");
     try (var users = new LaptopUsers(cluster, scratch)) {

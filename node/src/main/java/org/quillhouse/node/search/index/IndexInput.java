@@ -16,6 +16,7 @@ import org.quillhouse.text.TextSnapshot;
 /// @param typedAtMillis when its latest burst began, by its author's clock
 /// @param buildBytes the memory that building all of it would take, as a measure of the work
 /// @param isCut whether the text and the fields are those of only its first edits
+/// @param exists false if it has only the plans of puts, so that nothing may list it
 record IndexInput(
     String id,
     Map<String, String> fields,
@@ -24,7 +25,8 @@ record IndexInput(
     Set<String> writers,
     long typedAtMillis,
     long buildBytes,
-    boolean isCut) {
+    boolean isCut,
+    boolean exists) {
 
   /// The largest history that the indexer builds for itself. With the usual heap, that is about 20
   /// million characters, or most of a million separately typed pieces.

@@ -75,6 +75,7 @@ public final class StoryIndex implements Closeable {
   private static final String ID = "id";
   private static final Term PART = new Term("kind", "part");
   private static final Term CUT = new Term("kind", "cut");
+  private static final Term UNLISTED = new Term("kind", "unlisted");
   private static final String SHARD = "shard";
   private static final String DIGEST = "digest";
   private static final String CHANGED = "changed";
@@ -86,7 +87,8 @@ public final class StoryIndex implements Closeable {
   private static final List<String> SEARCHED_FIELDS =
       List.of("slug", "headline", "byline", "dateline", "note");
 
-  private static final Map<String, String> FORMAT = Map.of("words", SearchTerms.VERSION);
+  private static final Map<String, String> FORMAT =
+      Map.of("words", SearchTerms.VERSION, "kinds", "2");
 
   private static final double BUFFER_MEGABYTES = 8;
 
@@ -200,6 +202,9 @@ public final class StoryIndex implements Closeable {
     document.add(new StoredField(TEXT, SearchTerms.beginning(story.text(), KEPT_CHARS)));
     if (story.isCut()) {
       document.add(new StringField(CUT.field(), CUT.text(), Field.Store.NO));
+    }
+    if (!story.exists()) {
+      document.add(new StringField(UNLISTED.field(), UNLISTED.text(), Field.Store.NO));
     }
     var tooLong = new ArrayList<String>();
     int room = maxWords;
@@ -337,6 +342,7 @@ public final class StoryIndex implements Closeable {
   private static BooleanQuery.Builder byWriterAndState(SearchQuery question) {
     var query = new BooleanQuery.Builder().add(MatchAllDocsQuery.INSTANCE, Occur.FILTER);
     query.add(new TermQuery(PART), Occur.MUST_NOT);
+    query.add(new TermQuery(UNLISTED), Occur.MUST_NOT);
     if (!question.writer().isEmpty()) {
       query.add(new TermQuery(new Term(WRITER, question.writer())), Occur.FILTER);
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
@@ -99,7 +100,15 @@ final class StoryScan {
     String text = story.text();
     Map<String, String> fields = story.fields();
     return new IndexInput(
-        id, fields, states.state(), text, writers, typedAtSeconds * 1000, allBytes, isCut);
+        id,
+        fields,
+        states.state(),
+        text,
+        writers,
+        typedAtSeconds * 1000,
+        allBytes,
+        isCut,
+        isCut || StoryExistence.exists(story));
   }
 
   private void noteKept(Consumer<Edit> also) {

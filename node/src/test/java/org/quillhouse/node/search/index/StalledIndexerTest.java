@@ -116,6 +116,16 @@ final class StalledIndexerTest implements Clock {
   }
 
   @Test
+  void aStoryIsListedOnlyOnceItHasMoreThanThePlanOfAPut() throws IOException {
+    write("appeal", story -> story.setField(ANA, "put", "vote 1 1 7", 1));
+    assertThat(idsFor(PLAIN_LIST)).containsExactly("verdict");
+    assertThat(idsFor(new SearchQuery("appeal", "", null, 0, 10))).isEmpty();
+
+    write("appeal", story -> story.insert(ANA, 0, "Appeal lodged.", 1));
+    assertThat(idsFor(PLAIN_LIST)).contains("appeal");
+  }
+
+  @Test
   void aStoryThatIsTooLargeToReadAtOnceMakesTheAnswerPartial() throws IOException {
     write("transcript", story -> story.insert(ANA, 0, "Order. ".repeat(200_000), 1));
 

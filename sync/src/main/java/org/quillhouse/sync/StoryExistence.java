@@ -1,0 +1,43 @@
+package org.quillhouse.sync;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+
+/// Whether a story with saved edits is there for its readers. A put saves its plan and its votes in
+/// the story before its text, and may never get further. Those alone make no story, or a reader
+/// would be given an empty text that nobody sent.
+public final class StoryExistence {
+  /// The field in which puts keep their plans and votes.
+  public static final String PUT_FIELD = "put";
+
+  // As `PutLog` spells them, after the name of a section if that is not the body.
+  private static final Pattern CHANGE = Pattern.compile("(?:[a-z]+ )?change ");
+  private static final Pattern ARRIVAL = Pattern.compile("(?:[a-z]+ )?arrived ");
+
+  private StoryExistence() {}
+
+  /// O(authors), unless the story has nothing but fields.
+  public static boolean exists(TextSnapshot story) {
+    if (!story.hasOnlyFields()) {
+      return true;
+    }
+    List<Edit.Field> fields = story.fieldChanges();
+    return fields.stream().anyMatch(it -> !it.name().equals(PUT_FIELD)) || hasEmptyPut(fields);
+  }
+
+  /// A put of the empty text has no edits to send. Its arrival does not follow a change.
+  private static boolean hasEmptyPut(List<Edit.Field> fields) {
+    Set<Id> afterChanges = new HashSet<>();
+    fields.stream()
+        .filter(it -> CHANGE.matcher(it.value()).lookingAt())
+        .forEach(it -> afterChanges.add(new Id(it.author(), it.end())));
+    return fields.stream()
+        .filter(it -> ARRIVAL.matcher(it.value()).lookingAt())
+        .anyMatch(it -> !afterChanges.contains(new Id(it.author(), it.number())));
+  }
+}
