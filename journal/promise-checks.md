@@ -407,6 +407,7 @@ The short runs had 10 to 24 laptops, on cores that other work kept busy.
 | b896882c | 2306, Firefox | 3 | 6 | 14, by the driver, which took a failed request for an error of the page |
 | b896882c | 2307, Firefox | 3 | 8 | none |
 | 64db7fc7 | 2309 | 9 | 3 | 19: see below |
+| 72705266, with [its fix](bug-a-full-cursor-withheld-kills.md) | 2309 | 9 | 3 | none |
 
 No saved edit was lost by a power cut, a full disk or a device's snapshot.
 
