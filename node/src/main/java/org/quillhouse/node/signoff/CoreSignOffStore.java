@@ -51,6 +51,11 @@ record CoreSignOffStore(CoreLoop core, Node node) implements SignOffStore {
   }
 
   @Override
+  public void enterUnconfirmed(String story, String statement) {
+    core.execute(() -> node.signOff(story, statement, _ -> {}));
+  }
+
+  @Override
   public void announce(String story) {
     core.execute(() -> node.announceSignOff(story));
   }

@@ -1,5 +1,6 @@
 package org.quillhouse.node.signoff;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -22,6 +23,9 @@ import org.quillhouse.text.edit.Edit;
 /// One that has passed gives up if it sees a refusal. A refusal is told only if all that passed
 /// have given up, and until then the answer is 503.
 ///
+/// An attempt that has passed may fail to publish, and cannot always say so. Its retries are
+/// therefore never refused for their age, or an outage would leave them at 503 for good.
+///
 /// It costs a sign-off one write and two reads. For any thread.
 final class SignOffAttempts {
   private static final String PASSED = "passed ";
@@ -31,10 +35,12 @@ final class SignOffAttempts {
   private record Refusal(int status, String detail) {}
 
   private final SignOffStore store;
+  private final SignOffRequest request;
   private final String id;
 
   SignOffAttempts(SignOffStore store, String story, String user, SignOffRequest request) {
     this.store = store;
+    this.request = request;
     String hash = SignedText.sha256Of(Json.MAPPER.writeValueAsString(List.of(user, request)));
     this.id = Names.attachedTo(story, "attempts." + hash);
   }
@@ -42,31 +48,47 @@ final class SignOffAttempts {
   /// Returns what `checks` makes, which may then be published.
   ///
   /// @throws HttpProblem 403 or 422 only if no attempt has been or will be published
-  SignOffRecord admit(ConcurrencyLimit.Work<SignOffRecord> checks)
+  SignOffRecord admit(Instant now, ConcurrencyLimit.Work<SignOffRecord> checks)
       throws InterruptedException, CoreBusyException {
-    throwIfRefused();
+    List<Edit.SignOff> earlier = store.read(id);
+    throwIfRefused(earlier);
     SignOffRecord signOff;
     try {
+      if (withPrefix(PASSED, earlier).isEmpty()) {
+        request.checkTime(now);
+      }
       signOff = checks.run();
     } catch (HttpProblem problem) {
       if (problem.status() == 403 || problem.status() == 422) {
         var refusal = new Refusal(problem.status(), problem.detail());
         store.enter(id, REFUSED + Json.MAPPER.writeValueAsString(refusal));
-        throwIfRefused();
+        throwIfRefused(store.read(id));
       }
       throw problem;
     }
     String attempt = UUID.randomUUID().toString();
-    store.enter(id, PASSED + attempt);
-    if (refusalIn(store.read(id)).isPresent()) {
+    if (refusalIn(pass(attempt)).isPresent()) {
       store.enter(id, GAVE_UP + attempt);
-      throwIfRefused();
+      throwIfRefused(store.read(id));
     }
     return signOff;
   }
 
-  private void throwIfRefused() throws InterruptedException, CoreBusyException {
-    Refusal refusal = refusalIn(store.read(id)).orElse(null);
+  /// Returns what all attempts have written.
+  private List<Edit.SignOff> pass(String attempt) throws InterruptedException, CoreBusyException {
+    try {
+      store.enter(id, PASSED + attempt);
+      return store.read(id);
+    } catch (HttpProblem | CoreBusyException failure) {
+      // The write may be saved much later, when another attempt has been refused.
+      store.enterUnconfirmed(id, GAVE_UP + attempt);
+      throw failure;
+    }
+  }
+
+  private void throwIfRefused(List<Edit.SignOff> known)
+      throws InterruptedException, CoreBusyException {
+    Refusal refusal = refusalIn(known).orElse(null);
     if (refusal == null) {
       return;
     }

@@ -86,7 +86,14 @@ public record SignOffRequest(
         && Objects.equals(signOff.words(), words == null ? null : words.shortened());
   }
 
-  /// Makes the statement, given the `proof` of [#wordsToProve] and this node's time.
+  void checkTime(Instant now) {
+    if (Duration.between(required(signedAt, "signedAt"), now).abs().compareTo(LEEWAY) > 0) {
+      throw new HttpProblem(422, "signedAt is too far from the time here, which is " + now + ".");
+    }
+  }
+
+  /// Makes the statement, given the `proof` of [#wordsToProve] and this node's time. Some attempt
+  /// must have passed [#checkTime].
   public SignOffRecord check(
       String story,
       String by,
@@ -101,9 +108,6 @@ public record SignOffRequest(
     }
     SignOffRecord earlier =
         kind == SignOffKind.RELEASE && follows == null ? null : followed(kind, signOffs);
-    if (Duration.between(signedAt, now).abs().compareTo(LEEWAY) > 0) {
-      throw new HttpProblem(422, "signedAt is too far from the time here, which is " + now + ".");
-    }
     var signOff =
         new SignOffRecord(
             SignOffRecord.FORMAT,

@@ -134,7 +134,7 @@ public final class SignOffRoutes {
     }
     SignOffRecord signOff =
         new SignOffAttempts(store, draft, user, signOffRequest)
-            .admit(() -> prepare(signOffRequest, request, story, signOffs));
+            .admit(clock.instant(), () -> prepare(signOffRequest, request, story, signOffs));
     feed.publish(signOff);
     if (archived.find(story).isPresent()) {
       store.announce(archived.latestOf(story));
@@ -142,7 +142,7 @@ public final class SignOffRoutes {
     return ApiResponse.json(feed.signOffsOf(story).summaryOf(signOff));
   }
 
-  /// Makes all the checks, and saves the words.
+  /// Makes all the checks but that of `signedAt`, and saves the words.
   private SignOffRecord prepare(
       SignOffRequest signOffRequest, ApiRequest request, String story, SignOffs signOffs)
       throws InterruptedException, CoreBusyException {

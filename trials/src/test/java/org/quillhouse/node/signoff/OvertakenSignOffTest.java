@@ -84,7 +84,8 @@ class OvertakenSignOffTest {
     var request = new SignOffRequest(SignOffKind.RELEASE, NOON, null, rates.words(), "");
     try {
       feed.publish(
-          new SignOffAttempts(store, "rates", rates.by(), request).admit(() -> checked(rates)));
+          new SignOffAttempts(store, "rates", rates.by(), request)
+              .admit(NOON, () -> checked(rates)));
       return 200;
     } catch (HttpProblem problem) {
       return problem.status();

@@ -22,6 +22,12 @@ public interface SignOffStore {
     }
   }
 
+  /// Starts to enter `statement`, and need not wait to see whether it is saved.
+  default void enterUnconfirmed(String story, String statement)
+      throws InterruptedException, CoreBusyException {
+    enter(story, statement);
+  }
+
   /// Tells the pages that have `story` open to ask for its sign-offs again. It waits for nothing.
   void announce(String story);
 }
