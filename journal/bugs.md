@@ -241,6 +241,7 @@ The README's known issues say which are still open.
 - [A clock that was set back froze a search](bug-clock-set-back-froze-search.md)
 - [A flipped bit in the search index hid a story](bug-flipped-bit-hid-a-story.md)
 - [Search missed words beside invisible marks, and called its answer whole](bug-search-missed-words-beside-invisible-marks.md)
+- [Search missed "UN's" and "AT&T's", and called its answer whole](bug-search-missed-a-name-with-a-possessive.md)
 
 ## Earlier bugs
 

@@ -25,9 +25,9 @@ export function termOf(word: string): string {
       .normalize("NFD")
       .replace(/[\p{M}\p{Cf}]/gu, "")
       .toLowerCase()
-      .replace(ELIDED, "")
       .replaceAll("ς", "σ")
       .replace(/['’]s$/, "")
+      .replace(ELIDED, "")
       .replaceAll("’", "'"),
   );
 }

@@ -32,7 +32,7 @@ final class SearchTerms {
   static final String FIELD = "words";
 
   /// An index that was made by another version of these rules is built again.
-  static final String VERSION = "5";
+  static final String VERSION = "6";
 
   /// French and Italian join these to the next word with an apostrophe.
   private static final CharArraySet ELIDED =
@@ -59,7 +59,9 @@ final class SearchTerms {
       @Override
       protected TokenStreamComponents createComponents(String field) {
         var tokens = new StandardTokenizer();
-        var words = new ElisionFilter(new CaseAndAccentFilter(new WordSplitter(tokens)), ELIDED);
+        var folded = new CaseAndAccentFilter(new WordSplitter(tokens));
+        // A possessive goes first, or "UN's" would be an article and the word "s".
+        var words = new ElisionFilter(new EnglishPossessiveFilter(folded), ELIDED);
         var plain = new ASCIIFoldingFilter(new LowerCaseFilter(words));
         return new TokenStreamComponents(
             tokens, new PorterStemFilter(new EnglishPossessiveFilter(plain)));

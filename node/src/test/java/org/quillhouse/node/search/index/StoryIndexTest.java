@@ -66,6 +66,8 @@ final class StoryIndexTest {
         "à l’Élysée, Elysee",
         "dell'Italia, Italia",
         "à l’Élysée, l'Elysee",
+        "the UN's chief, UN",
+        "AT&T’s shares, AT&T",
         "เดินทางไปกรุงเทพวันนี้, กรุงเทพ"
       })
   void aWordIsFoundWhateverStandsBesideIt(String written, String sought) throws IOException {
