@@ -9,4 +9,4 @@ answered 500 from its start. So it did after an upgrade in place.
 
 **Test.** `FeedTest.aKillUnderEmbargoFromAnEarlierBuildStillWithdraws`.
 
-**Cost.** The true time is unknown. So such a record can also withdraw an earlier embargoed revision of its item that had gone out.
+**Cost.** The true time is unknown. So such a record [can withdraw too much](bug-an-old-kill-withdrew-what-had-gone-out.md).

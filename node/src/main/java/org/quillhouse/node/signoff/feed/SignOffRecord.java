@@ -1,6 +1,7 @@
 package org.quillhouse.node.signoff.feed;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.time.temporal.ChronoUnit;
@@ -39,7 +40,10 @@ public record SignOffRecord(
   public static final int FORMAT = 1;
   private static final int ID_DIGITS = 32;
   private static final String WITHDRAWS = ",\"withdraws\":true}";
-  private static final String TAKEN_AT_EPOCH = ",\"takenAt\":\"1970-01-01T00:00:00Z\"}";
+
+  /// How far ahead of a node's clock the builds that wrote [#WITHDRAWS] let `signedAt` be.
+  private static final Duration EARLIER_LEEWAY = Duration.ofMinutes(5);
+
   private static final ObjectReader READER =
       Json.MAPPER
           .readerFor(SignOffRecord.class)
@@ -57,11 +61,14 @@ public record SignOffRecord(
   }
 
   /// Earlier builds kept only that a sign-off came under an embargo, and not when. The earliest
-  /// time keeps withdrawn whatever it may have withdrawn.
+  /// time that it can have come keeps withdrawn whatever it may have withdrawn.
   private static String inTodaysForm(String json) {
-    return json.endsWith(WITHDRAWS)
-        ? json.substring(0, json.length() - WITHDRAWS.length()) + TAKEN_AT_EPOCH
-        : json;
+    if (!json.endsWith(WITHDRAWS)) {
+      return json;
+    }
+    String rest = json.substring(0, json.length() - WITHDRAWS.length());
+    SignOffRecord undated = READER.readValue(rest + "}");
+    return rest + ",\"takenAt\":\"" + undated.signedAt.minus(EARLIER_LEEWAY) + "\"}";
   }
 
   public String encode() {

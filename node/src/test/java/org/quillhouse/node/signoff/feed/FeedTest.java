@@ -538,7 +538,7 @@ class FeedTest {
     SignOffRecord rates = release("rates", EMBARGO);
     String kill =
         """
-        {"format":1,"story":"rates","by":"eve","signedAt":"2031-05-01T13:00:00Z","kind":"kill",\
+        {"format":1,"story":"rates","by":"eve","signedAt":"2031-05-01T12:05:59Z","kind":"kill",\
         "follows":"%s","origin":{"id":"%s","signedAt":"2031-05-01T12:00:00Z"},"revision":2,\
         "words":null,"fields":{},"reason":"Wrong","withdraws":true}\
         """
@@ -550,6 +550,31 @@ class FeedTest {
     assertThat(SignOffs.in(history).summaries())
         .extracting(SignOffs.Summary::withdrawn)
         .containsExactly(true, false);
+  }
+
+  @Test
+  void aKillFromAnEarlierBuildLeavesOutWhatCameOutOfAnEarlierEmbargo() {
+    SignOffRecord out = release("rates", EMBARGO);
+    String later =
+        """
+        {"format":1,"story":"rates","by":"eve","signedAt":"2031-05-01T13:00:00Z","kind":"%s",\
+        "follows":"%s","origin":{"id":"%s","signedAt":"2031-05-01T12:00:00Z"},"revision":%d,\
+        "words":null,"fields":{%s},"reason":"Wrong"%s}\
+        """;
+    String update =
+        later.formatted(
+            "update", out.id(), out.id(), 2, "\"embargo\":\"2031-05-01T14:00:00Z\"", "");
+    String kill =
+        later.formatted(
+            "kill", SignOffRecord.decode(update).id(), out.id(), 3, "", ",\"withdraws\":true");
+    var history = new History();
+    for (String statement : List.of(out.encode(), update, kill)) {
+      history.apply(new Edit.SignOff(new Server().author, 0, null, statement));
+    }
+
+    assertThat(SignOffs.in(history).summaries())
+        .extracting(SignOffs.Summary::withdrawn)
+        .containsExactly(false, true, false);
   }
 
   /// Ids are hashes of these bytes, and later sign-offs name those ids.
