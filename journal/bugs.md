@@ -21,6 +21,10 @@ The README's known issues say which are still open.
 - [`cluster recover` ignored the former home, and saved a second content](bug-recover-ignored-the-former-home.md)
 - [`cluster recover` went on without a former home that was switched off](bug-recover-went-on-without-a-former-home.md)
 - [`cluster recover` forgot the home before last](bug-recover-forgot-the-home-before-last.md)
+- [After `cluster recover`, a guest went on serving lost edits as saved](bug-a-guest-outlived-a-recovery.md)
+- [After `cluster recover`, words that were killed under embargo went out](bug-a-recovery-undid-a-kill.md)
+- [After `cluster recover`, new sign-offs never reached customers](bug-the-feed-split-after-a-recovery.md)
+- [After `cluster recover`, an item's words answered 503 for ever](bug-lost-words-stopped-customers.md)
 - [Two complete copies needed an operator when a newcomer and a home were lost](bug-two-copies-need-an-operator.md)
 - [A node that rejoined with a quarantine needed an operator after one lost disk](bug-rejoining-with-a-quarantine-stalls.md)
 - [Open: a cloned laptop in dispute saves nothing while a home is down](bug-clone-waits-for-the-third-home.md)

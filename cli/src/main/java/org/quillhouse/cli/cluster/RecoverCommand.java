@@ -111,6 +111,8 @@ final class RecoverCommand implements Callable<Integer> {
       rebuild(lost, nodes, progress);
       if (!lost.isEmpty()) {
         spec.commandLine().getOut().println("Rebuilt " + Plurals.shards(lost.size()) + ".");
+        awaitWire(nodes, progress);
+        progress.say("Repeat any revocation or archiving that only the lost disks may have had.");
       }
       if (lost.size() < stranded.size()) {
         throw new SetupException(
@@ -121,6 +123,22 @@ final class RecoverCommand implements Callable<Integer> {
       if (stranded.isEmpty()) {
         spec.commandLine().getOut().println("No shard has lost two disks.");
       }
+    }
+  }
+
+  /// After a rebuild the nodes repair the feed by themselves, as soon as every shard can be read.
+  private static void awaitWire(RunningNodes nodes, ProgressPrinter progress)
+      throws InterruptedException {
+    ClusterSnapshot snapshot = nodes.snapshot();
+    while (snapshot.reports().keySet().stream().noneMatch(nodes::servesSignOffs)) {
+      if (snapshot.placements().stream()
+          .map(snapshot::partialHomes)
+          .anyMatch(it -> it.size() > 1)) {
+        progress.say("Sign-offs and the wire feed answer 503 until every shard has two homes.");
+        return;
+      }
+      progress.sayAndPause("checking the sign-offs against the wire feed");
+      snapshot = nodes.snapshot();
     }
   }
 

@@ -2,6 +2,7 @@ package org.quillhouse.node.signoff;
 
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,9 +31,10 @@ import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.replica.HeapBudget;
 
-/// The requests of editors and wire systems. Only a proof, and a first attempt to sign words off,
-/// read the story's text. Each kind of request has its own [ConcurrencyLimit], so that a kill never
-/// waits behind a long release, nor an urgent release behind many readers of drafts.
+/// The requests of editors and wire systems. Only a proof, a first attempt to sign words off, and a
+/// request for words that were lost read the story's text. Each kind of request has its own
+/// [ConcurrencyLimit], so that a kill never waits behind a long release, nor an urgent release
+/// behind many readers of drafts.
 public final class SignOffRoutes {
   private static final String SIGN_OFFS = "/api/stories/{story}/sign-offs";
 
@@ -44,7 +46,7 @@ public final class SignOffRoutes {
 
   private final SignOffStore store;
   private final ArchivedStories archived;
-  private final Feed feed;
+  private final FeedAfterRebuilds feeds;
   private final CursorSignatures cursors;
   private final SignedTextStore textStore;
   private final InstantSource clock;
@@ -64,6 +66,7 @@ public final class SignOffRoutes {
   public SignOffRoutes(
       CoreLoop core,
       Node node,
+      FeedAfterRebuilds feeds,
       TextRenderer renderer,
       ArchivedStories archived,
       ClusterSecret secret,
@@ -71,7 +74,7 @@ public final class SignOffRoutes {
     this.cursors = new CursorSignatures(secret);
     this.archived = archived;
     this.store = new CoreSignOffStore(core, node);
-    this.feed = new Feed(store);
+    this.feeds = feeds;
     this.textStore = new SignedTextStore(store);
     this.renderer = renderer;
     this.heapBudget = node.heapBudget();
@@ -135,11 +138,11 @@ public final class SignOffRoutes {
     SignOffRecord signOff =
         new SignOffAttempts(store, draft, user, signOffRequest)
             .admit(clock.instant(), () -> prepare(signOffRequest, request, story, signOffs));
-    feed.publish(signOff);
+    feed().publish(signOff);
     if (archived.find(story).isPresent()) {
       store.announce(archived.latestOf(story));
     }
-    return ApiResponse.json(feed.signOffsOf(story).summaryOf(signOff));
+    return ApiResponse.json(feed().signOffsOf(story).summaryOf(signOff));
   }
 
   /// Makes all the checks but that of `signedAt`, and saves the words.
@@ -160,7 +163,7 @@ public final class SignOffRoutes {
                 .saved(user, draft, saved -> VersionedText.of(words, saved))
                 .orElseThrow(VersionedText::notSaved);
     SignOffRecord signOff = signOffRequest.check(story, user, signOffs, proof, clock.instant());
-    feed.checkRoom(signOff);
+    feed().checkRoom(signOff);
     if (words != null && proof != null) {
       textStore.put(story, words, proof.text());
       request.checkTokenAgain().run();
@@ -172,7 +175,7 @@ public final class SignOffRoutes {
   /// them.
   private SignOffs signOffsOf(String story) throws InterruptedException, CoreBusyException {
     String origin = archived.originOf(story);
-    SignOffs signOffs = feed.signOffsOf(origin);
+    SignOffs signOffs = feed().signOffsOf(origin);
     // A node that was away may have heard of the archiving only in the course of that read.
     return origin.equals(archived.originOf(story)) ? signOffs : signOffsOf(story);
   }
@@ -198,15 +201,20 @@ public final class SignOffRoutes {
   private ApiResponse poll(ApiRequest request) throws InterruptedException, CoreBusyException {
     Instant now = clock.instant();
     String given = request.query().getOrDefault("cursor", List.of("")).getFirst();
+    FeedAfterRebuilds.Current current = feeds.current();
     FeedCursor cursor =
         switch (given) {
           case "" -> Feed.beginning(now);
-          case "recent" -> feed.recent(now);
-          default -> cursors.check(given);
+          case "recent" -> current.feed().recent(now);
+          default -> feeds.resume(cursors.check(given), current);
         };
-    Feed.Page page = feed.after(cursor, now);
+    Feed.Page page = current.feed().after(cursor, now);
     return ApiResponse.json(
-        new Feed.Page(page.items(), cursors.sign(page.cursor()), page.more(), page.delayed()));
+        new Feed.Page(
+            page.items(),
+            cursors.sign(page.cursor(), current.rebuild()),
+            page.more(),
+            page.delayed()));
   }
 
   /// Answers with one sign-off and its words, in the given `form`.
@@ -218,12 +226,45 @@ public final class SignOffRoutes {
         return form.apply(signOff, "");
       }
       ConcurrencyLimit.Work<ApiResponse> answer =
-          () -> form.apply(signOff, textStore.get(signOff.story(), words));
+          () ->
+              form.apply(
+                  signOff,
+                  textStore.get(
+                      signOff.story(),
+                      words,
+                      () -> inDrafts(request.user(), signOff.story(), words)));
       return words.length() <= SHORT_CHARACTERS
           ? shortWords.serve(request, answer)
           : longWords.serve(
               request, () -> borrowing((long) BYTES_A_CHARACTER * words.length(), answer));
     };
+  }
+
+  /// Looks for lost words in `origin` and in the stories that have carried it on.
+  private Optional<String> inDrafts(String user, String origin, SignedText words)
+      throws InterruptedException, CoreBusyException {
+    var passed = new HashSet<String>();
+    for (String draft = origin; passed.add(draft); ) {
+      Optional<ArchivedStories.Succession> succession = archived.find(draft);
+      try {
+        Optional<String> text =
+            renderer.saved(user, draft, saved -> VersionedText.of(words, saved).text());
+        if (text.isPresent()) {
+          return text;
+        }
+      } catch (HttpProblem problem) {
+        // An archived story may never load again, so a customer must not wait for it.
+        if (problem.status() == 503 && succession.isEmpty()) {
+          throw problem;
+        }
+      }
+      draft = succession.map(ArchivedStories.Succession::successor).orElse(draft);
+    }
+    return Optional.empty();
+  }
+
+  private Feed feed() {
+    return feeds.current().feed();
   }
 
   private ApiResponse borrowing(long bytes, ConcurrencyLimit.Work<ApiResponse> work)
@@ -261,7 +302,7 @@ public final class SignOffRoutes {
       Thread.sleep(ClockSkew.DIFFER_BY_AT_MOST);
       return signOffFor(request);
     }
-    if (!feed.letOut(signOff.story(), signOffs, List.of(id), now).isOut(id)) {
+    if (!feed().letOut(signOff.story(), signOffs, List.of(id), now).isOut(id)) {
       throw withdrawn();
     }
     return signOff;

@@ -2,5 +2,5 @@
 /// to the core, a read and a write of a story, and none of it runs on the core's thread.
 ///
 /// Start at [SignOffRoutes]. Only saved text can be signed off (R5, R10). Tests: `SignOffTest`,
-/// `SignOffFaultsTest`, `VersionedTextTest` and `SignOffListingTest`.
+/// `SignOffFaultsTest`, `AfterRecoverTest`, `VersionedTextTest` and `SignOffListingTest`.
 package org.quillhouse.node.signoff;

@@ -28,7 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// A small last-writer-wins map that every node holds in full. It stores what admins have ordered:
-/// who is revoked, and which stories are archived.
+/// who is revoked, which stories are archived, and when shards were rebuilt.
 ///
 /// Keys are never removed, so replicas merge in any order with no ZooKeeper. A node applies a
 /// change at once, writes `orders.json`, and then gossips the whole map. So one message both

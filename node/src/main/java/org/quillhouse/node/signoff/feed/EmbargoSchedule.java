@@ -5,6 +5,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.HttpProblem;
@@ -104,6 +106,13 @@ final class EmbargoSchedule {
       }
     }
     return new Due(notes, endHour > hourOf(to) ? to : new Place(endHour * HOUR_MILLIS, ""));
+  }
+
+  /// The sign-offs that are noted as due in the same hour as `time`.
+  Set<String> idsInHourOf(Instant time) throws InterruptedException, CoreBusyException {
+    return store.read(idOf(hourOf(new Place(time.toEpochMilli(), "")))).stream()
+        .map(edit -> noteIn(edit).due().id())
+        .collect(Collectors.toSet());
   }
 
   private static Note noteIn(Edit.SignOff edit) {

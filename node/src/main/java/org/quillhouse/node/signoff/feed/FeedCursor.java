@@ -61,6 +61,17 @@ public record FeedCursor(
     return delayed.size() + (overflow == null ? 0 : overflow.count);
   }
 
+  /// The same, but at the start of `firstChanged`, or of its own volume if that comes earlier.
+  public FeedCursor backTo(int firstChanged) {
+    // Going back for the overflow must never be a jump forwards.
+    Overflow owed =
+        overflow == null
+            ? null
+            : new Overflow(
+                Math.min(overflow.volume, firstChanged), overflow.schedulePlace, overflow.count);
+    return new FeedCursor(Math.min(volume, firstChanged), Map.of(), schedulePlace, delayed, owed);
+  }
+
   static boolean canCarry(List<Entry> delayed) {
     var out = new ByteWriter();
     delayed.forEach(entry -> write(entry, out));

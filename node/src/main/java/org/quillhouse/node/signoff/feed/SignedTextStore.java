@@ -2,6 +2,7 @@ package org.quillhouse.node.signoff.feed;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.quillhouse.node.http.HttpProblem;
@@ -52,17 +53,34 @@ public final class SignedTextStore {
     }
   }
 
-  /// The words of a saved statement, checked against their hash.
-  public String get(String story, SignedText words) throws InterruptedException, CoreBusyException {
+  /// Finds words again that this store has lost.
+  public interface Draft {
+    Optional<String> find() throws InterruptedException, CoreBusyException;
+  }
+
+  /// The words of a saved statement, checked against their hash. If they are lost, they are taken
+  /// from `draft` and saved again.
+  ///
+  /// @throws HttpProblem 410 if the draft has lost them too. They were saved before the statement,
+  ///   so waiting would not bring them.
+  public String get(String story, SignedText words, Draft draft)
+      throws InterruptedException, CoreBusyException {
     var text = new StringBuilder();
     partsOf(idOf(story, words))
         .values()
         .forEach(part -> text.append(part, NUMBER_DIGITS, part.length()));
     String whole = text.toString();
-    if (!SignedText.sha256Of(whole).equals(words.sha256())) {
-      throw HttpProblem.notNow("This node cannot find all the words of this sign-off.");
+    if (SignedText.sha256Of(whole).equals(words.sha256())) {
+      return whole;
     }
-    return whole;
+    String found =
+        draft
+            .find()
+            .filter(it -> SignedText.sha256Of(it).equals(words.sha256()))
+            .orElseThrow(
+                () -> new HttpProblem(410, "The words of this sign-off were lost with two disks."));
+    put(story, words, found);
+    return found;
   }
 
   /// Each still starts with its number.

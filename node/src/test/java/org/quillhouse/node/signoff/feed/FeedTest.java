@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -194,6 +195,36 @@ class FeedTest {
     assertThatThrownBy(() -> poll(NOON)).hasMessageContaining("not from this feed");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"_wire.0", "_wire.1", "_wire.2", "_wire.", "_embargo.", "_signoffs"})
+  void whateverPartOfTheWireIsLostARepairBringsBackFromTheRest(String lost) throws Exception {
+    SignOffRecord first = publish(release("rates", EMBARGO));
+    publish(release("budget", EMBARGO));
+    var all = new ArrayList<>(List.of("budget", "rates", "after"));
+    var busy = new Server();
+    for (int i = 0; i < 2 * FeedLog.FULL_ENTRIES; i++) {
+      all.add("result-" + i);
+      busy.feed.publish(release(all.getLast(), null));
+    }
+    publish(next(SignOffKind.KILL, first, null));
+    poll(NOON);
+    stories.keySet().removeIf(story -> story.startsWith(lost));
+
+    var repair =
+        new FeedRepair(
+            new Server(),
+            prefix -> stories.keySet().stream().filter(it -> it.startsWith(prefix)).toList());
+    cursor = cursor.backTo(repair.firstChangedVolume());
+    repair.run();
+
+    assertThat(withdrawn()).containsExactly(first.id());
+    publish(release("after", null));
+    assertThat(poll(NOON)).contains("after").doesNotContain("budget");
+    assertThat(poll(EMBARGO)).containsExactly("budget");
+    cursor = Feed.beginning(EMBARGO);
+    assertThat(poll(EMBARGO)).hasSameElementsAs(all);
+  }
+
   @Test
   void aStoryWhoseSignOffsCannotBeReadDelaysOnlyItsOwnItems() throws Exception {
     var server = new Server();
@@ -294,11 +325,12 @@ class FeedTest {
     assertThatThrownBy(() -> new SignedTextStore(dying).put("long", words, text))
         .isInstanceOf(HttpProblem.class);
     var store = new SignedTextStore(new Server());
-    assertThatThrownBy(() -> store.get("long", words)).isInstanceOf(HttpProblem.class);
+    assertThatThrownBy(() -> store.get("long", words, Optional::empty))
+        .isInstanceOf(HttpProblem.class);
 
     store.put("long", words, text);
 
-    assertThat(store.get("long", words).equals(text)).isTrue();
+    assertThat(store.get("long", words, Optional::empty).equals(text)).isTrue();
     assertThat(stories.values().iterator().next()).hasSize(5);
   }
 

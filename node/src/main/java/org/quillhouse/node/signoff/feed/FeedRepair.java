@@ -1,0 +1,108 @@
+package org.quillhouse.node.signoff.feed;
+
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.text.edit.Edit;
+
+/// Makes the feed log, the embargo schedule and the stories' sign-offs agree again after a shard
+/// was rebuilt. They are in different shards, and any of them may have lost what another still has.
+///
+/// It fills each volume that has a later one, since readers and writers stop at the first that is
+/// not full. Then it publishes again every sign-off that one of the three lacks. All of that is
+/// safe to repeat, and to do on two nodes at once. It reads every sign-off, and keeps about 100
+/// bytes for each. Used once, by one thread.
+public final class FeedRepair {
+  /// Names the internal stories.
+  public interface Listing {
+    /// Those whose ids start with `prefix`, among them all that have a saved edit.
+    Collection<String> storiesWith(String prefix) throws InterruptedException, CoreBusyException;
+  }
+
+  private final SignOffStore store;
+  private final Listing listing;
+  private final Feed feed;
+  private final FeedLog feedLog;
+  private final EmbargoSchedule embargoSchedule;
+  private final Map<Instant, Set<String>> notedByHour = new HashMap<>();
+
+  public FeedRepair(SignOffStore store, Listing listing) {
+    this.store = store;
+    this.listing = listing;
+    feed = new Feed(store);
+    feedLog = new FeedLog(store);
+    embargoSchedule = new EmbargoSchedule(store);
+  }
+
+  /// The volume from which a reader must go on, if it had got further. Ask before [#run].
+  public int firstChangedVolume() throws InterruptedException, CoreBusyException {
+    int volume = 0;
+    while (FeedLog.isFull(feedLog.entriesOf(volume))) {
+      volume++;
+    }
+    // An entry that came too late for the volume before may have lost its copy in this one.
+    return Math.max(0, volume - 1);
+  }
+
+  public void run() throws InterruptedException, CoreBusyException {
+    int lastVolume = feedLog.fillGaps(listing.storiesWith(FeedLog.PREFIX));
+
+    // For each sign-off, the internal story that has it.
+    var shownIn = new LinkedHashMap<Long, String>();
+    for (String stored : listing.storiesWith(SignOffs.PREFIX)) {
+      signOffsIn(store.read(stored)).forEach(it -> shownIn.put(keyOf(it), stored));
+    }
+
+    var filed = new HashSet<Long>();
+    for (int volume = 0; volume <= lastVolume; volume++) {
+      for (SignOffRecord signOff : signOffsIn(feedLog.entriesOf(volume))) {
+        long key = keyOf(signOff);
+        if (filed.add(key) && (shownIn.remove(key) == null || lacksNote(signOff))) {
+          feed.publish(signOff);
+        }
+      }
+    }
+
+    for (String stored : shownIn.values().stream().distinct().toList()) {
+      for (SignOffRecord signOff : signOffsIn(store.read(stored))) {
+        if (filed.add(keyOf(signOff))) {
+          feed.publish(signOff);
+        }
+      }
+    }
+  }
+
+  private boolean lacksNote(SignOffRecord signOff) throws InterruptedException, CoreBusyException {
+    Instant embargo = signOff.embargo().orElse(null);
+    if (embargo == null) {
+      return false;
+    }
+    Instant hour = embargo.truncatedTo(ChronoUnit.HOURS);
+    Set<String> noted = notedByHour.get(hour);
+    if (noted == null) {
+      noted = embargoSchedule.idsInHourOf(hour);
+      notedByHour.put(hour, noted);
+    }
+    return !noted.contains(signOff.id());
+  }
+
+  private static List<SignOffRecord> signOffsIn(List<Edit.SignOff> edits) {
+    return edits.stream()
+        .map(Edit.SignOff::statement)
+        .filter(statement -> Ballot.Vote.in(statement).isEmpty())
+        .map(SignOffRecord::decode)
+        .toList();
+  }
+
+  /// Not the id, which two attempts share though only one may have come under the embargo.
+  private static long keyOf(SignOffRecord signOff) {
+    return Long.parseUnsignedLong(SignedText.sha256Of(signOff.encode()), 0, 16, 16);
+  }
+}

@@ -1,0 +1,137 @@
+package org.quillhouse.trials.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+import static org.quillhouse.trials.e2e.Eventually.eventually;
+import static org.quillhouse.trials.e2e.SignOffFixture.ids;
+import static org.quillhouse.trials.e2e.SignOffFixture.release;
+
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.laptop.Story;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.LocalCluster;
+
+/// One home of a triple is down while people work, and then the other two lose their disks. The
+/// other triple runs throughout, and so remembers what `cluster recover` gives up.
+final class AfterRecoverTest {
+  private static final int MORE_THAN_A_VOLUME = 130;
+
+  @Test
+  void theOtherNodesAgreeWithTheRebuiltStories(@TempDir Path dir) throws InterruptedException {
+    try (var cluster = LocalCluster.brief(6).start();
+        var desk = new SignOffFixture(cluster, dir);
+        var users = new LaptopUsers(cluster, dir.resolve("users"))) {
+      List<Node> spared = homesOfTheFeed(cluster);
+      List<Node> harmed = cluster.nodes().stream().filter(it -> !spared.contains(it)).toList();
+      Node home = harmed.getFirst();
+      Node guest = spared.getFirst();
+      List<String> ids = storiesOn(cluster, home).limit(4).toList();
+      String toll = ids.get(0);
+      users.startLaptop("ana", guest, toll);
+      users.startLaptop("bob", guest, toll);
+      users.appendAndSave("ana", toll, "Toll 3");
+      Story kept = desk.write(ids.get(2), "Kept", Map.of());
+      for (String story : List.of(toll, kept.id())) {
+        eventually(() ->
+            assertThat(cluster.localText(harmed.getLast(), story).body()).isIn("Toll 3", "Kept"));
+      }
+      String embargo = Instant.now().plusSeconds(3_600).toString();
+      Story libel = desk.write(ids.get(1), "Libel", Map.of("embargo", embargo));
+      String killed = desk.sign(guest, libel.id(), release(libel));
+
+      cluster.kill(harmed.getLast());
+      users.appendAndSave("ana", toll, "0");
+      users.laptops.call("ana", "close", "story", toll);
+      desk.sign(
+          guest,
+          libel.id(),
+          SignOffFixture.request("kill").put("follows", killed).put("reason", "Untrue"));
+      String inDraft = desk.sign(guest, kept.id(), release(kept));
+      Story gone = desk.write(ids.get(3), "Gone", Map.of());
+      String nowhere = desk.sign(guest, gone.id(), release(gone));
+      desk.poll(guest);
+      desk.laptop.stop().join();
+      loseTwoDisksAndRecover(cluster, harmed);
+
+      assertSoftly(softly -> {
+        softly
+            .assertThat(LaptopUsers.savedText(cluster, guest, toll))
+            .as("the guest's text")
+            .isEqualTo(LaptopUsers.savedText(cluster, home, toll));
+        softly
+            .assertThat(desk.signOffs(home, libel.id()))
+            .as("the release and its kill")
+            .extracting(it -> it.get("withdrawn").asBoolean())
+            .containsExactly(true, false);
+        softly.assertThat(desk.fetch(home, kept.id(), inDraft, "text").body()).isEqualTo("Kept");
+        softly.assertThat(desk.fetch(home, gone.id(), nowhere, "text").status()).isEqualTo(410);
+      });
+      users.laptops.call("ana", "open", "story", toll);
+      users.appendAndSave("ana", toll, " dead");
+      assertThat(users.agreedText(toll, List.of("ana", "bob"))).isEqualTo("Toll 30 dead");
+    }
+  }
+
+  @Test
+  void aFeedThatLostAVolumeGivesEverySignOffOnEveryNode(@TempDir Path dir) {
+    try (var cluster = LocalCluster.brief(6).start();
+        var desk = new SignOffFixture(cluster, dir)) {
+      List<Node> harmed = homesOfTheFeed(cluster);
+      List<Node> spared = cluster.nodes().stream().filter(it -> !harmed.contains(it)).toList();
+      String id = storiesOn(cluster, spared.getFirst()).findFirst().orElseThrow();
+      Story story = desk.write(id, "Result", Map.of());
+      cluster.kill(harmed.getLast());
+      var earlier = new ArrayList<String>();
+      for (int i = 0; i < MORE_THAN_A_VOLUME; i++) {
+        earlier.add(desk.sign(spared.get(i % 3), id, release(story).put("reason", "take " + i)));
+      }
+      assertThat(ids(desk.poll(spared.getFirst()))).containsAll(earlier);
+
+      loseTwoDisksAndRecover(cluster, harmed);
+
+      for (Node node : cluster.nodes()) {
+        String later = desk.sign(node, id, release(story).put("reason", node.name()));
+        assertThat(ids(desk.poll(harmed.getFirst()))).as("through " + node.name()).contains(later);
+      }
+      try (var newCustomer = new SignOffFixture(cluster, dir.resolve("new"))) {
+        assertThat(ids(newCustomer.poll(spared.getLast()))).containsAll(earlier);
+      }
+    }
+  }
+
+  private static void loseTwoDisksAndRecover(LocalCluster cluster, List<Node> triple) {
+    List<Node> lost = triple.subList(0, 2);
+    cluster.kill(lost);
+    lost.forEach(cluster::wipe);
+    triple.forEach(cluster::start);
+    triple.forEach(cluster::awaitReady);
+    // The command skips the shards of a node that is too slow to answer it.
+    eventually(() ->
+        assertThat(Launcher.run("cluster", "recover", "--dir", cluster.dir().toString()).status())
+            .isZero());
+  }
+
+  private static List<Node> homesOfTheFeed(LocalCluster cluster) {
+    int shard = Shards.DEFAULT.of("_wire.0");
+    return cluster.homes(
+        names().filter(it -> Shards.DEFAULT.of(it) == shard).findFirst().orElseThrow());
+  }
+
+  private static Stream<String> storiesOn(LocalCluster cluster, Node home) {
+    return names().filter(it -> cluster.homes(it).contains(home));
+  }
+
+  private static Stream<String> names() {
+    return IntStream.range(0, 100_000).mapToObj(i -> "story-" + i);
+  }
+}
