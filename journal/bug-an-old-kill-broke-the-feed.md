@@ -5,8 +5,8 @@ answered 500 from its start. So it did after an upgrade in place.
 
 **Cause.** A fix had replaced the field `withdraws` with `takenAt`, and an unknown field fails a record.
 
-**Fix.** `withdraws` is read as the earliest possible `takenAt`, so the killed words stay withdrawn.
+**Fix.** `withdraws` is read as a `takenAt` under the embargo, so the killed words stay withdrawn.
 
 **Test.** `FeedTest.aKillUnderEmbargoFromAnEarlierBuildStillWithdraws`.
 
-**Cost.** The true time is unknown. So such a record [can withdraw too much](bug-an-old-kill-withdrew-what-had-gone-out.md).
+**Cost.** The true time is unknown. At first such a record [withdrew too much](bug-an-old-kill-withdrew-what-had-gone-out.md).

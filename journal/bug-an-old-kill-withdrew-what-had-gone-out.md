@@ -6,9 +6,10 @@ missing from the feed, and marked as one that no customer has had.
 
 **Cause.** That fix dated such a kill to 1970, and so under every embargo that the item ever had.
 
-**Fix.** It is dated five minutes before its `signedAt`. Those builds took no sign-off earlier than that.
+**Fix.** It is dated as late as it can have come: five minutes after its `signedAt`, or just before the end of the embargo
+that it followed. So it withdraws what it withdrew then. A first fix took the earliest time, five minutes before
+`signedAt`. That still withdrew a release whose embargo had just ended.
 
 **Test.** `FeedTest.aKillFromAnEarlierBuildLeavesOutWhatCameOutOfAnEarlierEmbargo`.
 
-**Cost.** The true time is still unknown. So the same can happen if the first embargo ended in those five minutes. A later
-guess could let killed words out.
+**Cost.** A sign-off that crossed such a kill, and whose embargo ended within minutes of it, stands, as it did in that build.

@@ -68,7 +68,8 @@ final class Revision {
 
   /// Whether `other`, of the same item, keeps this one from going out, if it has not yet.
   boolean isStoppedBy(Revision other) {
-    Instant takenAt = other.signOff.takenAt();
+    Instant takenAt =
+        other.signOff.latestTakenAt(other.parent == null ? null : other.parent.signOff);
     if (!hasWords() || takenAt == null || !takenAt.isBefore(lastEmbargo)) {
       return false;
     }

@@ -40,8 +40,9 @@ public record SignOffRecord(
   public static final int FORMAT = 1;
   private static final int ID_DIGITS = 32;
   private static final String WITHDRAWS = ",\"withdraws\":true}";
+  private static final String TAKEN_AT_EPOCH = ",\"takenAt\":\"1970-01-01T00:00:00Z\"}";
 
-  /// How far ahead of a node's clock the builds that wrote [#WITHDRAWS] let `signedAt` be.
+  /// How far `signedAt` could be from a node's clock in the builds that wrote [#WITHDRAWS].
   private static final Duration EARLIER_LEEWAY = Duration.ofMinutes(5);
 
   private static final ObjectReader READER =
@@ -60,15 +61,26 @@ public record SignOffRecord(
     return signOff;
   }
 
-  /// Earlier builds kept only that a sign-off came under an embargo, and not when. The earliest
-  /// time that it can have come keeps withdrawn whatever it may have withdrawn.
+  /// Earlier builds kept only that a sign-off came under an embargo, and not when. The epoch stands
+  /// for that: see [#latestTakenAt].
   private static String inTodaysForm(String json) {
-    if (!json.endsWith(WITHDRAWS)) {
-      return json;
+    return json.endsWith(WITHDRAWS)
+        ? json.substring(0, json.length() - WITHDRAWS.length()) + TAKEN_AT_EPOCH
+        : json;
+  }
+
+  /// Its `takenAt`, or if an earlier build kept none, the latest that it can have been. So it stops
+  /// the one that it follows, as it did then, and nothing whose embargo had ended.
+  @Nullable Instant latestTakenAt(@Nullable SignOffRecord followed) {
+    if (!Instant.EPOCH.equals(takenAt)) {
+      return takenAt;
     }
-    String rest = json.substring(0, json.length() - WITHDRAWS.length());
-    SignOffRecord undated = READER.readValue(rest + "}");
-    return rest + ",\"takenAt\":\"" + undated.signedAt.minus(EARLIER_LEEWAY) + "\"}";
+    Instant latest = signedAt.plus(EARLIER_LEEWAY);
+    return Optional.ofNullable(followed)
+        .flatMap(SignOffRecord::embargo)
+        .map(end -> end.minusNanos(1))
+        .filter(latest::isAfter)
+        .orElse(latest);
   }
 
   public String encode() {

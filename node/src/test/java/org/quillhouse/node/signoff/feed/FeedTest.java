@@ -570,7 +570,7 @@ class FeedTest {
     SignOffRecord rates = release("rates", EMBARGO);
     String kill =
         """
-        {"format":1,"story":"rates","by":"eve","signedAt":"2031-05-01T12:05:59Z","kind":"kill",\
+        {"format":1,"story":"rates","by":"eve","signedAt":"2031-05-01T13:00:00Z","kind":"kill",\
         "follows":"%s","origin":{"id":"%s","signedAt":"2031-05-01T12:00:00Z"},"revision":2,\
         "words":null,"fields":{},"reason":"Wrong","withdraws":true}\
         """
@@ -589,7 +589,7 @@ class FeedTest {
     SignOffRecord out = release("rates", EMBARGO);
     String later =
         """
-        {"format":1,"story":"rates","by":"eve","signedAt":"2031-05-01T13:00:00Z","kind":"%s",\
+        {"format":1,"story":"rates","by":"eve","signedAt":"2031-05-01T12:01:00Z","kind":"%s",\
         "follows":"%s","origin":{"id":"%s","signedAt":"2031-05-01T12:00:00Z"},"revision":%d,\
         "words":null,"fields":{%s},"reason":"Wrong"%s}\
         """;
