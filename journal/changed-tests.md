@@ -324,3 +324,10 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `FalseRevertsTest.aClockIsSlewed…` slews only the time of day, since the machine's clock is [no longer one that chrony slews](bug-machines-took-themselves-for-reverted.md). The old code passes it in this form, so `MachineClockTest` is the test of the fix. | Not yet read by a second person. |
 | `UpgradeTest`, its two patches and `RocksDiskTest.aLaterFormatIsLeftAlone` name data folder formats that are one higher ([why](bug-an-older-build-opened-a-newer-folder.md)). | As strict, says a second reader: each still demands the exact message, with a format just above the newest. The golden file of format 2 became that of 3 unchanged. |
 | The check of the promises took a 404 and a 200 with no text for the same answer, in reads of a script's story. Only the 404 now passes before the first PUT ([why](bug-a-first-put-showed-as-an-empty-story.md)). It demands all that it did. | Not yet read by a second person. |
+
+
+## Marks
+
+| Change | Verdict |
+| --- | --- |
+| `clash-marks-model.test.ts`, "…only if one at least borders on it", now allows a mark if the writer of a sentence's first or last character and a colleague both deleted a character near it. It forbade [the mark on a line that both retyped](bug-merged-sentences-without-a-mark.md). What must be marked is unchanged, and `clash-marks-wording.test.ts` adds a bound on needless marks. | Not yet read by a second person. |

@@ -23,7 +23,8 @@ ignore it.
 ## The rule
 
 The *effects* on a sentence are the typing of its characters and the deletes within it. A delete at
-its edge counts if, in the text that its author had, it took words of this sentence.
+its edge counts if, in the text that its author had, it took words of this sentence. So does an edit
+[that moved its border for a colleague](bug-merged-sentences-without-a-mark.md).
 
 | Option | Why, or why not | Built |
 | --- | --- | --- |

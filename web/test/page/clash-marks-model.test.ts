@@ -93,9 +93,12 @@ function play(script: Script, reach: number, takingTurns = false, draft = DRAFT)
   return { people, late, characters: inOrder(late), checks, screens };
 }
 
+function unaware(a: Key, b: Key): boolean {
+  return a.who !== b.who && !a.had.has(b) && !b.had.has(a);
+}
+
 /** Whether two keys on these characters were made unaware of each other, by trying every pair. */
 function haveClash(characters: Character[], checks: Set<Key>[] = []): boolean {
-  const unaware = (a: Key, b: Key) => a.who !== b.who && !a.had.has(b) && !b.had.has(a);
   const keysOf = (c: Character) => (c.deleted[0] ? c.deleted : [c.typed]);
   const deletes = (key: Key, c: Character) => c.deleted.some(({ who }) => who === key.who);
   const neverHad = (key: Key, c: Character) => c.deleted.length > 0 && unaware(key, c.typed);
@@ -115,7 +118,7 @@ function haveClash(characters: Character[], checks: Set<Key>[] = []): boolean {
   );
 }
 
-/** Each sentence: its characters, deleted ones too; and those with all that borders on it. */
+/** Each sentence: its characters, deleted ones too; and those with all that borders on it, or is near. */
 function sentencesIn(characters: Character[]) {
   const visible = characters.flatMap((each, index) => (each.deleted[0] ? [] : index));
   const text = visible.map((index) => characters[index]?.text).join("");
@@ -123,6 +126,10 @@ function sentencesIn(characters: Character[]) {
     from,
     text: text.slice(from, to),
     inside: characters.slice(visible[from], (visible[to - 1] as number) + 1),
+    near: characters.slice(
+      (visible[(all[index - 1]?.from ?? 0) - 3] ?? -1) + 1,
+      visible[(all[index + 1]?.to ?? Infinity) + 2],
+    ),
     bordering: characters.slice(
       visible[(all[index - 1]?.to ?? 0) - 1] ?? 0,
       visible[all[index + 1]?.from ?? Infinity],
@@ -138,9 +145,19 @@ test("a sentence is marked if there is a clash inside it, and only if one at lea
       const { late, characters } = play(script, 400);
       const statuses = late.statuses();
 
-      for (const { from, text, inside, bordering } of sentencesIn(characters)) {
+      for (const { from, text, inside, bordering, near } of sentencesIn(characters)) {
         if (haveClash(inside)) expect(statuses[from], `missed: ${text}`).toBe("unchecked");
-        if (!haveClash(bordering)) expect(statuses[from], `false: ${text}`).toBeUndefined();
+        // Either end may have been typed in the place of words that a colleague cut as well.
+        const isRetyped = near.some(({ deleted }) =>
+          [inside[0], inside.at(-1)].some(
+            (edge) =>
+              edge &&
+              deleted.some(({ who }) => who === edge.typed.who) &&
+              deleted.some((key) => unaware(key, edge.typed)),
+          ),
+        );
+        if (!haveClash(bordering) && !isRetyped)
+          expect(statuses[from], `false: ${text}`).toBeUndefined();
       }
     }),
     RUNS,

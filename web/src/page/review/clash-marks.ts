@@ -1,4 +1,5 @@
 import type { Author } from "../../laptop";
+import { BEYOND_NEIGHBOUR, borderingEffects } from "./bordering-effects";
 import { type Anchoring, ClashScan, type Findings, Place } from "./clash-scan";
 import { Clashes, type MarkStatus } from "./clashes";
 import { type Effect, effectsOn } from "./edit-effects";
@@ -34,8 +35,9 @@ export type Mark = Place<readonly Place<Marked>[]>;
 export interface Examination {
   readonly sentence: Sentence;
   readonly own: readonly Effect[];
+  readonly bordering: readonly Effect[];
   readonly moves: readonly Move[];
-  /** The sentence's own effects, and those that moves brought from its old place. */
+  /** The sentence's own effects, the bordering ones, and those that moves brought from its old place. */
   readonly effects: readonly Effect[];
   readonly clashes: Clashes;
 }
@@ -108,8 +110,8 @@ export class ClashMarks {
 
   #find(range: Range): Findings<Marked> {
     if (this.#isTooCostly) return this.#wholeText();
-    // A change can move the ends of its sentence, and decide whether the next was split from it.
-    const sentences = sentencesAround(this.#text, range, 1, 2);
+    // A change can move the ends of its sentence, and decide whether those near it were split from it.
+    const sentences = sentencesAround(this.#text, range, 2, 2);
     const searched = {
       from: sentences[0]?.previous?.to ?? 0,
       to: sentences.at(-1)?.next?.from ?? this.#text.length,
@@ -137,7 +139,10 @@ export class ClashMarks {
     const [first, last] = [sentences[0], sentences.at(-1)];
     if (!first || !last) return [];
     const text = this.#text;
-    const around = { from: first.previous?.from ?? 0, to: last.next?.to ?? text.length };
+    const around = {
+      from: Math.max(0, (first.previous?.from ?? 0) - BEYOND_NEIGHBOUR),
+      to: Math.min(text.length, (last.next?.to ?? text.length) + BEYOND_NEIGHBOUR),
+    };
     const stretches = this.#movedText.readAndFollow(around, MAX_STRETCHES);
     if (!stretches) {
       this.#isTooCostly = true;
@@ -147,14 +152,18 @@ export class ClashMarks {
     return sentences.flatMap((sentence) => {
       const own = effectsOn(text, sentence, stretches);
       const moves = [...new Set(own.flatMap((effect) => this.#movedText.behind(effect)))];
-      const effects = own.concat(moves.flatMap((move) => move.effects));
+      const bordering = borderingEffects(text, sentence, stretches, own);
+      const effects = own.concat(
+        bordering,
+        moves.flatMap((move) => move.effects),
+      );
       const clashes = new Clashes(
         text,
         this.#annotations,
         effects,
         this.#movedText.suspects(sentence),
       );
-      return clashes.exist ? { sentence, own, moves, effects, clashes } : [];
+      return clashes.exist ? { sentence, own, bordering, moves, effects, clashes } : [];
     });
   }
 

@@ -16,7 +16,7 @@ const OVERLAP = 200;
 const MAX_EDGE_TOMBSTONES = 128;
 const ONE_CUT_MILLIS = 60_000;
 /** Enough of a sentence's end for `sentencesOf` to tell whether it goes on. */
-const TAIL_LENGTH = 32;
+export const TAIL_LENGTH = 32;
 
 /**
  * One author's contribution to a sentence: characters that they typed or deleted. The inherited
@@ -152,14 +152,17 @@ function cutAtEdge(
   const bursts = [...groupBy(deletesOf(near), ({ burst }) => burst).values()];
   const effects = bursts.flatMap((ofBurst) => {
     const cut = ofBurst[0] as Effect;
-    // A sentence that is backspaced away can take more than one burst.
-    const isThisCut = ({ author, timeMillis }: Deed) =>
-      author === cut.author && Math.abs(timeMillis - cut.timeMillis) <= ONE_CUT_MILLIS;
+    const isThisCut = (deed: Deed) => isOneCut(deed, cut);
     const seen = near.filter((each) => each.deleted.some(isThisCut) || stoodAt(story, cut, each));
     const inSentence = new Set(own(seen));
     return ofBurst.filter(({ stretch }) => inSentence.has(stretch));
   });
   return effects.concat(deletesOf(far));
+}
+
+/** A sentence that is backspaced away, or typed over, can take more than one burst. */
+export function isOneCut(a: Deed, b: Deed): boolean {
+  return a.author === b.author && Math.abs(a.timeMillis - b.timeMillis) <= ONE_CUT_MILLIS;
 }
 
 /** Whether a stretch was in the text that the author of `deed` had. */

@@ -22,7 +22,7 @@ export function describeMark(
   status: MarkStatus,
 ): Child[] {
   const clashes = sentences.flatMap((each) => each.clashes.some(status, MAX_CLASHES_SHOWN));
-  const own = new Set(sentences.flatMap((each) => each.own));
+  const own = new Set(sentences.flatMap((each) => each.own.concat(each.bordering)));
   const here = clashes.filter(({ one, other }) => own.has(one) && own.has(other));
   const sides = here.flatMap(({ one, other }) => [one, other]);
   const concerns = (deed: Deed) =>
