@@ -273,6 +273,25 @@ test("a delete inside a passage that a colleague moved is marked where the passa
   await ana.marks([]);
 });
 
+test("so is a delete inside a sentence that a colleague moved to the headline", async () => {
+  const [ana, ben] = await apart(
+    (ana) => replace(ana, " over the affair", ""),
+    async (ben) => {
+      await replace(ben, LEAD, "");
+      await ben.paste(LEAD, ben.headline);
+    },
+  );
+
+  for (const tab of [ana, ben, await arrive("dev", 2)]) {
+    await expect.poll(() => tab.headline.locator(".clash").allTextContents()).toEqual([LEAD]);
+  }
+  expect(await warnings(ben)).toHaveLength(1);
+  await ben.button(/^Review/).click();
+  await ben.button("Keep ana’s wording").click();
+  await ana.shows("The minister said he would resign.", ana.headline);
+  await ana.marks([]);
+});
+
 test("a passage that both moved is marked twice, and one click removes a copy", async () => {
   const [ana, ben] = await apart(
     (ana) => moveLeadAfter(ana, "died."),

@@ -62,11 +62,12 @@ export class ClashMarks {
   #restarts = 0;
   #isTooCostly = false;
 
-  constructor(text: Markable, annotations: ReviewAnnotations) {
+  /** @param movedTexts is shared by the sections of a story, since words can move between them */
+  constructor(text: Markable, annotations: ReviewAnnotations, movedTexts: MovedText[] = []) {
     this.#text = text;
     this.#annotations = annotations;
     this.scan = new ClashScan(text, (range) => this.#find(range));
-    this.#movedText = new MovedText(text, annotations, this.scan);
+    this.#movedText = new MovedText(text, annotations, this.scan, movedTexts);
     this.scan.sweep();
   }
 

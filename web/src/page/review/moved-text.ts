@@ -71,6 +71,8 @@ export type Movable = Pick<
  * So it does not matter whether that was a paste, a drag, an undo or a script. Only the few
  * sentences with a possible clash are followed, so a plain string search finds their copies.
  *
+ * Each section follows its own cuts, whose copies may be in any section of the story.
+ *
  * If there are too many, none is followed, since replicas would differ in which they reached first.
  * Instead, any sentence that contains either end of one is suspected of being its copy.
  */
@@ -78,6 +80,7 @@ export class MovedText {
   readonly #story: Movable;
   readonly #annotations: ReviewAnnotations;
   readonly #scan: Rescanner;
+  readonly #sections: readonly MovedText[];
   /** By the copy's author. */
   readonly #moves = new Map<Author, Set<Move>>();
   /** By user, the cuts that have a possible clash, whether or not they have been pasted yet. */
@@ -90,8 +93,18 @@ export class MovedText {
   #cutWords: CutWords | undefined;
   #searched: ReadonlyMap<Author, number>;
 
-  /** @param scan is told which places must be scanned again */
-  constructor(story: Movable, annotations: ReviewAnnotations, scan: Rescanner) {
+  /**
+   * @param scan is told which places must be scanned again
+   * @param sections those of all the story's sections, to which this one adds itself
+   */
+  constructor(
+    story: Movable,
+    annotations: ReviewAnnotations,
+    scan: Rescanner,
+    sections: MovedText[],
+  ) {
+    sections.push(this);
+    this.#sections = sections;
     this.#story = story;
     this.#annotations = annotations;
     this.#scan = scan;
@@ -100,13 +113,18 @@ export class MovedText {
 
   /** The moves that brought some of the characters that `effect` typed. */
   behind({ kind, author, first, step }: Effect): Move[] {
-    const moves = kind === "typed" ? this.#moves.get(author) : undefined;
-    return moves ? [...moves].filter(({ copy }) => copy.from <= step && first < copy.to) : [];
+    const found: Move[] = [];
+    if (kind !== "typed") return found;
+    for (const section of this.#sections) {
+      for (const move of section.#moves.get(author) ?? [])
+        if (move.copy.from <= step && first < move.copy.to) found.push(move);
+    }
+    return found;
   }
 
   /** Whether a sentence may be a copy that was not followed. */
   suspects({ from, to, excerpt }: Sentence): boolean {
-    return this.#cutWords?.areIn(excerpt.slice(from, to)) ?? false;
+    return this.#sections.some((section) => section.#cutWords?.areIn(excerpt.slice(from, to)));
   }
 
   /**
@@ -203,7 +221,7 @@ export class MovedText {
     const sentences = this.#contested(cut, among);
     if (this.#cutWords) {
       const words = sentences.map(({ text }) => text);
-      if (this.#cutWords.set(key, words)) this.#scan.sweep();
+      if (this.#cutWords.set(key, words)) this.#sweepAll();
       return;
     }
     if (sentences.length === 0 && !this.#cuts.has(user)) return;
@@ -219,7 +237,7 @@ export class MovedText {
     const runs = sentences.length === 0 ? [] : this.#runsFor(user, sentences);
     const moves = sentences
       .flatMap((sentence) => this.#copiesOf(sentence, runs).map((copy) => ({ ...sentence, copy })))
-      .filter(({ copy }) => this.#story.positionOf(endsOf(copy)[0]) !== undefined);
+      .filter(({ copy }) => this.#sectionOf(copy));
     if (sentences.length > 0) cuts.set(key, { sentences, moves });
     else cuts.delete(key);
     this.#cuts.set(user, cuts);
@@ -229,14 +247,23 @@ export class MovedText {
       this.#moves.set(move.copy.author, (this.#moves.get(move.copy.author) ?? new Set()).add(move));
     }
     for (const same of groupBy([...old, ...moves], fingerprint).values()) {
-      if (same.length === 1) this.#scan.revisit(...endsOf((same[0] as Move).copy));
+      const { copy } = same[0] as Move;
+      if (same.length === 1) (this.#sectionOf(copy) ?? this).#scan.revisit(...endsOf(copy));
     }
+  }
+
+  #sectionOf(copy: IdRange): MovedText | undefined {
+    return this.#sections.find((each) => each.#story.positionOf(endsOf(copy)[0]) !== undefined);
+  }
+
+  #sweepAll(): void {
+    for (const section of this.#sections) section.#scan.sweep();
   }
 
   #stopFollowing(): void {
     for (const known of [this.#moves, this.#cuts, this.#inserted, this.#followed]) known.clear();
     this.#cutWords = new CutWords();
-    this.#scan.sweep();
+    this.#sweepAll();
   }
 
   /** The runs of a user that may hold a copy of one of these. */
