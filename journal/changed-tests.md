@@ -304,7 +304,6 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `SignOffLimitTest.theRoomThatIsKeptForColleagues…` demands that the second editor is refused in the end, where it demanded that of a third ([why](bug-one-editor-filled-a-storys-sign-offs.md)). | The old demand was the bug, says its author. `anyNumberOfEditorsLeaveItSmallEnoughToLoad` now checks the bound. No second reader yet. |
 | `OvertakenSignOffTest` sends its attempts through `SignOffAttempts`, as a node does, and stalls at each of four writes. Two cases of `FeedTest` call `checkRoom`, which `publish` used to call ([why](bug-a-refused-retry-went-out.md)). | Stricter, says its author: it also demands each status. No second reader yet. |
 
-
 ## Deletes of doubles
 
 | Change | Verdict |
@@ -324,7 +323,6 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `FalseRevertsTest.aClockIsSlewed…` slews only the time of day, since the machine's clock is [no longer one that chrony slews](bug-machines-took-themselves-for-reverted.md). The old code passes it in this form, so `MachineClockTest` is the test of the fix. | Not yet read by a second person. |
 | `UpgradeTest`, its two patches and `RocksDiskTest.aLaterFormatIsLeftAlone` name data folder formats that are one higher ([why](bug-an-older-build-opened-a-newer-folder.md)). | As strict, says a second reader: each still demands the exact message, with a format just above the newest. The golden file of format 2 became that of 3 unchanged. |
 | The check of the promises took a 404 and a 200 with no text for the same answer, in reads of a script's story. Only the 404 now passes before the first PUT ([why](bug-a-first-put-showed-as-an-empty-story.md)). It demands all that it did. | Not yet read by a second person. |
-
 
 ## Marks
 

@@ -19,8 +19,15 @@ export function findNodesWith(source: () => readonly string[]): void {
 /**
  * The first answer that is not a 5xx, or else the last failure. It is sent with the user's token,
  * unless `request` has an Authorization header.
+ *
+ * @param onTry is called for each server that is asked. Any of them may act on the request,
+ *   whatever the answer of another.
  */
-export function askCluster(path: string, request: RequestInit = {}): Promise<Response> {
+export function askCluster(
+  path: string,
+  request: RequestInit = {},
+  onTry?: () => void,
+): Promise<Response> {
   const headers = new Headers(request.headers);
   if (!headers.has("Authorization")) headers.set("Authorization", `Bearer ${currentToken()}`);
   const untried = serversInOrder();
@@ -33,6 +40,7 @@ export function askCluster(path: string, request: RequestInit = {}): Promise<Res
       clearTimeout(racing);
       const server = untried.shift();
       if (server === undefined) return;
+      onTry?.();
       racing = setTimeout(tryNext, RACE_MILLIS);
       const attempt = new AbortController();
       const signal = AbortSignal.any([attempt.signal, ...(request.signal ? [request.signal] : [])]);

@@ -3,7 +3,7 @@ import { expect, test } from "vitest";
 import { Machine } from "../laptop/support/machine";
 import { expectNothingFromAxe } from "./support/accessibility";
 import { onTheWire } from "./support/feed-client";
-import { arrive, cluster, story, tokenOf } from "./support/fixtures";
+import { arrive, cluster, expectRefusal, story, tokenOf } from "./support/fixtures";
 import type { Tab } from "./support/tab";
 
 const dialogOf = (tab: Tab) => tab.page.getByRole("dialog");
@@ -361,6 +361,28 @@ test("the dialog stays open until it can say what became of a sign-off", async (
   await ana.page.getByText("It may have gone out").waitFor();
   await ana.press("Escape");
   await dialogOf(ana).waitFor({ state: "detached" });
+});
+
+test("a second server's refusal does not mean that nothing was sent to the first", async () => {
+  const ana = await editorWith("Acme will buy Zenith.", { serviceWorkers: "block" });
+  let posts = 0;
+  await ana.page.route("**/sign-offs", async (route) => {
+    const request = route.request();
+    if (request.method() !== "POST") return route.continue();
+    if (posts++ > 0)
+      return route.fulfill({ status: 401, json: { detail: "The token has expired." } });
+    const headers = { Authorization: `Bearer ${tokenOf("ana")}` };
+    // The first server takes the sign-off, and its answer never comes.
+    await fetch(request.url(), { method: "POST", headers, body: request.postData() });
+  });
+  await ana.button("Sign off…").click();
+
+  await ana.button("Send to the wire").click();
+
+  const said = await dialogOf(ana).getByText("The token has expired.").textContent();
+  await expect.poll(onTheWire).toMatchObject([{ text: "Acme will buy Zenith." }]);
+  expect(said).toContain("may still go out");
+  expectRefusal(401);
 });
 
 /** Ana signs off, and gets no answer. Her request reaches a node only if `arrives`. */

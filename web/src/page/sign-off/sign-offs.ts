@@ -62,6 +62,9 @@ export interface Listing {
 /** A node refused the request. After any other failure it is unknown whether it took effect. */
 export class Refusal extends Error {}
 
+/** One node refused the request, but it had also gone to another, which may not have. */
+export class RefusalInDoubt extends Refusal {}
+
 /** One story's sign-offs. Nothing here works offline (R9). */
 export class SignOffs {
   readonly #path: string;
@@ -94,14 +97,20 @@ export class SignOffs {
   }
 
   async #ask(path: string, request: RequestInit = {}): Promise<Response> {
-    const answer = await askCluster(this.#path + path, {
-      ...request,
-      headers: { "Content-Type": "application/json" },
-      signal: AbortSignal.timeout(TIMEOUT_MILLIS),
-    });
+    let tries = 0;
+    const answer = await askCluster(
+      this.#path + path,
+      {
+        ...request,
+        headers: { "Content-Type": "application/json" },
+        signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+      },
+      () => tries++,
+    );
     if (answer.ok) return answer;
     const { detail } = await answer.json();
-    throw answer.status < 500 ? new Refusal(detail) : new Error(detail);
+    if (answer.status >= 500) throw new Error(detail);
+    throw request.method === "POST" && tries > 1 ? new RefusalInDoubt(detail) : new Refusal(detail);
   }
 }
 
