@@ -131,6 +131,7 @@ The README's known issues say which are still open.
 
 - [A Firefox test clicked a button as it moved](bug-firefox-test-missed-a-moving-button.md)
 - [A script's replacement of a fresh headline was refused, or replaced the wrong words](bug-a-scripts-fill-was-refused.md)
+- [On Android, Backspace or a letter took the words that had been selected before](bug-android-deleted-at-the-earlier-selection.md)
 - [A wipe went unreported if the page was moving to another node](bug-a-wipe-went-unreported-during-a-failover.md)
 - [Removing invisible characters from a headline could block the sign-off](bug-removing-invisible-characters-blocked-a-sign-off.md)
 - [The test of two rival contents expected a winner](bug-race-test-expected-a-winner.md)

@@ -424,6 +424,58 @@ describe("a selection that the browser has yet to report", () => {
     await agreeOn(VERDICT.replace("murder", typed), ana, ben);
   });
 
+  /** Android's keyboards name no key. */
+  async function softBackspace({ page }: Tab): Promise<void> {
+    const session = await page.context().newCDPSession(page);
+    const key = { key: "Unidentified", windowsVirtualKeyCode: 229, commands: ["deleteBackward"] };
+    await session.send("Input.dispatchKeyEvent", { type: "rawKeyDown", ...key });
+  }
+
+  test.each<[string, number, (ana: Tab) => Promise<unknown>, string]>([
+    ["Backspace", 6, (ana) => ana.press("Backspace"), ""],
+    ["a keyboard's Backspace", 6, softBackspace, ""],
+    ["Backspace at a caret", 0, (ana) => ana.press("Backspace"), "murde"],
+    ["a keyboard's Backspace at a caret", 0, softBackspace, "murde"],
+    ["text at a caret", 0, (ana) => ana.page.keyboard.insertText("s"), "murders"],
+  ])("is where %s acts on Android", async (_, selected, act, left) => {
+    const [ana, ben] = await twoWith(VERDICT, ANDROID);
+    await ana.select("guilty");
+    await selectUnreported(ana.editor, VERDICT.length - 1 - selected, VERDICT.length - 1);
+
+    await act(ana);
+
+    await agreeOn(VERDICT.replace("murder", left), ana, ben);
+  });
+
+  test("is what a keyboard's Backspace takes on Android if the caret was elsewhere", async () => {
+    const [ana, ben] = await twoWith(VERDICT, ANDROID);
+    await ana.caretAfter("guilty");
+    await selectUnreported(ana.editor, VERDICT.indexOf("murder"), VERDICT.length - 1);
+
+    await softBackspace(ana);
+
+    await agreeOn(VERDICT.replace("murder", ""), ana, ben);
+  });
+
+  test("chooses no fresh letter if Android's keyboard has made it to delete at the caret", async () => {
+    const [ana, ben] = await twoWith("Dead: 12.", ANDROID);
+    await ana.press("ControlOrMeta+End");
+    await ana.page.evaluate(() => {
+      const now = performance.now();
+      performance.now = () => now;
+    });
+    await ben.caretAfter("12");
+    await ben.type("5");
+    await ana.shows("Dead: 125.");
+    await letTimePass(ana, 2_000);
+    await selectUnreported(ana.editor, 6, 10);
+
+    await softBackspace(ana);
+
+    await ana.page.getByText(REFUSED).waitFor();
+    await agreeOn("Dead: 125.", ana, ben);
+  });
+
   test.each<[string, (ana: Tab, ben: Tab) => Promise<unknown>, string]>([
     [
       "a colleague's key",
