@@ -300,7 +300,8 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | --- | --- |
 | One case each in `headline.test.ts` and `history.test.ts` replaces the headline with Ctrl+A and keys, where it used `fill` ([why](bug-a-scripts-fill-was-refused.md)). | Looser, says a second reader. The assertions are the same, but no test now meets that open bug. `fill` should return once it is fixed. |
 | That bug is fixed, and both cases use `fill` again. | Exactly as they were before that change. |
-| `review-cost.test.ts` hides 420,000 letters where its expected failure hid 20,000, and still allows half to be read ([why](bug-story-that-browsers-do-not-open.md)). | Awaits a second reader. The number that may be read is larger. It now bounds all steps together, and the test also requires the mark. |
+| `send()` in `sign-off.test.ts` waited for the dialog's buttons to go, where it had waited for the dialog. | Slightly looser, says a second reader. It now waits for both. |
+| `review-cost.test.ts` hides 420,000 letters where its expected failure hid 20,000, and still allows half to be read ([why](bug-story-that-browsers-do-not-open.md)). | Looser, says a second reader: one step could read 210,000 pieces, where the limit was 10,000. The old test is back beside it, with its old numbers, and is still expected to fail. |
 | `SignOffLimitTest.theRoomThatIsKeptForColleagues…` demands that the second editor is refused in the end, where it demanded that of a third ([why](bug-one-editor-filled-a-storys-sign-offs.md)). | The old demand was the bug, says its author. `anyNumberOfEditorsLeaveItSmallEnoughToLoad` now checks the bound. No second reader yet. |
 | `OvertakenSignOffTest` sends its attempts through `SignOffAttempts`, as a node does, and stalls at each of four writes. Two cases of `FeedTest` call `checkRoom`, which `publish` used to call ([why](bug-a-refused-retry-went-out.md)). | Stricter, says its author: it also demands each status. No second reader yet. |
 
@@ -308,7 +309,8 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 
 | Change | Verdict |
 | --- | --- |
-| `CrossingRecoveriesTest.whoeverDeletesADoubleByHandLosesNoLetter` no longer takes a new author for each such delete, and also runs in a crowd ([why](bug-deleting-a-double-lost-the-word.md)). | Stricter, says its author: the new author only spared the code a case. No second reader yet. |
+| `CrossingRecoveriesTest.whoeverDeletesADoubleByHandLosesNoLetter` no longer takes a new author for each such delete, and also runs in a crowd ([why](bug-deleting-a-double-lost-the-word.md)). | Stricter, by a second reading: the same seeds and the same check, in a harder case and in one more. With 9,000 seeds, seed 3240 in a crowd keeps a deleted letter, as its journal says can happen. |
+| "a comment keeps its passage", in `mending.test.ts`, is an ordinary test, and its story has annotations. | Stricter, by a second reading: the same demand, and a second case. |
 
 ## The cluster's open bugs
 

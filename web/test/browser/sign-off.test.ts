@@ -13,6 +13,7 @@ async function send(tab: Tab): Promise<void> {
   await dialogOf(tab).getByRole("button", { name: /^Send/ }).click();
   // If the dialog stays, the failure shows what it says.
   await expect.poll(() => dialogOf(tab).locator(".dialog-actions").allTextContents()).toEqual([]);
+  await dialogOf(tab).waitFor({ state: "detached" });
 }
 
 /** Presses the button, and the form does not let it through. */

@@ -41,28 +41,32 @@ test("overlapping cuts that all look like moves cost a review no more than their
 const LETTERS = 420_000;
 
 /** Hides separate letters at one end of the text. */
-function hideLetters({ replica, marks }: Reviewer): void {
+function hideLetters({ replica, marks }: Reviewer, letters = LETTERS): void {
   const mallory = Author.of("mallory", "0000000000000001");
-  for (let step = 0; step < LETTERS; step++) {
+  for (let step = 0; step < letters; step++) {
     replica.apply(insertEdit(mallory, step, step ? undefined : STAMP, undefined, "right", "x"));
   }
-  replica.apply(deleteEdit(mallory, LETTERS, STAMP, idRange(mallory, 0, LETTERS), false));
+  replica.apply(deleteEdit(mallory, letters, STAMP, idRange(mallory, 0, letters), false));
   marks.scan.sweep();
 }
 
-test("a review reads under half of the pieces hidden at one place, once, and marks all the text", () => {
-  const text = `The jury is out.${" It will be back.".repeat(500)}`;
-  const eve = new Reviewer("eve").rewrite(`[|${text}]`);
-  const { story } = eve;
-  hideLetters(eve);
-  let read = 0;
+function countReading({ story }: Reviewer): { pieces: number } {
+  const reading = { pieces: 0 };
   const counted = <T>(found: readonly T[]) => {
-    read += found.length;
+    reading.pieces += found.length;
     return found;
   };
   const { stretches, firstStretches } = story;
   story.stretches = (from, to) => counted(stretches(from, to));
   story.firstStretches = (from, to, most) => counted(firstStretches(from, to, most));
+  return reading;
+}
+
+test("a review reads under half of the pieces hidden at one place, once, and marks all the text", () => {
+  const text = `The jury is out.${" It will be back.".repeat(500)}`;
+  const eve = new Reviewer("eve").rewrite(`[|${text}]`);
+  hideLetters(eve);
+  const reading = countReading(eve);
 
   // Any sentence may have been moved from among those pieces, away from a clash.
   expect(eve.marked()).toEqual([text]);
@@ -70,7 +74,31 @@ test("a review reads under half of the pieces hidden at one place, once, and mar
   eve.rewrite("is [|still ]");
   expect(eve.check(true).marked()).toEqual([eve.text]);
 
-  expect(read, "pieces read").toBeLessThan(LETTERS / 2);
+  expect(reading.pieces, "pieces read").toBeLessThan(LETTERS / 2);
+});
+
+knownBug("a step of a review reads few of the pieces hidden at one place", /in one step/, () => {
+  const eve = new Reviewer("eve").rewrite("[|The jury is out.]");
+  hideLetters(eve, 20_000);
+  const reading = countReading(eve);
+  while (!eve.marks.scan.finished) {
+    reading.pieces = 0;
+    eve.marks.scan.step();
+    expect(reading.pieces, "pieces read in one step").toBeLessThan(10_000);
+  }
+});
+
+knownBug("one robot's tally is not marked, however often it changes", /a needless mark/, () => {
+  const eve = new Reviewer("eve").rewrite("[|Polls have closed. Votes:]");
+  const [robot, { replica }] = [Author.of("robot", "0000000000000001"), eve];
+  replica.insert(robot, replica.length, " ", 2_000);
+  for (let step = 1; step < 420_000; step += 2) {
+    replica.apply(insertEdit(robot, step, undefined, { author: robot, number: 0 }, "right", "7"));
+    replica.apply(deleteEdit(robot, step + 1, undefined, idRange(robot, step, step + 1), false));
+  }
+  eve.marks.scan.sweep();
+
+  expect(eve.marked(), "a needless mark").toEqual([]);
 });
 
 knownBug("a caret that is put beside hidden pieces reads few of them", /pieces read/, () => {
