@@ -2,6 +2,7 @@ package org.quillhouse.node.signoff;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.http.HttpProblem;
@@ -14,6 +15,9 @@ import org.quillhouse.text.edit.Edit;
 
 /// The stories as this node's core has them. For any thread but the core's.
 record CoreSignOffStore(CoreLoop core, Node node) implements SignOffStore {
+  /// For a story's place in inventories and backups, and for a sign-off's records.
+  private static final long STORY_BYTES = 4 << 10;
+
   @Override
   public List<Edit.SignOff> read(String story) throws InterruptedException, CoreBusyException {
     ReadResult<List<Edit.SignOff>> result = core.await(answer -> node.readSignOffs(story, answer));
@@ -53,6 +57,15 @@ record CoreSignOffStore(CoreLoop core, Node node) implements SignOffStore {
   @Override
   public void enterUnconfirmed(String story, String statement) {
     core.execute(() -> node.signOff(story, statement, _ -> {}));
+  }
+
+  @Override
+  public void chargeStory(String user, int characters)
+      throws InterruptedException, CoreBusyException {
+    Optional<String> refusal = core.ask(() -> node.chargeWritten(user, STORY_BYTES + characters));
+    if (refusal.isPresent()) {
+      throw HttpProblem.notNow("Not now, because " + refusal.get() + ".");
+    }
   }
 
   @Override

@@ -35,11 +35,13 @@ final class SignOffAttempts {
   private record Refusal(int status, String detail) {}
 
   private final SignOffStore store;
+  private final String user;
   private final SignOffRequest request;
   private final String id;
 
   SignOffAttempts(SignOffStore store, String story, String user, SignOffRequest request) {
     this.store = store;
+    this.user = user;
     this.request = request;
     String hash = SignedText.sha256Of(Json.MAPPER.writeValueAsString(List.of(user, request)));
     this.id = Names.attachedTo(story, "attempts." + hash);
@@ -60,6 +62,7 @@ final class SignOffAttempts {
       signOff = checks.run();
     } catch (HttpProblem problem) {
       if (problem.status() == 403 || problem.status() == 422) {
+        store.chargeStory(user, problem.detail().length());
         var refusal = new Refusal(problem.status(), problem.detail());
         store.enter(id, REFUSED + Json.MAPPER.writeValueAsString(refusal));
         throwIfRefused(store.read(id));

@@ -165,6 +165,8 @@ public final class SignOffRoutes {
     SignOffRecord signOff = signOffRequest.check(story, user, signOffs, proof, clock.instant());
     feed().checkRoom(signOff);
     if (words != null && proof != null) {
+      // A valid hold or kill is never held up by this limit.
+      store.chargeStory(user, proof.text().length());
       textStore.put(story, words, proof.text());
       request.checkTokenAgain().run();
     }

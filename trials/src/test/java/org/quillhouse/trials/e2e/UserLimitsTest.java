@@ -3,6 +3,8 @@ package org.quillhouse.trials.e2e;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
+import static org.quillhouse.trials.e2e.SignOffFixture.firstAnswer;
+import static org.quillhouse.trials.e2e.SignOffFixture.json;
 
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -17,9 +19,12 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -37,6 +42,7 @@ import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LaptopsDriver;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
+import org.quillhouse.trials.faults.history.Sha256;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -117,6 +123,71 @@ final class UserLimitsTest {
 
     assertThat(third.join().has("length")).isTrue();
     laptops.call("ben", "stop");
+  }
+
+  @Test
+  void refusedSignOffsCountAsWritingAndAKillStillGoesOut() {
+    String token = cluster.token("forger", "editor");
+    ObjectNode release = releaseOfLetters("toll", 10);
+    String id = json(firstAnswer(() -> signOff(token, "toll", release))).get("id").asString();
+
+    assertReachesADaysWriting(
+        422, i -> signOff(token, "toll", SignOffFixture.request("kill").put("follows", "x" + i)));
+
+    ObjectNode kill = SignOffFixture.request("kill").put("follows", id);
+    assertThat(firstAnswer(() -> signOff(token, "toll", kill)).status()).isEqualTo(200);
+  }
+
+  @Test
+  void signedWordsCountAsWriting() {
+    String token = cluster.token("signer", "editor");
+    ObjectNode release = releaseOfLetters("speech", 20_000);
+
+    assertReachesADaysWriting(200, i -> signOff(token, "speech", release.put("reason", "" + i)));
+  }
+
+  /// Writes such a story, through the node that has no limits set.
+  private ObjectNode releaseOfLetters(String story, int length) {
+    String token = cluster.token("writer", "editor");
+    Node node = cluster.node("n3");
+    String text = "x".repeat(length);
+    var put =
+        cluster.request(node, "/api/stories/" + story + "/text").PUT(BodyPublishers.ofString(text));
+    firstAnswer(() -> cluster.send(put.copy(), token).join());
+    var proof = cluster.request(node, "/api/stories/" + story + "/proof");
+    ObjectNode release = SignOffFixture.request("release");
+    release
+        .putObject("words")
+        .put("from", 0)
+        .put("to", length)
+        .put("sha256", Sha256.of(text))
+        .set(
+            "version",
+            json(firstAnswer(() -> cluster.send(proof.copy(), token).join())).get("version"));
+    return release;
+  }
+
+  private Answer signOff(String token, String story, ObjectNode body) {
+    var post =
+        cluster
+            .request(strict, "/api/stories/" + story + "/sign-offs")
+            .POST(BodyPublishers.ofString(body.toString()));
+    return cluster.send(post, token).join();
+  }
+
+  /// Within 20 requests, each of which gets `status` until then.
+  private static void assertReachesADaysWriting(int status, IntFunction<Answer> request) {
+    for (int i = 0; i < 20; i++) {
+      int number = i;
+      var answer = new AtomicReference<>(new Answer(0, ""));
+      eventually(() ->
+          assertThat(answer.updateAndGet(_ -> request.apply(number)))
+              .matches(it -> it.status() == status || it.body().contains("allows in a day")));
+      if (Objects.requireNonNull(answer.get()).status() == 503) {
+        return;
+      }
+    }
+    throw new AssertionError("the limit was not reached");
   }
 
   @Test

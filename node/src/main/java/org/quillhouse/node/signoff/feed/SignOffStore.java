@@ -28,6 +28,11 @@ public interface SignOffStore {
     enter(story, statement);
   }
 
+  /// Counts a new story of this many characters among the user's daily writes, if there is a limit
+  /// on those. Throws 503 if the user is past it.
+  default void chargeStory(String user, int characters)
+      throws InterruptedException, CoreBusyException {}
+
   /// Tells the pages that have `story` open to ask for its sign-offs again. It waits for nothing.
   void announce(String story);
 }
