@@ -78,6 +78,20 @@ class RecoverDuringMoveTest {
     assertThat(scene.read(a)).isEqualTo("guilty");
   }
 
+  /// The shard then has two complete homes, so another `cluster recover` would pass it over.
+  @Test
+  void aFormerHomeThatDiesOnceOneHomeIsRebuiltHoldsUpNoOther() {
+    loseTwoDisks();
+    scene.cut(d, c);
+    recover();
+    assertThat(scene.awaitInSync(b, 5_000)).isTrue();
+
+    c.crash(true);
+
+    assertThat(scene.awaitInSync(d, 5_000)).as("the last home is rebuilt").isTrue();
+    assertThat(scene.read(d)).isEqualTo("guilty");
+  }
+
   private void loseTwoDisks() {
     loseTwoDisks(List.of());
   }
