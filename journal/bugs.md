@@ -230,6 +230,7 @@ The README's known issues say which are still open.
 - [Refilling a disk took over five seconds for a few hundred stories](bug-refilling-a-disk-takes-over-five-seconds.md) (open for large disks)
 - [Big stories slowed the refilling of a disk](bug-big-stories-slowed-a-refill.md)
 - [Refilling big stories overflowed a small heap](bug-a-refill-overflowed-a-small-heap.md)
+- [A long past kept a short story from being read](bug-a-long-past-kept-a-short-story-from-being-read.md) (open for a huge visible text)
 - [On slow nodes, backlogs kept a crowd's keys waiting for seconds](bug-backlogs-shut-out-keys-on-slow-nodes.md)
 - [A script that timed out on a loaded machine gave no reason](bug-a-script-gave-no-reason-on-a-loaded-machine.md)
 - [A large upload used up its own rate limit, and might never be saved](bug-repeated-offers-used-up-the-rate.md) (open from about 500 refused stories)

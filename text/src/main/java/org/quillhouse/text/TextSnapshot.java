@@ -36,9 +36,11 @@ import org.quillhouse.text.order.TreeWalk;
 public final class TextSnapshot {
   private static final int WALK_BYTES_A_SPAN = 24;
 
-  /// For each byte in which the history stores characters: the text in parts and joined, and the
-  /// history itself, which its story's leaving memory does not free while it is being read.
-  private static final int TEXT_BYTES_A_STORED_BYTE = 4;
+  /// For the text in parts and joined, by the bytes in which the history stores characters.
+  private static final int TEXT_BYTES_A_STORED_BYTE = 3;
+
+  /// The same for one character of the widest kind.
+  private static final int TEXT_BYTES_A_CHARACTER = 3 * TEXT_BYTES_A_STORED_BYTE;
 
   private final AuthorLogs logs;
   private final Version version;
@@ -97,13 +99,24 @@ public final class TextSnapshot {
         .filter(TextSnapshot::isSelfContained);
   }
 
-  /// About the memory that reading the text takes.
+  /// About the memory that reading the text takes, if none of it is deleted. O(authors).
   public long bytesToRead() {
-    return logs.stream()
-        .mapToLong(log ->
-            (long) WALK_BYTES_A_SPAN * log.spanCount()
-                + (long) TEXT_BYTES_A_STORED_BYTE * log.characters.sizeBytes())
-        .sum();
+    return bytesToRead(Integer.MAX_VALUE);
+  }
+
+  /// The same for reading at most so many characters, at this version or an earlier one.
+  public long bytesToRead(long characters) {
+    long spans = logs.stream().mapToLong(AuthorLog::spanCount).sum();
+    long stored = logs.stream().mapToLong(log -> log.characters.sizeBytes()).sum();
+    long tombstones = stored / Byte.SIZE;
+    long text = TEXT_BYTES_A_CHARACTER * Math.max(0, characters) + tombstones;
+    // The history counts too, since its story's leaving memory does not free it during a read.
+    return WALK_BYTES_A_SPAN * spans + stored + Math.min(TEXT_BYTES_A_STORED_BYTE * stored, text);
+  }
+
+  /// How many characters are not deleted, in all sections together. O(story), in a bit for each.
+  public int visibleCount() {
+    return new Tombstones(logs).visibleCount();
   }
 
   /// The body.

@@ -64,6 +64,17 @@ class TextSnapshotTest {
     assertReadWithinItsEstimate(TextSnapshot.of(replica.history()), text);
   }
 
+  @Test
+  void aTextThatIsMostlyDeletedAsksForLittleMoreThanItsHistory() {
+    var replica = new Replica();
+    replica.insert(ANA, 0, "😀".repeat(1_000_000), 0);
+    replica.delete(ANA, 0, 990_000, 0);
+    TextSnapshot snapshot = TextSnapshot.of(replica.history());
+
+    assertThat(snapshot.bytesToRead(snapshot.visibleCount())).isLessThan(4_000_000);
+    assertReadWithinItsEstimate(snapshot, "😀".repeat(10_000));
+  }
+
   private static void assertReadWithinItsEstimate(IntFunction<Edit> afterTheFirst) {
     int spans = 200_000;
     var history = new History();
@@ -81,7 +92,8 @@ class TextSnapshotTest {
     snapshot.text();
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - before)
-        .isLessThan(snapshot.bytesToRead());
+        .isLessThan(snapshot.bytesToRead())
+        .isLessThan(snapshot.bytesToRead(snapshot.visibleCount()));
   }
 
   @Test

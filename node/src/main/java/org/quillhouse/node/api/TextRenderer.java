@@ -13,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
@@ -30,6 +31,7 @@ import org.quillhouse.text.history.History;
 /// Any thread may call this, and it blocks. A reader may throw a [HttpProblem].
 public final class TextRenderer {
   private static final int SHORT_BYTES = 1 << 20;
+  private static final int COUNTED_BYTES = 16 << 20;
 
   /// The newest snapshot of a story, shared by all readers who are still waiting. If each kept its
   /// own, they could keep alive many histories that the node has since evicted and loaded again.
@@ -54,13 +56,27 @@ public final class TextRenderer {
   /// Reads all that was saved anywhere before this call (R10), unless there is no such story.
   public <T> Optional<T> saved(String user, String story, Function<TextSnapshot, T> reader)
       throws InterruptedException, CoreBusyException {
+    return saved(user, story, TextSnapshot::visibleCount, reader);
+  }
+
+  /// The same for a reader of an earlier version, which may have more than is visible now.
+  ///
+  /// @param characters the most that `reader` builds
+  public <T> Optional<T> saved(
+      String user,
+      String story,
+      ToLongFunction<TextSnapshot> characters,
+      Function<TextSnapshot, T> reader)
+      throws InterruptedException, CoreBusyException {
     OptionalLong bytes = joinReadersOf(user, story);
     if (bytes.isEmpty()) {
       return Optional.empty();
     }
     try {
       return Optional.of(
-          run(bytes.getAsLong(), () -> reader.apply(requireNonNull(latest.get(story)).story())));
+          run(
+              bytes.getAsLong(),
+              () -> read(requireNonNull(latest.get(story)).story(), characters, reader)));
     } finally {
       latest.computeIfPresent(story, (_, it) -> it.readers() == 1 ? null : it.with(-1));
     }
@@ -71,14 +87,19 @@ public final class TextRenderer {
       throws InterruptedException, CoreBusyException {
     Optional<TextSnapshot> inMemory = core.ask(() -> node.localText(story));
     if (inMemory.isPresent()) {
-      return Optional.of(run(inMemory.get().bytesToRead(), () -> reader.apply(inMemory.get())));
+      TextSnapshot copy = inMemory.get();
+      return Optional.of(
+          run(copy.bytesToRead(), () -> read(copy, TextSnapshot::visibleCount, reader)));
     }
     ReadResult<List<byte[]>> result = core.await(answer -> node.readLocal(story, answer));
     List<byte[]> batches = contentOf(result).orElse(List.of());
     long bytes = batches.stream().mapToLong(Batch::bytesToBuild).sum();
     return batches.isEmpty()
         ? Optional.empty()
-        : Optional.of(run(bytes, () -> reader.apply(TextSnapshot.of(History.of(batches)))));
+        : Optional.of(
+            run(
+                bytes,
+                () -> borrowing(bytes, () -> reader.apply(TextSnapshot.of(History.of(batches))))));
   }
 
   /// Empty if there is no such story.
@@ -110,12 +131,24 @@ public final class TextRenderer {
   private <T> T run(long bytes, Supplier<T> work) throws InterruptedException {
     ExecutorService thread = bytes <= SHORT_BYTES ? shortStories : longStories;
     try {
-      return thread.submit(() -> borrowing(bytes, work)).get();
+      return thread.submit(work::get).get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof HttpProblem problem
           ? problem
           : new IllegalStateException("could not build a story's text", e);
     }
+  }
+
+  /// Deleted characters stay in a history for good, and a loan for all of them may never fit. They
+  /// are counted out only for a long story, since that takes a pass over it.
+  private <T> T read(
+      TextSnapshot story,
+      ToLongFunction<TextSnapshot> characters,
+      Function<TextSnapshot, T> reader) {
+    long bytes = story.bytesToRead();
+    return borrowing(
+        bytes <= COUNTED_BYTES ? bytes : story.bytesToRead(characters.applyAsLong(story)),
+        () -> reader.apply(story));
   }
 
   private <T> T borrowing(long bytes, Supplier<T> work) {

@@ -160,7 +160,11 @@ public final class SignOffRoutes {
         words == null
             ? null
             : renderer
-                .saved(user, draft, saved -> VersionedText.of(words, saved))
+                .saved(
+                    user,
+                    draft,
+                    _ -> (long) words.to() - words.from(),
+                    saved -> VersionedText.of(words, saved))
                 .orElseThrow(VersionedText::notSaved);
     SignOffRecord signOff = signOffRequest.check(story, user, signOffs, proof, clock.instant());
     feed().checkRoom(signOff);

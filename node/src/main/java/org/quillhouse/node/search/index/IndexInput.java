@@ -69,7 +69,7 @@ record IndexInput(
         disk.readNow(DiskLayout.storyPrefix(id), all -> new StoryScan(all, maxBuildBytes));
     for (int tries = 0; scan.isCut() && tries < TRIES_FOR_A_COPY; tries++) {
       TextSnapshot copy = savedTexts.of(id).filter(scan::isCoveredBy).orElse(null);
-      long bytes = copy == null ? 0 : bytesToIndex(copy.bytesToRead());
+      long bytes = copy == null ? 0 : bytesToIndex(copy.bytesToRead(copy.visibleCount()));
       if (copy != null && heapBudget.tryBorrow(bytes)) {
         try {
           user.use(scan.withTextOf(id, copy));
