@@ -7,6 +7,7 @@
 #include <pthread.h>
 #include <stdint.h>
 #include <stdlib.h>
+#include <string.h>
 #include <sys/mman.h>
 #include <sys/time.h>
 #include <time.h>
@@ -18,7 +19,9 @@ struct dials { int64_t clock_millis, sync, monotonic_millis; };
 static struct dials none;
 static volatile struct dials *dials = &none;
 
-#define REAL(name) ({ static __typeof__(name) *real; if (!real) real = dlsym(RTLD_NEXT, #name); real; })
+#define REAL(name) ({ static __typeof__(name) *real; if (!real) real = real_dlsym()(RTLD_NEXT, #name); real; })
+
+static __typeof__(dlsym) *real_dlsym(void) { return dlvsym(RTLD_NEXT, "dlsym", "GLIBC_2.34"); }
 
 __attribute__((constructor)) static void begin(void) {
   int fd = open(getenv("DIALS"), O_RDONLY);
@@ -34,8 +37,13 @@ static struct timespec shifted(struct timespec time, int64_t millis) {
 int clock_gettime(clockid_t clock, struct timespec *time) {
   int result = REAL(clock_gettime)(clock, time);
   if (result == 0 && (clock == CLOCK_REALTIME || clock == CLOCK_REALTIME_COARSE)) *time = shifted(*time, dials->clock_millis);
-  if (result == 0 && (clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE)) *time = shifted(*time, dials->monotonic_millis);
+  if (result == 0 && (clock == CLOCK_MONOTONIC || clock == CLOCK_MONOTONIC_COARSE || clock == CLOCK_MONOTONIC_RAW)) *time = shifted(*time, dials->monotonic_millis);
   return result;
+}
+
+// Java's foreign calls look a function up in the C library itself, and would pass this one by.
+void *dlsym(void *restrict library, const char *restrict name) {
+  return library != RTLD_NEXT && strcmp(name, "clock_gettime") == 0 ? (void *) clock_gettime : real_dlsym()(library, name);
 }
 
 int gettimeofday(struct timeval *restrict time, void *restrict zone) {
