@@ -318,13 +318,15 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 
 | Change | Verdict |
 | --- | --- |
-| `RecoverDuringMoveTest.aFormerHomeThatIsDeadDoesNotHoldUpTheRebuilding` is now `…HoldsUpTheRebuildingOnlyUntilItIsGivenUp`. It demanded [the bug](bug-recover-went-on-without-a-former-home.md). It now demands a wait, and then the same rebuilding once the operator gives the node up. | Not yet read by a second person. |
+| `RecoverDuringMoveTest.aFormerHomeThatIsDeadDoesNotHoldUpTheRebuilding` is now `…HoldsUpTheRebuildingOnlyUntilItIsGivenUp`. It demanded [the bug](bug-recover-went-on-without-a-former-home.md). It now demands a wait, and then the same rebuilding once the operator gives the node up. | As strict, says a second reader: the same rebuilding within the same five seconds, and one more demand. |
+| `plain-fugue.bug` finds its place in `TextSnapshot.text` by that method's new first line. | The same planted bug, says a second reader, and it is still caught. |
+| `FeedTest.aCursorThatCanCarryNoMoreDelayedItemsWaits…` is now `…StaysSmallAndMissesNone`. | Only the name has changed, says a second reader. |
 
 ## A slewed clock
 
 | Change | Verdict |
 | --- | --- |
-| `FalseRevertsTest.aClockIsSlewed…` slews only the time of day, since the machine's clock is [no longer one that chrony slews](bug-machines-took-themselves-for-reverted.md). The old code passes it in this form, so `MachineClockTest` is the test of the fix. | Not yet read by a second person. |
+| `FalseRevertsTest.aClockIsSlewed…` slews only the time of day, since the machine's clock is [no longer one that chrony slews](bug-machines-took-themselves-for-reverted.md). The old code passes it in this form, so `MachineClockTest` is the test of the fix. | Looser, says a second reader, though it is what a node now sees. With `MachineClockTest` it covers all but one line: no test fails if `CoreLoop` goes back to `System.nanoTime`. |
 | `UpgradeTest`, its two patches and `RocksDiskTest.aLaterFormatIsLeftAlone` name data folder formats that are one higher ([why](bug-an-older-build-opened-a-newer-folder.md)). | As strict, says a second reader: each still demands the exact message, with a format just above the newest. The golden file of format 2 became that of 3 unchanged. |
 | The check of the promises took a 404 and a 200 with no text for the same answer, in reads of a script's story. Only the 404 now passes before the first PUT ([why](bug-a-first-put-showed-as-an-empty-story.md)). It demands all that it did. | Not yet read by a second person. |
 
