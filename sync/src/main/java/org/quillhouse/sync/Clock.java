@@ -3,7 +3,8 @@ package org.quillhouse.sync;
 /// Time, as a state machine is allowed to know it. Called only on the machine's own thread, except
 /// that any thread may read the time from a real node's clock.
 public interface Clock {
-  /// Is never negative, never goes back, and means nothing outside this process.
+  /// Is never negative, never goes back, and means nothing outside this process. It misses a
+  /// suspension, so a node asks `Freshness` for the age of a proof.
   long nowMillis();
 
   /// Never jumps, is never slewed to correct the time of day, and is the same in all processes of a
@@ -19,7 +20,7 @@ public interface Clock {
     return 0;
   }
 
-  /// The time of day, which may jump. Nothing that keeps a promise depends on it.
+  /// The time of day, which may jump. A jump may cost time, but never a right answer.
   long epochMillis();
 
   /// Runs `task` on the machine's thread, never before this call returns. With no delay it runs

@@ -37,7 +37,7 @@ final class SearchRoutes {
   private final NodeClient others;
   private final ArchivedStories archived;
   private final Quota searches = new Quota(MAX_SEARCHES);
-  private final QueryCoalescer<SearchQuery, ApiResponse> shared = new QueryCoalescer<>();
+  private final QueryCoalescer<SearchQuery, ApiResponse> shared;
 
   SearchRoutes(
       Member self,
@@ -52,6 +52,7 @@ final class SearchRoutes {
     this.node = node;
     this.localSearch = localSearch;
     this.others = others;
+    shared = new QueryCoalescer<>(core, node.freshness());
   }
 
   List<Route> routes() {

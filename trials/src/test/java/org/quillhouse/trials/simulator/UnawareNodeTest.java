@@ -8,12 +8,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 
 /// A node that may have missed a revocation takes no edits (promise 22), and honest users lose only
 /// a moment by that.
 class UnawareNodeTest {
+  private static final int SLEEP_MILLIS = 4_000;
+
   private final UncheckedCluster cluster = new UncheckedCluster(6, 64 << 20);
   private final Server server = cluster.servers.getFirst();
 
@@ -45,6 +48,34 @@ class UnawareNodeTest {
     cluster.pass(5_000);
 
     assertThat(server.node.meter(Meter.UNSAVED_BYTES)).isZero();
+  }
+
+  @Test
+  void aMachineThatWakesFromASuspensionTakesNothingOnOldNews() {
+    assertThat(unsavedBytesAfterASuspension(0)).isZero();
+  }
+
+  @Test
+  @KnownBug("took an edit on old news")
+  void norDoesOneWhoseTimeOfDayStoodStillToo() {
+    assertThat(unsavedBytesAfterASuspension(SLEEP_MILLIS)).as("took an edit on old news").isZero();
+  }
+
+  @Test
+  void aClockThatKeepsJumpingDelaysEachSaveByOnePing() {
+    Laptop ana = cluster.laptop("ana", server, true);
+    OpenStory story = openAndSave(ana, "verdict");
+
+    for (int key = 0; key < 20; key++) {
+      story.insert(0, "x");
+      int millis =
+          cluster.millisUntil(() -> {
+            server.process().host.clockErrorMillis += 3_000;
+            return story.unsaved() == 0;
+          });
+      assertThat(millis).isLessThan(500);
+    }
+    assertThat(ana.refusals).isEmpty();
   }
 
   @ParameterizedTest
@@ -122,6 +153,19 @@ class UnawareNodeTest {
     assertThat(server.node.meter(Meter.HELD_BYTES)).isZero();
     assertThat(cluster.laptop("ana", server, true).open("verdict").replica().text())
         .isEqualTo("guilty");
+  }
+
+  private long unsavedBytesAfterASuspension(int timeOfDayMissedMillis) {
+    OpenStory story = openAndSave(cluster.laptop("ana", server, true), "verdict");
+    server.process().pause();
+    cluster.cutOff(server);
+    cluster.pass(SLEEP_MILLIS - 100);
+    story.insert(0, "Not ");
+    cluster.pass(100);
+    server.process().host.clockErrorMillis -= timeOfDayMissedMillis;
+    server.process().wakeUp(SLEEP_MILLIS);
+    cluster.pass(5_000);
+    return server.node.meter(Meter.UNSAVED_BYTES);
   }
 
   private OpenStory openAndSave(Laptop laptop, String id) {

@@ -243,7 +243,7 @@ final class ShardMoves {
   private boolean isComplete(String home) {
     Long reportedAtMillis = completeAtMillis.get(home);
     return reportedAtMillis != null
-        && context.clock().nowMillis() - reportedAtMillis <= COMPLETE_FOR_MILLIS;
+        && reportedAtMillis >= context.freshness().since(COMPLETE_FOR_MILLIS);
   }
 
   private boolean holds(String home) {

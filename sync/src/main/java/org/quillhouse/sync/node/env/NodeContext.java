@@ -32,6 +32,7 @@ public final class NodeContext {
   private final Checksum checksum;
   private final Clock realClock;
   private final Clock clock = new StoppingClock();
+  private final Freshness freshness;
   private final RandomGenerator random;
   private final Disk disk;
   private final Meters meters = new Meters();
@@ -52,6 +53,7 @@ public final class NodeContext {
     this.shards = shards;
     this.checksum = checksum;
     this.realClock = realClock;
+    this.freshness = new Freshness(realClock);
     this.random = random;
     this.disk = disk;
   }
@@ -84,6 +86,10 @@ public final class NodeContext {
   /// Goes on after a failure, for deadlines by which a caller must get an answer.
   public Clock realClock() {
     return realClock;
+  }
+
+  public Freshness freshness() {
+    return freshness;
   }
 
   public RandomGenerator random() {

@@ -5,6 +5,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.quillhouse.sync.node.env.Authenticator;
+import org.quillhouse.sync.node.env.Freshness;
 import org.quillhouse.sync.node.story.Subscriber;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.sync.quota.Limit;
@@ -19,7 +20,7 @@ final class WaitingOffers {
   private static final int ENTRY_BYTES = 100;
 
   private record Entry(
-      Subscriber subscriber, Request.OnSubscription request, int bytes, long cameAtMillis) {}
+      Subscriber subscriber, Request.OnSubscription request, int bytes, long newsAsOfMillis) {}
 
   private final Subscriber.Caller session;
   private final LongPredicate hasNewsAsOf;
@@ -32,11 +33,12 @@ final class WaitingOffers {
   }
 
   /// Passes `request` on, now or later.
-  void add(Subscriber subscriber, Request.OnSubscription request, int bytes, long nowMillis) {
-    if (entries.isEmpty() && mayPass(nowMillis)) {
+  void add(Subscriber subscriber, Request.OnSubscription request, int bytes, Freshness freshness) {
+    long newsAsOfMillis = freshness.since(Authenticator.MAX_NEWS_AGE_MILLIS);
+    if (entries.isEmpty() && hasNewsAsOf.test(newsAsOfMillis)) {
       subscriber.onRequest(request, bytes);
     } else if (session.holdBudget().tryTake(ENTRY_BYTES + bytes)) {
-      entries.add(new Entry(subscriber, request, bytes, nowMillis));
+      entries.add(new Entry(subscriber, request, bytes, newsAsOfMillis));
     } else {
       subscriber.decline(Limit.HELD_BYTES);
     }
@@ -44,7 +46,7 @@ final class WaitingOffers {
 
   /// Passes on those that have waited long enough.
   void release() {
-    while (!entries.isEmpty() && mayPass(entries.getFirst().cameAtMillis())) {
+    while (!entries.isEmpty() && hasNewsAsOf.test(entries.getFirst().newsAsOfMillis())) {
       Entry next = entries.removeFirst();
       session.holdBudget().giveBack(ENTRY_BYTES + next.bytes());
       session.guard(() -> next.subscriber().onRequest(next.request(), next.bytes()));
@@ -63,9 +65,5 @@ final class WaitingOffers {
   void clear() {
     entries.forEach(entry -> session.holdBudget().giveBack(ENTRY_BYTES + entry.bytes()));
     entries.clear();
-  }
-
-  private boolean mayPass(long cameAtMillis) {
-    return hasNewsAsOf.test(cameAtMillis - Authenticator.MAX_NEWS_AGE_MILLIS);
   }
 }

@@ -13,7 +13,7 @@ public final class SimProcess implements Clock {
 
   public final SimHost host;
   private final EventQueue time;
-  private final long originMillis;
+  private long originMillis;
   private final Queue<Runnable> backlog = new ArrayDeque<>();
   private boolean paused;
   private boolean dead;
@@ -78,6 +78,13 @@ public final class SimProcess implements Clock {
     while (isRunning() && !backlog.isEmpty()) {
       backlog.remove().run();
     }
+  }
+
+  /// Resumes after a pause of the whole machine, which its monotonic clocks have missed.
+  public void wakeUp(long sleptMillis) {
+    originMillis -= sleptMillis;
+    host.stoodStillMillis += sleptMillis;
+    resume();
   }
 
   public void end() {
