@@ -12,11 +12,17 @@ import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.env.Authenticator;
 
 /// Writes a revocation or an archiving to the [GossipMap]. Like an edit, it is confirmed once it is
 /// on disks in two racks.
 public record AdminWriteQuorum(CoreLoop core, Node node, GossipMap orders) {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /// The extra second is for the nodes in reach to write the order down and pass it on.
+  private static final Duration UNAWARE_TIME =
+      Duration.ofMillis(Authenticator.MAX_NEWS_AGE_MILLIS).plusSeconds(1);
+
   private static final Pattern STATUS = Pattern.compile("/api/(status|cluster(/.*)?)");
 
   /// Has a route for admins take no request before this node has heard of revocations from another
@@ -34,7 +40,7 @@ public record AdminWriteQuorum(CoreLoop core, Node node, GossipMap orders) {
         request -> {
           if (!Tokens.isForOneRequest(request.token())) {
             // Each node confirms an order with all the orders that it has.
-            save(Map.of());
+            spread(Map.of());
             request.checkTokenAgain().run();
           }
           return route.handler().answer(request);
@@ -45,6 +51,17 @@ public record AdminWriteQuorum(CoreLoop core, Node node, GossipMap orders) {
   /// Returns the nodes that have not confirmed, and will learn of it when they are back. Throws a
   /// 503 if fewer than two racks confirm within two seconds.
   public List<String> save(Map<String, GossipMap.Entry> order)
+      throws InterruptedException, CoreBusyException {
+    long beganNanos = System.nanoTime();
+    List<String> unconfirmed = spread(order);
+    if (!unconfirmed.isEmpty()) {
+      // Until then, such a node may take edits and answer searches on the strength of older news.
+      Thread.sleep(UNAWARE_TIME.minusNanos(System.nanoTime() - beganNanos));
+    }
+    return unconfirmed;
+  }
+
+  private List<String> spread(Map<String, GossipMap.Entry> order)
       throws InterruptedException, CoreBusyException {
     List<Member> members = core.ask(() -> node.isReady() ? node.members() : List.of());
     if (members.isEmpty()) {

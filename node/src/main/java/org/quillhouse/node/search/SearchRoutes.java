@@ -15,11 +15,13 @@ import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.search.index.SearchQuery;
+import org.quillhouse.node.search.index.StorySummary;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.cluster.ShardStatus;
+import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.quota.Quota;
 
 /// `GET /api/stories`, and the request by which nodes ask each other for their parts of it.
@@ -27,6 +29,11 @@ final class SearchRoutes {
   private static final String PART_PATH = "/api/desk/part";
   private static final int MAX_SEARCHES = 64;
   private static final String DEFAULT_LIMIT = "50";
+
+  private static final int NEWS_PATIENCE_MILLIS = 2_000;
+  private static final int POLL_MILLIS = 40;
+
+  private record Answer(SearchResult result, ApiResponse json) {}
 
   private record ClusterView(List<Member> inReach, List<ShardStatus> shards) {}
 
@@ -37,7 +44,7 @@ final class SearchRoutes {
   private final NodeClient others;
   private final ArchivedStories archived;
   private final Quota searches = new Quota(MAX_SEARCHES);
-  private final QueryCoalescer<SearchQuery, ApiResponse> shared;
+  private final QueryCoalescer<SearchQuery, Answer> shared;
 
   SearchRoutes(
       Member self,
@@ -65,7 +72,7 @@ final class SearchRoutes {
     return (int) searches.used();
   }
 
-  private ApiResponse list(ApiRequest request) throws InterruptedException {
+  private ApiResponse list(ApiRequest request) throws InterruptedException, CoreBusyException {
     boolean mine = parameter(request, "mine", "false").equals("true");
     SearchQuery query;
     try {
@@ -81,12 +88,31 @@ final class SearchRoutes {
     } catch (IllegalArgumentException e) {
       throw HttpProblem.badRequest(String.valueOf(e.getMessage()));
     }
+    awaitNews();
     // Refused here, or others who ask the same would be given this user's refusal.
     String user = request.user();
     if (searches.heldBy(user) > 0 && !searches.hasRoom(user, 1)) {
       throw HttpProblem.notNow("This user has too many searches under way.");
     }
-    return await(shared.get(query, () -> begin(query, user)));
+    Answer answer = await(shared.get(query, () -> begin(query, user)));
+    // Last, since an answer may be shared from before an archiving. The router checks the token.
+    List<StorySummary> stories = withoutArchived(answer.result().stories());
+    return stories.size() == answer.result().stories().size()
+        ? answer.json()
+        : ApiResponse.json(new SearchResult(stories, true));
+  }
+
+  /// An index answers without any other node, so this node could have missed a revocation or an
+  /// archiving. It waits for the same news as before it takes an edit (R9).
+  private void awaitNews() throws InterruptedException, CoreBusyException {
+    long sinceMillis = node.freshness().since(Authenticator.MAX_NEWS_AGE_MILLIS);
+    long deadlineMillis = core.nowMillis() + NEWS_PATIENCE_MILLIS;
+    while (!core.ask(() -> node.hasNewsAsOf(sinceMillis))) {
+      if (core.nowMillis() >= deadlineMillis) {
+        throw HttpProblem.notNow("This node has no news from another rack.");
+      }
+      Thread.sleep(POLL_MILLIS);
+    }
   }
 
   private ApiResponse part(ApiRequest request) throws InterruptedException {
@@ -94,12 +120,12 @@ final class SearchRoutes {
     return ApiResponse.json(await(localSearch.ask(asked)));
   }
 
-  private CompletableFuture<ApiResponse> begin(SearchQuery query, String user) {
+  private CompletableFuture<Answer> begin(SearchQuery query, String user) {
     if (!searches.tryTake(user, 1)) {
       return CompletableFuture.failedFuture(HttpProblem.notNow("This node has too many searches."));
     }
-    return CompletableFuture.supplyAsync(
-            () -> ApiResponse.json(scatterGather(query)), Thread::startVirtualThread)
+    return CompletableFuture.supplyAsync(() -> scatterGather(query), Thread::startVirtualThread)
+        .thenApply(result -> new Answer(result, ApiResponse.json(result)))
         .whenComplete((_, _) -> searches.giveBack(user, 1));
   }
 
@@ -132,8 +158,12 @@ final class SearchRoutes {
 
   /// A home that has not yet heard of an archiving has let that story use up some of the limit.
   private PartialResult withoutArchived(PartialResult part) {
-    var stories = part.stories().stream().filter(it -> archived.find(it.id()).isEmpty()).toList();
+    List<StorySummary> stories = withoutArchived(part.stories());
     return stories.size() == part.stories().size() ? part : new PartialResult(stories, List.of());
+  }
+
+  private List<StorySummary> withoutArchived(List<StorySummary> stories) {
+    return stories.stream().filter(it -> archived.find(it.id()).isEmpty()).toList();
   }
 
   private static <T> T await(CompletableFuture<T> answer) throws InterruptedException {

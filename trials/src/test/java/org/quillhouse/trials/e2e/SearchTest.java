@@ -146,10 +146,16 @@ class SearchTest {
   @Order(7)
   void withShardsOutOfReachTheAnswerSaysThatItIsPartial() {
     List<Node> others = Stream.of("n2", "n3", "n4").map(cluster::node).toList();
-    cluster.kill(others);
+    cluster.kill(List.of(cluster.node("n2"), cluster.node("n4")));
 
     eventually(() -> assertThat(ask("n1", "").partial()).isTrue());
-    assertThat(ask("n1", search("brief")).stories()).isNotEmpty().hasSizeLessThan(BRIEFS.size());
+    eventually(() -> {
+      SearchResult result = ask("n1", search("brief"));
+      assertThat(result.partial()).isTrue();
+      assertThat(result.stories()).extracting(StorySummary::id).hasSameElementsAs(BRIEFS);
+    });
+    cluster.kill(cluster.node("n3"));
+    eventually(() -> assertThat(send("n1", search("brief")).statusCode()).isEqualTo(503));
     others.forEach(cluster::start);
     cluster.awaitReady();
   }
@@ -194,8 +200,8 @@ class SearchTest {
   void aNodeThatIsAloneCannotKnowWhatIsNewAndSaysSo() {
     cluster.kill(cluster.node("n3"));
 
-    eventually(() -> assertThat(ask("n1", "").partial()).isTrue());
-    assertThat(ask("n1", "").stories()).extracting(StorySummary::id).containsAll(BRIEFS);
+    eventually(() -> assertThat(send("n1", "").statusCode()).isEqualTo(503));
+    assertThat(send("n1", search("jury")).body()).doesNotContain("jury");
   }
 
   private static JsonNode partOf(String node) {

@@ -95,9 +95,18 @@ class WholeSearchTest {
     eventually(() -> assertThat(cluster.isReady(absent) && cluster.isReady(emptied)).isTrue());
     Thread.sleep(LAG);
 
-    SearchResult list = ask(absent, "");
+    String question =
+        """
+        {"question": {"words": "", "writer": "", "state": null, "urgency": 0, "limit": 50},
+         "shards": %s}\
+        """
+            .formatted(IntStream.range(0, 16).boxed().toList());
+    Answer part =
+        SignOffFixture.firstAnswer(() -> send(absent, "POST", "/api/desk/part", question));
 
-    assertThat(list.partial()).as("partial, with %s", ids(list)).isTrue();
+    assertThat(part.body()).contains("\"covered\":[]");
+    // It could have missed a revocation just as well.
+    assertThat(cluster.get(absent, "/api/stories").join().status()).isEqualTo(503);
   }
 
   private static void put(String story, String text) {

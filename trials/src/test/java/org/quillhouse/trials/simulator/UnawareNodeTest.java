@@ -6,6 +6,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.laptop.OpenStory;
+import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.trials.KnownBug;
@@ -48,6 +49,24 @@ class UnawareNodeTest {
     cluster.pass(5_000);
 
     assertThat(server.node.meter(Meter.UNSAVED_BYTES)).isZero();
+  }
+
+  /// A revocation may be on only the disk that was lost, and the one that is out of reach.
+  @Test
+  void aPeerWithAnEmptyDiskIsNoSourceOfNews() {
+    var three = new UncheckedCluster(3, 64 << 20);
+    Node node = three.servers.get(0).node;
+    three.wipe(three.servers.get(2));
+    Runnable heal = three.cutOff(three.servers.get(1));
+    three.pass(100);
+    long wipedMillis = three.servers.get(0).process().nowMillis();
+
+    three.pass(10_000);
+
+    assertThat(node.isReachable("n2")).isTrue();
+    assertThat(node.hasNewsAsOf(wipedMillis)).isFalse();
+    heal.run();
+    assertThat(three.millisUntil(() -> node.hasNewsAsOf(wipedMillis))).isLessThan(4_000);
   }
 
   @Test
