@@ -7,4 +7,4 @@ to say when a story changed.
   that was saved, with `partial: false`.
 - **Cause.** Every delay, and the test for lateness, used the time of day.
 - **Test.** `IndexerTest.newWordsAreIndexedAfterTheClockIsSetBack`.
-- **Cost.** None. The order of the list still follows the nodes' clocks.
+- **Cost.** None. The order of the list follows [the median of the nodes' clocks](bug-a-slow-clock-hid-the-newest-story.md).

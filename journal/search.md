@@ -112,8 +112,8 @@ apart.
 
 - The first question after a start, or after ten minutes with none, wakes the indexes. It may take
   two seconds, and be partial. On a busy desk, [so may the next ones](bug-busy-search-was-partial-without-need.md).
-- A disk does not say when a story changed. After a rebuild or a move, and for edits made offline,
-  the time is that of the latest burst by its author's clock.
+- A disk does not say when a story changed. After a rebuild or a move, the time is that of the latest
+  burst by its author's clock. Otherwise [no single clock decides](bug-a-slow-clock-hid-the-newest-story.md).
 - The index has what is durable on its node, which for a moment may be more than is saved.
 - A story too large for a sixth of the heap is [read from the node's copy](bug-search-cut-large-stories-short.md).
   Passages come from a story's first 8,000 characters. Words match whole, but for English endings (Porter's stemmer).

@@ -37,6 +37,8 @@ public final class SearchService {
     Path folder = config.data().resolve(FOLDER);
     changes = watched.changes();
     node.listenToStoryStates(watched::onStateWritten);
+    node.listenToStoryChanges(watched::onChangeWritten);
+    changes.dateBy(node.deskTime()::latest);
     indexer =
         new Indexer(
             folder,

@@ -129,11 +129,13 @@ final class UncheckedCluster {
 
   final class Laptop implements LaptopListener {
     final LaptopMachine machine;
+    final SimHost host;
     final List<String> refusals = new ArrayList<>();
     final List<String> delays = new ArrayList<>();
 
     private Laptop(String user, Server server, boolean only) {
-      var process = new SimProcess(new SimHost(user, true, 1_000, 50_000), time, random);
+      host = new SimHost(user, true, 1_000, 50_000);
+      var process = new SimProcess(host, time, random);
       var urls = List.of(server.member.url());
       var settings =
           new LaptopSettings(user, user, urls, only, false, 1 << 30, Protocol.OFFER_WEIGHT);

@@ -46,9 +46,6 @@ record IndexInput(
   private static final int TRIES_FOR_A_COPY = 3;
   private static final int MAX_FIELD_CHARS = 300;
 
-  /// A burst lasts ten seconds. The rest is for a laptop's clock and line.
-  private static final long LIVE_MILLIS = 30_000;
-
   interface User {
     void use(IndexInput story) throws IOException;
   }
@@ -95,11 +92,8 @@ record IndexInput(
     return buildBytes + Math.min(MAX_WORDS, buildBytes / MIN_BUILD_BYTES_PER_WORD) * BYTES_PER_WORD;
   }
 
-  /// When the story last changed, given that it had by `seenAtMillis`. A disk is also written by
-  /// repairs and moves, which must not bring old stories to the top, so the node's own exact time
-  /// counts only if the author's rough one is near it.
-  long changedAtMillis(long seenAtMillis) {
-    return seenAtMillis - typedAtMillis < LIVE_MILLIS ? seenAtMillis : typedAtMillis;
+  long changedAtMillis(ChangeTime known) {
+    return known.given(typedAtMillis);
   }
 
   StorySummary summary(long changedAtMillis) {

@@ -99,7 +99,7 @@ public final class Lookup implements AutoCloseable {
       IndexInput story = read(change.story());
       if (story != null) {
         own = own == null ? StoryIndex.inMemory(shards) : own;
-        long changedAtMillis = story.changedAtMillis(change.atEpochMillis());
+        long changedAtMillis = story.changedAtMillis(change.time());
         own.put(story, story.summary(changedAtMillis), change.digest());
         read.add(story.id());
         keptBytes += story.buildBytes();
@@ -252,7 +252,7 @@ public final class Lookup implements AutoCloseable {
       return Optional.empty();
     }
     return query.writer().isEmpty() || reading.writers().contains(query.writer())
-        ? Optional.of(reading.summary().changedAt(change.atEpochMillis()))
+        ? Optional.of(reading.summary().changedAt(change.time().latestMillis()))
         : Optional.empty();
   }
 }

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Shards;
@@ -14,7 +15,7 @@ import org.quillhouse.sync.Shards;
 ///
 /// All shards are in doubt at a start, and one is again when there is no room to remember a story
 /// of it. Any thread may call this, and none waits for another; a change costs the core one update
-/// of a hash table. Times are by the clock that only goes forward, unless they say `Epoch`.
+/// of a hash table. Times are by the clock that only goes forward, but for a [ChangeTime].
 public final class PendingChanges {
   private static final int MAX_STORIES = 8_192;
 
@@ -61,7 +62,7 @@ public final class PendingChanges {
       long digest,
       int stateChanges,
       long atMillis,
-      long atEpochMillis,
+      ChangeTime time,
       long unreadSinceMillis,
       @Nullable Reading reading) {
 
@@ -100,6 +101,7 @@ public final class PendingChanges {
 
   private final Shards shards;
   private final Clock clock;
+  private volatile LongSupplier latestEpochMillis;
   private final Map<String, Change> stories = new ConcurrentHashMap<>();
 
   /// For each shard, how many reasons for doubt have not been looked into.
@@ -107,22 +109,32 @@ public final class PendingChanges {
 
   PendingChanges(Shards shards, Clock clock) {
     this.clock = clock;
+    latestEpochMillis = clock::epochMillis;
     this.shards = shards;
     doubts = new AtomicIntegerArray(shards.count());
     doubtAll();
   }
 
-  void onWritten(String story, long digest, boolean changesState) {
+  /// Has changes dated by another time of day than this machine's.
+  public void dateBy(LongSupplier epochMillis) {
+    latestEpochMillis = epochMillis;
+  }
+
+  /// For a change that is on the disk by now, and was not saved before `earliestEpochMillis`.
+  ChangeTime timeSince(long earliestEpochMillis) {
+    return new ChangeTime(earliestEpochMillis, latestEpochMillis.getAsLong());
+  }
+
+  void onWritten(String story, long digest, boolean changesState, long earliestEpochMillis) {
     long nowMillis = clock.nowMillis();
-    long epochMillis = clock.epochMillis();
+    ChangeTime time = timeSince(earliestEpochMillis);
     int stateChanges = changesState ? 1 : 0;
     stories.compute(
         story,
         (_, was) -> {
           if (was == null) {
             if (stories.size() < MAX_STORIES) {
-              return new Change(
-                  story, digest, stateChanges, nowMillis, epochMillis, nowMillis, null);
+              return new Change(story, digest, stateChanges, nowMillis, time, nowMillis, null);
             }
             doubt(shards.of(story));
             return null;
@@ -135,7 +147,7 @@ public final class PendingChanges {
                   digest,
                   was.stateChanges() + stateChanges,
                   nowMillis,
-                  epochMillis,
+                  time,
                   unreadSince,
                   was.reading());
         });
@@ -155,7 +167,7 @@ public final class PendingChanges {
                 was.digest(),
                 was.stateChanges(),
                 was.atMillis(),
-                was.atEpochMillis(),
+                was.time(),
                 reading.atMillis(),
                 reading));
   }

@@ -1,8 +1,11 @@
 package org.quillhouse.node.search.index;
 
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -18,6 +21,7 @@ public final class WatchedDisk implements Disk, DiskLayout.Observer {
   private final RocksDisk disk;
   private final PendingChanges changes;
   private final Set<String> withNewState = new HashSet<>();
+  private final Map<String, Long> earliestEpochMillis = new HashMap<>();
 
   public WatchedDisk(Shards shards, RocksDisk disk, Clock clock) {
     this.disk = disk;
@@ -52,9 +56,15 @@ public final class WatchedDisk implements Disk, DiskLayout.Observer {
     withNewState.add(story);
   }
 
+  /// The core says that the write has new edits, which were not saved before `epochMillis`.
+  public void onChangeWritten(String story, long epochMillis) {
+    earliestEpochMillis.put(story, epochMillis);
+  }
+
   @Override
   public void onStoryWritten(String story, long digest) {
-    changes.onWritten(story, digest, withNewState.remove(story));
+    long earliest = Objects.requireNonNullElse(earliestEpochMillis.remove(story), 0L);
+    changes.onWritten(story, digest, withNewState.remove(story), earliest);
   }
 
   @Override

@@ -180,8 +180,9 @@ final class IndexerTest {
     long readAtMillis = 0;
     long sizeDelayMillis = 2_000;
     var reading = new PendingChanges.Reading(1, 0, readAtMillis, sizeDelayMillis, null, Set.of());
-    var typedIn = new PendingChanges.Change("big", 2, 0, 500, 500, 500, reading);
-    var spiked = new PendingChanges.Change("big", 2, 1, 500, 500, 500, reading);
+    var time = new ChangeTime(0, 500);
+    var typedIn = new PendingChanges.Change("big", 2, 0, 500, time, 500, reading);
+    var spiked = new PendingChanges.Change("big", 2, 1, 500, time, 500, reading);
 
     assertThat(typedIn.isNeededFor(1_000)).isFalse();
     assertThat(spiked.isNeededFor(1_000)).isTrue();

@@ -106,6 +106,15 @@ final class StalledIndexerTest implements Clock {
   }
 
   @Test
+  void aNewStoryIsDatedByTheDeskAndNotByItsAuthorOrThisMachine() throws IOException {
+    changes.dateBy(() -> 7_200_000);
+    watched.onChangeWritten("flash", 7_199_000);
+    write("flash", story -> story.insert(ANA, 0, "Earthquake.", 1));
+
+    assertThat(wholeAnswerTo(PLAIN_LIST).getFirst().changedAtMillis()).isEqualTo(7_200_000);
+  }
+
+  @Test
   void aListHasNewStoriesAndNewStates() throws IOException {
     write("appeal", story -> story.insert(ANA, 0, "Appeal lodged.", 1));
     watched.onStateWritten("verdict");

@@ -45,6 +45,7 @@ public final class Cluster {
   private final Peers peers;
   private final ShardTable shards;
   private final RevertDetector revertDetector;
+  private final DeskTime deskTime;
 
   public Cluster(
       NodeContext context,
@@ -54,6 +55,7 @@ public final class Cluster {
       Owner owner) {
     this.context = context;
     this.owner = owner;
+    deskTime = new DeskTime(context.clock());
     peers = new Peers(context, commit, network, this);
     shards = new ShardTable(context, commit, placementStore, this);
     revertDetector = new RevertDetector(context, commit, shards::onMachineMayBeReverted);
@@ -61,6 +63,10 @@ public final class Cluster {
 
   public RevertDetector revertDetector() {
     return revertDetector;
+  }
+
+  public DeskTime deskTime() {
+    return deskTime;
   }
 
   public Peers peers() {

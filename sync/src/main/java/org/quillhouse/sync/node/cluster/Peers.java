@@ -122,6 +122,7 @@ public final class Peers {
 
   public void tick(long elapsedMillis) {
     List.copyOf(peers.values()).forEach(peer -> peer.tick(elapsedMillis));
+    cluster.deskTime().tick(name -> get(name).hasAddress());
   }
 
   public void sweep() {

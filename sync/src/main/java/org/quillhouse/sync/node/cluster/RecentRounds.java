@@ -11,19 +11,24 @@ final class RecentRounds {
   /// With two other homes, this is about four seconds of rounds.
   private static final int KEPT = 8;
 
-  private record Round(long beganMillis, long endedMillis) {}
+  private record Round(long beganMillis, long beganEpochMillis, long endedMillis) {}
 
   private final Deque<Round> rounds = new ArrayDeque<>(KEPT);
 
-  void add(long beganMillis, long endedMillis) {
+  void add(long beganMillis, long beganEpochMillis, long endedMillis) {
     if (rounds.size() == KEPT) {
       rounds.removeFirst();
     }
-    rounds.addLast(new Round(beganMillis, endedMillis));
+    rounds.addLast(new Round(beganMillis, beganEpochMillis, endedMillis));
   }
 
   void clear() {
     rounds.clear();
+  }
+
+  /// The time of day at which the round began that ended last, or 0 if there is none.
+  long lastBeganEpochMillis() {
+    return rounds.isEmpty() ? 0 : rounds.getLast().beganEpochMillis();
   }
 
   /// The end of the first round that began at `millis` or later.

@@ -39,6 +39,7 @@ public final class NodeContext {
   private final PendingReads pendingReads = new PendingReads();
   private State state = State.STARTING;
   private volatile Consumer<String> storyStateListener = _ -> {};
+  private volatile Consumer<String> storyChangeListener = _ -> {};
 
   public NodeContext(
       Member self,
@@ -133,6 +134,15 @@ public final class NodeContext {
 
   public void onStoryStateWritten(String story) {
     storyStateListener.accept(story);
+  }
+
+  /// Any thread may call this.
+  public void listenToStoryChanges(Consumer<String> listener) {
+    storyChangeListener = listener;
+  }
+
+  public void onStoryChanged(String story) {
+    storyChangeListener.accept(story);
   }
 
   /// See [Disk#read].

@@ -170,6 +170,9 @@ public final class StoryLog implements GroupCommit.Writer {
     if (unwrittenChangesState) {
       whenDurable.add(() -> context.onStoryStateWritten(story));
     }
+    if (digest != durableDigest) {
+      whenDurable.add(() -> context.onStoryChanged(story));
+    }
     forgetUnwritten();
     writing = true;
     int disputesWritten = disputes;

@@ -1,0 +1,21 @@
+package org.quillhouse.node.search.index;
+
+/// The times of day between which a story's change was saved, as far as this node knows. This is
+/// the one rule for the time that orders the desk's list.
+///
+/// An author's clock only says where in that span the change falls. The span is about a second for
+/// a home that is keeping up, as long as the cut for one that was cut off, and unbounded for a copy
+/// of a shard. So a wrong clock cannot hide new words, and a repair does not lift old ones.
+///
+/// @param earliestMillis when the disk was last shown to lack nothing, or 0
+/// @param latestMillis when the disk had the change
+public record ChangeTime(long earliestMillis, long latestMillis) {
+  /// A burst lasts ten seconds. The rest is for a laptop's clock and line.
+  private static final long LIVE_MILLIS = 30_000;
+
+  /// The node's own exact time counts wherever the author's rough one comes near it.
+  public long given(long typedAtMillis) {
+    long roughMillis = Math.max(earliestMillis, typedAtMillis);
+    return latestMillis - roughMillis < LIVE_MILLIS ? latestMillis : roughMillis;
+  }
+}

@@ -1,0 +1,117 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.node.search.index.ChangeTime;
+import org.quillhouse.sync.laptop.OpenStory;
+import org.quillhouse.trials.KnownBug;
+import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
+import org.quillhouse.trials.simulator.UncheckedCluster.Server;
+
+/// The time by which a home puts a story in the desk's list, while clocks are wrong (promise 25).
+class ListOrderTest {
+  private static final long HOUR_MILLIS = 3_600_000;
+
+  private final UncheckedCluster cluster = new UncheckedCluster(3, 64 << 20);
+  private final Server home = cluster.servers.get(0);
+  private final Server other = cluster.servers.get(1);
+  private final Map<String, ChangeTime> times = new HashMap<>();
+  private long typedAtMillis;
+  private long savedAtMillis;
+
+  @ParameterizedTest
+  @ValueSource(ints = {-2, 2})
+  void aHomesWrongClockIsOutvoted(int hours) {
+    watch(home);
+    home.process().host.clockErrorMillis += hours * HOUR_MILLIS;
+
+    file(0);
+
+    assertIsDatedWithin(1_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void aLaptopsWrongClockDoesNotCount(int hours) {
+    watch(home);
+
+    file(hours * HOUR_MILLIS);
+
+    assertIsDatedWithin(1_000);
+  }
+
+  /// As with a PUT, which its node stamps.
+  @Test
+  void norDoBothIfTheyAreSlowTogetherAndARackIsGone() {
+    watch(home);
+    cluster.cutOff(cluster.servers.get(2));
+    home.process().host.clockErrorMillis -= HOUR_MILLIS;
+
+    file(-HOUR_MILLIS);
+
+    assertIsDatedWithin(1_000);
+  }
+
+  @Test
+  void aRepairDoesNotLiftAnOldStory() {
+    watch(home);
+    Runnable heal = cluster.cutOff(home);
+    cluster.pass(60_000);
+    file(0);
+    cluster.pass(60_000);
+
+    heal.run();
+
+    assertIsDatedWithin(1_000);
+  }
+
+  @Test
+  void norDoesARefill() {
+    file(0);
+    cluster.pass(60_000);
+
+    watch(cluster.wipe(home));
+
+    assertIsDatedWithin(1_000);
+  }
+
+  @Test
+  @KnownBug("the time in the list")
+  void aRefilledHomeDoesNotGoByASlowLaptopsClock() {
+    file(-HOUR_MILLIS);
+
+    watch(cluster.wipe(home));
+
+    assertIsDatedWithin(30_000);
+  }
+
+  private void watch(Server server) {
+    server.node.listenToStoryChanges((story, earliest) ->
+        times.put(story, new ChangeTime(earliest, server.node.deskTime().latest())));
+  }
+
+  private void file(long clockErrorMillis) {
+    cluster.pass(2_000);
+    Laptop ana = cluster.laptop("ana", other, true);
+    ana.host.clockErrorMillis = clockErrorMillis;
+    OpenStory story = ana.open("flash");
+    story.insert(0, "Earthquake");
+    cluster.millisUntil(() -> story.unsaved() == 0);
+    savedAtMillis = other.process().epochMillis();
+    typedAtMillis = savedAtMillis + clockErrorMillis;
+  }
+
+  private void assertIsDatedWithin(long millis) {
+    cluster.millisUntil(() -> times.containsKey("flash"));
+    assertThat(Objects.requireNonNull(times.get("flash")).given(typedAtMillis))
+        .as("the time in the list")
+        .isCloseTo(savedAtMillis, within(millis));
+  }
+}
