@@ -124,6 +124,11 @@ public final class TextSnapshot {
     return text(0, Integer.MAX_VALUE);
   }
 
+  /// All of a section, however long. O(story).
+  public String text(Section section) {
+    return textKeeping(section, version::count);
+  }
+
   /// As much of the body as lies from `from` up to `to`. O(story).
   public String text(int from, int to) {
     var text = new LongText();

@@ -79,8 +79,7 @@ public final class StoryRoutes {
   }
 
   private ApiResponse headline(ApiRequest request) throws InterruptedException, CoreBusyException {
-    String name = Section.HEADLINE.fieldName();
-    return saved(request, story -> tagged(story.fields().getOrDefault(name, "").getBytes(UTF_8)));
+    return saved(request, story -> tagged(story.text(Section.HEADLINE).getBytes(UTF_8)));
   }
 
   private ApiResponse saved(ApiRequest request, Function<TextSnapshot, ApiResponse> reader)

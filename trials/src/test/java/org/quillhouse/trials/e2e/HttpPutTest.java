@@ -66,6 +66,29 @@ class HttpPutTest {
     assertThat(history.lines().skip(1)).singleElement().asString().endsWith(" robot");
   }
 
+  /// Headlines that were written apart stand side by side, so one can grow past every limit.
+  @Test
+  void anOverlongHeadlineIsReadWholeAndItsTagLetsAScriptMendIt() throws InterruptedException {
+    List<String> names = List.of("a", "b", "c", "d", "e");
+    try (var users = new LaptopUsers(cluster, scratch)) {
+      for (String name : names) {
+        users.startLaptop(name, n2, "long");
+        users.laptops.call(name, "offline");
+      }
+      for (String name : names) {
+        users.laptops.call(
+            name, "field", "story", "long", "name", "headline", "value", name.repeat(4_000));
+        users.laptops.call(name, "online");
+        users.laptops.awaitSaved(name, "long", 1);
+      }
+    }
+
+    Answer read = SignOffFixture.firstAnswer(() -> get("long/headline"));
+
+    assertThat(put(n1, "long/headline", "Short", "If-Match", tagOf(read)).status()).isEqualTo(200);
+    assertThat(read.body()).hasSize(20_000);
+  }
+
   @Test
   void aNewStoryIsNotThereUntilItsFirstPutIsWhole() {
     for (int i = 0; i < 5; i++) {
