@@ -21,6 +21,8 @@ the sentence rule whether the border is still there. It only adds effects, so no
 
 **Tests.** `clash-marks-wording.test.ts` has the tester's oracle, on 3,000 fixed seeds. It counted 158 missed
 sentences before, and none now, nor with `RUNS=40000`. `clash-marks.test.ts` has the three cases.
+The tester's own fuzzer, in a browser, finds none in 1,200 cases. It still reported 13 until its search was corrected: it
+looked for the mark of a fragment such as "." at the first "." of the passage.
 
 **Cost.**
 
@@ -28,7 +30,9 @@ sentences before, and none now, nor with `RUNS=40000`. `clash-marks.test.ts` has
   longer run. With a line break between them none of the 1,000 does.
 - Only the neighbouring sentence is read. So two or more sentences that are typed right in front of one that a
   colleague is changing mark it, in case they split it.
-- A change rescans five sentences, where it rescanned four. Speed was not measured.
+- A change rescans five sentences, where it rescanned four. A first review of 8,000 sentences with 6,000 edits by 20
+  people took about 0.75 s of CPU in Node.js (before: 0.4 s), on a busy machine, and gave the same number of marks.
+  Skipping sentences that lie among one person's words did not help there, and was undone.
 - These marks offer no one-click wording, and a sentence that was checked before this fix can be marked again.
 
 **Attempts that failed.**
