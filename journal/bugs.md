@@ -197,6 +197,7 @@ The README's known issues say which are still open.
 - [Two recoveries at the same moment swapped colleagues' words](bug-crossing-recoveries-swapped-words.md) (partly open)
 - [One user's two laptops doubled her words, or brought a deleted one back](bug-crossing-recoveries-doubled-words.md)
 - [Deleting a doubled word by hand lost the word](bug-deleting-a-double-lost-the-word.md) (partly open)
+- [After a restore, a delete's full stamp hid a clash](bug-a-full-stamp-hid-a-clash.md)
 - [A colleague's false copy made a laptop delete other words](bug-a-false-copy-deleted-other-words.md) (partly open)
 - [A mending tore a corrected word apart](bug-a-mending-tore-words-apart.md)
 - [A mending took a comment's passage away](bug-a-mending-took-a-comments-passage.md)

@@ -248,6 +248,42 @@ test("a double stays if its writer has had more authors than a stamp can name", 
   for (const laptop of thinned(cluster)) expect(mended(laptop, "ana")).toContain(" not");
 });
 
+/** Ana has typed in 20 sittings, and has recovered. Cleo deletes a word of hers, and has Ben's "not". */
+function afterManySittings(disturb: (cluster: Replica) => unknown = () => {}) {
+  const [ben, cleo] = [new Reviewer("ben"), new Reviewer("cleo")];
+  const { replica } = cleo;
+  replica.insert(authorOf("ana"), 0, "He is guilty today.\n", 0);
+  for (let nonce = 2; nonce <= 20; nonce++)
+    replica.insert(authorOf("ana", nonce), replica.length, "More.\n", 0);
+  replica.annotate(authorOf("ana", 21), false, "remade ");
+  cleo.receive(ben.receive(cleo).rewrite("He is [|not ]"));
+  disturb(replica);
+  cleo.rewrite("guilty[ today|]");
+  return { ben, cleo };
+}
+
+test("a delete of the words of a user with many authors is not marked if people took turns", () => {
+  expect(afterManySittings().cleo.marked()).toEqual([]);
+});
+
+test.each([
+  ["", undefined],
+  [", also in a busy story", crowd],
+])("and it is marked if the colleague took a word back meanwhile%s", (_, disturb) => {
+  const { ben, cleo } = afterManySittings(disturb);
+
+  ben.rewrite("He is [not |]");
+
+  expect(cleo.receive(ben).marked().join()).toContain("He is guilty.");
+});
+
+test("a double stays if only others' stamps have named its author", () => {
+  const cluster = doubled();
+  for (let nonce = 2; nonce < 40; nonce++) cluster.insert(authorOf("ana", nonce), 0, ".", 0);
+
+  for (const laptop of thinned(cluster)) expect(mended(laptop, "ana")).toContain(" not");
+});
+
 test("two who each delete a double do not take a third copy with them", () => {
   const old = lost(["ana", " not"]);
   const [first, second, third] = ["ben", "eve", "fay"].map((user) => {

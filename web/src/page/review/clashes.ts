@@ -184,13 +184,17 @@ function inOrder(a: Deed, b: Deed): number {
 
 /**
  * Whether two concurrent effects cannot make a new wording: both deleted the same text, or one
- * deleted text that the other's author had never seen. Stamps can tell that only of nearby text.
+ * deleted text that the other's author had never seen. Stamps can tell that only of nearby text,
+ * and only if they had room.
  */
 function isHarmless(story: Causality, reach: StampReach, a: Effect, b: Effect): boolean {
   const alsoCut = ({ stretch }: Effect, { author }: Effect) =>
     stretch.deleted.some((deed) => deed.author === author);
   const neverHad = (cut: Effect, by: Effect) =>
-    cut.kind === "deleted" && story.concurrent(cut.stretch.typed, by) && reach.spans(cut, by);
+    cut.kind === "deleted" &&
+    !by.isStampFull &&
+    story.concurrent(cut.stretch.typed, by) &&
+    reach.spans(cut, by);
   const bothCut = a.kind === "deleted" && b.kind === "deleted";
   return (bothCut && (alsoCut(a, b) || alsoCut(b, a))) || neverHad(a, b) || neverHad(b, a);
 }

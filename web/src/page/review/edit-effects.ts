@@ -39,7 +39,7 @@ export function had(story: Causality, later: Deed, earlier: Deed): boolean {
 /** The typing of a stretch, or of its part in `range`. */
 export function typing(stretch: AttributedText, range?: Range): Effect {
   const first = range ? stretch.typedAt(range.from) : stretch.typed;
-  const { author, step, burst, leadingBurst, timeMillis } = range
+  const { author, step, burst, leadingBurst, isStampFull, timeMillis } = range
     ? stretch.typedAt(range.to - 1)
     : stretch.typedLast;
   return {
@@ -47,6 +47,7 @@ export function typing(stretch: AttributedText, range?: Range): Effect {
     step,
     burst,
     leadingBurst,
+    isStampFull,
     timeMillis,
     kind: "typed",
     first: first.step,
@@ -56,10 +57,20 @@ export function typing(stretch: AttributedText, range?: Range): Effect {
 
 export function deleting(
   stretch: AttributedText,
-  { author, step, burst, leadingBurst, timeMillis }: Deed,
+  { author, step, burst, leadingBurst, isStampFull, timeMillis }: Deed,
 ): Effect {
   const first = step - (stretch.typedLast.step - stretch.typed.step);
-  return { author, step, burst, leadingBurst, timeMillis, kind: "deleted", first, stretch };
+  return {
+    author,
+    step,
+    burst,
+    leadingBurst,
+    isStampFull,
+    timeMillis,
+    kind: "deleted",
+    first,
+    stretch,
+  };
 }
 
 /**

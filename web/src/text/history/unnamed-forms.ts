@@ -8,8 +8,8 @@ import type { History } from "./history";
  * forms of the deleted characters the typist had (R8). A mending takes "not named" for "not had".
  *
  * All the forms of a character are by one user, who has then written a recovery's notes. So it is
- * enough to name the latest step of each of that user's authors. It costs O(authors) for each
- * delete of such a user's words, and nothing otherwise.
+ * enough to name the latest step of each of that user's authors, or steps that build on those. It costs
+ * O(authors) for each delete of such a user's words, and nothing otherwise.
  */
 export class UnnamedForms {
   readonly typist: Author;
@@ -33,11 +33,21 @@ export class UnnamedForms {
   take(user: string, history: History): Author[] {
     const writers = history.writersOfNotes(user);
     if (!writers) return [];
-    const waiting = this.#waiting.get(user) ?? this.#find(user, writers, history);
+    const waiting =
+      this.#waiting.get(user) ?? this.#fewest(this.#find(user, writers, history), history);
     this.#waiting.set(user, waiting);
     const taken = waiting.splice(0, MAX_SAW);
     for (const author of taken) this.#named.set(author, history.count(author));
     return taken;
+  }
+
+  /** Many authors would leave the stamp no room for colleagues' latest edits, which a review needs. */
+  #fewest(authors: Author[], history: History): Author[] {
+    if (authors.length <= MAX_SAW / 2) return authors;
+    const leaders = history.causalIndex.leadingTo(authors).filter((each) => each !== this.typist);
+    if (leaders.length >= Math.min(authors.length, MAX_SAW)) return authors;
+    for (const author of authors) this.#named.set(author, history.count(author));
+    return leaders;
   }
 
   /** Writers first, since a mending that is left out would seem to have crossed with the delete. */

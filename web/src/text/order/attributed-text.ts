@@ -12,6 +12,8 @@ export interface Deed {
   readonly burst: number;
   /** The same, but for a transaction of several bursts it is the first of them. */
   readonly leadingBurst: number;
+  /** Whether its stamp may have had no room to name the words near it. */
+  readonly isStampFull: boolean;
 }
 
 const NONE: readonly Deed[] = [];
@@ -69,6 +71,7 @@ export function deed(
     timeMillis: 1000 * causalIndex.epochSeconds(burst),
     burst,
     leadingBurst: causalIndex.leader(burst),
+    isStampFull: causalIndex.isFull(burst),
   };
 }
 

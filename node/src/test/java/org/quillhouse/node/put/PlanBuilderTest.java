@@ -84,6 +84,25 @@ class PlanBuilderTest {
     assertThat(story.text().replace(".", "")).isEqualTo(" not!");
   }
 
+  @Test
+  void aDeleteOfTheWordsOfAUserWithManyAuthorsStillNamesTheLatestEdit() {
+    var story = new Replica();
+    for (int nonce = 1; nonce <= 20; nonce++) {
+      story.insert(new Author("ana", nonce), story.length(), "guilty ", 0);
+    }
+    story.apply(new Edit.Annotation(new Author("ana", 21), 0, null, false, "remade "));
+    var ben = new Author("ben", 1);
+    story.insert(ben, 0, "not ", 0);
+
+    List<Edit> plan =
+        new PlanBuilder(story, Section.BODY, ROBOT, new PutMemory("", _ -> {}))
+            .build(List.of(new Splice(4, 6, "")), 0);
+
+    assertThat(plan.getFirst().stamp())
+        .extracting(CausalStamp::saw)
+        .isEqualTo(List.of(new Id(ben, 3)));
+  }
+
   private static Replica typed(Random random) {
     var story = new Replica();
     for (int edits = 1 + random.nextInt(30); edits > 0; edits--) {
