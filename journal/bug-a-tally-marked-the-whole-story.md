@@ -1,4 +1,4 @@
-# A robot's tally had its whole story marked (open)
+# A robot's tally had its whole story marked
 
 A tester of [the bound on the review](bug-story-that-browsers-do-not-open.md) staged it. That bound caused it.
 
@@ -8,8 +8,8 @@ still send it. After 9,000 updates there was no mark.
 
 **Cause.** The review gives up on a text that hides over 200,000 pieces within a few thousand characters, whoever typed them.
 
-**Fix.** None has been tried. Undoing the bound would give the right marks, and let a reporter freeze every page for a
-minute. A row of pieces that one author has both typed and deleted has no clash within it, so the review might read only
-its earliest and latest steps. Or it could stop and resume inside a sentence.
+**Fix.** The bound was undone, since a wrong mark that hides the real ones is worse than a freeze.
 
-**Test.** "one robot's tally", in `review-cost.test.ts`, is expected to fail.
+**Test.** "one robot's tally", in `review-cost.test.ts`. The test of the bound went with it.
+
+**Cost.** A reporter can again freeze every page that has the story open.

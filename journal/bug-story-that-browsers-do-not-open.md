@@ -22,18 +22,16 @@ One run of each, in Chromium with its profiler on, on an overloaded machine:
 | 960,000 | after | 29 | 7 |
 | 4,500,000 | after | 158 | 62 |
 
-**A bound on the review.** A step now reads at most 200,000 pieces. If there are more, the review gives up on that text
-for as long as the page is open, and gives all of it one mark that no check clears. Its card says why, and a sign-off
-warns of it. Marking only that sentence would be wrong: the middle of the row can be a moved passage with a clash,
-whose copy would lose its mark.
+**Still open.** A step cannot stop inside a sentence, so the page freezes for each one. The check of a key against
+colleagues' recent changes, the colours by author and the highlights of missed changes also read every hidden piece near
+them. Nothing is lost.
 
-**Still open.** The check of a key against colleagues' recent changes, the colours by author and the highlights of
-missed changes still read every hidden piece near them. A sign-off still waits for the review of the whole text, however
-many pieces it hides in rows of under 200,000. A review that can stop and resume inside a sentence was not tried.
+**An attempt that was undone.** At a1de41be a step read at most 200,000 pieces, and otherwise marked the whole text. Marking only
+that sentence would be wrong: the middle of the row can be a moved passage with a clash, whose copy would lose its mark.
+But [an honest tally was marked too](bug-a-tally-marked-the-whole-story.md), and ten keys beside 960,000 hidden letters still took 13 s.
+What is left is a review that can stop and resume inside a sentence, which was not tried.
 
-**Test.** `review.test.ts`, "after a step that was slow…", and `review-cost.test.ts` for the bound. The changes to
-carets and to duplicates have no test of their own. The last test of `review-cost.test.ts` is expected to fail.
+**Test.** `review.test.ts`, "after a step that was slow…". The changes to carets and to duplicates have no test of their
+own. For what is still open, `review-cost.test.ts` has two tests that are expected to fail.
 
-**Cost.** After a slow step, marks come up to 15 s later. A story in which an honest robot has rewritten one place
-200,000 times is marked as a whole, so its real clashes no longer stand out. With 960,000 hidden letters, at a load of
-over 100, a page had opened and shown its mark after 8 s, but ten keys beside them still took 13 s.
+**Cost.** After a slow step, marks come up to 15 s later. A sign-off still waits for all of them.

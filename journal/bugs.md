@@ -83,7 +83,7 @@ The README's known issues say which are still open.
 - [PUTs that found no room were cut off, and not told "not now"](bug-crowded-puts-got-no-answer.md)
 - [A slow client was cut off before it could read its 503](bug-slow-put-missed-its-refusal.md)
 - [A reporter made a story that browsers did not open](bug-story-that-browsers-do-not-open.md) (partly open)
-- [A robot's tally had its whole story marked](bug-a-tally-marked-the-whole-story.md) (open)
+- [A robot's tally had its whole story marked](bug-a-tally-marked-the-whole-story.md)
 - [A busy robot was refused for good after 3.5 hours](bug-a-busy-robot-was-refused-for-good.md)
 - [A paused node repeated a revocation, and voided the new token](bug-a-late-revocation-voided-a-new-token.md)
 

@@ -35,8 +35,6 @@ function work(batches: Uint8Array[]): Replica {
     section: (name) => ({
       length: replica.lengthOf(name),
       stretches: (from, to) => replica.stretches(from, to, name),
-      firstStretches: (from: number, to: number, most: number) =>
-        replica.stretches(from, to, name, most),
     }),
   }).runsAt(0);
   return replica;

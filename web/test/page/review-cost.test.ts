@@ -56,26 +56,10 @@ function countReading({ story }: Reviewer): { pieces: number } {
     reading.pieces += found.length;
     return found;
   };
-  const { stretches, firstStretches } = story;
+  const { stretches } = story;
   story.stretches = (from, to) => counted(stretches(from, to));
-  story.firstStretches = (from, to, most) => counted(firstStretches(from, to, most));
   return reading;
 }
-
-test("a review reads under half of the pieces hidden at one place, once, and marks all the text", () => {
-  const text = `The jury is out.${" It will be back.".repeat(500)}`;
-  const eve = new Reviewer("eve").rewrite(`[|${text}]`);
-  hideLetters(eve);
-  const reading = countReading(eve);
-
-  // Any sentence may have been moved from among those pieces, away from a clash.
-  expect(eve.marked()).toEqual([text]);
-  eve.splice(eve.text.length, 0, " Soon.");
-  eve.rewrite("is [|still ]");
-  expect(eve.check(true).marked()).toEqual([eve.text]);
-
-  expect(reading.pieces, "pieces read").toBeLessThan(LETTERS / 2);
-});
 
 knownBug("a step of a review reads few of the pieces hidden at one place", /in one step/, () => {
   const eve = new Reviewer("eve").rewrite("[|The jury is out.]");
@@ -88,7 +72,7 @@ knownBug("a step of a review reads few of the pieces hidden at one place", /in o
   }
 });
 
-knownBug("one robot's tally is not marked, however often it changes", /a needless mark/, () => {
+test("one robot's tally is not marked, however often it changes", () => {
   const eve = new Reviewer("eve").rewrite("[|Polls have closed. Votes:]");
   const [robot, { replica }] = [Author.of("robot", "0000000000000001"), eve];
   replica.insert(robot, replica.length, " ", 2_000);

@@ -13,8 +13,6 @@ import { LINE_BREAK, type Range, type Readable, type Sentence, sentencesAround }
  */
 const MIN_GROUPED_SENTENCES = 6;
 const NEAR = 400;
-/** Judging this many pieces at once stops the page for about a second. */
-const MAX_STRETCHES = 200_000;
 
 export type Markable = Anchoring & Readable & Movable;
 
@@ -48,9 +46,6 @@ type Adjacency = "apart" | "near" | "together";
  * The review marks of one section of a story: the sentences that people changed without seeing each
  * other's changes. Marks follow from the history alone, so every replica with the same edits has
  * the same marks, whenever it was opened.
- *
- * The exception is a text that hides too many pieces at one place to read. Any sentence may have been
- * moved from among them, away from a clash, so the whole text gets one mark that no check clears.
  */
 export class ClashMarks {
   readonly scan: ClashScan<Marked>;
@@ -60,7 +55,6 @@ export class ClashMarks {
   readonly #gathered = new Map<MarkStatus, { revision: number; marks: Mark[] }>();
   readonly #adjacencies = new WeakMap<Place, { previous: Place; adjacency: Adjacency }>();
   #restarts = 0;
-  #isTooCostly = false;
 
   /** @param movedTexts is shared by the sections of a story, since words can move between them */
   constructor(text: Markable, annotations: ReviewAnnotations, movedTexts: MovedText[] = []) {
@@ -85,11 +79,6 @@ export class ClashMarks {
     }
   }
 
-  /** Whether the review has given up judging this text, and marks all of it. */
-  get isTooCostly(): boolean {
-    return this.#isTooCostly;
-  }
-
   /** In the order of the text. O(marks) after a change. */
   all(status: MarkStatus): readonly Mark[] {
     const { revision, places } = this.scan;
@@ -104,13 +93,11 @@ export class ClashMarks {
 
   /** The sentences that overlap a range and have a clash, as they are now. */
   examine({ from, to }: Range): Examination[] {
-    if (this.#isTooCostly) return [];
     const sentences = sentencesAround(this.#text, { from, to });
     return this.#examine(sentences.filter((each) => each.from < to && each.to > from));
   }
 
   #find(range: Range): Findings<Marked> {
-    if (this.#isTooCostly) return this.#wholeText();
     // A change can move the ends of its sentence, and decide whether those near it were split from it.
     const sentences = sentencesAround(this.#text, range, 2, 2);
     const searched = {
@@ -127,13 +114,7 @@ export class ClashMarks {
       };
       return { from: sentence.from, to: sentence.to, finding };
     });
-    return this.#isTooCostly ? this.#wholeText() : { searched, settled, found };
-  }
-
-  #wholeText(): Findings<Marked> {
-    const all = { from: 0, to: this.#text.length };
-    const finding: Marked = { status: "unchecked", authors: [], isPart: false, pasted: undefined };
-    return { searched: all, settled: all.to, found: all.to > 0 ? [{ ...all, finding }] : [] };
+    return { searched, settled, found };
   }
 
   #examine(sentences: readonly Sentence[]): Examination[] {
@@ -144,12 +125,8 @@ export class ClashMarks {
       from: Math.max(0, (first.previous?.from ?? 0) - BEYOND_NEIGHBOUR),
       to: Math.min(text.length, (last.next?.to ?? text.length) + BEYOND_NEIGHBOUR),
     };
-    const stretches = this.#movedText.readAndFollow(around, MAX_STRETCHES);
-    if (!stretches) {
-      this.#isTooCostly = true;
-      this.scan.sweep();
-      return [];
-    }
+    const stretches = text.stretches(around.from, around.to);
+    this.#movedText.follow(stretches, around);
     return sentences.flatMap((sentence) => {
       const own = effectsOn(text, sentence, stretches);
       const moves = [...new Set(own.flatMap((effect) => this.#movedText.behind(effect)))];

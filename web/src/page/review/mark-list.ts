@@ -15,9 +15,6 @@ import { RESOLVE } from "./unseen-edits";
 /** A card describes at most this many of a mark's sentences. */
 const MAX_SENTENCES_DRAWN = 24;
 
-const TOO_COSTLY =
-  "So much has been typed and deleted at one place that this text cannot be reviewed. Read all of it before it goes out, or copy it to a new story.";
-
 const HEADINGS: Record<MarkStatus, { title: string; noun: string; remark: string }> = {
   unchecked: {
     title: "Marks to check",
@@ -91,8 +88,6 @@ export class MarkList {
     const text = story.section(mark.text.sectionName);
     const sentences = this.#examine(mark, MAX_SENTENCES_DRAWN);
     this.#shown = { mark, version: story.version(), steps: stepsIn(sentences) };
-    if (this.#options.marks[mark.text.sectionName].isTooCostly)
-      return { passage: [element("p", { class: "remark why" }, TOO_COSTLY)], actions: [] };
     const passage = describeMark(text, mark, sentences, status);
     const mayCheck =
       status === "unchecked" ? laptop.role !== "reader" : status === "checked" && laptop.isEditor;

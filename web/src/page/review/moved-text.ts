@@ -53,14 +53,7 @@ type Rescanner = Pick<ClashScan<unknown>, "revisit" | "sweep">;
 
 export type Movable = Pick<
   Story,
-  | "length"
-  | "stretches"
-  | "firstStretches"
-  | "concurrent"
-  | "caretAt"
-  | "positionOf"
-  | "counts"
-  | "runs"
+  "length" | "stretches" | "concurrent" | "caretAt" | "positionOf" | "counts" | "runs"
 >;
 
 /**
@@ -127,22 +120,16 @@ export class MovedText {
     return this.#sections.some((section) => section.#cutWords?.areIn(excerpt.slice(from, to)));
   }
 
-  /**
-   * Reads all the stretches of a range, and brings up to date what is known of the cuts among them.
-   * Undefined if that would take more than `most` stretches.
-   */
-  readAndFollow(range: Range, most: number): readonly AttributedText[] | undefined {
+  /** Brings up to date what is known of the cuts among `stretches`, which are all those of a range. */
+  follow(stretches: readonly AttributedText[], range: Range): void {
     const story = this.#story;
-    let stretches: readonly AttributedText[] | undefined;
-    for (let margin = 0; ; margin = 4 * margin + 1_024) {
+    for (let margin = 0, all = stretches; ; margin = 4 * margin + 1_024) {
       const [from, to] = [Math.max(0, range.from - margin), range.to + margin];
-      const all = story.firstStretches(from, to, most + 1);
-      if (all.length > most) return undefined;
-      stretches ??= all;
+      if (margin > 0) all = story.stretches(from, to);
       const cuts = this.#cutsIn(all, from === 0, to >= story.length, range);
       if (!cuts) continue;
       for (const cut of cuts) this.#follow(cut);
-      return stretches;
+      return;
     }
   }
 

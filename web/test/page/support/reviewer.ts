@@ -32,7 +32,6 @@ export class Reviewer {
       caretAt: (position) => replica.caretAt(position),
       positionOf: (caret) => replica.positionOf(caret),
       stretches: (from, to) => replica.stretches(from, to),
-      firstStretches: (from, to, most) => replica.stretches(from, to, "body", most),
       concurrent: (a, b) => replica.wereUnaware(a, b),
       counts: () => replica.history.version(),
       runs: replica.runs.bind(replica),
