@@ -14,6 +14,7 @@ public final class HeapReservation {
   private final HeapBudget heapBudget;
   private long heldBytes;
   private long usedBytes = EMPTY_BYTES;
+  private long savedBytes;
   private long unsavedBytes;
   private long deniedBytes;
   private boolean hasWaited;
@@ -35,7 +36,9 @@ public final class HeapReservation {
   public void follow(StoryReplica replica) {
     long unsavedBefore = unsavedBytes;
     measure(replica);
-    long bytes = Math.max(usedBytes, heldBytes - Math.max(0, unsavedBefore - unsavedBytes));
+    long freedBytes = Math.max(0, unsavedBefore - unsavedBytes);
+    deniedBytes = Math.max(0, deniedBytes - freedBytes);
+    long bytes = Math.max(usedBytes, heldBytes - freedBytes);
     if (bytes != heldBytes) {
       hold(bytes);
     }
@@ -50,7 +53,17 @@ public final class HeapReservation {
   /// Takes room for all of a download at its start, or half-done ones could block each other.
   public boolean tryExpect(long backlogWeight) {
     return (backlogWeight <= SHORT_BACKLOG_WEIGHT && !heapBudget.isExhausted())
-        || tryHold(usedBytes + BYTES_PER_WEIGHT * backlogWeight);
+        || tryHold(bytesAfter(backlogWeight));
+  }
+
+  /// A weight only hints at a size. A story that was admitted fits in what one story can be given,
+  /// so the hint stops there, unless what has arrived shows that this one does not.
+  private long bytesAfter(long backlogWeight) {
+    long hintedBytes = usedBytes + BYTES_PER_WEIGHT * backlogWeight;
+    long mostSavedBytes = heapBudget.mostBytesFor(0);
+    return savedBytes > mostSavedBytes
+        ? hintedBytes
+        : Math.min(hintedBytes, mostSavedBytes + unsavedBytes);
   }
 
   /// Whether the story could be read from disk again, if `parts` were in its log.
@@ -90,8 +103,8 @@ public final class HeapReservation {
 
   private void measure(StoryReplica replica) {
     unsavedBytes = BYTES_PER_WEIGHT * replica.unsavedBytes();
-    long savedBytes = replica.usage().total().savedBytes() + replica.arrivingBytes();
-    usedBytes = EMPTY_BYTES + savedBytes + unsavedBytes;
+    savedBytes = replica.usage().total().savedBytes();
+    usedBytes = EMPTY_BYTES + savedBytes + replica.arrivingBytes() + unsavedBytes;
   }
 
   private boolean tryHold(long bytes) {

@@ -80,6 +80,27 @@ class HeapReservationTest {
     assertThat(isRead(DiskLayout.Section.PAGE, reservation)).isTrue();
   }
 
+  @Test
+  void theLargestStoryThatIsAdmittedGetsRoomForItsDownload() {
+    long heapBytes = 512 << 20;
+    var reservation = new HeapReservation(new HeapBudget(heapBytes));
+
+    // Plain letters that pack well take one byte for each of their weight.
+    assertThat(reservation.tryExpect(heapBytes / 32 * 11) || reservation.tryAgain()).isTrue();
+  }
+
+  @Test
+  void aDownloadStopsOnceItsStoryProvesTooLargeForThisNode() {
+    var replica = new StoryReplica(CHECKSUM);
+    var reservation = new HeapReservation(new HeapBudget(8 << 20));
+    assertThat(reservation.tryExpect(2L * PASTE.weight())).isTrue();
+
+    replica.addSaved(PASTE);
+    reservation.follow(replica);
+
+    assertThat(reservation.tryExpect(PASTE.weight()) || reservation.tryAgain()).isFalse();
+  }
+
   private static boolean isRead(DiskLayout.Section section, HeapReservation reservation) {
     Iterator<Disk.Entry> halves = List.of(half(section, 0), half(section, 1)).iterator();
     return LoadedReplica.read(halves, CHECKSUM, reservation, 0).isPresent();
