@@ -1,4 +1,4 @@
-# A long past kept a short story from being read (open for a huge visible text)
+# A long past kept a short story from being read
 
 **How it showed.** A tester of [the fix for small heaps](bug-a-refill-overflowed-a-small-heap.md) pasted and deleted 43 million
 characters of English with curly quotes, on real nodes with the default heap, and then typed 21. All was saved. Every read and
@@ -15,7 +15,6 @@ earlier version, and so borrows for the length of its words. The indexer's loan 
 **Cost.** One more pass over the spans of such a story for each read, which was not timed. That pass takes a bit for each
 character before anything is borrowed, on one thread at a time.
 
-**Still open.** A story of that size that is mostly visible gets 503 until some is deleted or the heap is larger
-(`oneThatIsAllVisibleCanBeRead`). The earlier build did serve 43 million such characters. A smaller loan was not tried: by
-arithmetic, the same number of Chinese ones would need more than it borrows. The answer would have to be built in parts.
+**Since replaced.** That fix left a story of that size unreadable if it was mostly visible (`oneThatIsAllVisibleCanBeRead`).
+A [later one](bug-a-full-story-could-not-be-read.md) took its place, and reads both.
 An HTTP PUT still borrows for the whole history, so it gets 413 from about 24 million such characters, and `put` must be used.

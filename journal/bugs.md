@@ -86,6 +86,7 @@ The README's known issues say which are still open.
 - [A robot's tally had its whole story marked](bug-a-tally-marked-the-whole-story.md)
 - [A robot's tally had its whole story marked](bug-a-tally-marked-the-whole-story.md) (open)
 - [A story within its limit could not be downloaded](bug-a-full-story-could-not-be-downloaded.md)
+- [A story within its limit could not be read](bug-a-full-story-could-not-be-read.md)
 - [A busy robot was refused for good after 3.5 hours](bug-a-busy-robot-was-refused-for-good.md)
 - [A paused node repeated a revocation, and voided the new token](bug-a-late-revocation-voided-a-new-token.md)
 
@@ -237,7 +238,7 @@ The README's known issues say which are still open.
 - [Refilling a disk took over five seconds for a few hundred stories](bug-refilling-a-disk-takes-over-five-seconds.md) (open for large disks)
 - [Big stories slowed the refilling of a disk](bug-big-stories-slowed-a-refill.md)
 - [Refilling big stories overflowed a small heap](bug-a-refill-overflowed-a-small-heap.md)
-- [A long past kept a short story from being read](bug-a-long-past-kept-a-short-story-from-being-read.md) (open for a huge visible text)
+- [A long past kept a short story from being read](bug-a-long-past-kept-a-short-story-from-being-read.md)
 - [On slow nodes, backlogs kept a crowd's keys waiting for seconds](bug-backlogs-shut-out-keys-on-slow-nodes.md)
 - [A script that timed out on a loaded machine gave no reason](bug-a-script-gave-no-reason-on-a-loaded-machine.md)
 - [A large upload used up its own rate limit, and might never be saved](bug-repeated-offers-used-up-the-rate.md) (open from about 500 refused stories)

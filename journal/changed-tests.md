@@ -336,3 +336,9 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | --- | --- |
 | `clash-marks-model.test.ts`, "…only if one at least borders on it", now allows a mark if the writer of a sentence's first or last character and a colleague both deleted a character near it. It forbade [the mark on a line that both retyped](bug-merged-sentences-without-a-mark.md). What must be marked is unchanged, and `clash-marks-wording.test.ts` adds a bound on needless marks. | Not yet read by a second person. |
 | Two tests in `SearchTest` and one in `WholeSearchTest` demand 503, and not a partial list, of [a node with no news from another rack](bug-a-cut-off-node-searched-for-revoked-users.md). `partial` is now demanded with two racks in reach, and the home that missed a story must cover no shard. | Not yet read by a second person. |
+
+## Reading a full story
+
+| Change | Verdict |
+| --- | --- |
+| `LongPastTest.oneThatIsAllVisibleCanBeRead` was expected to fail on an estimate that [no longer exists](bug-a-full-story-could-not-be-read.md). It now reads the same story from real nodes with the same heap. `TextSnapshotTest` holds a read to what it really asks for, with the same bounds. The planted bug `plain-fugue` follows the code. | Not yet read by a second person. |

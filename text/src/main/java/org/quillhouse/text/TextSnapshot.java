@@ -8,10 +8,10 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.text.codec.ByteWriter;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
@@ -20,10 +20,9 @@ import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.AuthorLog;
 import org.quillhouse.text.history.AuthorLog.Kind;
 import org.quillhouse.text.history.AuthorLogs;
-import org.quillhouse.text.history.Characters;
 import org.quillhouse.text.history.History;
-import org.quillhouse.text.history.LongText;
 import org.quillhouse.text.history.Piece;
+import org.quillhouse.text.history.TextPieces;
 import org.quillhouse.text.history.Version;
 import org.quillhouse.text.order.Tombstones;
 import org.quillhouse.text.order.TreeWalk;
@@ -36,16 +35,18 @@ import org.quillhouse.text.order.TreeWalk;
 public final class TextSnapshot {
   private static final int WALK_BYTES_A_SPAN = 24;
 
-  /// For the text in parts and joined, by the bytes in which the history stores characters.
-  private static final int TEXT_BYTES_A_STORED_BYTE = 3;
+  /// The walk's arrays of authors, and the tombstones' array for each.
+  private static final int WALK_BYTES_AN_AUTHOR = 64;
 
-  /// The same for one character of the widest kind.
-  private static final int TEXT_BYTES_A_CHARACTER = 3 * TEXT_BYTES_A_STORED_BYTE;
+  // For the list of pieces, and for the string and the history, if nothing is deleted.
+  private static final int TEXT_BYTES_A_SPAN = 4;
+  private static final int TEXT_BYTES_A_STORED_BYTE = 4;
 
   private final AuthorLogs logs;
   private final Version version;
   private final Supplier<List<Edit.Field>> fieldChanges;
   private final IntUnaryOperator transactionSteps;
+  private final LongConsumer loan;
 
   /// The headline and the note by their names. Any read of the body walks them too, and caches them
   /// here. Racing reads store equal values.
@@ -56,7 +57,9 @@ public final class TextSnapshot {
       AuthorLogs frozenLogs,
       Version version,
       Supplier<List<Edit.Field>> fieldChanges,
-      IntUnaryOperator transactionSteps) {
+      IntUnaryOperator transactionSteps,
+      LongConsumer loan) {
+    this.loan = loan;
     this.transactionSteps = transactionSteps;
     logs = frozenLogs;
     this.version = version;
@@ -69,7 +72,16 @@ public final class TextSnapshot {
         history.logs.frozenAt(AuthorLog::count),
         history.version(),
         history.nonTextEdits.fieldChangesNow(),
-        history.causalIndex.transactionSteps());
+        history.causalIndex.transactionSteps(),
+        _ -> {});
+  }
+
+  /// The same story, whose reads ask for memory before they take it. What that comes to depends on
+  /// how much of the text is deleted, and in which script it is.
+  ///
+  /// @param loan is told how many bytes are needed in all, and throws if there is no such room
+  public TextSnapshot borrowingFrom(LongConsumer loan) {
+    return new TextSnapshot(logs, version, fieldChanges, transactionSteps, loan);
   }
 
   public Version version() {
@@ -95,28 +107,23 @@ public final class TextSnapshot {
   public Optional<TextSnapshot> at(Version earlier) {
     Preconditions.checkArgument(version.covers(earlier), "that version has not arrived");
     AuthorLogs cut = logs.frozenAt(log -> earlier.count(log.author));
-    return Optional.of(new TextSnapshot(cut, earlier, fieldChanges, transactionSteps))
+    return Optional.of(new TextSnapshot(cut, earlier, fieldChanges, transactionSteps, loan))
         .filter(TextSnapshot::isSelfContained);
   }
 
-  /// About the memory that reading the text takes, if none of it is deleted. O(authors).
+  /// A measure of the work of reading the text: about the memory that it would take if nothing had
+  /// been deleted. Only [#borrowingFrom] tells what a read really needs.
   public long bytesToRead() {
-    return bytesToRead(Integer.MAX_VALUE);
+    return logs.stream()
+        .mapToLong(log ->
+            (long) (WALK_BYTES_A_SPAN + TEXT_BYTES_A_SPAN) * log.spanCount()
+                + (long) TEXT_BYTES_A_STORED_BYTE * log.characters.sizeBytes())
+        .sum();
   }
 
-  /// The same for reading at most so many characters, at this version or an earlier one.
-  public long bytesToRead(long characters) {
-    long spans = logs.stream().mapToLong(AuthorLog::spanCount).sum();
-    long stored = logs.stream().mapToLong(log -> log.characters.sizeBytes()).sum();
-    long tombstones = stored / Byte.SIZE;
-    long text = TEXT_BYTES_A_CHARACTER * Math.max(0, characters) + tombstones;
-    // The history counts too, since its story's leaving memory does not free it during a read.
-    return WALK_BYTES_A_SPAN * spans + stored + Math.min(TEXT_BYTES_A_STORED_BYTE * stored, text);
-  }
-
-  /// How many characters are not deleted, in all sections together. O(story), in a bit for each.
-  public int visibleCount() {
-    return new Tombstones(logs).visibleCount();
+  /// The memory that this keeps alive, if its story has left memory. O(authors).
+  public long keptBytes() {
+    return logs.sizeBytes();
   }
 
   /// The body.
@@ -131,9 +138,12 @@ public final class TextSnapshot {
 
   /// As much of the body as lies from `from` up to `to`. O(story).
   public String text(int from, int to) {
-    var text = new LongText();
-    read(new Excerpt(from, to, text::append), new Tombstones(logs));
-    return text.join();
+    return body(from, to).text();
+  }
+
+  /// The same, without a copy of its characters.
+  public TextPieces body(int from, int to) {
+    return read(from, to).body();
   }
 
   /// The identity of the character at each position of the body, or nothing for a position outside
@@ -143,7 +153,7 @@ public final class TextSnapshot {
         new ArrayList<Optional<Id>>(Collections.nCopies(positions.length, Optional.empty()));
     TreeWalk.visit(
         logs,
-        new Tombstones(logs),
+        tombstonesKeeping(AuthorLog::count),
         new TreeWalk.Visitor() {
           private boolean inBody;
           private int passed;
@@ -170,18 +180,6 @@ public final class TextSnapshot {
     return found;
   }
 
-  /// The body.
-  public byte[] utf8() {
-    var out = new ByteWriter();
-    var tombstones = new Tombstones(logs);
-    out.resize(tombstones.visibleCount());
-    read(
-        new Excerpt(
-            0, Integer.MAX_VALUE, (characters, from, to) -> characters.writeUtf8(from, to, out)),
-        tombstones);
-    return out.toBytes();
-  }
-
   /// The value of each field that is not empty, with the headline and the note among them. Those
   /// two are cut after 16,384 characters, which is far more than can be sent. It costs a walk,
   /// unless the body has been read.
@@ -189,7 +187,7 @@ public final class TextSnapshot {
     var fields = new TreeMap<String, String>();
     fieldChanges().forEach(change -> fields.put(change.name(), change.value()));
     Map<String, String> known = shortTexts;
-    fields.putAll(known != null ? known : read(nothing(), new Tombstones(logs)));
+    fields.putAll(known != null ? known : read(0, 0).shortTexts());
     fields.values().removeIf(String::isEmpty);
     return fields;
   }
@@ -197,46 +195,56 @@ public final class TextSnapshot {
   /// A section as it would read had each author stopped after `keptSteps`. What others typed among
   /// the words that are left out stays where it is.
   public String textKeeping(Section section, ToIntFunction<Author> keptSteps) {
-    var text = new LongText();
-    var whole = new Excerpt(0, Integer.MAX_VALUE, text::append);
-    walk(Map.of(section, whole), new Tombstones(logs, log -> keptSteps.applyAsInt(log.author)));
-    return text.join();
+    var whole = new Excerpt(0, Integer.MAX_VALUE);
+    walk(Map.of(section, whole), tombstonesKeeping(log -> keptSteps.applyAsInt(log.author)));
+    return whole.visible.text();
   }
 
-  /// Fills `body`, and returns the headline and the note.
-  private Map<String, String> read(Excerpt body, Tombstones tombstones) {
-    var headline = new LongText();
-    var note = new LongText();
+  private record Reading(TextPieces body, Map<String, String> shortTexts) {}
+
+  private Reading read(int from, int to) {
+    var body = new Excerpt(from, to);
+    var headline = new Excerpt(0, Edit.Field.MAX_VALUE_BYTES);
+    var note = new Excerpt(0, Edit.Field.MAX_VALUE_BYTES);
     walk(
-        Map.of(
-            Section.BODY,
-            body,
-            Section.HEADLINE,
-            new Excerpt(0, Edit.Field.MAX_VALUE_BYTES, headline::append),
-            Section.NOTE,
-            new Excerpt(0, Edit.Field.MAX_VALUE_BYTES, note::append)),
-        tombstones);
+        Map.of(Section.BODY, body, Section.HEADLINE, headline, Section.NOTE, note),
+        tombstonesKeeping(AuthorLog::count));
     var texts =
         Map.of(
-            Section.HEADLINE.fieldName(), headline.join(), Section.NOTE.fieldName(), note.join());
+            Section.HEADLINE.fieldName(),
+            headline.visible.text(),
+            Section.NOTE.fieldName(),
+            note.visible.text());
     shortTexts = texts;
-    return texts;
+    return new Reading(body.visible, texts);
   }
 
-  private Excerpt nothing() {
-    return new Excerpt(0, 0, (_, _, _) -> {});
+  /// Every walk begins with this, which asks for the memory of all of it.
+  private Tombstones tombstonesKeeping(ToIntFunction<AuthorLog> keptSteps) {
+    loan.accept(bytesToWalk());
+    return new Tombstones(logs, keptSteps);
+  }
+
+  private long bytesToWalk() {
+    return logs.stream()
+        .mapToLong(log ->
+            WALK_BYTES_AN_AUTHOR
+                + (long) WALK_BYTES_A_SPAN * log.spanCount()
+                + log.slots.count() / Byte.SIZE)
+        .sum();
   }
 
   private void walk(Map<Section, Excerpt> wanted, Tombstones tombstones) {
+    var nothing = new Excerpt(0, 0);
     TreeWalk.visit(
         logs,
         tombstones,
         new TreeWalk.Visitor() {
-          private Excerpt excerpt = nothing();
+          private Excerpt excerpt = nothing;
 
           @Override
           public void begin(Section section) {
-            excerpt = wanted.getOrDefault(section, nothing());
+            excerpt = wanted.getOrDefault(section, nothing);
           }
 
           @Override
@@ -246,31 +254,25 @@ public final class TextSnapshot {
         });
   }
 
-  private interface Sink {
-    /// Takes slots of one chunk.
-    void append(Characters characters, int from, int to);
-  }
-
-  /// Passes on a range of one section from its pieces.
+  /// Gathers a range of one section from its pieces.
   private final class Excerpt {
+    private final TextPieces visible = new TextPieces(logs, loan, bytesToWalk());
     private final int from;
     private final int to;
-    private final Sink sink;
     private int position;
 
-    Excerpt(int from, int to, Sink sink) {
+    Excerpt(int from, int to) {
       this.from = from;
       this.to = to;
-      this.sink = sink;
     }
 
     void take(long piece) {
       int start = Math.max(from, position);
-      int slot = Piece.slot(Piece.first(piece)) + start - position;
+      long key = Piece.first(piece) + start - position;
       position += Piece.visible(piece);
       int count = Math.clamp(to, 0, position) - start;
       if (count > 0) {
-        sink.append(logs.get(Piece.author(Piece.first(piece))).characters, slot, slot + count);
+        visible.add(key, count);
       }
     }
   }

@@ -7,6 +7,7 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -62,6 +63,14 @@ class TextSnapshotTest {
     replica.insert(ANA, 0, text, 0);
 
     assertReadWithinItsEstimate(TextSnapshot.of(replica.history()), text);
+    var asked = new AtomicLong();
+    TextSnapshot borrowing =
+        TextSnapshot.of(replica.history())
+            .borrowingFrom(bytes -> asked.accumulateAndGet(bytes, Math::max));
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+    assertThat(borrowing.text().length()).isEqualTo(text.length());
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(asked.get());
   }
 
   @Test
@@ -71,7 +80,7 @@ class TextSnapshotTest {
     replica.delete(ANA, 0, 990_000, 0);
     TextSnapshot snapshot = TextSnapshot.of(replica.history());
 
-    assertThat(snapshot.bytesToRead(snapshot.visibleCount())).isLessThan(4_000_000);
+    assertThat(snapshot.keptBytes() + bytesAskedBy(snapshot)).isLessThan(4_000_000);
     assertReadWithinItsEstimate(snapshot, "😀".repeat(10_000));
   }
 
@@ -93,7 +102,36 @@ class TextSnapshotTest {
 
     assertThat(threads.getCurrentThreadAllocatedBytes() - before)
         .isLessThan(snapshot.bytesToRead())
-        .isLessThan(snapshot.bytesToRead(snapshot.visibleCount()));
+        .isLessThan(snapshot.keptBytes() + bytesAskedBy(snapshot));
+  }
+
+  private static long bytesAskedBy(TextSnapshot snapshot) {
+    var asked = new AtomicLong();
+    snapshot.borrowingFrom(bytes -> asked.accumulateAndGet(bytes, Math::max)).text();
+    return asked.get();
+  }
+
+  @Test
+  void aReadAsksForWhatItTakesAndDeletedLettersTakeABitEach() {
+    var story = new Replica();
+    story.insert(ANA, 0, "0".repeat(4_000_000), 0);
+    story.delete(ANA, 0, 4_000_000, 0);
+    for (int key = 0; key < 100_000; key++) {
+      story.insert(ANA, 0, key % 2 == 0 ? "é" : "東", 0);
+    }
+    var asked = new AtomicLong();
+    TextSnapshot snapshot =
+        TextSnapshot.of(story.history())
+            .borrowingFrom(bytes -> asked.accumulateAndGet(bytes, Math::max));
+    assertThat(snapshot.text()).isEqualTo(story.text());
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    snapshot.body(0, Integer.MAX_VALUE);
+
+    // The first block of pieces leaves garbage as it grows.
+    assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(asked.get() + 250_000);
+    assertThat(asked.get()).isLessThan(4_000_000 / 8 + 30 * 100_000);
   }
 
   @Test
@@ -103,7 +141,10 @@ class TextSnapshotTest {
     replica.insert(ANA, 0, text, 0);
     TextSnapshot snapshot = TextSnapshot.of(replica.history());
 
-    assertThat(snapshot.utf8()).isEqualTo(text.getBytes(UTF_8));
+    assertThat(snapshot.body(0, Integer.MAX_VALUE).utf8Slices().next())
+        .isEqualTo(text.getBytes(UTF_8));
+    assertThat(snapshot.body(0, Integer.MAX_VALUE).utf8Length())
+        .isEqualTo(text.getBytes(UTF_8).length);
     assertThat(snapshot.text(8, 99)).isEqualTo("😀z");
     assertThat(snapshot.text(-1, 1)).isEqualTo("a");
     assertThat(snapshot.text(Integer.MAX_VALUE, Integer.MIN_VALUE)).isEmpty();

@@ -65,7 +65,8 @@ public final class StoryRoutes {
         throw HttpProblem.badRequest("The only copy that can be asked for is local.");
       }
     }
-    Function<TextSnapshot, ApiResponse> text = snapshot -> tagged(snapshot.utf8());
+    Function<TextSnapshot, ApiResponse> text =
+        snapshot -> renderer.answers().plain(snapshot.body(0, Integer.MAX_VALUE));
     if (!local) {
       return saved(request, text);
     }

@@ -12,17 +12,17 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.node.replica.HeapLoan;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.TransactionAssembler;
 
 /// Builds a story's text from its edits, for HTTP reads. It uses threads that carry no keystrokes,
 /// and borrows from the node's heap budget. Stories of up to 1 MB have their own thread, so they
@@ -31,7 +31,6 @@ import org.quillhouse.text.history.History;
 /// Any thread may call this, and it blocks. A reader may throw a [HttpProblem].
 public final class TextRenderer {
   private static final int SHORT_BYTES = 1 << 20;
-  private static final int COUNTED_BYTES = 16 << 20;
 
   /// The newest snapshot of a story, shared by all readers who are still waiting. If each kept its
   /// own, they could keep alive many histories that the node has since evicted and loaded again.
@@ -43,6 +42,7 @@ public final class TextRenderer {
 
   private final CoreLoop core;
   private final Node node;
+  private final TextAnswers answers;
   private final ExecutorService shortStories = thread("text-short");
   private final ExecutorService longStories = thread("text-long");
   private final Map<String, Latest> latest = new ConcurrentHashMap<>();
@@ -51,22 +51,16 @@ public final class TextRenderer {
   public TextRenderer(CoreLoop core, Node node) {
     this.core = core;
     this.node = node;
+    answers = new TextAnswers(node.heapBudget());
+  }
+
+  /// For a reader to make its answer with.
+  public TextAnswers answers() {
+    return answers;
   }
 
   /// Reads all that was saved anywhere before this call (R10), unless there is no such story.
   public <T> Optional<T> saved(String user, String story, Function<TextSnapshot, T> reader)
-      throws InterruptedException, CoreBusyException {
-    return saved(user, story, TextSnapshot::visibleCount, reader);
-  }
-
-  /// The same for a reader of an earlier version, which may have more than is visible now.
-  ///
-  /// @param characters the most that `reader` builds
-  public <T> Optional<T> saved(
-      String user,
-      String story,
-      ToLongFunction<TextSnapshot> characters,
-      Function<TextSnapshot, T> reader)
       throws InterruptedException, CoreBusyException {
     OptionalLong bytes = joinReadersOf(user, story);
     if (bytes.isEmpty()) {
@@ -76,7 +70,7 @@ public final class TextRenderer {
       return Optional.of(
           run(
               bytes.getAsLong(),
-              () -> read(requireNonNull(latest.get(story)).story(), characters, reader)));
+              loan -> reader.apply(borrowing(requireNonNull(latest.get(story)).story(), loan))));
     } finally {
       latest.computeIfPresent(story, (_, it) -> it.readers() == 1 ? null : it.with(-1));
     }
@@ -87,19 +81,29 @@ public final class TextRenderer {
       throws InterruptedException, CoreBusyException {
     Optional<TextSnapshot> inMemory = core.ask(() -> node.localText(story));
     if (inMemory.isPresent()) {
-      TextSnapshot copy = inMemory.get();
       return Optional.of(
-          run(copy.bytesToRead(), () -> read(copy, TextSnapshot::visibleCount, reader)));
+          run(inMemory.get().bytesToRead(), loan -> reader.apply(borrowing(inMemory.get(), loan))));
     }
     ReadResult<List<byte[]>> result = core.await(answer -> node.readLocal(story, answer));
     List<byte[]> batches = contentOf(result).orElse(List.of());
     long bytes = batches.stream().mapToLong(Batch::bytesToBuild).sum();
     return batches.isEmpty()
         ? Optional.empty()
-        : Optional.of(
-            run(
-                bytes,
-                () -> borrowing(bytes, () -> reader.apply(TextSnapshot.of(History.of(batches))))));
+        : Optional.of(run(bytes, loan -> reader.apply(build(batches, loan))));
+  }
+
+  private static TextSnapshot build(List<byte[]> batches, HeapLoan loan) {
+    long packedBytes = batches.stream().mapToLong(batch -> batch.length).sum();
+    var history = new History();
+    var assembler = new TransactionAssembler(history);
+    for (byte[] batch : batches) {
+      borrow(
+          loan,
+          packedBytes + history.sizeBytes() + assembler.sizeBytes() + Batch.bytesToBuild(batch));
+      history.applyPage(batch, Integer.MAX_VALUE, assembler);
+    }
+    long heldBytes = packedBytes + history.sizeBytes();
+    return TextSnapshot.of(history).borrowingFrom(bytes -> borrow(loan, heldBytes + bytes));
   }
 
   /// Empty if there is no such story.
@@ -112,7 +116,7 @@ public final class TextRenderer {
     };
   }
 
-  /// Returns the memory that reading will take, unless there is no such story.
+  /// Returns the size of the work of reading, unless there is no such story.
   private OptionalLong joinReadersOf(String user, String story)
       throws InterruptedException, CoreBusyException {
     long asked = asks.incrementAndGet();
@@ -128,10 +132,10 @@ public final class TextRenderer {
     return OptionalLong.of(found.get().bytesToRead());
   }
 
-  private <T> T run(long bytes, Supplier<T> work) throws InterruptedException {
+  private <T> T run(long bytes, Function<HeapLoan, T> work) throws InterruptedException {
     ExecutorService thread = bytes <= SHORT_BYTES ? shortStories : longStories;
     try {
-      return thread.submit(work::get).get();
+      return thread.submit(() -> withLoan(work)).get();
     } catch (ExecutionException e) {
       throw e.getCause() instanceof HttpProblem problem
           ? problem
@@ -139,26 +143,26 @@ public final class TextRenderer {
     }
   }
 
-  /// Deleted characters stay in a history for good, and a loan for all of them may never fit. They
-  /// are counted out only for a long story, since that takes a pass over it.
-  private <T> T read(
-      TextSnapshot story,
-      ToLongFunction<TextSnapshot> characters,
-      Function<TextSnapshot, T> reader) {
-    long bytes = story.bytesToRead();
-    return borrowing(
-        bytes <= COUNTED_BYTES ? bytes : story.bytesToRead(characters.applyAsLong(story)),
-        () -> reader.apply(story));
+  private <T> T withLoan(Function<HeapLoan, T> work) {
+    try (var loan = new HeapLoan(node.heapBudget())) {
+      return work.apply(loan);
+    }
   }
 
-  private <T> T borrowing(long bytes, Supplier<T> work) {
-    if (!node.heapBudget().tryBorrow(bytes)) {
+  /// A story that leaves memory is not freed while it is read, so it is counted a second time. One
+  /// that is too large for that must be read all the same.
+  private static TextSnapshot borrowing(TextSnapshot story, HeapLoan loan) {
+    long keptBytes = story.keptBytes();
+    return story.borrowingFrom(bytes -> {
+      if (!loan.tryGrowTo(keptBytes + bytes)) {
+        borrow(loan, bytes);
+      }
+    });
+  }
+
+  private static void borrow(HeapLoan loan, long bytes) {
+    if (!loan.tryGrowTo(bytes)) {
       throw HttpProblem.notNow("This node is short of memory.");
-    }
-    try {
-      return work.get();
-    } finally {
-      node.heapBudget().giveBack(bytes);
     }
   }
 

@@ -2,14 +2,17 @@ package org.quillhouse.node.backup;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.http.LongBody;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
@@ -20,6 +23,7 @@ import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.protocol.Reply.StoryDigest;
 
 /// What `quillhouse backup` asks of a node. One request is served at a time, and one story at a
@@ -33,6 +37,8 @@ public final class BackupRoutes {
   /// that format for each of the first few.
   public static final String STORIES = "/api/backup/stories";
 
+  private static final String CONTENT_TYPE = "application/octet-stream";
+  private static final int SLICE_BYTES = 256 << 10;
   private static final int FULL_BYTES = 2 << 20;
   private static final long FULL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -112,10 +118,28 @@ public final class BackupRoutes {
     }
     try {
       byte[] format = ByteBuffer.allocate(Integer.BYTES).putInt(Formats.BACKUP.newest()).array();
-      return ApiResponse.of("application/octet-stream", BackupEntry.join(format, entries));
+      byte[] body = BackupEntry.join(format, entries);
+      return body.length <= LongBody.MAX_WHOLE_BYTES
+          ? ApiResponse.of(CONTENT_TYPE, body)
+          : ApiResponse.of(CONTENT_TYPE, longBodyOf(body));
     } finally {
       node.heapBudget().giveBack(2 * bytes);
     }
+  }
+
+  private LongBody longBodyOf(byte[] body) {
+    HeapBudget heap = node.heapBudget();
+    return new LongBody(
+        body.length,
+        () ->
+            IntStream.iterate(0, at -> at < body.length, at -> at + SLICE_BYTES)
+                .mapToObj(
+                    at -> Arrays.copyOfRange(body, at, Math.min(body.length, at + SLICE_BYTES)))
+                .iterator(),
+        () ->
+            heap.tryBorrow(body.length)
+                ? Optional.of(() -> heap.giveBack(body.length))
+                : Optional.empty());
   }
 
   private BackupEntry entryFor(@Nullable Wanted wanted)

@@ -26,6 +26,12 @@ public final class TextHash {
     return HexFormat.of().formatHex(newHash().digest(utf8));
   }
 
+  public static String sha256(Iterable<byte[]> utf8) {
+    MessageDigest hash = newHash();
+    utf8.forEach(hash::update);
+    return HexFormat.of().formatHex(hash.digest());
+  }
+
   private static MessageDigest newHash() {
     try {
       return MessageDigest.getInstance("SHA-256");

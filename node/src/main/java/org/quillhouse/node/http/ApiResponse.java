@@ -12,18 +12,27 @@ import org.quillhouse.node.config.Json;
 ///
 /// @param gzipped the same body, compressed beforehand, for clients that accept that
 /// @param isShared whether every caller gets the same arrays, so that a slow one costs no memory
+/// @param longBody is sent in place of `body`
 public record ApiResponse(
     int status,
     String contentType,
     byte[] body,
     Map<String, String> headers,
     byte @Nullable [] gzipped,
-    boolean isShared) {
+    boolean isShared,
+    @Nullable LongBody longBody) {
+  public static final String TEXT = "text/plain; charset=utf-8";
+  public static final String JSON = "application/json";
+
   private static final Pattern ACCEPTS_GZIP =
       Pattern.compile("(?i)\\bgzip\\b(?!\\s*;\\s*q=0(\\.0*)?\\s*(,|$))");
 
   public static ApiResponse of(String contentType, byte[] body) {
-    return new ApiResponse(200, contentType, body, Map.of(), null, false);
+    return new ApiResponse(200, contentType, body, Map.of(), null, false, null);
+  }
+
+  public static ApiResponse of(String contentType, LongBody body) {
+    return new ApiResponse(200, contentType, new byte[0], Map.of(), null, false, body);
   }
 
   public static ApiResponse text(String text) {
@@ -31,26 +40,26 @@ public record ApiResponse(
   }
 
   public static ApiResponse text(byte[] utf8) {
-    return of("text/plain; charset=utf-8", utf8);
+    return of(TEXT, utf8);
   }
 
   public static ApiResponse json(Object value) {
-    return of("application/json", Json.MAPPER.writeValueAsBytes(value));
+    return of(JSON, Json.MAPPER.writeValueAsBytes(value));
   }
 
   public ApiResponse with(String header, String value) {
     var more = new LinkedHashMap<>(headers);
     more.put(header, value);
-    return new ApiResponse(status, contentType, body, more, gzipped, isShared);
+    return new ApiResponse(status, contentType, body, more, gzipped, isShared, longBody);
   }
 
   /// For an answer that the node keeps anyway.
   public ApiResponse shared() {
-    return new ApiResponse(status, contentType, body, headers, gzipped, true);
+    return new ApiResponse(status, contentType, body, headers, gzipped, true, longBody);
   }
 
   public ApiResponse orGzipped(byte[] compressed) {
-    return new ApiResponse(status, contentType, body, headers, compressed, isShared)
+    return new ApiResponse(status, contentType, body, headers, compressed, isShared, longBody)
         .with("Vary", "Accept-Encoding");
   }
 
@@ -58,7 +67,7 @@ public record ApiResponse(
   ApiResponse encodedFor(String accepted) {
     return gzipped == null || !ACCEPTS_GZIP.matcher(accepted).find()
         ? this
-        : new ApiResponse(status, contentType, gzipped, headers, null, isShared)
+        : new ApiResponse(status, contentType, gzipped, headers, null, isShared, longBody)
             .with("Content-Encoding", "gzip");
   }
 }

@@ -15,6 +15,10 @@ public record EntityTags(List<String> tags) {
     return '"' + TextHash.sha256(utf8) + '"';
   }
 
+  public static String of(Iterable<byte[]> utf8) {
+    return '"' + TextHash.sha256(utf8) + '"';
+  }
+
   /// A header that is there but blank gives a tag that matches nothing.
   public static EntityTags in(ApiRequest request, String header) {
     return new EntityTags(

@@ -1,7 +1,9 @@
 package org.quillhouse.node.http;
 
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -16,8 +18,12 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.quillhouse.node.net.DropReason;
@@ -186,24 +192,73 @@ final class HttpHandler extends SimpleChannelInboundHandler<BodyAggregator.Event
   }
 
   private void send(ChannelHandlerContext context, ApiResponse wanted, Delivery delivery) {
+    LongBody longBody = wanted.longBody();
+    if (longBody != null) {
+      sendLong(context, wanted, longBody, delivery);
+      return;
+    }
     ApiResponse response =
         wanted.isShared() || client.tryHoldAnswer(delivery.user(), wanted.body().length)
             ? wanted
-            : HttpProblem.notNow("Too many earlier answers are still waiting to be read.")
-                .response();
+            : tooManyAnswers();
+    sendHead(context, response, response.body().length, delivery);
+    int from = delivery.withBody() ? 0 : response.body().length;
+    sendBody(context, response, from, () -> onSent(context, delivery.keepAlive()));
+  }
+
+  private void sendLong(
+      ChannelHandlerContext context, ApiResponse response, LongBody body, Delivery delivery) {
+    Runnable release = body.tryHold().get().orElse(null);
+    if (release == null) {
+      send(context, tooManyAnswers(), delivery);
+      return;
+    }
+    ChannelPromise ended = context.newPromise().addListener(_ -> release.run());
+    ChannelFutureListener onClose = _ -> ended.trySuccess();
+    context.channel().closeFuture().addListener(onClose);
+    sendHead(context, response, body.length(), delivery);
+    sendSlices(
+        context,
+        delivery.withBody() ? body.slices().iterator() : Collections.emptyIterator(),
+        () -> {
+          context.channel().closeFuture().removeListener(onClose);
+          ended.trySuccess();
+          onSent(context, delivery.keepAlive());
+        });
+  }
+
+  private void sendSlices(
+      ChannelHandlerContext context, Iterator<byte[]> slices, Runnable whenSent) {
+    if (!slices.hasNext()) {
+      client.write(LastHttpContent.EMPTY_LAST_CONTENT, 0, whenSent);
+      return;
+    }
+    byte[] slice = slices.next();
+    // As a timer, which runs after the loop's next look at its sockets. A task might run before.
+    Runnable rest = () -> sendSlices(context, slices, whenSent);
+    client.write(
+        new DefaultHttpContent(Unpooled.wrappedBuffer(slice)),
+        slice.length,
+        () -> context.executor().schedule(rest, 0, TimeUnit.NANOSECONDS));
+  }
+
+  private static ApiResponse tooManyAnswers() {
+    return HttpProblem.notNow("Too many earlier answers are still waiting to be read.").response();
+  }
+
+  private static void sendHead(
+      ChannelHandlerContext context, ApiResponse response, long length, Delivery delivery) {
     var status = HttpResponseStatus.valueOf(response.status());
     var message = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
     message
         .headers()
         .set("Content-Type", response.contentType())
-        .set("Content-Length", response.body().length)
+        .set("Content-Length", length)
         .set("Cache-Control", "no-store")
         .set("X-Content-Type-Options", "nosniff")
         .set("Connection", delivery.keepAlive() ? "keep-alive" : "close");
     response.headers().forEach(message.headers()::set);
     context.channel().write(message);
-    int from = delivery.withBody() ? 0 : response.body().length;
-    sendBody(context, response, from, () -> onSent(context, delivery.keepAlive()));
   }
 
   /// A slice at a time, since the socket takes its own copy of whatever it is given.

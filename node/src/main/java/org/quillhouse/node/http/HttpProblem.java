@@ -47,6 +47,6 @@ public final class HttpProblem extends RuntimeException {
           case 503 -> Map.of("Retry-After", "1");
           default -> Map.of();
         };
-    return new ApiResponse(status, "application/problem+json", body, headers, null, false);
+    return new ApiResponse(status, "application/problem+json", body, headers, null, false, null);
   }
 }

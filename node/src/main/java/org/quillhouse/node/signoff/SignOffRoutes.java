@@ -163,8 +163,7 @@ public final class SignOffRoutes {
                 .saved(
                     user,
                     draft,
-                    _ -> (long) words.to() - words.from(),
-                    saved -> VersionedText.of(words, saved))
+                    saved -> VersionedText.of(words, saved, heapBudget.mostTextBytes()))
                 .orElseThrow(VersionedText::notSaved);
     SignOffRecord signOff = signOffRequest.check(story, user, signOffs, proof, clock.instant());
     feed().checkRoom(signOff);
@@ -198,10 +197,12 @@ public final class SignOffRoutes {
   }
 
   private ApiResponse proof(ApiRequest request) throws InterruptedException, CoreBusyException {
-    return ApiResponse.json(
-        renderer
-            .saved(request.user(), request.name("story"), VersionedText::whole)
-            .orElseThrow(() -> HttpProblem.notFound("There is no such story.")));
+    return renderer
+        .saved(
+            request.user(),
+            request.name("story"),
+            it -> VersionedText.whole(it, renderer.answers()))
+        .orElseThrow(() -> HttpProblem.notFound("There is no such story."));
   }
 
   private ApiResponse poll(ApiRequest request) throws InterruptedException, CoreBusyException {
@@ -254,7 +255,8 @@ public final class SignOffRoutes {
       Optional<ArchivedStories.Succession> succession = archived.find(draft);
       try {
         Optional<String> text =
-            renderer.saved(user, draft, saved -> VersionedText.of(words, saved).text());
+            renderer.saved(
+                user, draft, saved -> VersionedText.of(words, saved, Long.MAX_VALUE).text());
         if (text.isPresent()) {
           return text;
         }

@@ -4,6 +4,8 @@ import java.util.Base64;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.api.TextAnswers;
+import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.signoff.feed.ExcerptAnchors;
 import org.quillhouse.node.signoff.feed.SignedText;
@@ -12,12 +14,14 @@ import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
 import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.history.TextPieces;
 import org.quillhouse.text.history.Version;
 
-/// Some of a story as it stood at one version, rebuilt from its saved edits.
+/// Some of a story as it stood at one version, rebuilt from its saved edits. An answer has the text
+/// beside these members.
 ///
 /// @param version the bytes of a [Version], in base64url
-public record VersionedText(String version, SortedMap<String, String> fields, String text) {
+public record VersionedText(String version, SortedMap<String, String> fields) {
   /// The fields that go on the wire. A laptop may set any others.
   private static final List<String> FIELDS =
       List.of("slug", "headline", "byline", "dateline", "urgency", "embargo", "note");
@@ -26,16 +30,18 @@ public record VersionedText(String version, SortedMap<String, String> fields, St
   public record Range(
       SortedMap<String, String> fields, String text, @Nullable ExcerptAnchors excerpt) {}
 
-  static VersionedText whole(TextSnapshot story) {
+  static ApiResponse whole(TextSnapshot story, TextAnswers answers) {
     var out = new ByteWriter();
     story.version().write(out);
     String version = Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
-    String text = story.text();
-    return new VersionedText(version, fieldsOf(story), text);
+    TextPieces text = story.body(0, Integer.MAX_VALUE);
+    return answers.json(new VersionedText(version, fieldsOf(story)), text);
   }
 
   /// Throws a [HttpProblem] unless these very words are saved, and a laptop could have shown them.
-  static Range of(SignedText words, TextSnapshot saved) {
+  ///
+  /// @param maxBytes of UTF-8, beyond which a node could not load and serve the signed words
+  static Range of(SignedText words, TextSnapshot saved, long maxBytes) {
     Version version = parse(words.version());
     if (!saved.version().covers(version)) {
       throw notSaved();
@@ -47,7 +53,7 @@ public record VersionedText(String version, SortedMap<String, String> fields, St
                 new HttpProblem(
                     422,
                     "That version has part of an edit, or an edit without what it refers to."));
-    String text = story.text(words.from(), words.to());
+    String text = textOf(story.body(words.from(), words.to()), maxBytes);
     if (words.from() < 0
         || text.codePointCount(0, text.length()) != words.length()
         || (text.isEmpty() && words.from() != 0)) {
@@ -62,6 +68,14 @@ public record VersionedText(String version, SortedMap<String, String> fields, St
       throw new HttpProblem(422, "The saved text of that version and range has another SHA-256.");
     }
     return new Range(fields, text, ExcerptAnchors.of(story, words.from(), words.to()));
+  }
+
+  private static String textOf(TextPieces words, long maxBytes) {
+    if (words.utf8Length() > maxBytes) {
+      throw new HttpProblem(
+          422, "One sign-off takes at most " + maxBytes + " bytes of text here. Send it in parts.");
+    }
+    return words.text();
   }
 
   static HttpProblem notSaved() {

@@ -49,6 +49,14 @@ class VersionedTextTest {
     assertThatThrownBy(() -> proof(5, 7, "Found guilty")).hasMessageContaining("part of an edit");
   }
 
+  @Test
+  void wordsThatNoNodeCouldServeAreRefusedForGood() {
+    story.insert(ANA, 0, "東".repeat(334), 0);
+
+    assertThat(proof(334, 0, "東".repeat(333)).text()).hasSize(333);
+    assertThatThrownBy(() -> proof(334, 0, "東".repeat(334))).hasMessageContaining("at most 1000");
+  }
+
   private void type(Author author, String keys) {
     keys.chars().forEach(key -> story.insert(author, story.length(), Character.toString(key), 0));
   }
@@ -58,6 +66,6 @@ class VersionedTextTest {
     Version.of(Map.of(ANA, anasSteps, BEN, bensSteps)).write(out);
     String version = Base64.getUrlEncoder().encodeToString(out.toBytes());
     var words = new SignedText(version, 0, text.length(), SignedText.sha256Of(text));
-    return VersionedText.of(words, TextSnapshot.of(story.history()));
+    return VersionedText.of(words, TextSnapshot.of(story.history()), 1_000);
   }
 }

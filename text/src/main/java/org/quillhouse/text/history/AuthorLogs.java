@@ -167,4 +167,9 @@ public final class AuthorLogs {
     sorted = authors;
     sortedIndexes = indexes;
   }
+
+  /// About how much memory they take. O(authors).
+  public long sizeBytes() {
+    return stream().mapToLong(AuthorLog::sizeBytes).sum();
+  }
 }

@@ -95,17 +95,32 @@ public final class Characters {
   }
 
   /// From within one chunk.
-  public void writeUtf8(int from, int to, ByteWriter out) {
+  void writeUtf8(int from, int to, ByteWriter out) {
     byte[] bytes = chunk(from);
     int width = width(from);
     for (int i = offset(from), end = i + to - from; i < end; i++) {
       int character = get(bytes, width, i);
-      int more = character < 0x80 ? 0 : character < 0x800 ? 1 : character < 0x10000 ? 2 : 3;
+      int more = bytesAfterTheFirst(character);
       out.writeByte(more == 0 ? character : (0xFF80 >> more) | (character >> (6 * more)));
       while (more-- > 0) {
         out.writeByte(0x80 | ((character >> (6 * more)) & 0x3F));
       }
     }
+  }
+
+  /// How many bytes [#writeUtf8] writes.
+  int utf8Length(int from, int to) {
+    byte[] bytes = chunk(from);
+    int width = width(from);
+    int length = to - from;
+    for (int i = offset(from), end = i + to - from; i < end; i++) {
+      length += bytesAfterTheFirst(get(bytes, width, i));
+    }
+    return length;
+  }
+
+  private static int bytesAfterTheFirst(int character) {
+    return character < 0x80 ? 0 : character < 0x800 ? 1 : character < 0x10000 ? 2 : 3;
   }
 
   public int sizeBytes() {

@@ -139,7 +139,7 @@ public final class History implements KnownSteps {
 
   /// About how much memory this takes. O(authors).
   public long sizeBytes() {
-    return logs.stream().mapToLong(AuthorLog::sizeBytes).sum();
+    return logs.sizeBytes();
   }
 
   /// At least the number of characters that were ever typed. O(authors).

@@ -8,7 +8,7 @@ import java.util.List;
 /// string. It gathers short strings, since only `String.join` makes a long one without a scratch
 /// array of the same order. Decoding UTF-8 takes up to five times the size of the result. For one
 /// thread.
-public final class LongText {
+final class LongText {
   private static final int PART_UNITS = 1 << 13;
 
   private final List<String> parts = new ArrayList<>();
@@ -16,7 +16,7 @@ public final class LongText {
   private int size;
 
   /// Takes slots of one chunk.
-  public void append(Characters characters, int from, int to) {
+  void append(Characters characters, int from, int to) {
     int more = characters.utf16Length(from, to);
     if (size + more > PART_UNITS) {
       endPart();
@@ -28,7 +28,7 @@ public final class LongText {
   }
 
   /// All that has been appended.
-  public String join() {
+  String join() {
     endPart();
     return String.join("", parts);
   }

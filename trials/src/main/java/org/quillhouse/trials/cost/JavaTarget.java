@@ -39,7 +39,11 @@ record JavaTarget(
           return () -> {
             offers.stream().takeWhile(sender::save).forEach(_ -> {});
             cluster.runFor(100);
-            cluster.read(homes.get(1), STORY).utf8();
+            cluster
+                .read(homes.get(1), STORY)
+                .body(0, Integer.MAX_VALUE)
+                .utf8Slices()
+                .forEachRemaining(_ -> {});
             new ScriptedLaptop(cluster, homes.get(2), "reader", STORY).awaitLive();
             return cluster;
           };

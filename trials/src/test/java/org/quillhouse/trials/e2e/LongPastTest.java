@@ -9,11 +9,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
-import org.quillhouse.sync.node.replica.HeapBudget;
-import org.quillhouse.text.Replica;
-import org.quillhouse.text.TextSnapshot;
-import org.quillhouse.text.edit.Author;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -44,19 +39,22 @@ final class LongPastTest {
     }
   }
 
-  /// A home needs room for the story, and beside it for the loan.
   @Test
-  @KnownBug("an idle node has room to read it")
-  void oneThatIsAllVisibleCanBeRead() {
-    var replica = new Replica();
-    for (int paste = 0; paste < 11; paste++) {
-      replica.insert(new Author("ana", 1), replica.length(), "“guilty”, ".repeat(100_000), 0);
-    }
-    TextSnapshot story = TextSnapshot.of(replica.history());
-    long bytes = replica.history().sizeBytes() + story.bytesToRead(story.visibleCount());
+  void oneThatIsAllVisibleCanBeRead(@TempDir Path scratch) {
+    try (var cluster =
+            LocalCluster.brief(3)
+                .jvmOptions(Launcher.QUICK_START, "-Xmx128m")
+                .initOptions("--shards", "16")
+                .start();
+        var desk = new SignOffFixture(cluster, scratch)) {
+      String paste = "“guilty”, ".repeat(100_000);
+      for (int i = 0; i < 11; i++) {
+        desk.write(STORY, paste, Map.of());
+      }
 
-    assertThat(new HeapBudget(128 << 20).tryBorrow(bytes))
-        .as("an idle node has room to read it")
-        .isTrue();
+      String text = LaptopUsers.savedText(cluster, cluster.node("n1"), STORY);
+
+      assertThat(text.equals(paste.repeat(11))).isTrue();
+    }
   }
 }

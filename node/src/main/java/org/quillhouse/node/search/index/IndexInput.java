@@ -7,6 +7,7 @@ import java.util.Set;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.sync.node.replica.HeapLoan;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.TextSnapshot;
 
@@ -66,13 +67,12 @@ record IndexInput(
         disk.readNow(DiskLayout.storyPrefix(id), all -> new StoryScan(all, maxBuildBytes));
     for (int tries = 0; scan.isCut() && tries < TRIES_FOR_A_COPY; tries++) {
       TextSnapshot copy = savedTexts.of(id).filter(scan::isCoveredBy).orElse(null);
-      long bytes = copy == null ? 0 : bytesToIndex(copy.bytesToRead(copy.visibleCount()));
-      if (copy != null && heapBudget.tryBorrow(bytes)) {
-        try {
-          user.use(scan.withTextOf(id, copy));
+      if (copy != null) {
+        try (var loan = new HeapLoan(heapBudget)) {
+          user.use(scan.withTextOf(id, copy.borrowingFrom(bytes -> borrow(loan, copy, bytes))));
           return;
-        } finally {
-          heapBudget.giveBack(bytes);
+        } catch (NoRoomException _) {
+          // There may be at the next try. After the last, the story is cut.
         }
       }
     }
@@ -85,6 +85,16 @@ record IndexInput(
     } finally {
       heapBudget.giveBack(bytes);
     }
+  }
+
+  private static void borrow(HeapLoan loan, TextSnapshot copy, long bytesToRead) {
+    if (!loan.tryGrowTo(copy.keptBytes() + bytesToIndex(bytesToRead))) {
+      throw new NoRoomException();
+    }
+  }
+
+  private static final class NoRoomException extends RuntimeException {
+    private static final long serialVersionUID = 1;
   }
 
   /// The memory that a history of this size takes, with the index's list of its words.

@@ -12,11 +12,14 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
@@ -26,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.TestConfigs;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.LongBody;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.http.Router;
 import org.quillhouse.node.net.CoreLoop;
@@ -44,6 +48,7 @@ final class PortLimitsTest {
   private static final int UNAUTHENTICATED = 8;
   private static final int LAPTOPS = 3;
   private static final int BYTES = 300_000;
+  private static final int LONG_BYTES = 80 << 20;
   private static final int NO_HURRY_MILLIS = 600_000;
   private static final String UPGRADE =
       """
@@ -61,6 +66,7 @@ final class PortLimitsTest {
   private final DropCounters drops = new DropCounters();
   private final BlockingQueue<Connection> accepted = new LinkedBlockingQueue<>();
   private final List<Socket> sockets = new ArrayList<>();
+  private final AtomicInteger longAnswers = new AtomicInteger();
   private final NodeConfig config;
   private PublicPort port;
   private Quotas quotas;
@@ -205,9 +211,37 @@ final class PortLimitsTest {
     assertThat(drops.count(DropReason.MALFORMED)).isOne();
   }
 
+  @Test
+  void aLongAnswerGivesItsRoomBackOnceWhetherItIsReadOrNot() throws IOException {
+    listen(NO_HURRY_MILLIS);
+    Socket reader = open("127.0.0.1");
+    assertThat(ask(reader, "HEAD /long HTTP/1.1\r\n\r\n")).contains(": " + LONG_BYTES);
+    ask(reader, "GET /long HTTP/1.1\r\n\r\n");
+    reader.getInputStream().skipNBytes(LONG_BYTES);
+    assertThat(ask(reader, "GET /small HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 200 ");
+    assertThat(longAnswers).hasValue(0);
+
+    ask(reader, "GET /long HTTP/1.1\r\n\r\n");
+    assertThat(longAnswers).hasValue(1);
+    reader.close();
+
+    await(() -> port.connections() + port.unauthenticated() == 0 && longAnswers.get() == 0);
+  }
+
+  private LongBody longBody() {
+    return new LongBody(
+        LONG_BYTES,
+        Collections.nCopies(LONG_BYTES >> 16, new byte[1 << 16]),
+        () -> {
+          longAnswers.incrementAndGet();
+          return Optional.of(longAnswers::decrementAndGet);
+        });
+  }
+
   private void listen(int timeoutMillis) {
     var routes =
         List.of(
+            Route.open("/long", _ -> ApiResponse.of(ApiResponse.TEXT, longBody())),
             Route.open("/small", _ -> ApiResponse.text("")),
             Route.open("/large", _ -> ApiResponse.text("x".repeat(BYTES / 2))));
     // One user may have half, and to the edge all these laptops are one user's.

@@ -36,6 +36,11 @@ public final class HeapBudget {
     lentBytes -= bytes;
   }
 
+  /// The longest text, in UTF-8, that can be copied and worked on beside the largest story.
+  public long mostTextBytes() {
+    return heapBytes / 16;
+  }
+
   public synchronized long storiesBytes() {
     return storiesBytes;
   }

@@ -1,0 +1,98 @@
+package org.quillhouse.node.api;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.EntityTags;
+import org.quillhouse.node.http.LongBody;
+import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.text.history.TextPieces;
+
+/// Makes HTTP answers of a story's text. A text can take more bytes than its story does, so a long
+/// one is not copied, but sent from the story's own characters. Any thread may call this.
+public final class TextAnswers {
+  private final HeapBudget heapBudget;
+
+  /// A slow reader keeps a whole story in memory. One such leaves room for everybody else's work.
+  private final Semaphore longAnswers = new Semaphore(1);
+
+  TextAnswers(HeapBudget heapBudget) {
+    this.heapBudget = heapBudget;
+  }
+
+  ApiResponse plain(TextPieces text) {
+    ApiResponse answer = of(ApiResponse.TEXT, text, text::utf8Slices, text.utf8Length());
+    Iterable<byte[]> utf8 = answer.longBody() == null ? List.of(answer.body()) : text::utf8Slices;
+    return answer.with("ETag", EntityTags.of(utf8));
+  }
+
+  /// The JSON object `others`, which must have a member, with one more that is named `text`.
+  public ApiResponse json(Object others, TextPieces text) {
+    String closed = Json.MAPPER.writeValueAsString(others);
+    byte[] opening = (closed.substring(0, closed.length() - 1) + ",\"text\":\"").getBytes(UTF_8);
+    Iterable<byte[]> slices = () -> new JsonSlices(opening, text.utf8Slices());
+    long length = 0;
+    for (byte[] slice : slices) {
+      length += slice.length;
+    }
+    return of(ApiResponse.JSON, text, slices, length);
+  }
+
+  private ApiResponse of(String type, TextPieces text, Iterable<byte[]> slices, long length) {
+    if (length > Math.min(LongBody.MAX_WHOLE_BYTES, heapBudget.mostTextBytes())) {
+      long keptBytes = text.keptBytes();
+      return ApiResponse.of(type, new LongBody(length, slices, () -> tryHold(keptBytes)));
+    }
+    text.reserve(length);
+    var whole = ByteBuffer.allocate((int) length);
+    slices.forEach(whole::put);
+    return ApiResponse.of(type, whole.array());
+  }
+
+  private Optional<Runnable> tryHold(long bytes) {
+    if (!longAnswers.tryAcquire()) {
+      return Optional.empty();
+    } else if (!heapBudget.tryBorrow(bytes)) {
+      longAnswers.release();
+      return Optional.empty();
+    }
+    return Optional.of(() -> {
+      heapBudget.giveBack(bytes);
+      longAnswers.release();
+    });
+  }
+
+  private static final class JsonSlices implements Iterator<byte[]> {
+    private final Iterator<byte[]> opening;
+    private final Iterator<byte[]> utf8;
+    private final Iterator<byte[]> closing = List.of("\"}".getBytes(UTF_8)).iterator();
+
+    JsonSlices(byte[] opening, Iterator<byte[]> utf8) {
+      this.opening = List.of(opening).iterator();
+      this.utf8 = utf8;
+    }
+
+    @Override
+    public boolean hasNext() {
+      return closing.hasNext();
+    }
+
+    @Override
+    public byte[] next() {
+      if (opening.hasNext()) {
+        return opening.next();
+      } else if (!utf8.hasNext()) {
+        return closing.next();
+      }
+      byte[] quoted = Json.MAPPER.writeValueAsBytes(new String(utf8.next(), UTF_8));
+      return Arrays.copyOfRange(quoted, 1, quoted.length - 1);
+    }
+  }
+}
