@@ -84,7 +84,6 @@ The README's known issues say which are still open.
 - [A slow client was cut off before it could read its 503](bug-slow-put-missed-its-refusal.md)
 - [A reporter made a story that browsers did not open](bug-story-that-browsers-do-not-open.md) (partly open)
 - [A robot's tally had its whole story marked](bug-a-tally-marked-the-whole-story.md)
-- [A robot's tally had its whole story marked](bug-a-tally-marked-the-whole-story.md) (open)
 - [A story within its limit could not be downloaded](bug-a-full-story-could-not-be-downloaded.md)
 - [A story within its limit could not be read](bug-a-full-story-could-not-be-read.md)
 - [A busy robot was refused for good after 3.5 hours](bug-a-busy-robot-was-refused-for-good.md)
