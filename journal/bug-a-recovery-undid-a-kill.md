@@ -23,5 +23,5 @@ what a former home that was given up with `--without` brings back later.
 `FeedTest.whateverPartOfTheWireIsLostARepairBringsBackFromTheRest`.
 
 **Cost.** Availability. After a rebuild the whole wire stops, kills too, until every shard has two homes and the
-repair is done. That reads every sign-off, one story at a time. It took a few seconds at most for 130, and was not
-measured for a large feed.
+repair is done. That reads every sign-off, one story at a time. It took a few seconds at most for 130. For 1,000 on a busy
+machine, with the repairing node killed meanwhile, it took under 20 s. Larger feeds were not measured.

@@ -127,7 +127,10 @@ final class BackupRun {
     }
     // They may no longer have the same homes.
     for (int shard : group) {
-      String trouble = "two homes of shard " + shard + " do not answer for it";
+      String trouble =
+          "two homes of shard "
+              + shard
+              + " do not answer for it, or the wire is still being repaired after `cluster recover`";
       task.run(shard, await(() -> source.contentsOf(List.of(shard), prefix), trouble));
     }
   }

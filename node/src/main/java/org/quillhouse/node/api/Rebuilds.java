@@ -3,6 +3,7 @@ package org.quillhouse.node.api;
 import java.time.InstantSource;
 import java.util.Map;
 import org.quillhouse.node.http.AdminWriteQuorum;
+import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.peer.GossipMap;
 
@@ -40,6 +41,15 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
 
   public boolean isFeedRepairedAfter(long rebuild) {
     return numberAt(FEED_REPAIRED) >= rebuild;
+  }
+
+  /// Throws a 503 unless `rebuild` is still the latest, and the feed has been repaired since.
+  public void checkRepairedAfter(long rebuild) {
+    if (rebuild != latest() || !isFeedRepairedAfter(rebuild)) {
+      throw HttpProblem.notNow(
+          "Shards have been rebuilt, and the sign-offs are being checked against each other."
+              + " That needs two homes of every shard.");
+    }
   }
 
   public void noteFeedRepairedAfter(long rebuild) throws InterruptedException, CoreBusyException {

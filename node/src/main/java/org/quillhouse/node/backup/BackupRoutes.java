@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.api.Rebuilds;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
@@ -30,7 +31,9 @@ import org.quillhouse.sync.protocol.Reply.StoryDigest;
 /// time, so a backup never takes more than one of the threads that read the disk.
 public final class BackupRoutes {
   /// With the numbers of some shards after it, as in `4-7-9`, gives one [Backups.Inventory] of them
-  /// all, with the sum of their placements' fingerprints.
+  /// all, with the sum of their placements' fingerprints. After a rebuild it answers 503 until the
+  /// feed is repaired, since no restored cluster would do that. The repair itself asks with
+  /// `?unrepaired=true`.
   public static final String SHARDS = "/api/backup/shards/";
 
   /// Takes a list of [Wanted]. Gives the backup format in four bytes, and then a [BackupEntry] in
@@ -50,12 +53,14 @@ public final class BackupRoutes {
   private final CoreLoop core;
   private final Node node;
   private final Backups backups;
+  private final Rebuilds rebuilds;
   private final ConcurrencyLimit concurrencyLimit = new ConcurrencyLimit(1);
 
-  public BackupRoutes(CoreLoop core, Node node) {
+  public BackupRoutes(CoreLoop core, Node node, Rebuilds rebuilds) {
     this.core = core;
     this.node = node;
     this.backups = node.backups();
+    this.rebuilds = rebuilds;
   }
 
   public List<Route> routes() {
@@ -70,6 +75,17 @@ public final class BackupRoutes {
   }
 
   private ApiResponse inventory(ApiRequest request) throws InterruptedException, CoreBusyException {
+    if (request.query().getOrDefault("unrepaired", List.of()).contains("true")) {
+      return list(request);
+    }
+    long rebuild = rebuilds.latest();
+    rebuilds.checkRepairedAfter(rebuild);
+    ApiResponse inventory = list(request);
+    rebuilds.checkRepairedAfter(rebuild);
+    return inventory;
+  }
+
+  private ApiResponse list(ApiRequest request) throws InterruptedException, CoreBusyException {
     String prefix = request.query().getOrDefault("prefix", List.of("")).getFirst();
     long placements = 0;
     var stories = new ArrayList<StoryDigest>();

@@ -60,7 +60,7 @@ record ClusterListing(CoreLoop core, Node node, NodeClient others) implements Fe
                 .filter(it -> first.hasHome(it.name()) && node.isReachable(it.name()))
                 .toList());
     String numbers = placements.stream().map(it -> "" + it.shard()).collect(joining("-"));
-    String path = BackupRoutes.SHARDS + numbers + "?prefix=" + prefix;
+    String path = BackupRoutes.SHARDS + numbers + "?unrepaired=true&prefix=" + prefix;
     var answers = new ArrayList<CompletableFuture<Optional<Backups.Inventory>>>();
     homes.forEach(home -> answers.add(others.get(home, path, Backups.Inventory.class)));
     long fingerprints = placements.stream().mapToLong(Placement::fingerprint).sum();

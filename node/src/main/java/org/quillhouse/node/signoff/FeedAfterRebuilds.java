@@ -71,16 +71,8 @@ public final class FeedAfterRebuilds {
     if (given.rebuild() >= now.rebuild()) {
       return given.cursor();
     }
-    checkOpen(now.rebuild());
+    rebuilds.checkRepairedAfter(now.rebuild());
     return given.cursor().backTo(rebuilds.firstVolumeChangedAfter(given.rebuild()));
-  }
-
-  private void checkOpen(long rebuild) {
-    if (rebuild != rebuilds.latest() || !rebuilds.isFeedRepairedAfter(rebuild)) {
-      throw HttpProblem.notNow(
-          "Shards have been rebuilt, and the sign-offs are being checked against each other."
-              + " That needs two homes of every shard.");
-    }
   }
 
   private void repairAfter(long rebuild) {
@@ -129,10 +121,10 @@ public final class FeedAfterRebuilds {
 
     @Override
     public List<Edit.SignOff> read(String story) throws InterruptedException, CoreBusyException {
-      checkOpen(rebuild);
+      rebuilds.checkRepairedAfter(rebuild);
       List<Edit.SignOff> edits = store.read(story);
       // A node that was away may have heard of a rebuild only in the course of that read.
-      checkOpen(rebuild);
+      rebuilds.checkRepairedAfter(rebuild);
       return edits;
     }
 
@@ -145,9 +137,9 @@ public final class FeedAfterRebuilds {
     @Override
     public void enterAll(String story, List<String> statements)
         throws InterruptedException, CoreBusyException {
-      checkOpen(rebuild);
+      rebuilds.checkRepairedAfter(rebuild);
       store.enterAll(story, statements);
-      checkOpen(rebuild);
+      rebuilds.checkRepairedAfter(rebuild);
     }
 
     @Override

@@ -109,12 +109,42 @@ final class AfterRecoverTest {
     }
   }
 
-  private static void loseTwoDisksAndRecover(LocalCluster cluster, List<Node> triple) {
+  /// Two homes of the other triple are down, so the repair cannot end.
+  @Test
+  void aBackupGetsNoStoriesUntilTheWireIsRepaired() {
+    try (var cluster = LocalCluster.brief(6).start()) {
+      List<Node> spared = homesOfTheFeed(cluster);
+      List<Node> harmed = cluster.nodes().stream().filter(it -> !spared.contains(it)).toList();
+      Node home = harmed.getLast();
+      String story = storiesOn(cluster, home).findFirst().orElseThrow();
+      String inventory = "/api/backup/shards/" + Shards.DEFAULT.of(story);
+      cluster.kill(home);
+      loseTwoDisks(cluster, harmed);
+      List<Node> down = spared.subList(0, 2);
+      cluster.kill(down);
+      eventually(() -> {
+        Launcher.run("cluster", "recover", "--dir", cluster.dir().toString());
+        assertThat(cluster.text(home, story).status()).isEqualTo(404);
+      });
+
+      eventually(
+          () -> assertThat(cluster.get(home, inventory).join().body()).contains("being checked"));
+
+      down.forEach(cluster::start);
+      eventually(() -> assertThat(cluster.get(home, inventory).join().status()).isEqualTo(200));
+    }
+  }
+
+  private static void loseTwoDisks(LocalCluster cluster, List<Node> triple) {
     List<Node> lost = triple.subList(0, 2);
     cluster.kill(lost);
     lost.forEach(cluster::wipe);
     triple.forEach(cluster::start);
     triple.forEach(cluster::awaitReady);
+  }
+
+  private static void loseTwoDisksAndRecover(LocalCluster cluster, List<Node> triple) {
+    loseTwoDisks(cluster, triple);
     // The command skips the shards of a node that is too slow to answer it.
     eventually(() ->
         assertThat(Launcher.run("cluster", "recover", "--dir", cluster.dir().toString()).status())
