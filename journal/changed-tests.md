@@ -342,3 +342,10 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | Change | Verdict |
 | --- | --- |
 | `LongPastTest.oneThatIsAllVisibleCanBeRead` was expected to fail on an estimate that [no longer exists](bug-a-full-story-could-not-be-read.md). It now reads the same story from real nodes with the same heap. `TextSnapshotTest` holds a read to what it really asks for, with the same bounds. The planted bug `plain-fugue` follows the code. | Not yet read by a second person. |
+
+## The wire after a rebuild, and an earlier build's kill
+
+| Change | Verdict |
+| --- | --- |
+| `FeedTest`'s test of long words passes `SignedTextStore.get` a draft that has nothing, since that now [takes one](bug-lost-words-stopped-customers.md). | As strict, says a second reader: half-written words still throw, and whole ones are still equal. |
+| The kill in `FeedTest.aKillUnderEmbargoFromAnEarlierBuildStillWithdraws` has its first time again. In `…LeavesOutWhatCameOutOfAnEarlierEmbargo` it is signed as the first embargo ends, and not 59 minutes later ([why](bug-an-old-kill-withdrew-what-had-gone-out.md)). | As strict, says a second reader. The first is the test as it was written, and the second now also fails if the kill is dated early. |

@@ -3,8 +3,10 @@ package org.quillhouse.trials.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
+import static org.quillhouse.trials.e2e.SignOffFixture.approval;
 import static org.quillhouse.trials.e2e.SignOffFixture.ids;
 import static org.quillhouse.trials.e2e.SignOffFixture.release;
+import static org.quillhouse.trials.e2e.SignOffFixture.request;
 
 import java.nio.file.Path;
 import java.time.Instant;
@@ -17,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -132,6 +135,70 @@ final class AfterRecoverTest {
 
       down.forEach(cluster::start);
       eventually(() -> assertThat(cluster.get(home, inventory).join().status()).isEqualTo(200));
+    }
+  }
+
+  @Test
+  @KnownBug("what the customer got after the disk came back")
+  void aKillThatComesBackWithAGivenUpDiskReachesCustomers(@TempDir Path dir) {
+    try (var cluster = LocalCluster.brief(3).start();
+        var desk = new SignOffFixture(cluster, dir)) {
+      Node first = cluster.nodes().getFirst();
+      Story libel = desk.write("libel", "Libel", Map.of());
+      String release = desk.sign(first, "libel", release(libel));
+      cluster.kill(cluster.nodes().getLast());
+      String kill = desk.sign(first, "libel", request("kill").put("follows", release));
+      cluster.kill(first);
+      cluster.copyData(first, dir.resolve("disk"));
+      loseTwoDisksAndRecover(cluster, cluster.nodes());
+      Story result = desk.write("result", "Result", Map.of());
+      for (int i = 0; i < MORE_THAN_A_VOLUME; i++) {
+        desk.sign(first, "result", release(result).put("reason", "take " + i));
+      }
+      desk.poll(first);
+
+      cluster.kill(first);
+      cluster.restoreData(first, dir.resolve("disk"));
+      cluster.start(first);
+
+      eventually(() -> assertThat(ids(desk.signOffs(first, "libel"))).contains(kill));
+      assertThat(ids(desk.poll(first)))
+          .as("what the customer got after the disk came back")
+          .contains(kill);
+    }
+  }
+
+  @Test
+  @KnownBug("whether the update that went out is withdrawn")
+  void anItemThatWentOutIsNotWithdrawnOnceItsVotesAreLost(@TempDir Path dir) {
+    try (var cluster = LocalCluster.brief(3).start();
+        var desk = new SignOffFixture(cluster, dir)) {
+      Node first = cluster.nodes().getFirst();
+      Node last = cluster.nodes().getLast();
+      String embargo = Instant.now().plusSeconds(3_600).toString();
+      Story rates = desk.write("rates", "Up", Map.of("embargo", embargo));
+      // With a home down, whatever is saved is on the disk that survives.
+      cluster.kill(first);
+      String release = desk.sign(last, "rates", release(rates));
+      rates.setField("embargo", "");
+      SignOffFixture.awaitSaved(rates);
+      String update =
+          desk.sign(last, "rates", approval("update", rates, 0, 2).put("follows", release));
+      cluster.start(first);
+      cluster.awaitReady();
+      cluster.kill(last);
+      eventually(() -> assertThat(ids(desk.poll(first))).contains(update));
+      loseTwoDisksAndRecover(cluster, cluster.nodes());
+
+      desk.sign(first, "rates", request("kill").put("follows", release));
+
+      assertThat(desk.signOffs(first, "rates"))
+          .filteredOn(it -> it.get("id").asString().equals(update))
+          .singleElement()
+          .satisfies(it ->
+              assertThat(it.get("withdrawn").asBoolean())
+                  .as("whether the update that went out is withdrawn")
+                  .isFalse());
     }
   }
 
