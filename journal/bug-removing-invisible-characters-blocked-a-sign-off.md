@@ -1,6 +1,6 @@
 # Removing invisible characters from a headline could block the sign-off
 
-**How it showed.** "invisible characters are shown…" failed once in a run of the suite, at a load of 70: the dialog
+**How it showed.** A developer who was looking for flaky tests found it. "invisible characters are shown…" failed once in a run of the suite, at a load of 70: the dialog
 stayed open after Send. Forty more runs passed. The failure did not record what the dialog said, which it now does.
 
 **Cause.** "Remove them" edits the headline and opens the dialog again. Listeners hear of that edit a microtask later,
