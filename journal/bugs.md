@@ -174,6 +174,7 @@ The README's known issues say which are still open.
 - [A merged sentence had no mark if one of the two edits lay just outside it](bug-merged-sentences-without-a-mark.md)
 - [A sentence that was moved to the headline lost a colleague's correction](bug-move-to-the-headline-had-no-mark.md)
 - [The dialog said "Nothing was sent" of a sign-off that went out](bug-nothing-was-sent-after-a-second-try.md)
+- [A move that left the headline empty lost a colleague's correction](bug-move-that-emptied-a-text-had-no-mark.md)
 - [A cut copied the words that it kept, so a paste doubled them](bug-cut-copied-the-words-that-it-kept.md)
 - [Select all takes words that arrived just before it](bug-select-all-takes-fresh-words.md) (open)
 - [On Android, Enter gave two line breaks after a stall](bug-android-enter-gave-two-lines.md)

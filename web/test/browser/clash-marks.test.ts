@@ -292,6 +292,32 @@ test("so is a delete inside a sentence that a colleague moved to the headline", 
   await ana.marks([]);
 });
 
+test("and one inside a headline that a colleague moved to the body, which left it empty", async () => {
+  const headline = "Smith is not a suspect";
+  const ana = await arrive("ana");
+  await ana.paste(headline, ana.headline);
+  await ana.says("Saved");
+  const ben = await arrive("ben", 1);
+  await ben.shows(headline, ben.headline);
+  ana.proxy.cut();
+  await ana.headline.focus();
+  await ana.press("End");
+  await ana.press("ArrowLeft", "a suspect".length);
+  await ana.press("Backspace", "not ".length);
+  await ana.shows("Smith is a suspect", ana.headline);
+  await ben.headline.focus();
+  await ben.press("ControlOrMeta+a");
+  await ben.press("Delete");
+  await ben.shows("", ben.headline);
+  await ben.paste(headline, ben.editor);
+  await ben.says("Saved");
+
+  ana.proxy.mend();
+
+  for (const tab of [ana, ben, await arrive("dev", 2)]) await tab.marks([headline]);
+  expect(await warnings(ben)).toHaveLength(1);
+});
+
 test("a passage that both moved is marked twice, and one click removes a copy", async () => {
   const [ana, ben] = await apart(
     (ana) => moveLeadAfter(ana, "died."),

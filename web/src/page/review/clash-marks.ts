@@ -104,6 +104,9 @@ export class ClashMarks {
       from: sentences[0]?.previous?.to ?? 0,
       to: sentences.at(-1)?.next?.from ?? this.#text.length,
     };
+    // A text with no sentence left may have had all of them moved to another.
+    if (sentences.length === 0)
+      this.#movedText.follow(this.#text.stretches(searched.from, searched.to), searched);
     const settled = Math.max(range.to, sentences.findLast(({ from }) => from <= range.to)?.to ?? 0);
     const found = this.#examine(sentences).map(({ sentence, effects, moves, own, clashes }) => {
       const finding = {
