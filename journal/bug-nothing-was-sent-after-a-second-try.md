@@ -16,3 +16,4 @@ treats that as it treats a refusal after an unanswered try.
 
 **Cost.** A browser cannot tell a server that is down from one that hung up after the request. So an ordinary refusal
 just after a failover also says "may still go out", and the editor must close the dialog to change the reason.
+That is [no longer so of a 422](bug-a-kill-in-doubt-was-refused-for-ever.md).

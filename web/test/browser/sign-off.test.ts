@@ -3,7 +3,7 @@ import { expect, test } from "vitest";
 import { Machine } from "../laptop/support/machine";
 import { expectNothingFromAxe } from "./support/accessibility";
 import { onTheWire } from "./support/feed-client";
-import { arrive, cluster, expectRefusal, story, tokenOf } from "./support/fixtures";
+import { arrive, cluster, expectRefusal, forgive, story, tokenOf } from "./support/fixtures";
 import type { Tab } from "./support/tab";
 
 const dialogOf = (tab: Tab) => tab.page.getByRole("dialog");
@@ -384,6 +384,34 @@ test("a second server's refusal does not mean that nothing was sent to the first
   await expect.poll(onTheWire).toMatchObject([{ text: "Acme will buy Zenith." }]);
   expect(said).toContain("may still go out");
   expectRefusal(401);
+});
+
+test("a kill that was left in doubt until it was too old can be sent afresh", async () => {
+  const ana = await editorWith("Nine dead", { serviceWorkers: "block" });
+  await release(ana);
+  let lost: string | null | undefined;
+  let isLater = false;
+  await ana.page.route("**/sign-offs", (route) => {
+    const request = route.request();
+    if (request.method() !== "POST") return route.continue();
+    lost ??= request.postData();
+    if (!isLater) return route.abort();
+    // This is what a node says of that body five minutes later.
+    if (request.postData() !== lost) return route.continue();
+    return route.fulfill({ status: 422, json: { detail: "signedAt is too far from the time." } });
+  });
+  await ana.button("Kill").click();
+  await ana.page.getByLabel("Reason").fill("A hoax");
+  await ana.button("Send the kill").click();
+  await ana.page.getByText("sending again is safe").waitFor();
+  isLater = true;
+
+  await ana.button("Send the kill").click();
+
+  expect(await dialogOf(ana).getByText("is too far").textContent()).toContain("Nothing was sent");
+  await send(ana);
+  await showsState(ana, "Killed");
+  forgive(/status of 422/);
 });
 
 /** Ana signs off, and gets no answer. Her request reaches a node only if `arrives`. */

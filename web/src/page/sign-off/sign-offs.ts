@@ -65,6 +65,9 @@ export class Refusal extends Error {}
 /** One node refused the request, but it had also gone to another, which may not have. */
 export class RefusalInDoubt extends Refusal {}
 
+/** No attempt with this request has taken effect, on any node, and none ever will. */
+export class FinalRefusal extends Refusal {}
+
 /** One story's sign-offs. Nothing here works offline (R9). */
 export class SignOffs {
   readonly #path: string;
@@ -110,7 +113,9 @@ export class SignOffs {
     if (answer.ok) return answer;
     const { detail } = await answer.json();
     if (answer.status >= 500) throw new Error(detail);
-    throw request.method === "POST" && tries > 1 ? new RefusalInDoubt(detail) : new Refusal(detail);
+    if (request.method !== "POST") throw new Refusal(detail);
+    if (answer.status === 422) throw new FinalRefusal(detail);
+    throw tries > 1 ? new RefusalInDoubt(detail) : new Refusal(detail);
   }
 }
 
