@@ -304,7 +304,7 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `review-cost.test.ts` hides 420,000 letters where its expected failure hid 20,000, and still allows half to be read ([why](bug-story-that-browsers-do-not-open.md)). | Looser, says a second reader: one step could read 210,000 pieces, where the limit was 10,000. The old test is back, with its old numbers, and is still expected to fail. The new one went when its fix was undone. |
 | `SignOffLimitTest.theRoomThatIsKeptForColleagues…` demands that the second editor is refused in the end, where it demanded that of a third ([why](bug-one-editor-filled-a-storys-sign-offs.md)). | The old demand was the bug, says its author. `anyNumberOfEditorsLeaveItSmallEnoughToLoad` now checks the bound. A second reader agrees: somebody is still refused, and both bounds on the size stand. |
 | `OvertakenSignOffTest` sends its attempts through `SignOffAttempts`, as a node does, and stalls at each of four writes. Two cases of `FeedTest` call `checkRoom`, which `publish` used to call ([why](bug-a-refused-retry-went-out.md)). | `OvertakenSignOffTest` is stricter, says a second reader: it also demands each status. The two `FeedTest` cases demand the same, but now call the check themselves, so no test shows that a node calls it. |
-| `OvertakenSignOffTest` passes `admit` the time ([why](bug-a-retried-kill-got-503-for-good.md)). | No assertion changed. No second reader yet. |
+| `OvertakenSignOffTest` passes `admit` the time ([why](bug-a-retried-kill-got-503-for-good.md)). | No assertion changed. As strict, says a second reader: the time equals `signedAt`, so that check passes, and each 422 still comes from the full hour. |
 | `LateKillTest` has two more cases, and `RevocationTest.aNodeThatIsAlone…` also demands an answer for an admin who is not revoked. | Stricter, says a second reader. Nothing was taken out, and the new demand cannot be mistaken for the expected failure. |
 
 ## Deletes of doubles
@@ -334,7 +334,7 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 
 | Change | Verdict |
 | --- | --- |
-| `clash-marks-model.test.ts`, "…only if one at least borders on it", now allows a mark if the writer of a sentence's first or last character and a colleague both deleted a character near it. It forbade [the mark on a line that both retyped](bug-merged-sentences-without-a-mark.md). What must be marked is unchanged, and `clash-marks-wording.test.ts` adds a bound on needless marks. | Not yet read by a second person. |
+| `clash-marks-model.test.ts`, "…only if one at least borders on it", now allows a mark if the writer of a sentence's first or last character and a colleague both deleted a character near it. It forbade [the mark on a line that both retyped](bug-merged-sentences-without-a-mark.md). What must be marked is unchanged, and `clash-marks-wording.test.ts` adds a bound on needless marks. | Second reader: the old test was wrong, since it forbade a mark that promise 27 demands. But the exception was too wide: it excused a sentence though words of the draft, or its writer's own, stood between it and the cut. It no longer does. |
 | Two tests in `SearchTest` and one in `WholeSearchTest` demand 503, and not a partial list, of [a node with no news from another rack](bug-a-cut-off-node-searched-for-revoked-users.md). `partial` is now demanded with two racks in reach, and the home that missed a story must cover no shard. | Not yet read by a second person. |
 
 ## Reading a full story

@@ -126,8 +126,11 @@ function sentencesIn(characters: Character[]) {
     from,
     text: text.slice(from, to),
     inside: characters.slice(visible[from], (visible[to - 1] as number) + 1),
-    near: characters.slice(
-      (visible[(all[index - 1]?.from ?? 0) - 3] ?? -1) + 1,
+    before: characters
+      .slice((visible[(all[index - 1]?.from ?? 0) - 3] ?? -1) + 1, visible[from])
+      .reverse(),
+    after: characters.slice(
+      (visible[to - 1] as number) + 1,
       visible[(all[index + 1]?.to ?? Infinity) + 2],
     ),
     bordering: characters.slice(
@@ -135,6 +138,24 @@ function sentencesIn(characters: Character[]) {
       visible[all[index + 1]?.from ?? Infinity],
     ),
   }));
+}
+
+/**
+ * Whether a sentence's end was typed in the place of words that a colleague cut as well. Nothing but
+ * space that its writer still had may lie between the two.
+ *
+ * @param beyond nearest first
+ */
+function tookAClashsPlace(edge: Character | undefined, beyond: Character[]): boolean {
+  const { typed: key } = edge as Character;
+  // A stamp may leave out a colleague's fresh words, but not the draft or its author's own.
+  const isKnown = (typed: Key) => key.had.has(typed) && (typed.who === key.who || !typed.had.size);
+  for (const { text, typed, deleted } of beyond) {
+    if (deleted.some(({ who }) => who === key.who)) {
+      if (deleted.some((each) => unaware(each, key))) return true;
+    } else if (isKnown(typed) && !deleted[0] && text.trim() !== "") return false;
+  }
+  return false;
 }
 
 const EDITS = ["type", "type", "delete", "hear", "look"];
@@ -145,17 +166,10 @@ test("a sentence is marked if there is a clash inside it, and only if one at lea
       const { late, characters } = play(script, 400);
       const statuses = late.statuses();
 
-      for (const { from, text, inside, bordering, near } of sentencesIn(characters)) {
+      for (const { from, text, inside, bordering, before, after } of sentencesIn(characters)) {
         if (haveClash(inside)) expect(statuses[from], `missed: ${text}`).toBe("unchecked");
-        // Either end may have been typed in the place of words that a colleague cut as well.
-        const isRetyped = near.some(({ deleted }) =>
-          [inside[0], inside.at(-1)].some(
-            (edge) =>
-              edge &&
-              deleted.some(({ who }) => who === edge.typed.who) &&
-              deleted.some((key) => unaware(key, edge.typed)),
-          ),
-        );
+        const isRetyped =
+          tookAClashsPlace(inside[0], before) || tookAClashsPlace(inside.at(-1), after);
         if (!haveClash(bordering) && !isRetyped)
           expect(statuses[from], `false: ${text}`).toBeUndefined();
       }
