@@ -3,6 +3,7 @@ import { ClashScan } from "../../src/page/review/clash-scan";
 import { typing } from "../../src/page/review/edit-effects";
 import { sentencesOf } from "../../src/page/review/sentences";
 import type { AttributedText } from "../../src/text";
+import { knownBug } from "../known-bug";
 import { Reviewer } from "./support/reviewer";
 
 const FIRST = "Mr. Lee said he is gilty of thee theft.";
@@ -443,4 +444,16 @@ describe("one click keeps", () => {
         .sort(),
     ).toEqual(["The court sits in July.", "The court sits in June."]);
   });
+});
+
+knownBug("a change in the middle of a retyped passage is marked there", /marked elsewhere/, () => {
+  const old = "Smith was held.\nHe is not a suspect.\nPolice gave no details.";
+  const [ana, ben] = desk(`It begins.\n${old}\nIt ends.`);
+  ana.rewrite("[not |]");
+  ben.rewrite(`[${old}|Smith was arrested.\nHe is not a suspect yet.\nNo details were given.]`);
+
+  const marked = agreed(ana, ben);
+
+  expect(marked).not.toEqual([]);
+  expect(marked, "marked elsewhere").toContain("He is not a suspect yet.");
 });
