@@ -305,6 +305,7 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `SignOffLimitTest.theRoomThatIsKeptForColleagues…` demands that the second editor is refused in the end, where it demanded that of a third ([why](bug-one-editor-filled-a-storys-sign-offs.md)). | The old demand was the bug, says its author. `anyNumberOfEditorsLeaveItSmallEnoughToLoad` now checks the bound. A second reader agrees: somebody is still refused, and both bounds on the size stand. |
 | `OvertakenSignOffTest` sends its attempts through `SignOffAttempts`, as a node does, and stalls at each of four writes. Two cases of `FeedTest` call `checkRoom`, which `publish` used to call ([why](bug-a-refused-retry-went-out.md)). | `OvertakenSignOffTest` is stricter, says a second reader: it also demands each status. The two `FeedTest` cases demand the same, but now call the check themselves, so no test shows that a node calls it. |
 | `OvertakenSignOffTest` passes `admit` the time ([why](bug-a-retried-kill-got-503-for-good.md)). | No assertion changed. As strict, says a second reader: the time equals `signedAt`, so that check passes, and each 422 still comes from the full hour. |
+| `headline.test.ts`, "a hostile headline…", now sends a `signedAt`. It had none, and a node [now checks that first](bug-a-retried-kill-got-503-for-good.md). | No assertion changed. No second reader yet. |
 | `LateKillTest` has two more cases, and `RevocationTest.aNodeThatIsAlone…` also demands an answer for an admin who is not revoked. | Stricter, says a second reader. Nothing was taken out, and the new demand cannot be mistaken for the expected failure. |
 
 ## Deletes of doubles

@@ -174,7 +174,11 @@ test("a hostile headline of a million characters breaks neither the page, the de
   const refusal = await fetch(`${cluster.node(0).url}/api/stories/${story}/sign-offs`, {
     method: "POST",
     headers: { Authorization: `Bearer ${tokenOf("ana")}`, "Idempotency-Key": story },
-    body: JSON.stringify({ kind: "release", words: { version, from: 0, to: 4, sha256 } }),
+    body: JSON.stringify({
+      kind: "release",
+      signedAt: new Date(),
+      words: { version, from: 0, to: 4, sha256 },
+    }),
   });
   expect(await refusal.json()).toMatchObject({
     status: 422,
