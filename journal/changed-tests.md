@@ -303,7 +303,7 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `send()` in `sign-off.test.ts` waited for the dialog's buttons to go, where it had waited for the dialog. | Slightly looser, says a second reader. It now waits for both. |
 | `review-cost.test.ts` hides 420,000 letters where its expected failure hid 20,000, and still allows half to be read ([why](bug-story-that-browsers-do-not-open.md)). | Looser, says a second reader: one step could read 210,000 pieces, where the limit was 10,000. The old test is back, with its old numbers, and is still expected to fail. The new one went when its fix was undone. |
 | `SignOffLimitTest.theRoomThatIsKeptForColleagues…` demands that the second editor is refused in the end, where it demanded that of a third ([why](bug-one-editor-filled-a-storys-sign-offs.md)). | The old demand was the bug, says its author. `anyNumberOfEditorsLeaveItSmallEnoughToLoad` now checks the bound. A second reader agrees: somebody is still refused, and both bounds on the size stand. |
-| `OvertakenSignOffTest` sends its attempts through `SignOffAttempts`, as a node does, and stalls at each of four writes. Two cases of `FeedTest` call `checkRoom`, which `publish` used to call ([why](bug-a-refused-retry-went-out.md)). | `OvertakenSignOffTest` is stricter, says a second reader: it also demands each status. The two `FeedTest` cases demand the same, but now call the check themselves, so no test shows that a node calls it. |
+| `OvertakenSignOffTest` sends its attempts through `SignOffAttempts`, as a node does, and stalls at each of four writes. Two cases of `FeedTest` call `checkRoom`, which `publish` used to call ([why](bug-a-refused-retry-went-out.md)). | `OvertakenSignOffTest` is stricter, says a second reader: it also demands each status. The two `FeedTest` cases demand the same, but now call the check themselves, so no test showed that a node calls it. `FullEmbargoHourTest` now does, and fails without that call. |
 | `OvertakenSignOffTest` passes `admit` the time ([why](bug-a-retried-kill-got-503-for-good.md)). | No assertion changed. As strict, says a second reader: the time equals `signedAt`, so that check passes, and each 422 still comes from the full hour. |
 | `headline.test.ts`, "a hostile headline…", now sends a `signedAt`. It had none, and a node [now checks that first](bug-a-retried-kill-got-503-for-good.md). | No assertion changed. No second reader yet. |
 | `LateKillTest` has two more cases, and `RevocationTest.aNodeThatIsAlone…` also demands an answer for an admin who is not revoked. | Stricter, says a second reader. Nothing was taken out, and the new demand cannot be mistaken for the expected failure. |
@@ -327,9 +327,9 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 
 | Change | Verdict |
 | --- | --- |
-| `FalseRevertsTest.aClockIsSlewed…` slews only the time of day, since the machine's clock is [no longer one that chrony slews](bug-machines-took-themselves-for-reverted.md). The old code passes it in this form, so `MachineClockTest` is the test of the fix. | Looser, says a second reader, though it is what a node now sees. With `MachineClockTest` it covers all but one line: no test fails if `CoreLoop` goes back to `System.nanoTime`. |
+| `FalseRevertsTest.aClockIsSlewed…` slews only the time of day, since the machine's clock is [no longer one that chrony slews](bug-machines-took-themselves-for-reverted.md). The old code passes it in this form, so `MachineClockTest` is the test of the fix. | Looser, says a second reader, though it is what a node now sees. With `MachineClockTest` it covered all but one line. `MachineClockTest.itIsTheOneThatTheCoreReads` now fails if `CoreLoop` goes back to `System.nanoTime`. |
 | `UpgradeTest`, its two patches and `RocksDiskTest.aLaterFormatIsLeftAlone` name data folder formats that are one higher ([why](bug-an-older-build-opened-a-newer-folder.md)). | As strict, says a second reader: each still demands the exact message, with a format just above the newest. The golden file of format 2 became that of 3 unchanged. |
-| The check of the promises took a 404 and a 200 with no text for the same answer, in reads of a script's story. Only the 404 now passes before the first PUT ([why](bug-a-first-put-showed-as-an-empty-story.md)). It demands all that it did. | Not yet read by a second person. |
+| The check of the promises took a 404 and a 200 with no text for the same answer, in reads of a script's story. Only the 404 now passes before the first PUT ([why](bug-a-first-put-showed-as-an-empty-story.md)). It demands all that it did. | Stricter, says a second reader. A 404 after a saved PUT is still caught, by the next check. The three tests of the index only say that their stories exist. |
 
 ## Marks
 
