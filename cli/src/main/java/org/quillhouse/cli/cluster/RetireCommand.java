@@ -41,7 +41,8 @@ final class RetireCommand implements Callable<Integer> {
       Member member = find(snapshot.roster(), folder.clusterFile());
       Roster retiring = handOver(member, snapshot);
       while (!nodes.propose(retiring, snapshot)) {
-        progress.sayAndPause("The cluster has changed meanwhile. Looking again");
+        progress.sayAndPause(
+            "The cluster has changed meanwhile, or a node's log says that it cannot write. Looking again");
         snapshot = nodes.snapshot();
         retiring = handOver(member, snapshot);
       }

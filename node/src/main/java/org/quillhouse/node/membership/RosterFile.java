@@ -12,8 +12,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// This node's copy of the roster, in memory and in `roster.json`. Every node has one, so a file
-/// that cannot be read or written, or fails its checksum, is worth a warning and no more. Any
-/// thread may read it; merging and reserving wait for the disk, so the node's own thread must not.
+/// that cannot be read or written, or fails its checksum, is worth a warning and no more. A
+/// reservation is this node's alone, so none is granted unless it is saved. Any thread may read it;
+/// merging and reserving wait for the disk, so the node's own thread must not.
 final class RosterFile {
   private static final Logger LOG = LoggerFactory.getLogger(RosterFile.class);
 
@@ -41,15 +42,14 @@ final class RosterFile {
 
   /// Promises to reserve no roster that lacks `decided`, for long enough that its command can hand
   /// it out. Refuses if whoever decided on it did not know all that this node knows or has
-  /// promised.
+  /// promised, or if the promise cannot be saved.
   synchronized boolean reserve(Roster decided, long nowMillis) {
     long sinceMillis = reservedMillis.orElse(nowMillis);
     reservedMillis = OptionalLong.of(sinceMillis);
     boolean isTaken = nowMillis - sinceMillis < RESERVATION_MILLIS && !decided.includes(reserved);
-    if (isTaken || !decided.includes(roster)) {
+    if (isTaken || !decided.includes(roster) || !write(reservationFile, decided)) {
       return false;
     }
-    write(reservationFile, decided);
     reserved = decided;
     reservedMillis = OptionalLong.of(nowMillis);
     return true;
@@ -75,11 +75,14 @@ final class RosterFile {
     return new Roster(List.of());
   }
 
-  private static void write(Path file, Roster roster) {
+  /// Returns whether it is saved.
+  private static boolean write(Path file, Roster roster) {
     try {
       ChecksummedJson.write(file, roster);
+      return true;
     } catch (IOException e) {
       LOG.warn("Cannot write {}: {}", file, e.toString());
+      return false;
     }
   }
 }

@@ -71,6 +71,21 @@ class RetirementsAcrossACutTest {
   }
 
   @Test
+  void aReservationThatCannotBeSavedIsNotGranted(@TempDir Path dir) throws IOException {
+    ClusterFolder folder = found(dir);
+    RosterFile common = rosterOf(folder, N2);
+    Path obstacle = configOf(folder, N2).data().resolve("reserved-roster.json");
+    Files.createDirectory(obstacle);
+
+    assertThat(common.reserve(common.get().with(N1, Standing.RETIRING), 0)).isFalse();
+
+    Files.delete(obstacle);
+    assertThat(common.reserve(common.get().with(N4, Standing.RETIRING), 1))
+        .as("another, once the disk works")
+        .isTrue();
+  }
+
+  @Test
   @KnownBug(RACKS)
   void aCommandThatWasPausedHandsOutNothingAfterAnother(@TempDir Path dir) throws IOException {
     RosterFile common = rosterOf(found(dir), N2);
@@ -98,13 +113,16 @@ class RetirementsAcrossACutTest {
   }
 
   private static RosterFile rosterOf(ClusterFolder folder, Member member) throws IOException {
-    NodeConfig config =
-        folder.clusterFile().nodes().stream()
-            .filter(node -> node.name().equals(member.name()))
-            .map(node -> NodeConfig.read(Path.of(node.config())))
-            .findAny()
-            .orElseThrow();
+    NodeConfig config = configOf(folder, member);
     Files.createDirectories(config.data());
     return new RosterFile(config);
+  }
+
+  private static NodeConfig configOf(ClusterFolder folder, Member member) {
+    return folder.clusterFile().nodes().stream()
+        .filter(node -> node.name().equals(member.name()))
+        .map(node -> NodeConfig.read(Path.of(node.config())))
+        .findAny()
+        .orElseThrow();
   }
 }
