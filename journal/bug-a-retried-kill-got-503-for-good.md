@@ -12,8 +12,8 @@ confirm that it has passed also writes that it gives up, in case its first write
 
 **Test.** `InterruptedSignOffTest`.
 
-**Cost.** A sign-off that got no answer can go out with an old `signedAt`, whenever it is sent again. It could already go
-out that late by itself. The age is now checked first, so a request with two faults may be told of another one.
+**Cost.** A sign-off that got no answer can go out with an old `signedAt`, whenever it is sent again. One that had been filed could
+already go out that late by itself. The first form of this fix [let stale words out](bug-an-overdue-retry-sent-stale-words.md). The age is now checked first, so a request with two faults may be told of another one.
 
 **Still open.** A retry may fail another check after such an attempt, because the story has been archived, is full, or has
 newer words. Or the first node may die between writing that it has passed and that it gives up, and the former be saved

@@ -24,7 +24,8 @@ import org.quillhouse.text.edit.Edit;
 /// have given up, and until then the answer is 503.
 ///
 /// An attempt that has passed may fail to publish, and cannot always say so. Its retries are
-/// therefore never refused for their age, or an outage would leave them at 503 for good.
+/// therefore not refused here for their age, or an outage would leave them at 503 for good. Words
+/// that have been overtaken meanwhile still are, by [SignOffRequest#check].
 ///
 /// It costs a sign-off one write and two reads. For any thread.
 final class SignOffAttempts {

@@ -108,6 +108,9 @@ public record SignOffRequest(
     }
     SignOffRecord earlier =
         kind == SignOffKind.RELEASE && follows == null ? null : followed(kind, signOffs);
+    if (kind.hasWords() && isOvertakenIn(signOffs, signedAt)) {
+      checkTime(now);
+    }
     var signOff =
         new SignOffRecord(
             SignOffRecord.FORMAT,
@@ -135,6 +138,14 @@ public record SignOffRequest(
       throw new HttpProblem(422, "The fields and the reason are too long, or are not Unicode.");
     }
     return signOff;
+  }
+
+  /// Whether an editor has decided on the story since. A late retry may then have stale words.
+  private boolean isOvertakenIn(SignOffs signOffs, Instant signedAt) {
+    return signOffs
+        .findFirst(it ->
+            it.signedAt().isAfter(signedAt) || (follows != null && follows.equals(it.follows())))
+        .isPresent();
   }
 
   /// Customers keep the highest revision. After sign-offs have crossed, the one that decides the

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
@@ -50,8 +51,7 @@ class InterruptedSignOffTest {
   }
 
   private final Store store = new Store();
-  private final SignOffRequest request =
-      new SignOffRequest(SignOffKind.RELEASE, NOON, null, new SignedText("AA", 0, 1, "00"), "");
+  private SignOffRequest request = request(SignOffKind.RELEASE, NOON, null);
   private boolean isArchived;
 
   @Test
@@ -62,6 +62,36 @@ class InterruptedSignOffTest {
   @Test
   void aRetryTenMinutesLaterGoesOut() throws Exception {
     assertThat(admitAt(NOON)).isEqualTo(200);
+
+    assertThat(admitAt(LATER)).isEqualTo(200);
+  }
+
+  @Test
+  void anOverdueReleaseStaysOffTheWireOnceTheStoryHasBeenSignedOffAgain() throws Exception {
+    assertThat(admitAt(NOON)).isEqualTo(200);
+    publish(request(SignOffKind.RELEASE, NOON.plusSeconds(60), null));
+
+    assertThat(admitAt(LATER)).isNotEqualTo(200);
+  }
+
+  @Test
+  void anOverdueCorrectionStaysOffTheWireOnceItsItemIsKilled() throws Exception {
+    String release = publish(request(SignOffKind.RELEASE, NOON.minusSeconds(60), null));
+    request = request(SignOffKind.CORRECTION, NOON, release);
+    assertThat(admitAt(NOON)).isEqualTo(200);
+    assertThat(admitAt(LATER)).as("while nothing has crossed it").isEqualTo(200);
+    // By a clock that is behind.
+    publish(request(SignOffKind.KILL, NOON.minusSeconds(1), release));
+
+    assertThat(admitAt(LATER)).isNotEqualTo(200);
+  }
+
+  @Test
+  void anOverdueKillGoesOutWhateverHasCrossedIt() throws Exception {
+    String release = publish(request(SignOffKind.RELEASE, NOON.minusSeconds(60), null));
+    request = request(SignOffKind.KILL, NOON, release);
+    assertThat(admitAt(NOON)).isEqualTo(200);
+    publish(request(SignOffKind.CORRECTION, NOON.plusSeconds(60), release));
 
     assertThat(admitAt(LATER)).isEqualTo(200);
   }
@@ -90,18 +120,32 @@ class InterruptedSignOffTest {
   /// 200 if the attempt may publish.
   private int admitAt(Instant now) throws InterruptedException, CoreBusyException {
     try {
-      new SignOffAttempts(store, "rates", "eve", request).admit(now, () -> check(now));
+      new SignOffAttempts(store, "rates", "eve", request).admit(now, () -> check(request, now));
       return 200;
     } catch (HttpProblem problem) {
       return problem.status();
     }
   }
 
-  private SignOffRecord check(Instant now) {
+  private static SignOffRequest request(
+      SignOffKind kind, Instant signedAt, @Nullable String follows) {
+    SignedText words = kind.hasWords() ? new SignedText("AA", 0, 1, "00") : null;
+    return new SignOffRequest(kind, signedAt, follows, words, "");
+  }
+
+  /// Returns its id.
+  private String publish(SignOffRequest other) {
+    SignOffRecord signOff = check(other, NOON);
+    store.enter(SignOffs.storedAs("rates"), signOff.encode());
+    return signOff.id();
+  }
+
+  private SignOffRecord check(SignOffRequest asked, Instant now) {
     if (isArchived) {
       throw new HttpProblem(403, "This story is archived.");
     }
-    var proof = new VersionedText.Range(new TreeMap<>(), "x", null);
-    return request.check("rates", "eve", new SignOffs(List.of()), proof, now);
+    var proof = asked.words() == null ? null : new VersionedText.Range(new TreeMap<>(), "x", null);
+    var signOffs = new SignOffs(store.read(SignOffs.storedAs("rates")));
+    return asked.check("rates", "eve", signOffs, proof, now);
   }
 }
