@@ -174,6 +174,7 @@ The README's known issues say which are still open.
 - [The page loaded itself again every second, for ever](bug-page-loaded-itself-for-ever.md)
 - [A Java laptop that went on with its own run hid a clash](bug-java-run-hid-a-clash.md)
 - [A merged sentence had no mark if one of the two edits lay just outside it](bug-merged-sentences-without-a-mark.md)
+- [A PUT among many typists hid a clash](bug-a-put-in-a-crowd-hid-a-clash.md) (partly open)
 - [A sentence that was moved to the headline lost a colleague's correction](bug-move-to-the-headline-had-no-mark.md)
 - [The dialog said "Nothing was sent" of a sign-off that went out](bug-nothing-was-sent-after-a-second-try.md)
 - [A move that left the headline empty lost a colleague's correction](bug-move-that-emptied-a-text-had-no-mark.md)

@@ -300,8 +300,8 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | --- | --- |
 | One case each in `headline.test.ts` and `history.test.ts` replaces the headline with Ctrl+A and keys, where it used `fill` ([why](bug-a-scripts-fill-was-refused.md)). | Looser, says a second reader. The assertions are the same, but no test now meets that open bug. `fill` should return once it is fixed. |
 | That bug is fixed, and both cases use `fill` again. | Exactly as they were before that change. |
-| `send()` in `sign-off.test.ts` waited for the dialog's buttons to go, where it had waited for the dialog. | Slightly looser, says a second reader. It now waits for both. |
-| `review-cost.test.ts` hides 420,000 letters where its expected failure hid 20,000, and still allows half to be read ([why](bug-story-that-browsers-do-not-open.md)). | Looser, says a second reader: one step could read 210,000 pieces, where the limit was 10,000. The old test is back, with its old numbers, and is still expected to fail. The new one went when its fix was undone. |
+| `send()` in `sign-off.test.ts` waited for the dialog's buttons to go, where it had waited for the dialog. | Slightly looser, says a second reader. It now waits for both, which a third reader finds as strict as at first. |
+| `review-cost.test.ts` hides 420,000 letters where its expected failure hid 20,000, and still allows half to be read ([why](bug-story-that-browsers-do-not-open.md)). | Looser, says a second reader: one step could read 210,000 pieces, where the limit was 10,000. The old test is back, with its old numbers, and is still expected to fail. The new one went when its fix was undone. A third reader finds the old test as strict as it was, and the fix wholly undone. |
 | `SignOffLimitTest.theRoomThatIsKeptForColleagues…` demands that the second editor is refused in the end, where it demanded that of a third ([why](bug-one-editor-filled-a-storys-sign-offs.md)). | The old demand was the bug, says its author. `anyNumberOfEditorsLeaveItSmallEnoughToLoad` now checks the bound. A second reader agrees: somebody is still refused, and both bounds on the size stand. |
 | `OvertakenSignOffTest` sends its attempts through `SignOffAttempts`, as a node does, and stalls at each of four writes. Two cases of `FeedTest` call `checkRoom`, which `publish` used to call ([why](bug-a-refused-retry-went-out.md)). | `OvertakenSignOffTest` is stricter, says a second reader: it also demands each status. The two `FeedTest` cases demand the same, but now call the check themselves, so no test showed that a node calls it. `FullEmbargoHourTest` now does, and fails without that call. |
 | `OvertakenSignOffTest` passes `admit` the time ([why](bug-a-retried-kill-got-503-for-good.md)). | No assertion changed. As strict, says a second reader: the time equals `signedAt`, so that check passes, and each 422 still comes from the full hour. |

@@ -112,7 +112,7 @@ final class PlanBuilder {
     if (!edits.isEmpty() && required.isEmpty()) {
       return null;
     }
-    CausalStamp stamp = story.history().causalIndex.newStampNaming(author, epochSeconds, required);
+    CausalStamp stamp = story.history().causalIndex.newWholeStamp(author, epochSeconds, required);
     return edits.isEmpty() ? stamp.covering(steps) : stamp;
   }
 }

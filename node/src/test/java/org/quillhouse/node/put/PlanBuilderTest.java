@@ -103,6 +103,41 @@ class PlanBuilderTest {
         .isEqualTo(List.of(new Id(ben, 3)));
   }
 
+  /// From a stamp that has room left, the review concludes that the script never had other words.
+  @Test
+  void aPutAmongManyTypistsNamesThemAllOrFillsItsStamp() {
+    for (int typists : new int[] {6, 15, 16, 17, 40}) {
+      var story = new Replica();
+      for (int nonce = 1; nonce <= typists; nonce++) {
+        story.apply(new Replica().insert(new Author("ben", nonce), 0, "not ", 0));
+      }
+
+      assertThat(namedByAPut(story)).hasSize(Math.min(typists, CausalStamp.MAX_SAW));
+    }
+  }
+
+  @Test
+  void aPutNamesAKeyThatWasTypedAfterAColleagueHadNamedItsBurst() {
+    var story = new Replica();
+    var ben = new Author("ben", 1);
+    var bens = new Replica();
+    story.apply(bens.insert(ben, 0, "1", 0));
+    story.insert(new Author("ana", 1), 0, "Dead: ", 0);
+    for (int nonce = 1; nonce <= 5; nonce++) {
+      story.apply(new Replica().insert(new Author("dan", nonce), 0, ".", 0));
+    }
+    story.apply(bens.insert(ben, 1, "2", 0));
+
+    assertThat(namedByAPut(story)).contains(new Id(ben, 1));
+  }
+
+  private static List<Id> namedByAPut(Replica story) {
+    List<Edit> plan =
+        new PlanBuilder(story, Section.BODY, ROBOT, new PutMemory("", _ -> {}))
+            .build(List.of(new Splice(0, 0, "!")), 0);
+    return Objects.requireNonNull(plan.getFirst().stamp()).saw();
+  }
+
   private static Replica typed(Random random) {
     var story = new Replica();
     for (int edits = 1 + random.nextInt(30); edits > 0; edits--) {

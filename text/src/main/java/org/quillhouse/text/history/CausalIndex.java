@@ -180,6 +180,26 @@ public final class CausalIndex {
     return new CausalStamp(epochSeconds, saw);
   }
 
+  /// The same, for an edit that does not look for the words near it. The review takes whatever a
+  /// stamp with room left does not build on for unseen, so this one builds on all, or is full.
+  public CausalStamp newWholeStamp(Author author, long epochSeconds, List<Author> first) {
+    var saw = new LinkedHashSet<>(newStampNaming(author, epochSeconds, first).saw());
+    var unnamed = new ArrayList<Author>();
+    int end = Math.min(logs.size(), latestSeconds.length);
+    for (int i = Math.max(0, logs.size() - AUTHORS_SEARCHED); i < end; i++) {
+      AuthorLog other = logs.get(i);
+      if (latest[i * STRIDE + NAMED] < other.count() && other.lastBurst() != NONE) {
+        unnamed.add(other.author);
+      }
+    }
+    for (Author other : leadingTo(unnamed)) {
+      if (saw.size() < CausalStamp.MAX_SAW && !other.equals(author)) {
+        saw.add(new Id(other, logs.of(other).count() - 1));
+      }
+    }
+    return new CausalStamp(epochSeconds, List.copyOf(saw));
+  }
+
   /// Authors whose latest steps build on all the steps of `authors`: the frontier, and those whose
   /// last step no stamp has named. Of a frontier that no stamp could hold it gives only too many.
   Set<Author> leadingTo(List<Author> authors) {
