@@ -124,6 +124,7 @@ The README's known issues say which are still open.
 - [A revoked user's edits are saved through a node that has not heard](bug-revoked-users-edits-saved.md)
 - [A node that was cut off searched for revoked users](bug-a-cut-off-node-searched-for-revoked-users.md)
 - [A machine that woke from a suspension trusted old proofs](bug-a-woken-machine-trusted-old-proofs.md) (open if its time of day stood still too)
+- [A clock that was set back shut admins out of a node](bug-a-clock-set-back-shut-admins-out.md)
 - [A node that was only slow refused honest edits](bug-a-slow-node-refused-honest-edits.md)
 - [A backup exited with 0 and lacked every archiving](bug-backup-lacked-every-archiving.md)
 - [A backup could leave a gap in the feed](bug-backup-left-a-gap-in-the-feed.md)

@@ -111,14 +111,8 @@ public final class GossipMap {
   /// Returns the nodes that have `order` on disk, once they are `enough` or time is up.
   public Set<String> put(Map<String, Entry> order, Predicate<Set<String>> enough, Duration timeout)
       throws InterruptedException {
-    // Nodes gossip only on a change, so a repeated order needs a fresh entry to be acknowledged.
-    var news = new HashMap<>(order);
-    Instant now = Instant.now();
-    news.put(REQUEST + self, new Entry(now.getEpochSecond(), "%09d".formatted(now.getNano())));
-    var wait = new Wait(news);
-    waits.add(wait);
+    Wait wait = announce(order);
     try {
-      take(news);
       long endNanos = System.nanoTime() + timeout.toNanos();
       while (!enough.test(wait.holders) && System.nanoTime() - endNanos < 0) {
         Thread.sleep(20);
@@ -127,6 +121,23 @@ public final class GossipMap {
     } finally {
       waits.remove(wait);
     }
+  }
+
+  /// Nodes gossip only on a change, so each request needs an entry that is later than the last,
+  /// even if the clock has been set back or two requests come together.
+  private synchronized Wait announce(Map<String, Entry> order) {
+    Instant now = Instant.now();
+    var request = new Entry(now.getEpochSecond(), "%09d".formatted(now.getNano()));
+    Entry last = entries.get(REQUEST + self);
+    if (last != null && EARLIEST_FIRST.compare(request, last) <= 0) {
+      request = new Entry(last.epochSeconds() + 1, request.value());
+    }
+    var news = new HashMap<>(order);
+    news.put(REQUEST + self, request);
+    var wait = new Wait(news);
+    waits.add(wait);
+    take(news);
+    return wait;
   }
 
   public void onGossip(byte[] message) {

@@ -1,0 +1,48 @@
+package org.quillhouse.node.net.peer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class GossipMapTest {
+  @Test
+  void aNodeWhoseClockWasSetBackIsStillAnswered(@TempDir Path dir)
+      throws IOException, InterruptedException {
+    var fromAFastClock = new GossipMap.Entry(Instant.now().getEpochSecond() + 3_600, "999999999");
+    for (String node : Set.of("n1", "n2")) {
+      GossipMap.write(
+          Files.createDirectory(dir.resolve(node)), Map.of("request/n1", fromAFastClock));
+    }
+    BlockingQueue<byte[]> toFirst = new LinkedBlockingQueue<>();
+    var second = new GossipMap("n2", dir.resolve("n2"), () -> {}, toFirst::add);
+    var first = new GossipMap("n1", dir.resolve("n1"), () -> {}, second::onGossip);
+    second.load();
+    first.load();
+    first.onGossip(toFirst.remove());
+
+    for (int request = 0; request < 2; request++) {
+      Set<String> holders =
+          first.put(
+              Map.of(),
+              soFar -> {
+                while (!toFirst.isEmpty()) {
+                  first.onGossip(toFirst.remove());
+                }
+                return soFar.size() == 2;
+              },
+              Duration.ofSeconds(60));
+
+      assertThat(holders).containsExactly("n1", "n2");
+    }
+  }
+}
