@@ -10,6 +10,7 @@ import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.http.NewsOfOrders;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
@@ -21,7 +22,6 @@ import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.cluster.ShardStatus;
-import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.quota.Quota;
 
 /// `GET /api/stories`, and the request by which nodes ask each other for their parts of it.
@@ -29,9 +29,6 @@ final class SearchRoutes {
   private static final String PART_PATH = "/api/desk/part";
   private static final int MAX_SEARCHES = 64;
   private static final String DEFAULT_LIMIT = "50";
-
-  private static final int NEWS_PATIENCE_MILLIS = 2_000;
-  private static final int POLL_MILLIS = 40;
 
   private record Answer(SearchResult result, ApiResponse json) {}
 
@@ -88,7 +85,8 @@ final class SearchRoutes {
     } catch (IllegalArgumentException e) {
       throw HttpProblem.badRequest(String.valueOf(e.getMessage()));
     }
-    awaitNews();
+    // An index answers without any other node.
+    NewsOfOrders.await(core, node);
     // Refused here, or others who ask the same would be given this user's refusal.
     String user = request.user();
     if (searches.heldBy(user) > 0 && !searches.hasRoom(user, 1)) {
@@ -100,19 +98,6 @@ final class SearchRoutes {
     return stories.size() == answer.result().stories().size()
         ? answer.json()
         : ApiResponse.json(new SearchResult(stories, true));
-  }
-
-  /// An index answers without any other node, so this node could have missed a revocation or an
-  /// archiving. It waits for the same news as before it takes an edit (R9).
-  private void awaitNews() throws InterruptedException, CoreBusyException {
-    long sinceMillis = node.freshness().since(Authenticator.MAX_NEWS_AGE_MILLIS);
-    long deadlineMillis = core.nowMillis() + NEWS_PATIENCE_MILLIS;
-    while (!core.ask(() -> node.hasNewsAsOf(sinceMillis))) {
-      if (core.nowMillis() >= deadlineMillis) {
-        throw HttpProblem.notNow("This node has no news from another rack.");
-      }
-      Thread.sleep(POLL_MILLIS);
-    }
   }
 
   private ApiResponse part(ApiRequest request) throws InterruptedException {

@@ -135,6 +135,34 @@ class RevocationTest {
     }
   }
 
+  /// The revocation is on only the disk that was lost, and the one that is down.
+  @Test
+  void aPeerWithAnEmptyDiskDoesNotVouchForARevokedAdmin() {
+    try (LocalCluster cluster = LocalCluster.brief(3).start()) {
+      Node away = cluster.node("n3");
+      Node emptied = cluster.node("n2");
+      String old = cluster.token("mallory", "admin");
+      String anas = cluster.token("ana", "reporter");
+      cluster.kill(away);
+      Launcher.run("revoke", "mallory", "--dir", cluster.dir().toString()).orThrow();
+      cluster.kill(cluster.nodes().subList(0, 2));
+      cluster.wipe(emptied);
+      cluster.start(emptied);
+      cluster.start(away);
+      eventually(() -> assertThat(cluster.isReady(away) && cluster.isReady(emptied)).isTrue());
+
+      var order =
+          cluster
+              .request(away, "/api/revocations")
+              .POST(BodyPublishers.ofString("{\"user\":\"ana\"}"));
+
+      assertThat(cluster.send(order, old).join().status()).isIn(0, 503);
+      assertThat(cluster.send(cluster.request(away, "/api/stories"), anas).join().status())
+          .as("the user whom she tried to revoke")
+          .isNotEqualTo(401);
+    }
+  }
+
   @Test
   @KnownBug("the node's own copy")
   void aNodeThatIsAloneShowsARevokedAdminNothing() {
