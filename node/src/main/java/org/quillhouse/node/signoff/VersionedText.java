@@ -71,11 +71,19 @@ public record VersionedText(String version, SortedMap<String, String> fields) {
   }
 
   private static String textOf(TextPieces words, long maxBytes) {
-    if (words.utf8Length() > maxBytes) {
+    checkSize(words.utf8Length(), maxBytes);
+    String text = words.text();
+    // JSON spells each of these in six bytes.
+    long controls = text.chars().filter(it -> it < ' ' && "\b\f\n\r\t".indexOf(it) < 0).count();
+    checkSize(words.utf8Length() + 5 * controls, maxBytes);
+    return text;
+  }
+
+  private static void checkSize(long bytes, long maxBytes) {
+    if (bytes > maxBytes) {
       throw new HttpProblem(
           422, "One sign-off takes at most " + maxBytes + " bytes of text here. Send it in parts.");
     }
-    return words.text();
   }
 
   static HttpProblem notSaved() {

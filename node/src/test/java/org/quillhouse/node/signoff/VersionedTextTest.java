@@ -57,6 +57,14 @@ class VersionedTextTest {
     assertThatThrownBy(() -> proof(334, 0, "東".repeat(334))).hasMessageContaining("at most 1000");
   }
 
+  @Test
+  void aControlCharacterCountsAsTheSixBytesThatItTakesInNinjs() {
+    story.insert(ANA, 0, "\n\t\r" + "\u0001".repeat(167), 0);
+
+    assertThat(proof(170, 0, story.text(0, 169)).text()).hasSize(169);
+    assertThatThrownBy(() -> proof(170, 0, story.text())).hasMessageContaining("at most 1000");
+  }
+
   private void type(Author author, String keys) {
     keys.chars().forEach(key -> story.insert(author, story.length(), Character.toString(key), 0));
   }
