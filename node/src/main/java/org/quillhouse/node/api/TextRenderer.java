@@ -43,6 +43,7 @@ public final class TextRenderer {
   private final CoreLoop core;
   private final Node node;
   private final TextAnswers answers;
+  private final WaitingReads longReads;
   private final ExecutorService shortStories = thread("text-short");
   private final ExecutorService longStories = thread("text-long");
   private final Map<String, Latest> latest = new ConcurrentHashMap<>();
@@ -52,6 +53,7 @@ public final class TextRenderer {
     this.core = core;
     this.node = node;
     answers = new TextAnswers(node.heapBudget());
+    longReads = new WaitingReads(node.heapBudget());
   }
 
   /// For a reader to make its answer with.
@@ -70,6 +72,8 @@ public final class TextRenderer {
       return Optional.of(
           run(
               bytes.getAsLong(),
+              story,
+              requireNonNull(latest.get(story)).story().keptBytes(),
               loan -> reader.apply(borrowing(requireNonNull(latest.get(story)).story(), loan))));
     } finally {
       latest.computeIfPresent(story, (_, it) -> it.readers() == 1 ? null : it.with(-1));
@@ -81,15 +85,20 @@ public final class TextRenderer {
       throws InterruptedException, CoreBusyException {
     Optional<TextSnapshot> inMemory = core.ask(() -> node.localText(story));
     if (inMemory.isPresent()) {
+      TextSnapshot copy = inMemory.get();
       return Optional.of(
-          run(inMemory.get().bytesToRead(), loan -> reader.apply(borrowing(inMemory.get(), loan))));
+          run(
+              copy.bytesToRead(),
+              story,
+              copy.keptBytes(),
+              loan -> reader.apply(borrowing(copy, loan))));
     }
     ReadResult<List<byte[]>> result = core.await(answer -> node.readLocal(story, answer));
     List<byte[]> batches = contentOf(result).orElse(List.of());
     long bytes = batches.stream().mapToLong(Batch::bytesToBuild).sum();
     return batches.isEmpty()
         ? Optional.empty()
-        : Optional.of(run(bytes, loan -> reader.apply(build(batches, loan))));
+        : Optional.of(run(bytes, new Object(), 0, loan -> reader.apply(build(batches, loan))));
   }
 
   private static TextSnapshot build(List<byte[]> batches, HeapLoan loan) {
@@ -132,8 +141,22 @@ public final class TextRenderer {
     return OptionalLong.of(found.get().bytesToRead());
   }
 
-  private <T> T run(long bytes, Function<HeapLoan, T> work) throws InterruptedException {
-    ExecutorService thread = bytes <= SHORT_BYTES ? shortStories : longStories;
+  /// See [WaitingReads#join] for `source` and `keptBytes`.
+  private <T> T run(long bytes, Object source, long keptBytes, Function<HeapLoan, T> work)
+      throws InterruptedException {
+    if (bytes <= SHORT_BYTES) {
+      return runOn(shortStories, work);
+    }
+    Runnable leave = longReads.join(source, keptBytes);
+    try {
+      return runOn(longStories, work);
+    } finally {
+      leave.run();
+    }
+  }
+
+  private <T> T runOn(ExecutorService thread, Function<HeapLoan, T> work)
+      throws InterruptedException {
     try {
       return thread.submit(() -> withLoan(work)).get();
     } catch (ExecutionException e) {
