@@ -20,8 +20,8 @@ signs it off and backs it up. The suite runs one shape on a small heap. `FULL_ST
 accented pastes, random Chinese and single letters. Also `TextSnapshotTest.aReadAsksForWhatItTakes…`,
 `TextAnswersTest` and `PortLimitsTest.aLongAnswerGivesItsRoomBack…`.
 
-**Cost.** A read goes over its characters once more, and a proof twice. That was not timed. A node sends one long
-text at a time, so a slow reader makes others ask another node for theirs.
+**Cost.** A read goes over its characters once more, and a proof twice. That was not timed. A node sends
+[two long texts](bug-a-slow-reader-kept-others-from-long-texts.md) at a time, so slow readers can make others ask another node.
 
 A read counts its story a second time, since that is not freed if it leaves memory meanwhile. A story that is too large
 for that is read without. If it is evicted just then, and another large one takes its place, the node could run out of

@@ -90,6 +90,7 @@ The README's known issues say which are still open.
 - [A robot's tally had its whole story marked](bug-a-tally-marked-the-whole-story.md)
 - [A story within its limit could not be downloaded](bug-a-full-story-could-not-be-downloaded.md)
 - [A story within its limit could not be read](bug-a-full-story-could-not-be-read.md)
+- [A slow reader kept everybody else from long texts](bug-a-slow-reader-kept-others-from-long-texts.md)
 - [Waiting reads of huge stories ended a node](bug-waiting-reads-of-huge-stories-ended-a-node.md)
 - [The ninjs of millions of control characters ended a node](bug-ninjs-of-control-characters-ended-a-node.md)
 - [A busy robot was refused for good after 3.5 hours](bug-a-busy-robot-was-refused-for-good.md)

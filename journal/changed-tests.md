@@ -329,7 +329,7 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | --- | --- |
 | `FalseRevertsTest.aClockIsSlewed…` slews only the time of day, since the machine's clock is [no longer one that chrony slews](bug-machines-took-themselves-for-reverted.md). The old code passes it in this form, so `MachineClockTest` is the test of the fix. | Looser, says a second reader, though it is what a node now sees. With `MachineClockTest` it covered all but one line. `MachineClockTest.itIsTheOneThatTheCoreReads` now fails if `CoreLoop` goes back to `System.nanoTime`. |
 | `UpgradeTest`, its two patches and `RocksDiskTest.aLaterFormatIsLeftAlone` name data folder formats that are one higher ([why](bug-an-older-build-opened-a-newer-folder.md)). | As strict, says a second reader: each still demands the exact message, with a format just above the newest. The golden file of format 2 became that of 3 unchanged. |
-| The check of the promises took a 404 and a 200 with no text for the same answer, in reads of a script's story. Only the 404 now passes before the first PUT ([why](bug-a-first-put-showed-as-an-empty-story.md)). It demands all that it did. | Stricter, says a second reader. A 404 after a saved PUT is still caught, by the next check. The three tests of the index only say that their stories exist. |
+| The check of the promises took a 404 and a 200 with no text for the same answer, in reads of a script's story. Only the 404 now passes before the first PUT ([why](bug-a-first-put-showed-as-an-empty-story.md)). It demands all that it did. | Stricter, says a second reader. A 404 after a saved PUT is still caught, by the next check. The three tests of the index only say that their stories exist. A run of five rounds passed with 35 such 404s, and the doctor's new case was caught in its record. |
 
 ## Marks
 
@@ -342,7 +342,8 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 
 | Change | Verdict |
 | --- | --- |
-| `LongPastTest.oneThatIsAllVisibleCanBeRead` was expected to fail on an estimate that [no longer exists](bug-a-full-story-could-not-be-read.md). It now reads the same story from real nodes with the same heap. `TextSnapshotTest` holds a read to what it really asks for, with the same bounds. The planted bug `plain-fugue` follows the code. | Not yet read by a second person. |
+| `LongPastTest.oneThatIsAllVisibleCanBeRead` was expected to fail on an estimate that [no longer exists](bug-a-full-story-could-not-be-read.md). It now reads the same story from real nodes with the same heap. `TextSnapshotTest` holds a read to what it really asks for, with the same bounds. The planted bug `plain-fugue` follows the code. | As strict, says a second reader. The first now demands the very text. `bytesToRead` allows four more bytes a span, but no loan depends on it any more, and what is borrowed is held to the same bounds. `plain-fugue` is still caught. |
+| `TextAnswersTest.slowReadersKeep…` is now `aSlowReaderKeeps…`, and names its user, since [a second user is served](bug-a-slow-reader-kept-others-from-long-texts.md). Its assertions are unchanged, and a new test bounds the users. | Not yet read by a second person. |
 
 ## The wire after a rebuild, and an earlier build's kill
 

@@ -66,7 +66,7 @@ public final class StoryRoutes {
       }
     }
     Function<TextSnapshot, ApiResponse> text =
-        snapshot -> renderer.answers().plain(snapshot.body(0, Integer.MAX_VALUE));
+        snapshot -> renderer.answers().plain(request.user(), snapshot.body(0, Integer.MAX_VALUE));
     if (!local) {
       return saved(request, text);
     }

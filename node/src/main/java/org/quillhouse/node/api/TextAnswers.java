@@ -4,10 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
+import java.util.Set;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.EntityTags;
@@ -18,23 +19,26 @@ import org.quillhouse.text.history.TextPieces;
 /// Makes HTTP answers of a story's text. A text can take more bytes than its story does, so a long
 /// one is not copied, but sent from the story's own characters. Any thread may call this.
 public final class TextAnswers {
+  /// A slow reader keeps a whole story in memory, so more would crowd out everybody else's work.
+  private static final int MAX_LONG_READERS = 2;
+
   private final HeapBudget heapBudget;
 
-  /// A slow reader keeps a whole story in memory. One such leaves room for everybody else's work.
-  private final Semaphore longAnswers = new Semaphore(1);
+  /// Who is being sent a long text. Nobody may have two, or could keep all others out.
+  private final Set<String> longReaders = new HashSet<>();
 
   TextAnswers(HeapBudget heapBudget) {
     this.heapBudget = heapBudget;
   }
 
-  ApiResponse plain(TextPieces text) {
-    ApiResponse answer = of(ApiResponse.TEXT, text, text::utf8Slices, text.utf8Length());
+  ApiResponse plain(String user, TextPieces text) {
+    ApiResponse answer = of(user, ApiResponse.TEXT, text, text::utf8Slices, text.utf8Length());
     Iterable<byte[]> utf8 = answer.longBody() == null ? List.of(answer.body()) : text::utf8Slices;
     return answer.with("ETag", EntityTags.of(utf8));
   }
 
   /// The JSON object `others`, which must have a member, with one more that is named `text`.
-  public ApiResponse json(Object others, TextPieces text) {
+  public ApiResponse json(String user, Object others, TextPieces text) {
     String closed = Json.MAPPER.writeValueAsString(others);
     byte[] opening = (closed.substring(0, closed.length() - 1) + ",\"text\":\"").getBytes(UTF_8);
     Iterable<byte[]> slices = () -> new JsonSlices(opening, text.utf8Slices());
@@ -42,13 +46,14 @@ public final class TextAnswers {
     for (byte[] slice : slices) {
       length += slice.length;
     }
-    return of(ApiResponse.JSON, text, slices, length);
+    return of(user, ApiResponse.JSON, text, slices, length);
   }
 
-  private ApiResponse of(String type, TextPieces text, Iterable<byte[]> slices, long length) {
+  private ApiResponse of(
+      String user, String type, TextPieces text, Iterable<byte[]> slices, long length) {
     if (length > Math.min(LongBody.MAX_WHOLE_BYTES, heapBudget.mostTextBytes())) {
       long keptBytes = text.keptBytes();
-      return ApiResponse.of(type, new LongBody(length, slices, () -> tryHold(keptBytes)));
+      return ApiResponse.of(type, new LongBody(length, slices, () -> tryHold(user, keptBytes)));
     }
     text.reserve(length);
     var whole = ByteBuffer.allocate((int) length);
@@ -56,17 +61,19 @@ public final class TextAnswers {
     return ApiResponse.of(type, whole.array());
   }
 
-  private Optional<Runnable> tryHold(long bytes) {
-    if (!longAnswers.tryAcquire()) {
-      return Optional.empty();
-    } else if (!heapBudget.tryBorrow(bytes)) {
-      longAnswers.release();
+  private synchronized Optional<Runnable> tryHold(String user, long bytes) {
+    if (longReaders.size() == MAX_LONG_READERS
+        || longReaders.contains(user)
+        || !heapBudget.tryBorrow(bytes)) {
       return Optional.empty();
     }
-    return Optional.of(() -> {
-      heapBudget.giveBack(bytes);
-      longAnswers.release();
-    });
+    longReaders.add(user);
+    return Optional.of(() -> release(user, bytes));
+  }
+
+  private synchronized void release(String user, long bytes) {
+    heapBudget.giveBack(bytes);
+    longReaders.remove(user);
   }
 
   private static final class JsonSlices implements Iterator<byte[]> {

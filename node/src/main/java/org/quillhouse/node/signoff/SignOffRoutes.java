@@ -201,7 +201,7 @@ public final class SignOffRoutes {
         .saved(
             request.user(),
             request.name("story"),
-            it -> VersionedText.whole(it, renderer.answers()))
+            it -> VersionedText.whole(request.user(), it, renderer.answers()))
         .orElseThrow(() -> HttpProblem.notFound("There is no such story."));
   }
 

@@ -30,12 +30,12 @@ public record VersionedText(String version, SortedMap<String, String> fields) {
   public record Range(
       SortedMap<String, String> fields, String text, @Nullable ExcerptAnchors excerpt) {}
 
-  static ApiResponse whole(TextSnapshot story, TextAnswers answers) {
+  static ApiResponse whole(String user, TextSnapshot story, TextAnswers answers) {
     var out = new ByteWriter();
     story.version().write(out);
     String version = Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
     TextPieces text = story.body(0, Integer.MAX_VALUE);
-    return answers.json(new VersionedText(version, fieldsOf(story)), text);
+    return answers.json(user, new VersionedText(version, fieldsOf(story)), text);
   }
 
   /// Throws a [HttpProblem] unless these very words are saved, and a laptop could have shown them.

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.ByteArrayOutputStream;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.ApiResponse;
@@ -27,8 +28,8 @@ class TextAnswersTest {
   @Test
   void aTextIsTheSameWholeAndInSlices() {
     for (String text : new String[] {"", LINE, LINE.repeat(5_000), LINE.repeat(20_000)}) {
-      ApiResponse plain = answers.plain(visible(text));
-      ApiResponse json = answers.json(Map.of("version", "AA"), visible(text));
+      ApiResponse plain = answers.plain("ana", visible(text));
+      ApiResponse json = answers.json("ana", Map.of("version", "AA"), visible(text));
 
       assertThat(plain.longBody() != null).isEqualTo(text.length() > HEAP_BYTES / 16);
       assertThat(bodyOf(plain)).isEqualTo(text);
@@ -39,8 +40,8 @@ class TextAnswersTest {
   }
 
   @Test
-  void slowReadersKeepOnlyOneStoryInMemoryAndItIsCounted() {
-    LongBody body = requireNonNull(answers.plain(visible(LINE.repeat(20_000))).longBody());
+  void aSlowReaderKeepsOnlyOneStoryInMemoryAndItIsCounted() {
+    LongBody body = requireNonNull(answers.plain("ana", visible(LINE.repeat(20_000))).longBody());
 
     Runnable release = body.tryHold().get().orElseThrow();
     assertThat(body.tryHold().get()).isEmpty();
@@ -51,6 +52,22 @@ class TextAnswersTest {
     assertThat(body.tryHold().get()).isEmpty();
     heap.giveBack(HEAP_BYTES / 4 * 3);
     assertThat(body.tryHold().get()).isPresent();
+  }
+
+  @Test
+  void oneSlowReaderKeepsNobodyElseOutButTwoDo() {
+    TextPieces text = visible("x".repeat(HEAP_BYTES / 16 + 1));
+    Runnable release = tryHold("slow", text).orElseThrow();
+
+    assertThat(tryHold("slow", text)).isEmpty();
+    assertThat(tryHold("ana", text)).isPresent();
+    assertThat(tryHold("ben", text)).isEmpty();
+    release.run();
+    assertThat(tryHold("ben", text)).isPresent();
+  }
+
+  private Optional<Runnable> tryHold(String user, TextPieces text) {
+    return requireNonNull(answers.plain(user, text).longBody()).tryHold().get();
   }
 
   private static TextPieces visible(String text) {

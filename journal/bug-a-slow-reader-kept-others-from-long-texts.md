@@ -1,0 +1,16 @@
+# A slow reader kept everybody else from long texts
+
+**Found by** a tester of [the fix for full stories](bug-a-full-story-could-not-be-read.md), who had one reporter read a story of 72 MB slowly on each node.
+
+**How it showed.** An editor got 503 for another story, of 41 MB, while that lasted. A backup was not held up.
+
+**Cause.** A node sent one long text at a time, to whoever came first, for as long as they took.
+
+**Fix.** It sends two, and only one to each user.
+
+**Test.** `TextAnswersTest.oneSlowReaderKeepsNobodyElseOutButTwoDo`.
+
+**Cost.** Two slow readers can keep two stories counted as borrowed, which leaves less for other large work.
+
+**Left.** The second text still needs room: its story twice, beside the slow reader's. So with the default heap, one who slowly reads
+a full story can still have others refused for stories of over about 100 MB. That is by arithmetic.
