@@ -3,7 +3,7 @@
 **Found by** a tester of [the fix for full stories](bug-a-full-story-could-not-be-read.md), with three stories of 133 million letters.
 
 **How it showed.** Ten callers asked one node for their texts, proofs, headlines and `?copy=local`, at random. It ran out of the
-default heap within 25 s, in four runs of four. It did not in one run without `?copy=local`. The build before that fix was not tried.
+default heap within 25 s, in four runs of five. It did not in one run without `?copy=local`. The build before that fix was not tried.
 
 **Cause.** One thread reads all long stories. A read that waited for it kept its story alive, uncounted, while the node evicted
 that story and loaded the next. A `?copy=local` ahead of it then built a third.
