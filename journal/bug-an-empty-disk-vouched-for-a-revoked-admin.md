@@ -10,4 +10,5 @@ An order with an admin's own token now waits for the same news from another rack
 - **Still open.** In that state she can still read what the node holds, as
   [with `?copy=local`](bug-revoked-admin-reads-local-copies.md). The same wait would close the other routes that only
   read. It was left out, since `WholeSearchTest` asks such a node for its part of a search with an admin's token.
+  `RevocationTest.norDoesItForHerReads` is expected to fail.
 - **Cost.** Such an order gets 503 while the other racks have only empty disks in reach. The commands are not affected.

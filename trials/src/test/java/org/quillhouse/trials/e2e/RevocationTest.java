@@ -139,17 +139,9 @@ class RevocationTest {
   @Test
   void aPeerWithAnEmptyDiskDoesNotVouchForARevokedAdmin() {
     try (LocalCluster cluster = LocalCluster.brief(3).start()) {
-      Node away = cluster.node("n3");
-      Node emptied = cluster.node("n2");
       String old = cluster.token("mallory", "admin");
       String anas = cluster.token("ana", "reporter");
-      cluster.kill(away);
-      Launcher.run("revoke", "mallory", "--dir", cluster.dir().toString()).orThrow();
-      cluster.kill(cluster.nodes().subList(0, 2));
-      cluster.wipe(emptied);
-      cluster.start(emptied);
-      cluster.start(away);
-      eventually(() -> assertThat(cluster.isReady(away) && cluster.isReady(emptied)).isTrue());
+      Node away = revokeMalloryAndLeaveOnlyAnEmptyPeer(cluster);
 
       var order =
           cluster
@@ -161,6 +153,38 @@ class RevocationTest {
           .as("the user whom she tried to revoke")
           .isNotEqualTo(401);
     }
+  }
+
+  @Test
+  @KnownBug("a read on the word of an empty disk")
+  void norDoesItForHerReads() {
+    try (LocalCluster cluster = LocalCluster.brief(3).start()) {
+      String old = cluster.token("mallory", "admin");
+      Node away = revokeMalloryAndLeaveOnlyAnEmptyPeer(cluster);
+
+      // A busy node may say "not now" at first.
+      IntStream statuses =
+          IntStream.range(0, 5)
+              .map(_ -> cluster.send(cluster.request(away, "/api/archive"), old).join().status());
+
+      assertThat(statuses.anyMatch(it -> it == 200))
+          .as("a read on the word of an empty disk")
+          .isFalse();
+    }
+  }
+
+  /// Returns the node that has not heard of it.
+  private static Node revokeMalloryAndLeaveOnlyAnEmptyPeer(LocalCluster cluster) {
+    Node away = cluster.node("n3");
+    Node emptied = cluster.node("n2");
+    cluster.kill(away);
+    Launcher.run("revoke", "mallory", "--dir", cluster.dir().toString()).orThrow();
+    cluster.kill(cluster.nodes().subList(0, 2));
+    cluster.wipe(emptied);
+    cluster.start(emptied);
+    cluster.start(away);
+    eventually(() -> assertThat(cluster.isReady(away) && cluster.isReady(emptied)).isTrue());
+    return away;
   }
 
   @Test
