@@ -131,7 +131,7 @@ The [words](#words) that the entries share are at the end.
 | [The attacks, run again](attacks-run-again.md) | All 21 failed to harm f1555088. Of three earlier fixes that were attacked too, one broke. |
 | [The suite](suite.md) | It passes on two cores, in 28.5 minutes. We had hoped for 15. |
 | [Bugs](bugs.md) | Every bug in code that was thought finished, and what found it. |
-| [What the fixes cost](cost-of-the-fixes.md) | Typing and saving take as long as at dde8ae29, at three tenths of the full size. |
+| [What the fixes cost](cost-of-the-fixes.md) | Typing and saving take about 1 ms longer than at dde8ae29, at three tenths of the full size. One run was far slower. |
 
 ## Words
 

@@ -31,3 +31,7 @@ copies and the listings. Limiting only the copies was tried first, and real node
 **Test.** `RefillWithBigStoriesTest`.
 
 **Cost.** A refill of small stories starts more slowly: 1.7 s for 1.4 s, for 600 simulated stories.
+
+**Seen again.** At 72705266, with a load of over 100 on 32 cores, `FullMemoryTest`'s emptied node had 1,018 of 1,024 shards after
+90 s. The test had then taken 390 s, and takes 84 s at half that load. No node died. We take this for
+[the slow refill](bug-refilling-a-disk-takes-over-five-seconds.md), but did not rule out a stall.

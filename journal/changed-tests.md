@@ -305,7 +305,7 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `SignOffLimitTest.theRoomThatIsKeptForColleagues…` demands that the second editor is refused in the end, where it demanded that of a third ([why](bug-one-editor-filled-a-storys-sign-offs.md)). | The old demand was the bug, says its author. `anyNumberOfEditorsLeaveItSmallEnoughToLoad` now checks the bound. A second reader agrees: somebody is still refused, and both bounds on the size stand. |
 | `OvertakenSignOffTest` sends its attempts through `SignOffAttempts`, as a node does, and stalls at each of four writes. Two cases of `FeedTest` call `checkRoom`, which `publish` used to call ([why](bug-a-refused-retry-went-out.md)). | `OvertakenSignOffTest` is stricter, says a second reader: it also demands each status. The two `FeedTest` cases demand the same, but now call the check themselves, so no test showed that a node calls it. `FullEmbargoHourTest` now does, and fails without that call. |
 | `OvertakenSignOffTest` passes `admit` the time ([why](bug-a-retried-kill-got-503-for-good.md)). | No assertion changed. As strict, says a second reader: the time equals `signedAt`, so that check passes, and each 422 still comes from the full hour. |
-| `headline.test.ts`, "a hostile headline…", now sends a `signedAt`. It had none, and a node [now checks that first](bug-a-retried-kill-got-503-for-good.md). | No assertion changed. No second reader yet. |
+| `headline.test.ts`, "a hostile headline…", now sends a `signedAt`. It had none, and a node [now checks that first](bug-a-retried-kill-got-503-for-good.md). | As strict, says a second reader: no assertion changed. |
 | `LateKillTest` has two more cases, and `RevocationTest.aNodeThatIsAlone…` also demands an answer for an admin who is not revoked. | Stricter, says a second reader. Nothing was taken out, and the new demand cannot be mistaken for the expected failure. |
 
 ## Deletes of doubles
@@ -335,7 +335,7 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 
 | Change | Verdict |
 | --- | --- |
-| `clash-marks-model.test.ts`, "…only if one at least borders on it", now allows a mark if the writer of a sentence's first or last character and a colleague both deleted a character near it. It forbade [the mark on a line that both retyped](bug-merged-sentences-without-a-mark.md). What must be marked is unchanged, and `clash-marks-wording.test.ts` adds a bound on needless marks. | Second reader: the old test was wrong, since it forbade a mark that promise 27 demands. But the exception was too wide: it excused a sentence though words of the draft, or its writer's own, stood between it and the cut. It no longer does. |
+| `clash-marks-model.test.ts`, "…only if one at least borders on it", now allows a mark if the writer of a sentence's first or last character and a colleague both deleted a character near it. It forbade [the mark on a line that both retyped](bug-merged-sentences-without-a-mark.md). What must be marked is unchanged, and `clash-marks-wording.test.ts` adds a bound on needless marks. | Second reader: the old test was wrong, since it forbade a mark that promise 27 demands. But the exception was too wide: it excused a sentence though words of the draft, or its writer's own, stood between it and the cut. It no longer does. A third reader found that it now excuses only the deleted words next to a retyped end. |
 | Two tests in `SearchTest` and one in `WholeSearchTest` demand 503, and not a partial list, of [a node with no news from another rack](bug-a-cut-off-node-searched-for-revoked-users.md). `partial` is now demanded with two racks in reach, and the home that missed a story must cover no shard. | As strict about wrong answers, says a second reader: 503 never passes for whole, `partial` is still demanded, and one rack gone must still be whole. They no longer demand any answer of such a node. Promise 25 as first listed names only "whole" and `partial`, so that is a loss of availability, which promise 22 requires. Nothing now checks that a partial answer lacks stories. |
 
 ## Reading a full story
@@ -343,7 +343,7 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | Change | Verdict |
 | --- | --- |
 | `LongPastTest.oneThatIsAllVisibleCanBeRead` was expected to fail on an estimate that [no longer exists](bug-a-full-story-could-not-be-read.md). It now reads the same story from real nodes with the same heap. `TextSnapshotTest` holds a read to what it really asks for, with the same bounds. The planted bug `plain-fugue` follows the code. | As strict, says a second reader. The first now demands the very text. `bytesToRead` allows four more bytes a span, but no loan depends on it any more, and what is borrowed is held to the same bounds. `plain-fugue` is still caught. |
-| `TextAnswersTest.slowReadersKeep…` is now `aSlowReaderKeeps…`, and names its user, since [a second user is served](bug-a-slow-reader-kept-others-from-long-texts.md). Its assertions are unchanged, and a new test bounds the users. | Not yet read by a second person. |
+| `TextAnswersTest.slowReadersKeep…` is now `aSlowReaderKeeps…`, and names its user, since [a second user is served](bug-a-slow-reader-kept-others-from-long-texts.md). Its assertions are unchanged, and a new test bounds the users. | As strict for one user, says a second reader. A node may now hold two such stories, where it held one; both are counted. |
 
 ## The wire after a rebuild, and an earlier build's kill
 

@@ -1,6 +1,6 @@
 # What the fixes cost the main job
 
-Typing and saving take as long after the fixes as before them, within the spread of the runs. They
+Typing and saving take about 1 ms longer at p99 after the latest fixes, apart from one far slower run on a disturbed machine. They
 may have cost some processor time, and did cost availability in rare faults, which
 [each bug's file](bugs.md) describes.
 
@@ -41,3 +41,19 @@ of 696 s (658 to 697) against 650 s (634 to 691). Three runs each do not settle 
 | 29a80759 | 7.7 | 5.0 | 11.5 | 18 | 4.3 | 381 |
 | dde8ae29 | 7.0 | 4.7 | 10.8 | 21 | 4.2 | 400 |
 | 29a80759 | 8.0 | 5.2 | 12.3 | 21 | 4.5 | 380 |
+
+## dde8ae29 and 34eb062b
+
+In its two ordinary runs the later commit was about 10% slower at p99, which is 1 ms. **Its second run
+was fifty times slower.** In that run the machine's own processors waited 547 s for their host, and
+a bare round trip with an fsync took 28 ms at p99, where the others had 3 to 4. So the machine is the likely cause, but we did not
+show that. The whole run took 3% more processor time: a median of 701 s (694 to 750) against 678 s (643 to 717).
+
+| Commit | Other stories: saved p99, ms | Hot story: seen p50, ms | Hot story: seen p99, ms | Slowest key seen, ms | Nodes' CPU, cores | Largest node, MB |
+| --- | --: | --: | --: | --: | --: | --: |
+| dde8ae29 | 7.5 | 5.1 | 11.8 | 22 | 4.5 | 307 |
+| 34eb062b | 8.1 | 5.5 | 13.1 | 27 | 4.7 | 357 |
+| dde8ae29 | 6.8 | 4.7 | 11.0 | 24 | 4.2 | 337 |
+| 34eb062b | 275 | 29.5 | 615 | 798 | 5.1 | 305 |
+| dde8ae29 | 7.9 | 5.0 | 12.6 | 22 | 4.4 | 309 |
+| 34eb062b | 8.0 | 5.3 | 13.2 | 23 | 4.5 | 405 |
