@@ -6,6 +6,7 @@ edit, but **promises 7, 15, 19 and 25 were broken**. At 8c8e7de8 one run of a la
 In four later runs **a refilling disk was too slow for promise 7**. The last, at eaae441b, had its fix.
 After a second fix, one run at 29a80759 broke none, but a refill had only 0.3 s to spare.
 At b896882c **promises 7 and 25 were broken**, and new rounds and scripts broke 15, 19 and 22.
+At 34eb062b one full run broke none, but a refill had only 0.14 s to spare.
 
 The check is [`trials/promises`](../trials/promises/README.md), and shares no code with the product. It starts each node
 as a process in its own network namespace, with TLS and HAProxy. In each round it causes one fault,
@@ -16,7 +17,7 @@ it pass. [An earlier check](independent-check.md) used other drivers.
 
 ## Runs
 
-Add a row for each run. All had 8 cores, or for seeds 2102 to 2203 10, of a machine whose other cores were busy. The aim is for those
+Add a row for each run. All had 8 cores, or for seeds 2102 to 2203 and 2311 10, of a machine whose other cores were busy. The aim is for those
 cores to be 60% busy in the calm round, and every run so far was above that.
 
 | Commit | Seed | Nodes | Rounds | Edits | Busy in calm, % | Slowest match, s | Promises broken |
@@ -37,6 +38,7 @@ cores to be 60% busy in the calm round, and every run so far was above that.
 | b896882c | 2305, with `MACHINES` | 6 | 28 | 238,397 | 82 | 5.5 | 7, 15 |
 | 64db7fc7 | 2308 | 6 | 15 | 79,963 | 85 | 3.0 | none |
 | 772970b7 | 2310, with `MACHINES` | 6 | 16 | 85,797 | 85 | 3.1 | none |
+| 34eb062b | 2311 | 6 | 48 | 381,213 | 81 | 4.9 | none |
 
 ## Seeds 1 to 5, at dde8ae29
 
@@ -425,6 +427,30 @@ No saved edit was lost by a power cut, a full disk or a device's snapshot.
   below broke in three tries of three, and in none if the monotonic clock ran on, as in a pause.
   - It takes the edits of a user who was revoked while it slept, and they are saved (22). `WaitingOffers` takes its last ping for recent.
   - If its peers are out of reach for a moment, its lists and searches are as old as the sleep for 0.7 s, and claim to be whole (25).
+
+## Seed 2311, at 34eb062b
+
+All 48 rounds took 1,207 s, and **everything that the run checks held, promise 7 by only 0.14 s**. It was run once, by a fifth
+reviewer, on 10 cores. Laptops typed 413 keys a second in the calm round. One judgement had become stricter since seed 2301:
+a story that is read as empty before its first PUT now breaks 21.
+
+| Round with a lost or old disk | Slowest match, s | Cores busy, % |
+| --- | --: | --: |
+| `forgery` | 4.86 | 88 |
+| `wiped-disk` | 4.32 | 89 |
+| `copied-over` | 3.55 | 84 |
+| `states-and-comments` | 3.31 | 83 |
+| `browsers+upgrade` | 2.39 | 97 |
+| The others | 1.1 to 2.7 | 84 to 95 |
+
+- **This does not clear [the slow refill](bug-refilling-a-disk-takes-over-five-seconds.md).** In `forgery` the emptied node still
+  lacked a story of 1,192 characters when asked at 4.74 s. The time counts from the last key, which came 1.0 s after the heal,
+  so the round might have failed if typing had stopped sooner. `browsers+upgrade`, which took 13 s with seed 2301 on 8 cores,
+  was only the third round, and had little to copy.
+- 25 held in all 2,374 cases, with a round of `clock-hours-off`. 526 of 3,423 lists and searches said `partial`.
+- All 2,444 refusals were retryable, but for three more of expired tokens.
+- The record was not read again without the judge's allowances, and `--doctor` was not run on it. The run had neither
+  `MACHINES` nor Firefox, so it says nothing about power cuts, suspensions or a full cursor.
 
 ## What no run checked
 
