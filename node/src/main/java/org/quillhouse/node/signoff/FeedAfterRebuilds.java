@@ -2,10 +2,10 @@ package org.quillhouse.node.signoff;
 
 import java.time.Duration;
 import java.util.List;
-import org.quillhouse.node.api.Rebuilds;
 import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.NodeClient;
+import org.quillhouse.node.http.Rebuilds;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.signoff.feed.Feed;

@@ -1,9 +1,7 @@
-package org.quillhouse.node.api;
+package org.quillhouse.node.http;
 
 import java.time.InstantSource;
 import java.util.Map;
-import org.quillhouse.node.http.AdminWriteQuorum;
-import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.peer.GossipMap;
 
