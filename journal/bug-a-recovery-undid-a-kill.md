@@ -16,8 +16,8 @@ outage would otherwise be voted out by the first poll. The node that began the r
 node that cannot reach it. So it does not depend on the command, which only waits for it.
 
 **What is still lost.** A sign-off that neither its story nor the feed has any more, and votes. An item that went
-out just ahead of its kill can therefore be called withdrawn afterwards. The repair runs once, so it does not see
-what a former home that was given up with `--without` brings back later.
+out just ahead of its kill can therefore be called withdrawn afterwards. What a disk that was given up brings back later gets
+[another repair](bug-a-given-up-disk-brings-half-a-kill.md).
 
 **Test.** `AfterRecoverTest.theOtherNodesAgreeWithTheRebuiltStories`, and
 `FeedTest.whateverPartOfTheWireIsLostARepairBringsBackFromTheRest`.

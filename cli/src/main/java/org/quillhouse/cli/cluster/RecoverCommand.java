@@ -205,7 +205,8 @@ final class RecoverCommand implements Callable<Integer> {
                 .entrySet()
                 .stream()
                 .map(group -> new ClusterRoutes.Recovery(group.getValue(), group.getKey()))
-                .toList());
+                .toList(),
+            givenUp);
       }
       List<String> silent = silentSources(snapshot, left);
       progress.sayAndPause(

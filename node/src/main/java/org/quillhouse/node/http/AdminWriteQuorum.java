@@ -65,7 +65,8 @@ public record AdminWriteQuorum(CoreLoop core, Node node, GossipMap orders) {
     return unconfirmed;
   }
 
-  private List<String> spread(Map<String, GossipMap.Entry> order)
+  /// Like [#save], but returns without waiting for nodes that are cut off to notice it.
+  List<String> spread(Map<String, GossipMap.Entry> order)
       throws InterruptedException, CoreBusyException {
     List<Member> members = core.ask(() -> node.isReady() ? node.members() : List.of());
     if (members.isEmpty()) {

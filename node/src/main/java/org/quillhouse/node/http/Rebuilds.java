@@ -1,7 +1,12 @@
 package org.quillhouse.node.http;
 
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.peer.GossipMap;
 
@@ -9,7 +14,12 @@ import org.quillhouse.node.net.peer.GossipMap;
 /// whatever a node remembers of other nodes' stories holds only until the next of these.
 ///
 /// A home records a rebuild in the [GossipMap] before it begins. So every node, even one that was
-/// cut off throughout, hears of it before that home's first report. Any thread may call this.
+/// cut off throughout, hears of it before that home's first report.
+///
+/// A disk that was away at a rebuild may bring back sign-offs that were given up, to places in the
+/// feed that cursors have passed. Its node notices that as it hears of the rebuild, and records its
+/// *absence*. It begins one rebuild of its own then, which closes the wire, and another when the
+/// cluster has what the disk brought. Those two give nothing up. Any thread may call this.
 public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock) {
   /// Comes before every rebuild.
   public static final long NONE = 0;
@@ -18,12 +28,91 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
   private static final String FEED_REPAIRED = "feed-repaired";
   private static final String FEED_CHANGED = "feed-changed/";
 
+  /// The latest rebuild that may have given something up.
+  private static final String LATEST_LOSS = "given-up";
+
+  /// With a node's name, and a number no later than the first rebuild that its disk missed.
+  private static final String ABSENCE = "absence/";
+
+  private static final String OPEN = "open";
+  private static final String SETTLED = "settled";
+
   /// Returns once nodes in two racks know that this one is about to rebuild shards.
-  public void begin() throws InterruptedException, CoreBusyException {
+  ///
+  /// @param givenUp former homes that it goes on without, though they may hear of it
+  public void begin(List<String> givenUp) throws InterruptedException, CoreBusyException {
+    long number = nextNumber();
+    // Apart and first, so that only a disk which is away hears of the loss before the rebuild.
+    quorum.spread(Map.of(LATEST, new GossipMap.Entry(number, self)));
+    var loss = new HashMap<>(Map.of(LATEST_LOSS, new GossipMap.Entry(number, "")));
+    givenUp.forEach(
+        node -> loss.put(ABSENCE + node + "/" + number, new GossipMap.Entry(number, OPEN)));
+    quorum.save(loss);
+  }
+
+  /// Whether a rebuild that is still to be repaired has gone on without `node`.
+  public boolean hasGivenUp(String node) {
+    return quorum.orders().under(ABSENCE + node + "/").values().stream()
+        .anyMatch(it -> !isFeedRepairedAfter(it.epochSeconds()));
+  }
+
+  /// Adds to another node's map, if that shows that this disk has missed a rebuild.
+  ///
+  /// @param hasStories whether this disk has anything that it could bring back
+  public Map<String, GossipMap.Entry> noticeAbsence(
+      Map<String, GossipMap.Entry> news, BooleanSupplier hasStories) {
+    var absences = new ArrayList<String>();
+    news.forEach((key, entry) -> {
+      if (key.startsWith(ownAbsences())
+          && entry.value().equals(OPEN)
+          && entry.epochSeconds() > numberAt(key)) {
+        absences.add(key);
+      }
+    });
+    if (numberIn(news.get(LATEST_LOSS)) > latest() && hasStories.getAsBoolean()) {
+      absences.add(ownAbsences() + (latest() + 1));
+    }
+    if (absences.isEmpty()) {
+      return news;
+    }
+    var amended = new HashMap<>(news);
+    long number = numberAfter(Math.max(latest(), numberIn(news.get(LATEST))));
+    amended.putAll(rebuildFor(absences, OPEN, number));
+    return amended;
+  }
+
+  /// This node's absences that are still to be settled.
+  public List<String> openAbsences() {
+    return quorum.orders().under(ownAbsences()).entrySet().stream()
+        .filter(it -> it.getValue().value().equals(OPEN))
+        .map(it -> ownAbsences() + it.getKey())
+        .toList();
+  }
+
+  /// Has the wire repaired again. Call it once every read finds what this disk has brought.
+  public void settle(List<String> absences) throws InterruptedException, CoreBusyException {
+    quorum.spread(rebuildFor(absences, SETTLED, nextNumber()));
+  }
+
+  private Map<String, GossipMap.Entry> rebuildFor(
+      List<String> absences, String state, long number) {
+    var entries = new HashMap<>(Map.of(LATEST, new GossipMap.Entry(number, self)));
+    absences.forEach(key -> entries.put(key, new GossipMap.Entry(number, state)));
+    return entries;
+  }
+
+  private String ownAbsences() {
+    return ABSENCE + self + "/";
+  }
+
+  private long nextNumber() throws InterruptedException, CoreBusyException {
     // An empty disk may not have heard of the last rebuild, whose number this one's must exceed.
-    quorum.save(Map.of());
-    long number = Math.max(clock.instant().getEpochSecond(), latest() + 1);
-    quorum.save(Map.of(LATEST, new GossipMap.Entry(number, self)));
+    quorum.spread(Map.of());
+    return numberAfter(latest());
+  }
+
+  private long numberAfter(long rebuild) {
+    return Math.max(clock.instant().getEpochSecond(), rebuild + 1);
   }
 
   /// The number of the latest rebuild. Numbers rise, and are about the time in seconds.
@@ -62,17 +151,26 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
     quorum.save(Map.of(FEED_CHANGED + rebuild + "/" + volume, entry));
   }
 
-  /// The first volume of the feed that any rebuild after this one may have changed.
+  /// The first volume of the feed that any rebuild after this one may have changed. A disk that has
+  /// come back since may have changed whatever the rebuilds that it missed did.
   public int firstVolumeChangedAfter(long rebuild) {
+    long first =
+        quorum.orders().under(ABSENCE).entrySet().stream()
+            .filter(it -> it.getValue().epochSeconds() > rebuild)
+            .mapToLong(it -> Long.parseLong(it.getKey().substring(it.getKey().indexOf('/') + 1)))
+            .reduce(rebuild + 1, Math::min);
     return quorum.orders().under(FEED_CHANGED).values().stream()
-        .filter(it -> it.epochSeconds() > rebuild)
+        .filter(it -> it.epochSeconds() >= first)
         .mapToInt(it -> Integer.parseInt(it.value()))
         .min()
         .orElse(0);
   }
 
   private long numberAt(String key) {
-    GossipMap.Entry entry = quorum.orders().get(key);
+    return numberIn(quorum.orders().get(key));
+  }
+
+  private static long numberIn(GossipMap.@Nullable Entry entry) {
     return entry == null ? NONE : entry.epochSeconds();
   }
 }

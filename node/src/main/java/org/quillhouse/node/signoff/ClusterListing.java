@@ -3,13 +3,17 @@ package org.quillhouse.node.signoff;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
-import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Gatherers;
 import org.quillhouse.node.backup.BackupRoutes;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.NodeClient;
@@ -17,10 +21,12 @@ import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.signoff.feed.FeedRepair;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.cluster.ShardStatus;
+import org.quillhouse.sync.protocol.Reply.StoryDigest;
 
 /// Names the cluster's stories as a backup does, from two homes of each shard that are in sync. It
 /// throws a 503 if any shard lacks those. For any thread but the core's.
@@ -30,28 +36,59 @@ record ClusterListing(CoreLoop core, Node node, NodeClient others) implements Fe
   @Override
   public Collection<String> storiesWith(String prefix)
       throws InterruptedException, CoreBusyException {
-    List<ShardStatus> shards = core.ask(node::shards);
-    if (shards.isEmpty()) {
-      throw HttpProblem.notNow("This node is starting.");
-    }
     var stories = new TreeSet<String>();
-    var byHomes =
-        shards.stream()
-            .map(ShardStatus::placement)
-            .collect(groupingBy(it -> Set.copyOf(it.names())));
-    for (List<Placement> group : byHomes.values()) {
-      for (int from = 0; from < group.size(); from += SHARDS_A_REQUEST) {
-        int to = Math.min(group.size(), from + SHARDS_A_REQUEST);
-        for (Backups.Inventory inventory : inventoriesOf(group.subList(from, to), prefix)) {
-          inventory.stories().forEach(it -> stories.add(it.story()));
-        }
+    for (List<Placement> group : groupsOf(_ -> true)) {
+      for (Backups.Inventory inventory : inventoriesOf(group, prefix).values()) {
+        inventory.stories().forEach(it -> stories.add(it.story()));
       }
     }
     return stories;
   }
 
+  /// Throws a 503 unless every read finds all that this node's disk has of the wire. That is so for
+  /// a story that another home has just as this one does, and for a shard that has been handed
+  /// over.
+  ///
+  /// @param checked the shards of which that is known already. It adds to them.
+  void checkOwnDiskIsSaved(String self, Set<Integer> checked)
+      throws InterruptedException, CoreBusyException {
+    for (List<Placement> group :
+        groupsOf(it -> it.stored() && !checked.contains(it.placement().shard()))) {
+      Map<String, Backups.Inventory> inventories = inventoriesOf(group, Names.INTERNAL);
+      Backups.Inventory own = inventories.remove(self);
+      var elsewhere = new HashSet<StoryDigest>();
+      inventories.values().forEach(it -> elsewhere.addAll(it.stories()));
+      if (own == null
+          || !own.stories().stream()
+              .filter(it -> FeedRepair.isOfTheWire(it.story()))
+              .allMatch(elsewhere::contains)) {
+        throw HttpProblem.notNow("The homes are still copying from this disk.");
+      }
+      group.forEach(it -> checked.add(it.shard()));
+    }
+  }
+
+  /// The shards of each group have the same homes, and are few enough for one request.
+  private List<List<Placement>> groupsOf(Predicate<ShardStatus> isWanted)
+      throws InterruptedException, CoreBusyException {
+    List<ShardStatus> shards = core.ask(() -> node.isReady() ? node.shards() : List.of());
+    if (shards.isEmpty()) {
+      throw HttpProblem.notNow("This node is starting.");
+    }
+    return shards.stream()
+        .filter(isWanted)
+        .map(ShardStatus::placement)
+        .collect(groupingBy(it -> Set.copyOf(it.names())))
+        .values()
+        .stream()
+        .flatMap(same -> same.stream().gather(Gatherers.windowFixed(SHARDS_A_REQUEST)))
+        .toList();
+  }
+
+  /// By the name of the home.
+  ///
   /// @param placements which all have the same homes
-  private List<Backups.Inventory> inventoriesOf(List<Placement> placements, String prefix)
+  private Map<String, Backups.Inventory> inventoriesOf(List<Placement> placements, String prefix)
       throws InterruptedException, CoreBusyException {
     Placement first = placements.getFirst();
     List<Member> homes =
@@ -61,14 +98,16 @@ record ClusterListing(CoreLoop core, Node node, NodeClient others) implements Fe
                 .toList());
     String numbers = placements.stream().map(it -> "" + it.shard()).collect(joining("-"));
     String path = BackupRoutes.SHARDS + numbers + "?unrepaired=true&prefix=" + prefix;
-    var answers = new ArrayList<CompletableFuture<Optional<Backups.Inventory>>>();
-    homes.forEach(home -> answers.add(others.get(home, path, Backups.Inventory.class)));
+    var answers = new HashMap<String, CompletableFuture<Optional<Backups.Inventory>>>();
+    homes.forEach(
+        home -> answers.put(home.name(), others.get(home, path, Backups.Inventory.class)));
     long fingerprints = placements.stream().mapToLong(Placement::fingerprint).sum();
-    List<Backups.Inventory> inventories =
-        answers.stream()
-            .flatMap(answer -> answer.join().stream())
+    var inventories = new HashMap<String, Backups.Inventory>();
+    answers.forEach((home, answer) ->
+        answer
+            .join()
             .filter(it -> it.placement() == fingerprints)
-            .toList();
+            .ifPresent(it -> inventories.put(home, it)));
     if (inventories.size() < 2) {
       throw HttpProblem.notNow("Two homes do not answer for the shards " + numbers + ".");
     }

@@ -38,7 +38,8 @@ public final class FeedAfterRebuilds {
   private final CoreLoop core;
   private final Node node;
   private final SignOffStore store;
-  private final FeedRepair.Listing listing;
+  private final ClusterListing listing;
+  private final ReturnedDisk returnedDisk;
   private final Rebuilds rebuilds;
   private Current current;
 
@@ -48,6 +49,7 @@ public final class FeedAfterRebuilds {
     this.rebuilds = rebuilds;
     store = new CoreSignOffStore(core, node);
     listing = new ClusterListing(core, node, others);
+    returnedDisk = new ReturnedDisk(listing, rebuilds);
     current = new Current(Rebuilds.NONE, new Feed(new GatedStore(Rebuilds.NONE)));
   }
 
@@ -60,6 +62,7 @@ public final class FeedAfterRebuilds {
     long rebuild = rebuilds.latest();
     if (rebuild != current.rebuild()) {
       current = new Current(rebuild, new Feed(new GatedStore(rebuild)));
+      returnedDisk.settleIfAbsent();
       Thread.ofVirtual().name("feed-repair").start(() -> repairAfter(rebuild));
     }
     return current;
@@ -103,6 +106,9 @@ public final class FeedAfterRebuilds {
   }
 
   private boolean checkTurn() throws InterruptedException, CoreBusyException {
+    if (returnedDisk.isWorthWaitingFor()) {
+      throw HttpProblem.notNow("The homes are still copying from this disk.");
+    }
     String first = rebuilds.begunBy();
     if (!core.ask(
         () -> node.isReady() && (first.equals(rebuilds.self()) || !node.isReachable(first)))) {

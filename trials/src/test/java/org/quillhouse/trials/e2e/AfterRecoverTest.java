@@ -139,7 +139,6 @@ final class AfterRecoverTest {
   }
 
   @Test
-  @KnownBug("what the customer got after the disk came back")
   void aKillThatComesBackWithAGivenUpDiskReachesCustomers(@TempDir Path dir) {
     try (var cluster = LocalCluster.brief(3).start();
         var desk = new SignOffFixture(cluster, dir)) {

@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.ChecksummedJson;
 import org.quillhouse.node.config.SetupException;
@@ -65,6 +66,8 @@ public final class GossipMap {
   private final Executor writer =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("orders").daemon().factory());
 
+  private UnaryOperator<Map<String, Entry>> amendment = UnaryOperator.identity();
+
   /// Makes an empty map.
   ///
   /// @param onChange applies new orders to the connections that are open
@@ -74,6 +77,12 @@ public final class GossipMap {
     this.data = data;
     this.onChange = onChange;
     this.post = post;
+  }
+
+  /// Has `amendment` see another node's map, and add to it, just before it is merged into this one.
+  /// What it adds reaches the disk and the other nodes together with the rest.
+  public synchronized void amendNewsWith(UnaryOperator<Map<String, Entry>> amendment) {
+    this.amendment = amendment;
   }
 
   /// Replaces the map in a data folder.
@@ -147,8 +156,10 @@ public final class GossipMap {
     for (int left = in.readInt(); left > 0; left--) {
       theirs.put(in.readString(), new Entry(in.readVarint(), in.readString()));
     }
-    if (!covers(entries, theirs)) {
-      take(theirs);
+    synchronized (this) {
+      if (!covers(entries, theirs)) {
+        take(amendment.apply(theirs));
+      }
     }
     // Only now, so that whoever is waiting finds the sender's own orders here.
     confirm(sender, theirs);
@@ -164,7 +175,10 @@ public final class GossipMap {
 
   private void store() {
     writeIsDue.set(false);
-    Map<String, Entry> all = Map.copyOf(entries);
+    Map<String, Entry> all;
+    synchronized (this) {
+      all = Map.copyOf(entries);
+    }
     try {
       write(data, all);
       confirm(self, all);

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.text.edit.Edit;
 
@@ -39,6 +40,12 @@ public final class FeedRepair {
     feed = new Feed(store);
     feedLog = new FeedLog(store);
     embargoSchedule = new EmbargoSchedule(store);
+  }
+
+  /// Whether an internal story has sign-offs or their words. The rest can be made from those.
+  public static boolean isOfTheWire(String story) {
+    return Stream.of(FeedLog.PREFIX, SignOffs.PREFIX, SignedTextStore.PREFIX)
+        .anyMatch(story::startsWith);
   }
 
   /// The volume from which a reader must go on, if it had got further. Ask before [#run].

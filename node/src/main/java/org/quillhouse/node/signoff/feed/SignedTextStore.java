@@ -22,6 +22,11 @@ public final class SignedTextStore {
 
   private static final int NUMBER_DIGITS = 5;
 
+  private static final String NAME = "words.";
+
+  /// Starts the id of every internal story that holds words.
+  static final String PREFIX = Names.INTERNAL + NAME;
+
   private final SignOffStore store;
 
   public SignedTextStore(SignOffStore store) {
@@ -94,6 +99,6 @@ public final class SignedTextStore {
   }
 
   private static String idOf(String story, SignedText words) {
-    return Names.attachedTo(story, "words." + words.sha256());
+    return Names.attachedTo(story, NAME + words.sha256());
   }
 }
