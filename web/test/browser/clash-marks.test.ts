@@ -92,6 +92,27 @@ test("two changes to one sentence are marked until somebody checks it, and an ed
   expect(await warnings(ana)).toEqual([]);
 });
 
+test("lines that were typed over a colleague's correction are each marked, and say why", async () => {
+  const lines = ["The minister will go.", "Twelve are dead.", "A court convicted him."];
+  const [ana, ben] = await apart(
+    (ana) => replace(ana, "At least ", ""),
+    async (ben) => {
+      await ben.read();
+      await ben.editor.focus();
+      await ben.press("ControlOrMeta+a");
+      await ben.type(lines.join("\n"));
+    },
+  );
+  for (const tab of [ana, ben]) await tab.marks(lines);
+
+  await ben.press("F8");
+  await ben.page.getByText("deleted “At least ” in the old passage").waitFor();
+  await ben.page.getByText("in the place of a passage that ana was changing").waitFor();
+  await ben.button("Checked").click();
+
+  for (const tab of [ana, ben]) await tab.marks(lines.slice(1));
+});
+
 test("a check lapses when a change that its maker had not seen arrives", async () => {
   const [ana, ben] = await deniedAndNot();
   await ana.marks([GARBLED]);

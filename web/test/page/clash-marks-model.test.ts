@@ -158,6 +158,28 @@ function tookAClashsPlace(edge: Character | undefined, beyond: Character[]): boo
   return false;
 }
 
+/**
+ * The characters that somebody typed where they cut twelve or more, unaware of a colleague's key
+ * there. Such a place lies between two letters of the draft that are still in the text.
+ */
+function typedOverAClash(characters: Character[]): Set<Character> {
+  const places: Character[][] = [[]];
+  for (const each of characters) {
+    if (!each.deleted[0] && !each.typed.had.size && each.text.trim() !== "") places.push([]);
+    else places.at(-1)?.push(each);
+  }
+  return new Set(
+    places.flatMap((place) => {
+      const keys = place.flatMap(({ typed, deleted }) => [typed, ...deleted]);
+      return place.filter(({ typed, deleted }) => {
+        const cuts = place.flatMap((each) => each.deleted.filter(({ who }) => who === typed.who));
+        const isContested = cuts.some((cut) => keys.some((key) => unaware(cut, key)));
+        return !deleted[0] && typed.had.size > 0 && cuts.length >= 12 && isContested;
+      });
+    }),
+  );
+}
+
 const EDITS = ["type", "type", "delete", "hear", "look"];
 
 test("a sentence is marked if there is a clash inside it, and only if one at least borders on it", () => {
@@ -165,11 +187,14 @@ test("a sentence is marked if there is a clash inside it, and only if one at lea
     fc.property(scripts(...EDITS), (script) => {
       const { late, characters } = play(script, 400);
       const statuses = late.statuses();
+      const typedOver = typedOverAClash(characters);
 
       for (const { from, text, inside, bordering, before, after } of sentencesIn(characters)) {
         if (haveClash(inside)) expect(statuses[from], `missed: ${text}`).toBe("unchecked");
         const isRetyped =
-          tookAClashsPlace(inside[0], before) || tookAClashsPlace(inside.at(-1), after);
+          tookAClashsPlace(inside[0], before) ||
+          tookAClashsPlace(inside.at(-1), after) ||
+          inside.some((each) => typedOver.has(each));
         if (!haveClash(bordering) && !isRetyped)
           expect(statuses[from], `false: ${text}`).toBeUndefined();
       }

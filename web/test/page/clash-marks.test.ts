@@ -3,7 +3,6 @@ import { ClashScan } from "../../src/page/review/clash-scan";
 import { typing } from "../../src/page/review/edit-effects";
 import { sentencesOf } from "../../src/page/review/sentences";
 import type { AttributedText } from "../../src/text";
-import { knownBug } from "../known-bug";
 import { Reviewer } from "./support/reviewer";
 
 const FIRST = "Mr. Lee said he is gilty of thee theft.";
@@ -446,7 +445,7 @@ describe("one click keeps", () => {
   });
 });
 
-knownBug("a change in the middle of a retyped passage is marked there", /marked elsewhere/, () => {
+test("a change in the middle of a retyped passage is marked there", () => {
   const old = "Smith was held.\nHe is not a suspect.\nPolice gave no details.";
   const [ana, ben] = desk(`It begins.\n${old}\nIt ends.`);
   ana.rewrite("[not |]");

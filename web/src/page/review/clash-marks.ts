@@ -4,6 +4,8 @@ import { type Anchoring, ClashScan, type Findings, Place } from "./clash-scan";
 import { Clashes, type MarkStatus } from "./clashes";
 import { type Effect, effectsOn } from "./edit-effects";
 import { type Movable, type Move, MovedText } from "./moved-text";
+import type { Retypable, Retyping } from "./retyped-passage";
+import { RetypedPassages } from "./retyped-passages";
 import type { ReviewAnnotations } from "./review-annotations";
 import { LINE_BREAK, type Range, type Readable, type Sentence, sentencesAround } from "./sentences";
 
@@ -14,7 +16,7 @@ import { LINE_BREAK, type Range, type Readable, type Sentence, sentencesAround }
 const MIN_GROUPED_SENTENCES = 6;
 const NEAR = 400;
 
-export type Markable = Anchoring & Readable & Movable;
+export type Markable = Anchoring & Readable & Movable & Retypable;
 
 /** What is remembered of a sentence that has a clash. */
 export interface Marked {
@@ -35,7 +37,8 @@ export interface Examination {
   readonly own: readonly Effect[];
   readonly bordering: readonly Effect[];
   readonly moves: readonly Move[];
-  /** The sentence's own effects, the bordering ones, and those that moves brought from its old place. */
+  readonly retypings: readonly Retyping[];
+  /** What a check covers: its own effects, the bordering ones, and those that moves and retypings bring. */
   readonly effects: readonly Effect[];
   readonly clashes: Clashes;
 }
@@ -52,6 +55,7 @@ export class ClashMarks {
   readonly #text: Markable;
   readonly #annotations: ReviewAnnotations;
   readonly #movedText: MovedText;
+  readonly #retyped: RetypedPassages;
   readonly #gathered = new Map<MarkStatus, { revision: number; marks: Mark[] }>();
   readonly #adjacencies = new WeakMap<Place, { previous: Place; adjacency: Adjacency }>();
   #restarts = 0;
@@ -62,6 +66,7 @@ export class ClashMarks {
     this.#annotations = annotations;
     this.scan = new ClashScan(text, (range) => this.#find(range));
     this.#movedText = new MovedText(text, annotations, this.scan, movedTexts);
+    this.#retyped = new RetypedPassages(text, annotations, this.scan, this.#movedText);
     this.scan.sweep();
   }
 
@@ -130,6 +135,7 @@ export class ClashMarks {
     };
     const stretches = text.stretches(around.from, around.to);
     this.#movedText.follow(stretches, around);
+    const passages = this.#retyped.follow(stretches, around);
     return sentences.flatMap((sentence) => {
       const own = effectsOn(text, sentence, stretches);
       const moves = [...new Set(own.flatMap((effect) => this.#movedText.behind(effect)))];
@@ -138,13 +144,18 @@ export class ClashMarks {
         bordering,
         moves.flatMap((move) => move.effects),
       );
+      const retypings = passages.flatMap((passage) => passage.retypingOf(sentence, own) ?? []);
+      const retyped = retypings.flatMap(({ clashes }) => clashes);
       const clashes = new Clashes(
         text,
         this.#annotations,
         effects,
         this.#movedText.suspects(sentence),
+        retyped,
       );
-      return clashes.exist ? { sentence, own, bordering, moves, effects, clashes } : [];
+      if (!clashes.exist) return [];
+      const all = effects.concat(retyped.map(({ other }) => other));
+      return { sentence, own, bordering, moves, retypings, effects: all, clashes };
     });
   }
 

@@ -13,7 +13,8 @@ export interface Clash {
   /** With a reason other than "concurrent", this is the one that came second. */
   readonly one: Effect;
   readonly other: Effect;
-  readonly reason: "concurrent" | UnseenReason;
+  /** With "retyped", `one` was typed in the place of the words that `other` changed. */
+  readonly reason: "concurrent" | "retyped" | UnseenReason;
 }
 
 /**
@@ -28,7 +29,8 @@ export type MarkStatus = "unchecked" | "checked" | "cleared";
  *
  * Causal stamps say who was aware of what. Two other cases are reduced to the same rule: an edit
  * can declare that its author had not noticed a change that had arrived (`UnseenClaim`), and a
- * moved passage brings along the effects on its old place (`MovedText`).
+ * moved passage brings along the effects on its old place (`MovedText`). A sentence that was typed
+ * over a passage clashes with the changes to it that its author missed (`RetypedPassages`).
  *
  * Edits that were made again after a restore have new stamps, which say nothing of what their user
  * had seen, and colleagues' words among them may be missing. So they too need a check.
@@ -43,13 +45,16 @@ export class Clashes {
   readonly #annotations: ReviewAnnotations;
   readonly #effects: readonly Effect[];
   readonly #remade: readonly Effect[];
+  readonly #retyped: readonly Clash[];
 
   constructor(
     story: Causality,
     annotations: ReviewAnnotations,
     effects: readonly Effect[],
     isSuspect: boolean,
+    retyped: readonly Clash[],
   ) {
+    this.#retyped = retyped;
     this.isSuspect = isSuspect;
     this.#story = story;
     this.#annotations = annotations;
@@ -64,7 +69,7 @@ export class Clashes {
   /** Whether there is any clash, checked or not. If people took turns, this costs only a sort. */
   get exist(): boolean {
     const effects = this.#effects;
-    if (this.isSuspect || this.isRemade) return true;
+    if (this.isSuspect || this.isRemade || this.#retyped.length > 0) return true;
     if (effects.every(({ author }) => author === effects[0]?.author)) return false;
     const isClaimed = effects.some((effect) => this.#annotations.claimOn(effect));
     return (
@@ -74,7 +79,8 @@ export class Clashes {
 
   /** Call this only if clashes `exist`. */
   status(): MarkStatus {
-    if (this.#effects.every((effect) => !this.#annotations.isChecked(effect))) return "unchecked";
+    const sides = this.#effects.concat(this.#retyped.map(({ one }) => one));
+    if (sides.every((effect) => !this.#annotations.isChecked(effect))) return "unchecked";
     if (this.#unchecked(({ isEditor }) => isEditor).next().done) return "cleared";
     return this.#unchecked(() => true).next().done ? "checked" : "unchecked";
   }
@@ -108,6 +114,14 @@ export class Clashes {
   }
 
   *#unchecked(counts: (checker: Checker) => boolean): Generator<Clash | "too-many"> {
+    yield* this.#uncheckedAmongEffects(counts);
+    for (const clash of this.#retyped) {
+      const checkers = this.#annotations.checkersOf(clash.one).filter(counts);
+      if (!checkers.some((checker) => checker.covers(clash.other))) yield clash;
+    }
+  }
+
+  *#uncheckedAmongEffects(counts: (checker: Checker) => boolean): Generator<Clash | "too-many"> {
     const effects = this.#effects.toSorted(inOrder);
     const checkersOf = (effect: Effect) => this.#annotations.checkersOf(effect).filter(counts);
     // Every unchecked clash has a side that the latest effect's checker does not cover, so only

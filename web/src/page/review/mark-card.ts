@@ -24,6 +24,7 @@ export function describeMark(
   const clashes = sentences.flatMap((each) => each.clashes.some(status, MAX_CLASHES_SHOWN));
   const own = new Set(sentences.flatMap((each) => each.own.concat(each.bordering)));
   const here = clashes.filter(({ one, other }) => own.has(one) && own.has(other));
+  const retyped = clashes.find(({ reason }) => reason === "retyped");
   const sides = here.flatMap(({ one, other }) => [one, other]);
   const concerns = (deed: Deed) =>
     sides.some((side) => isPartOf(deed, side) || text.concurrent(deed, side));
@@ -37,13 +38,14 @@ export function describeMark(
       "ul",
       { class: "deeds" },
       ...(here.length === 0 ? whatMoved(text, sentences, clashes, own) : []),
+      ...(here.length === 0 && retyped ? whatWasTypedOver(sentences) : []),
       ...whoChecked(checkers),
     ),
     status === "unchecked" &&
       element(
         "p",
         { class: "remark why" },
-        isRemade ? REMADE : why(here[0], clashes.length > 0, isSuspect),
+        isRemade ? REMADE : why(here[0] ?? retyped, clashes.length > 0, isSuspect),
       ),
   ];
 }
@@ -81,6 +83,8 @@ function why(clash: Clash | undefined, isMoved: boolean, isSuspect: boolean): st
   switch (clash.reason) {
     case "concurrent":
       return "Neither had seen the other’s change, so both were kept.";
+    case "retyped":
+      return `${one} typed this in the place of a passage that ${other} was changing. That change may be missing here.`;
     case "too-soon":
       return `${one} changed these words a moment after ${other} did.`;
     case "undo":
@@ -98,23 +102,36 @@ function whatMoved(
   if (!cut) return [];
   const left = new Set(
     clashes
-      .flatMap(({ one, other }) => [one, other])
+      .flatMap(({ one, other, reason }) => (reason === "retyped" ? [] : [one, other]))
       .filter((side) => !own.has(side) && side.burst !== cut.burst),
   );
   const rows = [...groupBy(left, ({ author }) => author.user)]
     .slice(0, MAX_ROWS)
     .map(([user, effects]) => {
-      const said = [...groupBy(effects, ({ kind }) => kind)].map(([kind, same]) => {
-        const stretches = new Map(
-          same.toSorted((a, b) => a.step - b.step).map(({ step, stretch }) => [step, stretch.text]),
-        );
-        return `${kind} “${shortened([...stretches.values()].join("").replaceAll("\n", "¶"))}”`;
-      });
       const first = effects[0] as Effect;
       const when = had(text, cut, first) ? "before it was moved" : "at its old place";
-      return deedRow(user, first.timeMillis, `${said.join(", ")} ${when}`);
+      return deedRow(user, first.timeMillis, `${inWords(effects)} ${when}`);
     });
   return [deedRow(cut.author.user, cut.timeMillis, "moved it here"), ...rows];
+}
+
+function whatWasTypedOver(sentences: readonly Examination[]): HTMLElement[] {
+  const passages = new Set(sentences.flatMap(({ retypings }) => retypings.map((it) => it.missed)));
+  return [...groupBy([...passages].flat(), ({ author }) => author.user)]
+    .slice(0, MAX_ROWS)
+    .map(([user, effects]) =>
+      deedRow(user, (effects[0] as Effect).timeMillis, `${inWords(effects)} in the old passage`),
+    );
+}
+
+function inWords(effects: readonly Effect[]): string {
+  const said = [...groupBy(effects, ({ kind }) => kind)].map(([kind, same]) => {
+    const stretches = new Map(
+      same.toSorted((a, b) => a.step - b.step).map(({ step, stretch }) => [step, stretch.text]),
+    );
+    return `${kind} “${shortened([...stretches.values()].join("").replaceAll("\n", "¶"))}”`;
+  });
+  return said.join(", ");
 }
 
 function whoChecked(checkers: Checker[]): HTMLElement[] {

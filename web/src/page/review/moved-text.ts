@@ -2,7 +2,8 @@ import type { AttributedText, Author, Caret, Deed, IdRange, Run, Story } from ".
 import type { ClashScan } from "./clash-scan";
 import { tookTurns } from "./clashes";
 import { CutWords } from "./cut-words";
-import { deleting, type Effect, groupBy, had, stoodAt, typing } from "./edit-effects";
+import { type Cut, Cuts } from "./cuts";
+import { deleting, type Effect, groupBy, had, typing } from "./edit-effects";
 import type { ReviewAnnotations } from "./review-annotations";
 import { type Range, type Sentence, sentencesOf } from "./sentences";
 
@@ -11,8 +12,6 @@ const MIN_LENGTH = 8;
 /** A copy may be made this long before the original is cut, or this long after. */
 const BEFORE_MILLIS = 60_000;
 const AFTER_MILLIS = 3_600_000;
-/** One cut may span this many consecutive stretches that it did not delete. */
-const MAX_SKIPPED = 256;
 const MAX_COPIES = 8;
 /**
  * Moves are followed until one user's cuts hold more than this many sentences with a possible
@@ -36,12 +35,6 @@ interface CutSentence extends Omit<Move, "copy"> {
   readonly place: Caret;
   /** The typing of its first character. */
   readonly typed: Deed;
-}
-
-/** A passage that was deleted in one go, with whatever else has come to lie within it. */
-interface Cut {
-  readonly cut: Deed;
-  readonly among: readonly AttributedText[];
 }
 
 interface FollowedCut {
@@ -73,6 +66,7 @@ export class MovedText {
   readonly #story: Movable;
   readonly #annotations: ReviewAnnotations;
   readonly #scan: Rescanner;
+  readonly #finder: Cuts;
   readonly #sections: readonly MovedText[];
   /** By the copy's author. */
   readonly #moves = new Map<Author, Set<Move>>();
@@ -101,6 +95,7 @@ export class MovedText {
     this.#story = story;
     this.#annotations = annotations;
     this.#scan = scan;
+    this.#finder = new Cuts(story, annotations, ({ burst }) => burst);
     this.#searched = story.counts();
   }
 
@@ -122,15 +117,14 @@ export class MovedText {
 
   /** Brings up to date what is known of the cuts among `stretches`, which are all those of a range. */
   follow(stretches: readonly AttributedText[], range: Range): void {
-    const story = this.#story;
-    for (let margin = 0, all = stretches; ; margin = 4 * margin + 1_024) {
-      const [from, to] = [Math.max(0, range.from - margin), range.to + margin];
-      if (margin > 0) all = story.stretches(from, to);
-      const cuts = this.#cutsIn(all, from === 0, to >= story.length, range);
-      if (!cuts) continue;
-      for (const cut of cuts) this.#follow(cut);
-      return;
-    }
+    for (const cut of this.#finder.touching(stretches, range)) this.#follow(cut);
+  }
+
+  /** The effects that copies have taken along from the cuts of a burst. */
+  carriedFrom({ author, burst }: Deed): Effect[] {
+    return [...(this.#cuts.get(author.user)?.values() ?? [])].flatMap(({ moves }) =>
+      moves[0]?.cut.burst === burst ? moves.flatMap(({ effects }) => effects) : [],
+    );
   }
 
   /** Looks for pastes among what has been typed since the last call. O(authors + that). */
@@ -148,56 +142,6 @@ export class MovedText {
         if (pasted) this.#scan.revisit(pasted.place, pasted.place);
       }
     }
-  }
-
-  /** The cuts that touch `range`. Undefined if one of them may go on beyond these stretches. */
-  #cutsIn(
-    stretches: readonly AttributedText[],
-    isStart: boolean,
-    isEnd: boolean,
-    range: Range,
-  ): Cut[] | undefined {
-    const hits: { cut: Deed; index: number }[] = [];
-    stretches.forEach(({ deleted }, index) => {
-      for (const cut of deleted) hits.push({ cut, index });
-    });
-    /** Whether all between two indexes could lie within a cut. */
-    const spans = (cut: Deed, before: number, after: number) => {
-      if (after - before > MAX_SKIPPED) return false;
-      for (let index = before + 1; index < after; index++) {
-        const stretch = stretches[index] as AttributedText;
-        if (stoodAt(this.#story, cut, stretch) && !this.#wasSpared(stretch, cut)) return false;
-      }
-      return true;
-    };
-    const cuts: Cut[] = [];
-    for (const ofBurst of groupBy(hits, ({ cut }) => cut.burst).values()) {
-      let first = ofBurst[0]?.index ?? 0;
-      for (const [at, { cut, index }] of ofBurst.entries()) {
-        const next = ofBurst[at + 1]?.index;
-        if (next !== undefined && spans(cut, index, next)) continue;
-        const among = stretches.slice(first, index + 1);
-        if (
-          (among[0] as AttributedText).at <= range.to &&
-          (among.at(-1) as AttributedText).at >= range.from
-        ) {
-          if (!isStart && spans(cut, -1, first)) return undefined;
-          if (!isEnd && spans(cut, index, stretches.length)) return undefined;
-          cuts.push({ cut, among });
-        }
-        first = next ?? 0;
-      }
-    }
-    return cuts;
-  }
-
-  /** Whether a cut's author had these words, but claims not to have noticed them. */
-  #wasSpared({ typed, typedLast }: AttributedText, cut: Deed): boolean {
-    const ranges = this.#annotations.claimOn({ ...cut, first: cut.step })?.ranges ?? [];
-    return ranges.some(
-      ({ author, from, to }) =>
-        author === typed.author && from <= typedLast.step && typed.step < to,
-    );
   }
 
   #follow({ cut, among }: Cut): void {
@@ -287,7 +231,8 @@ export class MovedText {
     const isContested = (effects: Effect[]) =>
       !tookTurns(this.#story, [cut, ...effects]) ||
       effects.some(
-        (effect) => this.#annotations.claimOn(effect) || this.#wasSpared(effect.stretch, cut),
+        (effect) =>
+          this.#annotations.claimOn(effect) || this.#finder.wasSpared(effect.stretch, cut),
       );
     if (!isContested(among.flatMap(effectsOf))) return [];
 

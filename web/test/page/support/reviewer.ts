@@ -32,6 +32,7 @@ export class Reviewer {
       caretAt: (position) => replica.caretAt(position),
       positionOf: (caret) => replica.positionOf(caret),
       stretches: (from, to) => replica.stretches(from, to),
+      stretchAt: (position) => replica.stretchAt(position),
       concurrent: (a, b) => replica.wereUnaware(a, b),
       counts: () => replica.history.version(),
       runs: replica.runs.bind(replica),

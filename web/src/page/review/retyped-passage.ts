@@ -1,0 +1,186 @@
+import type { AttributedText, Caret, Deed, Story } from "../../laptop";
+import type { Clash } from "./clashes";
+import { type Effect, groupBy, had, isOneCut } from "./edit-effects";
+import type { Range, Sentence } from "./sentences";
+
+/** The new words are typed no longer than this before or after the old ones are deleted. */
+const MAX_MILLIS = 3_600_000;
+/**
+ * Unless they come within a minute, they are begun within this many keys for each old character, and
+ * `EXTRA_STEPS`. One of those keys deletes it. Whoever writes on after that is writing something new.
+ */
+const STEPS_FOR_EACH = 4;
+const EXTRA_STEPS = 400;
+/** They are looked for this far from the old ones, and twice the length of those: an hour's typing. */
+const REACH = 20_000;
+
+export type Retypable = Pick<
+  Story,
+  "length" | "stretches" | "stretchAt" | "concurrent" | "caretAt" | "positionOf"
+>;
+
+/** A passage that somebody deleted without having seen a colleague's changes to it. */
+export interface OldPassage {
+  readonly cut: Deed;
+  readonly missed: readonly Effect[];
+  /** Its first and last characters. */
+  readonly start: Caret;
+  readonly end: Caret;
+  /** In characters. */
+  readonly size: number;
+  /** Its sentences that no colleague changed. */
+  readonly untouched: ReadonlySet<string>;
+}
+
+/** That a sentence was typed in the place of an old passage. */
+export interface Retyping {
+  readonly missed: readonly Effect[];
+  readonly clashes: readonly Clash[];
+}
+
+/**
+ * The place of an old passage, and what its deleter typed there. The place reaches, on each side, to
+ * the nearest word that was there before and still is.
+ *
+ * Nothing tells which new sentence stands for the one that was changed, so all of them clash with
+ * the change, except those that repeat an untouched sentence.
+ */
+export class RetypedPassage implements Range {
+  readonly old: OldPassage;
+  readonly #text: Retypable;
+  /**
+   * Each colleague's last missed step. A check that lists it was made with all the earlier ones, and
+   * it is the same on every replica, however the pieces are cut there.
+   */
+  readonly #lastMissed: Effect[];
+  /** The characters that end the place. They only ever move outwards, unless they are out of reach. */
+  #before: Caret;
+  #after: Caret;
+
+  constructor(text: Retypable, old: OldPassage) {
+    this.old = old;
+    this.#text = text;
+    this.#lastMissed = [...groupBy(old.missed, ({ author }) => author).values()]
+      .map((same) => same.reduce((a, b) => (b.step > a.step ? b : a)))
+      .map((last) => ({ ...last, first: last.step }));
+    this.#before = old.start;
+    this.#after = old.end;
+    this.findEnds();
+  }
+
+  get from(): number {
+    return this.#text.positionOf(this.#before) ?? 0;
+  }
+
+  get to(): number {
+    return this.#text.positionOf(this.#after) ?? 0;
+  }
+
+  /** Whether the old passage touches a range. */
+  liesIn(range: Range): boolean {
+    const { from, to } = this.#oldRange();
+    return from <= range.to && to >= range.from;
+  }
+
+  /** Whether the same sentences clash with the same steps in both, if their ends are the same. */
+  isLike(other: RetypedPassage): boolean {
+    const [mine, its] = [this.old.untouched, other.old.untouched];
+    return (
+      this.#summary() === other.#summary() &&
+      mine.size === its.size &&
+      (mine === its || [...mine].every((sentence) => its.has(sentence)))
+    );
+  }
+
+  /** Call this after a change in or beside the place. O(log n) unless an end has moved. */
+  findEnds(): void {
+    const text = this.#text;
+    const reach = REACH + 2 * this.old.size;
+    const { from: start, to: end } = this.#oldRange();
+    const [least, most] = [Math.max(0, start - reach), Math.min(text.length, end + reach)];
+    const left = this.#oldWordFrom(this.from - 1, -1, least - 1);
+    const right = this.#oldWordFrom(Math.max(end, this.to - 1), 1, most);
+    this.#before = text.caretAt(left + 1);
+    this.#after = text.caretAt(Math.min(right + 1, most));
+  }
+
+  /** @param own the effects on the sentence */
+  retypingOf(sentence: Sentence, own: readonly Effect[]): Retyping | undefined {
+    const [from, to] = [Math.max(this.from, sentence.from), Math.min(this.to, sentence.to)];
+    if (from >= to) return undefined;
+    if (this.old.untouched.has(sentence.excerpt.slice(sentence.from, sentence.to)))
+      return undefined;
+    let earliest: Effect | undefined;
+    for (const effect of own) {
+      const { at, length } = effect.stretch;
+      if (effect.kind !== "typed" || at >= to || at + length <= from) continue;
+      if (!this.#isNew(effect, effect.first)) continue;
+      if (!earliest || isBefore(effect, earliest)) earliest = effect;
+    }
+    if (!earliest || this.#beganUntouched(sentence, own, earliest)) return undefined;
+    // One key stands for the sentence. So it needs a check of its own, which outlasts later keys.
+    const one = { ...earliest, step: earliest.first };
+    const clashes = this.#lastMissed.map((other): Clash => ({ one, other, reason: "retyped" }));
+    return { missed: this.old.missed, clashes };
+  }
+
+  /** Whether a sentence was pasted as it had been, whatever has been done to it since. */
+  #beganUntouched({ from, to }: Range, own: readonly Effect[], { burst }: Effect): boolean {
+    const pasted = [...new Set(own.map(({ stretch }) => stretch))]
+      .filter(({ typed }) => typed.burst === burst)
+      .sort((a, b) => a.typed.step - b.typed.step)
+      .map(({ text, at, length }) =>
+        length === 0 ? text : text.slice(Math.max(0, from - at), Math.max(0, to - at)),
+      );
+    return this.old.untouched.has(pasted.join("").trim());
+  }
+
+  /** Whether typing from the step `first` up to this one may stand for the old passage. */
+  #isNew(typed: Deed, first: number): boolean {
+    const { cut, size } = this.old;
+    if (typed.author.user !== cut.author.user) return false;
+    if (Math.abs(typed.timeMillis - cut.timeMillis) > MAX_MILLIS) return false;
+    // A page that is loaded again has a new author, whose steps start at zero.
+    const origin = typed.author === cut.author ? cut.step : 0;
+    const steps = Math.max(first - origin, origin - typed.step);
+    if (!isOneCut(typed, cut) && steps > STEPS_FOR_EACH * size + EXTRA_STEPS) return false;
+    if (had(this.#text, typed, cut)) return true;
+    // Words that came before the cut count only if the colleague did not see them beside the old.
+    return this.#lastMissed.some((missed) => !had(this.#text, missed, typed));
+  }
+
+  /** The first position from `start` on with a letter that was there before the cut, or `limit`. */
+  #oldWordFrom(start: number, way: 1 | -1, limit: number): number {
+    const { cut } = this.old;
+    for (let position = start; way * position < way * limit; ) {
+      const stretch: AttributedText = this.#text.stretchAt(position);
+      const end = way > 0 ? stretch.at + stretch.length : stretch.at - 1;
+      if (had(this.#text, cut, stretch.typed)) {
+        const { text, at } = stretch;
+        for (; position !== end && position !== limit; position += way) {
+          const typed = stretch.typedAt(position);
+          const isOld = had(this.#text, cut, typed) && !this.#isNew(typed, typed.step);
+          if (isOld && /\S/.test(text.charAt(position - at))) return position;
+        }
+      }
+      position = end;
+    }
+    return limit;
+  }
+
+  #oldRange(): Range {
+    const { start, end } = this.old;
+    return { from: this.#text.positionOf(start) ?? 0, to: this.#text.positionOf(end) ?? 0 };
+  }
+
+  #summary(): string {
+    const steps = this.#lastMissed.map(({ author, step }) => `${author.key} ${step}`);
+    return [this.old.cut.step, this.old.size, ...steps.sort()].join();
+  }
+}
+
+/** An order that is the same on every replica. */
+function isBefore(a: Effect, b: Effect): boolean {
+  if (a.author === b.author) return a.first < b.first;
+  return a.author.key < b.author.key;
+}

@@ -1,0 +1,223 @@
+import { describe, expect, test } from "vitest";
+import { deleting } from "../../src/page/review/edit-effects";
+import { Reviewer } from "./support/reviewer";
+
+const OLD = ["Smith was held.", "He is not a suspect.", "Police gave no details."];
+const NEW = ["Smith was arrested.", "He is not a suspect yet.", "No details were given."];
+const [OLD_TEXT, NEW_TEXT] = [OLD.join("\n"), NEW.join("\n")];
+
+function desk(passage = OLD_TEXT, reach?: number): [Reviewer, Reviewer] {
+  const cleo = new Reviewer("cleo", reach).rewrite(`[|It begins.\n${passage}\nIt ends.]`);
+  return [new Reviewer("ana", reach).receive(cleo), new Reviewer("ben", reach).receive(cleo)];
+}
+
+/** The marks once all have everything, which must be those of somebody who opens the story then. */
+function agreed(...people: Reviewer[]): string[] {
+  const late = new Reviewer("late").receive(...people);
+  for (const person of people) expect(person.receive(late).statuses()).toEqual(late.statuses());
+  return late.marked();
+}
+
+/** Types before the last line, key by key. */
+function type(writer: Reviewer, keys: string, secondsEach = 0.2): void {
+  for (const key of keys) {
+    writer.seconds += secondsEach;
+    writer.splice(writer.text.lastIndexOf("\nIt ends."), 0, key);
+  }
+}
+
+function lines(count: number, line: (index: number) => string): string[] {
+  return Array.from({ length: count }, (_, index) => line(index));
+}
+
+describe.each([
+  ["browsers", 400],
+  ["Java laptops", 0],
+])("between two %s, each new sentence of a retyped passage is marked", (_, reach) => {
+  test.each([
+    ["deletes a word", "[not |]"],
+    ["adds a word", "a [|prime ]"],
+    ["deletes a sentence", `[${OLD[1]}\n|]`],
+  ])("if a colleague %s", (_, anasEdit) => {
+    const [ana, ben] = desk(OLD_TEXT, reach);
+    ana.rewrite(anasEdit);
+    ben.rewrite(`[${OLD_TEXT}|${NEW_TEXT}]`);
+
+    const marked = agreed(ana, ben).join("\n");
+
+    for (const sentence of NEW) expect(marked).toContain(sentence);
+    expect(marked).not.toMatch(/begins|ends/);
+  });
+
+  test("if both retype it", () => {
+    const [ana, ben] = desk(OLD_TEXT, reach);
+    const anas = ["Smith is free.", "He is a suspect.", "That is all."];
+    ana.rewrite(`[${OLD_TEXT}\n|${anas.join("\n")}\n]`);
+    ben.rewrite(`[${OLD_TEXT}\n|${NEW_TEXT}\n]`);
+
+    expect(agreed(ana, ben).sort()).toEqual([...anas, ...NEW].sort());
+  });
+
+  test("if it is typed slowly, after a pause in which the hidden change arrives", () => {
+    const [ana, ben] = desk(OLD_TEXT, reach);
+    ben.rewrite(`[${OLD_TEXT}|]`).receive(ana.rewrite("[not |]"));
+    ben.seconds += 600;
+    for (const key of NEW_TEXT) {
+      type(ben, key, 3);
+      ana.receive(ben).marked();
+    }
+
+    expect(agreed(ana, ben)).toEqual(NEW);
+  });
+
+  test("if the old words are deleted one at a time", () => {
+    const [ana, ben] = desk(OLD_TEXT, reach);
+    ana.rewrite("is not [|now ]");
+    for (const word of OLD_TEXT.split(/(?<=\s)/).reverse()) {
+      const end = ben.text.lastIndexOf("\nIt ends.");
+      ben.splice(end - word.length, word.length, "");
+    }
+    type(ben, NEW_TEXT);
+
+    expect(agreed(ana, ben).join("\n")).toContain(NEW_TEXT);
+  });
+
+  test("if it had been moved first", () => {
+    const [ana, ben] = desk(OLD_TEXT, reach);
+    ana.rewrite("[not |]");
+    ben.rewrite(`[${OLD_TEXT}\n|]`, `ends.[|\n${OLD_TEXT}]`, `[${OLD_TEXT}|${NEW_TEXT}]`);
+
+    expect(agreed(ana, ben)).toEqual(NEW);
+  });
+
+  test("if the new words are typed before the old ones are deleted", () => {
+    const [ana, ben] = desk(OLD_TEXT, reach);
+    ana.rewrite("[not |]");
+    type(ben, `\n${NEW_TEXT}`, 3);
+    ben.rewrite(`[${OLD_TEXT}\n|]`);
+
+    expect(agreed(ana, ben)).toEqual(NEW);
+  });
+});
+
+test("a change that arrived too soon to be read marks the retyped passage", () => {
+  const [ana, ben] = desk();
+  ben.receive(ana.rewrite("[not |]"));
+  const unread = ben.replica
+    .stretches(0, ben.text.length)
+    .flatMap((stretch) => stretch.deleted.map((deed) => deleting(stretch, deed)));
+  const old = OLD_TEXT.replace("not ", "");
+  ben.annotations.claimUnseen(unread, old.length + NEW_TEXT.length, "too-soon");
+  ben.rewrite(`[${old}|${NEW_TEXT}]`);
+
+  expect(agreed(ana, ben)).toEqual(NEW);
+});
+
+test("a change that arrives late marks sentences that are far from the old text", () => {
+  const old = lines(150, (ward) => `Ward ${ward} has not voted for Lee.`);
+  const anew = lines(150, (ward) => `Lee has not won in ward ${ward}.`);
+  const [ana, ben] = desk(old.join("\n"));
+  ben.rewrite(`[${old.join("\n")}|${anew.join("\n")}]`).marked();
+  ana.rewrite("Ward 3 has [not |]");
+
+  expect(agreed(ana, ben)).toEqual(anew);
+});
+
+describe("a check of a retyped sentence", () => {
+  function clash() {
+    const [ana, ben] = desk();
+    ben.rewrite(`[${OLD_TEXT}|${NEW_TEXT}]`);
+    return [ana, ben, new Reviewer("dan").receive(ana.rewrite("[not |]"), ben)] as const;
+  }
+
+  test("does not cover the others", () => {
+    const [ana, ben, dan] = clash();
+    const at = dan.text.indexOf(NEW[2] as string);
+
+    dan.check(true, { from: at, to: at + 1 });
+
+    expect(agreed(ana, ben, dan)).toEqual(NEW.slice(0, 2));
+  });
+
+  test("outlasts later edits in turn, and lapses with another change to the old passage", () => {
+    const [ana, ben, dan] = clash();
+    ben.receive(dan.check(true)).rewrite("a [|prime ]");
+    expect(agreed(ben, dan)).toEqual([]);
+
+    ana.rewrite("[held|freed]");
+
+    expect(agreed(ana, ben, dan)).toContain("He is not a prime suspect yet.");
+  });
+});
+
+describe("a retyped passage has no mark", () => {
+  test("if its writer had seen the change", () => {
+    const [ana, ben] = desk();
+    ben.receive(ana.rewrite("[not |]")).rewrite(`[${OLD_TEXT.replace("not ", "")}|${NEW_TEXT}]`);
+
+    expect(agreed(ana, ben)).toEqual([]);
+  });
+
+  test("if the colleague changed only the lines beside it", () => {
+    const [ana, ben] = desk();
+    ana.rewrite("[begins|starts]", "[ends|stops]");
+    ben.rewrite(`[${OLD_TEXT}|${NEW_TEXT}]`);
+
+    expect(agreed(ana, ben)).toEqual([]);
+  });
+
+  test("if the colleague added a whole line to it", () => {
+    const [ana, ben] = desk();
+    ana.rewrite("held.\n[|He is 40.\n]");
+    ben.rewrite(`[${OLD_TEXT}\n|${NEW_TEXT}\n]`);
+
+    expect(agreed(ana, ben)).toEqual([]);
+  });
+
+  const story = lines(40, (ward) => `Ward ${ward} has not voted for Lee.`);
+  const pasteOver = (ward: number) => {
+    const [ana, ben] = desk(story.join("\n"));
+    ana.rewrite("Ward 7 has [not |]");
+    const revised = story.with(ward, "Lee has not won here.");
+    return agreed(ana, ben.rewrite(`[${story.join("\n")}|${revised.join("\n")}]`));
+  };
+
+  test("on sentences that are as they were", () => {
+    expect(pasteOver(7)).toEqual(["Lee has not won here.", story.at(-1)]);
+  });
+
+  test("on those, when somebody later edits them in turn", () => {
+    const [ana, ben] = desk(story.join("\n"));
+    ana.rewrite("Ward 7 has [not |]");
+    ben.rewrite(`[${story.join("\n")}|${story.with(7, "Lee has not won here.").join("\n")}]`);
+    ana.receive(ben).check(true).rewrite("Ward 20 has [not |]", "[Ward 21|Soho]");
+    ben.receive(ana).rewrite("Ward 22 has [|still ]");
+
+    expect(agreed(ana, ben)).toEqual([]);
+  });
+
+  test("on reworded sentences, if the changed one has an exact copy", () => {
+    expect(pasteOver(20)).toEqual([story[7], story.at(-1)]);
+  });
+
+  test("on what its writer goes on to write", () => {
+    const [ana, ben] = desk();
+    ana.rewrite("[not |]");
+    ben.rewrite(`[${OLD_TEXT}|]`);
+    const more = lines(40, (ward) => `Ward ${ward} has voted for Lee.`);
+    type(ben, [...NEW, ...more].join("\n"));
+
+    const marked = agreed(ana, ben);
+
+    expect(marked.slice(0, 3)).toEqual(NEW);
+    expect(marked).not.toContain(more[25]);
+  });
+
+  test("on what its writer adds beyond the next old sentence", () => {
+    const [ana, ben] = desk();
+    ana.rewrite("[not |]");
+    ben.rewrite(`[${OLD_TEXT}|${NEW_TEXT}]`, "ends.[|\nMore follows.]", "[|Urgent.\n]");
+
+    expect(agreed(ana, ben)).toEqual(NEW);
+  });
+});
