@@ -123,6 +123,15 @@ test("a change that arrives late marks sentences that are far from the old text"
   expect(agreed(ana, ben)).toEqual(anew);
 });
 
+test("a colleague's long addition inside the old passage does not keep the review busy", () => {
+  const [ana, ben] = desk();
+  const results = lines(300, (ward) => `Ward ${ward} has voted for Lee.\n`);
+  ana.rewrite("[not |]", `held.\n[|${results.join("")}]`);
+  ben.rewrite(`[${OLD_TEXT}\n|${NEW_TEXT}\n]`);
+
+  expect(agreed(ana, ben)).toEqual(NEW);
+});
+
 describe("a check of a retyped sentence", () => {
   function clash() {
     const [ana, ben] = desk();

@@ -76,10 +76,10 @@ export class RetypedPassage implements Range {
     return this.#text.positionOf(this.#after) ?? 0;
   }
 
-  /** Whether the old passage touches a range. */
-  liesIn(range: Range): boolean {
-    const { from, to } = this.#oldRange();
-    return from <= range.to && to >= range.from;
+  /** Where the old passage is. It is empty unless somebody has added words inside it. */
+  get oldRange(): Range {
+    const { start, end } = this.old;
+    return { from: this.#text.positionOf(start) ?? 0, to: this.#text.positionOf(end) ?? 0 };
   }
 
   /** Whether the same sentences clash with the same steps in both, if their ends are the same. */
@@ -96,7 +96,7 @@ export class RetypedPassage implements Range {
   findEnds(): void {
     const text = this.#text;
     const reach = REACH + 2 * this.old.size;
-    const { from: start, to: end } = this.#oldRange();
+    const { from: start, to: end } = this.oldRange;
     const [least, most] = [Math.max(0, start - reach), Math.min(text.length, end + reach)];
     const left = this.#oldWordFrom(this.from - 1, -1, least - 1);
     const right = this.#oldWordFrom(Math.max(end, this.to - 1), 1, most);
@@ -166,11 +166,6 @@ export class RetypedPassage implements Range {
       position = end;
     }
     return limit;
-  }
-
-  #oldRange(): Range {
-    const { start, end } = this.old;
-    return { from: this.#text.positionOf(start) ?? 0, to: this.#text.positionOf(end) ?? 0 };
   }
 
   #summary(): string {

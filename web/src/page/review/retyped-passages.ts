@@ -54,7 +54,18 @@ export class RetypedPassages {
     // After a restart the bursts may have other numbers, and the whole text is scanned again.
     if (this.#restarts !== this.#annotations.restarts) this.#passages.clear();
     this.#restarts = this.#annotations.restarts;
-    const cuts = this.#cuts.touching(stretches, range);
+    // The range may lie within a long addition to an old passage, and show nothing of that passage.
+    const read = { ...range };
+    const reread = new Set<RetypedPassage>();
+    for (const known of this.#passages.values()) {
+      const { from, to } = known.oldRange;
+      if (from > range.to || to < range.from) continue;
+      [read.from, read.to] = [Math.min(read.from, from), Math.max(read.to, to)];
+      reread.add(known);
+    }
+    const isWider = read.from < range.from || read.to > range.to;
+    const all = isWider ? this.#text.stretches(read.from, read.to) : stretches;
+    const cuts = this.#cuts.touching(all, read);
     const found = new Map(
       cuts
         .flatMap((cut) => this.#oldPassages(cut))
@@ -70,7 +81,7 @@ export class RetypedPassages {
       if (now?.isLike(known)) {
         unchanged.add(key);
         stale.push(...differences({ from, to }, now));
-      } else if (now || (isNear && known.liesIn(range))) {
+      } else if (now || reread.has(known)) {
         this.#passages.delete(key);
         stale.push({ from, to });
       } else if (isNear) {
