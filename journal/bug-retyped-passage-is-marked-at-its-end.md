@@ -20,6 +20,18 @@ and needs a check of its own. These are left out:
 - What the user goes on to write: sentences that are begun over a minute from the cut, and also over 400 keys and four for each
   old character. So is all that is over an hour from it, or over 20,000 characters and twice the old length away.
 
+The mark goes with a sentence that is moved, and a passage that was moved and then retyped has the changes from its old place.
+Neither is so once a user has cut [more than 256 contested sentences](sentence-marks.md#too-many-moves).
+
+**What was wrong with the fix at first.** Its writer found these, by reading and with random histories. Each has a test.
+
+| What happened | Why |
+| --- | --- |
+| With a colleague's addition of some thousand characters inside the old passage, the review never ended. | A step that saw none of the old text took the passage for gone, and the next found it again. |
+| A change deep inside such an addition to a moved passage reached only screens that opened later. | The same blind spot, which `MovedText` had always had. |
+| A new sentence that was deleted and typed again had no mark. | It was taken for an untouched sentence of the old passage. |
+| A word in front of the old passage marked only the last new sentence. | It lay outside the cut. |
+
 **Tests.** `clash-marks.test.ts`, "in the middle of a retyped passage", was expected to fail. `retyped-passages.test.ts` has the
 ways of retyping, which failed without the fix, and what must stay unmarked. One test in a browser reads the card.
 The model test's allowance [had to grow](changed-tests.md#marks).

@@ -90,6 +90,30 @@ describe.each([
     expect(agreed(ana, ben)).toEqual(NEW);
   });
 
+  test("if one of them is deleted and typed again", () => {
+    const [ana, ben] = desk(OLD_TEXT, reach);
+    ana.rewrite("[not |]");
+    const tail = NEW.slice(1).join("\n");
+    ben.rewrite(`[${OLD_TEXT}|${NEW_TEXT}\n]`, `[${tail}\n|]`);
+    type(ben, tail, 2);
+
+    expect(agreed(ana, ben)).toEqual(NEW);
+  });
+
+  test("wherever it is moved afterwards", () => {
+    const [ana, ben] = desk(OLD_TEXT, reach);
+    ana.rewrite("[not |]");
+    ben.rewrite(`[${OLD_TEXT}|${NEW_TEXT}]`, `[${NEW_TEXT}\n|]`, `ends.[|\n${NEW_TEXT}]`);
+    // Sentences that were moved together have one mark.
+    expect(agreed(ana, ben)).toEqual([NEW_TEXT]);
+
+    ana.rewrite(`[\n${NEW[1]}|]`, `[|${NEW[1]}\n]`);
+    expect(agreed(ana, ben)).toEqual([NEW[1], `${NEW[0]}\n${NEW[2]}`]);
+
+    ben.check(true).rewrite(`[${NEW[1]}\n|]`, `given.[|\n${NEW[1]}]`);
+    expect(agreed(ana, ben)).toEqual([]);
+  });
+
   test("if the new words are typed before the old ones are deleted", () => {
     const [ana, ben] = desk(OLD_TEXT, reach);
     ana.rewrite("[not |]");
@@ -130,6 +154,26 @@ test("a colleague's long addition inside the old passage does not keep the revie
   ben.rewrite(`[${OLD_TEXT}\n|${NEW_TEXT}\n]`);
 
   expect(agreed(ana, ben)).toEqual(NEW);
+});
+
+test("a word in front of the old passage marks the first new sentence, though it lands on the last", () => {
+  const [ana, ben] = desk();
+  ben.rewrite("begins.\n[|Reportedly, ]");
+  ana.rewrite(`[${OLD_TEXT}|${NEW_TEXT}]`);
+
+  expect(agreed(ana, ben)).toContain(NEW[0]);
+});
+
+test("a change deep inside a long addition to a moved passage reaches every screen", () => {
+  const [ana, ben] = desk();
+  ana.rewrite(`held.\n[|${lines(30, (ward) => `Ward ${ward} has voted.\n`).join("")}]`);
+  ben.rewrite(`[${OLD_TEXT}\n|]`, `ends.[|\n${OLD_TEXT}]`);
+  const dan = new Reviewer("dan").receive(ana, ben).check(true);
+  expect(dan.marked()).toEqual([]);
+
+  ana.rewrite("Ward 15 has [|not ]");
+
+  expect(agreed(dan, ana, ben)).toContain(OLD[0]);
 });
 
 describe("a check of a retyped sentence", () => {
@@ -175,9 +219,9 @@ describe("a retyped passage has no mark", () => {
     expect(agreed(ana, ben)).toEqual([]);
   });
 
-  test("if the colleague added a whole line to it", () => {
+  test.each(["held", "begins"])("if the colleague added a whole line after '%s'", (word) => {
     const [ana, ben] = desk();
-    ana.rewrite("held.\n[|He is 40.\n]");
+    ana.rewrite(`${word}.\n[|He is 40.\n]`);
     ben.rewrite(`[${OLD_TEXT}\n|${NEW_TEXT}\n]`);
 
     expect(agreed(ana, ben)).toEqual([]);

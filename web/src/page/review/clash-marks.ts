@@ -65,7 +65,9 @@ export class ClashMarks {
     this.#text = text;
     this.#annotations = annotations;
     this.scan = new ClashScan(text, (range) => this.#find(range));
-    this.#movedText = new MovedText(text, annotations, this.scan, movedTexts);
+    this.#movedText = new MovedText(text, annotations, this.scan, movedTexts, (from, to) =>
+      this.#retyped.between(from, to),
+    );
     this.#retyped = new RetypedPassages(text, annotations, this.scan, this.#movedText);
     this.scan.sweep();
   }
@@ -110,8 +112,11 @@ export class ClashMarks {
       to: sentences.at(-1)?.next?.from ?? this.#text.length,
     };
     // A text with no sentence left may have had all of them moved to another.
-    if (sentences.length === 0)
-      this.#movedText.follow(this.#text.stretches(searched.from, searched.to), searched);
+    if (sentences.length === 0) {
+      const stretches = this.#text.stretches(searched.from, searched.to);
+      this.#movedText.follow(stretches, searched);
+      this.#retyped.follow(stretches, searched);
+    }
     const settled = Math.max(range.to, sentences.findLast(({ from }) => from <= range.to)?.to ?? 0);
     const found = this.#examine(sentences).map(({ sentence, effects, moves, own, clashes }) => {
       const finding = {
@@ -144,7 +149,9 @@ export class ClashMarks {
         bordering,
         moves.flatMap((move) => move.effects),
       );
-      const retypings = passages.flatMap((passage) => passage.retypingOf(sentence, own) ?? []);
+      const retypings = passages
+        .flatMap((passage) => passage.retypingOf(sentence, own) ?? [])
+        .concat(moves.flatMap((move) => move.retypings));
       const retyped = retypings.flatMap(({ clashes }) => clashes);
       const clashes = new Clashes(
         text,
@@ -154,7 +161,7 @@ export class ClashMarks {
         retyped,
       );
       if (!clashes.exist) return [];
-      const all = effects.concat(retyped.map(({ other }) => other));
+      const all = effects.concat(retyped.flatMap(({ one, other }) => [one, other]));
       return { sentence, own, bordering, moves, retypings, effects: all, clashes };
     });
   }

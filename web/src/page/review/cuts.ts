@@ -1,5 +1,5 @@
 /** Finds the passages that were deleted, each read whole even if it goes on beyond a scan's range. */
-import type { AttributedText, Deed, Story } from "../../laptop";
+import type { AttributedText, Caret, Deed, Story } from "../../laptop";
 import { groupBy, stoodAt } from "./edit-effects";
 import type { ReviewAnnotations } from "./review-annotations";
 import type { Range } from "./sentences";
@@ -12,9 +12,25 @@ export interface Cut {
   /** Its delete of its last stretch. */
   readonly cut: Deed;
   readonly among: readonly AttributedText[];
+  /** The stretch in front of it. */
+  readonly before: AttributedText | undefined;
 }
 
-type Text = Pick<Story, "length" | "stretches" | "concurrent">;
+/** The first and last characters of a cut. They are apart if somebody has added words inside it. */
+export interface CutEnds {
+  readonly start: Caret;
+  readonly end: Caret;
+}
+
+export function endsOfCut(among: readonly AttributedText[]): CutEnds {
+  const caretOf = ({ author, step }: Deed) => ({ left: { author, number: step } });
+  return {
+    start: caretOf((among[0] as AttributedText).typed),
+    end: caretOf((among.at(-1) as AttributedText).typedLast),
+  };
+}
+
+type Text = Pick<Story, "length" | "stretches" | "concurrent" | "positionOf">;
 
 export class Cuts {
   readonly #story: Text;
@@ -28,15 +44,31 @@ export class Cuts {
     this.#keyOf = keyOf;
   }
 
-  /** @param stretches all those of `range` */
-  touching(stretches: readonly AttributedText[], range: Range): Cut[] {
+  /**
+   * @param stretches all those of `range`
+   * @param known cuts that were found earlier. The range may lie within a long addition to one, and
+   *   show nothing of it.
+   */
+  touching(stretches: readonly AttributedText[], range: Range, known: Iterable<CutEnds>): Cut[] {
     const story = this.#story;
-    for (let margin = 0, all = stretches; ; margin = 4 * margin + 1_024) {
-      const [from, to] = [Math.max(0, range.from - margin), range.to + margin];
-      if (margin > 0) all = story.stretches(from, to);
-      const cuts = this.#cutsIn(all, from === 0, to >= story.length, range);
+    const read = { from: range.from, to: range.to };
+    for (const ends of known) {
+      const cut = this.placeIfTouching(ends, range);
+      if (cut) [read.from, read.to] = [Math.min(read.from, cut.from), Math.max(read.to, cut.to)];
+    }
+    for (let margin = 0; ; margin = 4 * margin + 1_024) {
+      const [from, to] = [Math.max(0, read.from - margin), read.to + margin];
+      const all = from === range.from && to === range.to ? stretches : story.stretches(from, to);
+      const cuts = this.#cutsIn(all, from === 0, to >= story.length, read);
       if (cuts) return cuts;
     }
+  }
+
+  placeIfTouching({ start, end }: CutEnds, range: Range): Range | undefined {
+    const from = this.#story.positionOf(start) ?? 0;
+    if (from > range.to) return undefined;
+    const to = this.#story.positionOf(end) ?? 0;
+    return to < range.from ? undefined : { from, to };
   }
 
   /** The cuts that touch `range`. Undefined if one of them may go on beyond these stretches. */
@@ -76,7 +108,7 @@ export class Cuts {
         ) {
           if (!isStart && spans(first.cut, -1, first.index)) return undefined;
           if (!isEnd && spans(cut, index, stretches.length)) return undefined;
-          cuts.push({ cut, among });
+          cuts.push({ cut, among, before: stretches[first.index - 1] });
         }
         first = next ?? first;
       }

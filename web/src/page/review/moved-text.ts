@@ -2,8 +2,9 @@ import type { AttributedText, Author, Caret, Deed, IdRange, Run, Story } from ".
 import type { ClashScan } from "./clash-scan";
 import { tookTurns } from "./clashes";
 import { CutWords } from "./cut-words";
-import { type Cut, Cuts } from "./cuts";
+import { type Cut, type CutEnds, Cuts, endsOfCut } from "./cuts";
 import { deleting, type Effect, groupBy, had, typing } from "./edit-effects";
+import type { RetypedPassage, Retyping } from "./retyped-passage";
 import type { ReviewAnnotations } from "./review-annotations";
 import { type Range, type Sentence, sentencesOf } from "./sentences";
 
@@ -26,6 +27,8 @@ export interface Move {
   readonly copy: IdRange;
   /** The effects on it at its old place. The cut counts as typing: it is where the copy was made. */
   readonly effects: readonly Effect[];
+  /** The passages that it had been typed over, there or earlier. */
+  readonly retypings: readonly Retyping[];
   /** How it would read at its old place without the cut, which is with others' changes. */
   readonly uncut: string;
   readonly text: string;
@@ -38,6 +41,8 @@ interface CutSentence extends Omit<Move, "copy"> {
 }
 
 interface FollowedCut {
+  /** Only if there are words between them. */
+  readonly ends: CutEnds | undefined;
   readonly sentences: readonly CutSentence[];
   readonly moves: readonly Move[];
 }
@@ -67,6 +72,7 @@ export class MovedText {
   readonly #annotations: ReviewAnnotations;
   readonly #scan: Rescanner;
   readonly #finder: Cuts;
+  readonly #retypedBetween: (from: number, to: number) => RetypedPassage[];
   readonly #sections: readonly MovedText[];
   /** By the copy's author. */
   readonly #moves = new Map<Author, Set<Move>>();
@@ -89,7 +95,9 @@ export class MovedText {
     annotations: ReviewAnnotations,
     scan: Rescanner,
     sections: MovedText[],
+    retypedBetween: (from: number, to: number) => RetypedPassage[],
   ) {
+    this.#retypedBetween = retypedBetween;
     sections.push(this);
     this.#sections = sections;
     this.#story = story;
@@ -117,7 +125,22 @@ export class MovedText {
 
   /** Brings up to date what is known of the cuts among `stretches`, which are all those of a range. */
   follow(stretches: readonly AttributedText[], range: Range): void {
-    for (const cut of this.#finder.touching(stretches, range)) this.#follow(cut);
+    const known = [...this.#cuts.values()].flatMap((cuts) =>
+      [...cuts.values()].flatMap(({ ends }) => ends ?? []),
+    );
+    const cuts = this.#finder.touching(stretches, range, known);
+    if (cuts.length === 0) return;
+    const [from, to] = [
+      cuts.reduce((least, cut) => Math.min(least, placeOf(cut).from), Infinity),
+      cuts.reduce((most, cut) => Math.max(most, placeOf(cut).to), 0),
+    ];
+    // With too many cuts to follow there can be as many passages, which would cost their product.
+    const passages = this.#cutWords ? [] : this.#retypedBetween(from, to);
+    for (const cut of cuts) this.#follow(cut, this.#cutWords ? [] : passages);
+  }
+
+  hasCopiesBy(author: Author): boolean {
+    return this.#sections.some((section) => section.#moves.get(author)?.size);
   }
 
   /** The effects that copies have taken along from the cuts of a burst. */
@@ -144,12 +167,20 @@ export class MovedText {
     }
   }
 
-  #follow({ cut, among }: Cut): void {
+  #follow(found: Cut, passages: readonly RetypedPassage[]): void {
+    const { cut, among } = found;
+    const { from, to } = placeOf(found);
     const { user } = cut.author;
     // A cut's first step stays the same as the cut grows in either direction, so it is a stable
     // key.
     const key = `${cut.burst} ${firstHit(cut, among).first}`;
-    const sentences = this.#contested(cut, among);
+    const sentences = this.#contested(
+      cut,
+      among,
+      passages.filter(
+        (each) => each.old.cut.burst !== cut.burst && each.from <= to && each.to >= from,
+      ),
+    );
     if (this.#cutWords) {
       const words = sentences.map(({ text }) => text);
       if (this.#cutWords.set(key, words)) this.#sweepAll();
@@ -169,7 +200,8 @@ export class MovedText {
     const moves = sentences
       .flatMap((sentence) => this.#copiesOf(sentence, runs).map((copy) => ({ ...sentence, copy })))
       .filter(({ copy }) => this.#sectionOf(copy));
-    if (sentences.length > 0) cuts.set(key, { sentences, moves });
+    const ends = from < to ? endsOfCut(among) : undefined;
+    if (sentences.length > 0) cuts.set(key, { ends, sentences, moves });
     else cuts.delete(key);
     this.#cuts.set(user, cuts);
 
@@ -208,8 +240,12 @@ export class MovedText {
     return sentences.some(({ text }) => inserted.includes(text)) ? all() : [];
   }
 
-  /** The sentences of a cut in which people did not simply take turns. */
-  #contested(cut: Deed, among: readonly AttributedText[]): CutSentence[] {
+  /** The sentences of a cut in which people did not simply take turns, or that retyped one of `passages`. */
+  #contested(
+    cut: Deed,
+    among: readonly AttributedText[],
+    passages: readonly RetypedPassage[],
+  ): CutSentence[] {
     const isCut = ({ burst }: Deed) => burst === cut.burst;
     const size = among.reduce(
       (sum, { typed, typedLast }) => sum + typedLast.step + 1 - typed.step,
@@ -234,7 +270,15 @@ export class MovedText {
         (effect) =>
           this.#annotations.claimOn(effect) || this.#finder.wasSpared(effect.stretch, cut),
       );
-    if (!isContested(among.flatMap(effectsOf))) return [];
+    const movesTo = (typed: Effect) =>
+      this.behind(typed).filter(
+        (move) => move.cut.burst !== cut.burst && had(this.#story, cut, move.cut),
+      );
+    const wasRetyped = (stretch: AttributedText) =>
+      this.hasCopiesBy(stretch.typed.author) &&
+      movesTo(typing(stretch)).some(({ retypings }) => retypings.length > 0);
+    if (passages.length === 0 && !isContested(among.flatMap(effectsOf)) && !among.some(wasRetyped))
+      return [];
 
     const { first: step, ...hit } = firstHit(cut, among);
     const copying: Effect = { ...hit, kind: "typed", first: step, step };
@@ -261,7 +305,21 @@ export class MovedText {
         // many cuts. Skipping it can only add a mark.
         .filter((effect) => this.#cutWords || !had(this.#story, effect, cut));
       const opening = own[0];
-      if (!opening || to - from < MIN_LENGTH || !isContested(effects)) return [];
+      if (!opening || to - from < MIN_LENGTH) return [];
+      const stepAt = (part: (typeof own)[number], at: number) =>
+        part.stretch.typed.step + [...text.slice(part.from, Math.min(at, part.to))].length;
+      const typings = own
+        .filter((part) => part.from < Math.min(to, part.to))
+        .map((part) => ({
+          ...typing(part.stretch),
+          first: stepAt(part, from),
+          step: stepAt(part, to) - 1,
+        }));
+      const retypings = [
+        ...passages.flatMap((each) => each.retypingOfCut(text.slice(from, to), typings) ?? []),
+        ...new Set(typings.flatMap(movesTo).flatMap((move) => move.retypings)),
+      ];
+      if (retypings.length === 0 && !isContested(effects)) return [];
       const uncut = own.map((part) => {
         if (part.stretch.length > 0) return part.stretch.text;
         if (!part.stretch.deleted.every(isCut)) return "";
@@ -271,6 +329,7 @@ export class MovedText {
       const skipped = [...text.slice(opening.from, from)].length;
       return {
         cut,
+        retypings,
         effects: mayRepeat ? unique([...effects, copying]) : [...effects, copying],
         text: text.slice(from, to),
         uncut: uncut.join(""),
@@ -295,6 +354,10 @@ export class MovedText {
     }
     return copies;
   }
+}
+
+function placeOf({ among }: Cut): Range {
+  return { from: (among[0] as AttributedText).at, to: (among.at(-1) as AttributedText).at };
 }
 
 /** The earliest of a cut's deletes. */
@@ -324,6 +387,9 @@ function unique(effects: readonly Effect[]): Effect[] {
   return [...new Map(effects.map((effect) => [nameOf(effect), effect])).values()];
 }
 
-function fingerprint({ copy, effects }: Move): string {
-  return [copy.author.key, copy.from, copy.to, ...effects.map(nameOf).sort()].join();
+function fingerprint({ copy, effects, retypings }: Move): string {
+  const sides = retypings.flatMap(({ clashes }) =>
+    clashes.flatMap(({ one, other }) => [one, other]),
+  );
+  return [copy.author.key, copy.from, copy.to, ...effects.concat(sides).map(nameOf).sort()].join();
 }

@@ -1,5 +1,6 @@
 import type { AttributedText, Caret, Deed, Story } from "../../laptop";
 import type { Clash } from "./clashes";
+import type { CutEnds } from "./cuts";
 import { type Effect, groupBy, had, isOneCut } from "./edit-effects";
 import type { Range, Sentence } from "./sentences";
 
@@ -20,12 +21,9 @@ export type Retypable = Pick<
 >;
 
 /** A passage that somebody deleted without having seen a colleague's changes to it. */
-export interface OldPassage {
+export interface OldPassage extends CutEnds {
   readonly cut: Deed;
   readonly missed: readonly Effect[];
-  /** Its first and last characters. */
-  readonly start: Caret;
-  readonly end: Caret;
   /** In characters. */
   readonly size: number;
   /** Its sentences that no colleague changed. */
@@ -76,12 +74,6 @@ export class RetypedPassage implements Range {
     return this.#text.positionOf(this.#after) ?? 0;
   }
 
-  /** Where the old passage is. It is empty unless somebody has added words inside it. */
-  get oldRange(): Range {
-    const { start, end } = this.old;
-    return { from: this.#text.positionOf(start) ?? 0, to: this.#text.positionOf(end) ?? 0 };
-  }
-
   /** Whether the same sentences clash with the same steps in both, if their ends are the same. */
   isLike(other: RetypedPassage): boolean {
     const [mine, its] = [this.old.untouched, other.old.untouched];
@@ -96,7 +88,8 @@ export class RetypedPassage implements Range {
   findEnds(): void {
     const text = this.#text;
     const reach = REACH + 2 * this.old.size;
-    const { from: start, to: end } = this.oldRange;
+    const start = text.positionOf(this.old.start) ?? 0;
+    const end = text.positionOf(this.old.end) ?? 0;
     const [least, most] = [Math.max(0, start - reach), Math.min(text.length, end + reach)];
     const left = this.#oldWordFrom(this.from - 1, -1, least - 1);
     const right = this.#oldWordFrom(Math.max(end, this.to - 1), 1, most);
@@ -110,15 +103,36 @@ export class RetypedPassage implements Range {
     if (from >= to) return undefined;
     if (this.old.untouched.has(sentence.excerpt.slice(sentence.from, sentence.to)))
       return undefined;
-    let earliest: Effect | undefined;
-    for (const effect of own) {
-      const { at, length } = effect.stretch;
-      if (effect.kind !== "typed" || at >= to || at + length <= from) continue;
-      if (!this.#isNew(effect, effect.first)) continue;
-      if (!earliest || isBefore(effect, earliest)) earliest = effect;
-    }
+    const earliest = this.#earliestNew(
+      own.filter(
+        ({ kind, stretch: { at, length } }) => kind === "typed" && at < to && at + length > from,
+      ),
+    );
     if (!earliest || this.#beganUntouched(sentence, own, earliest)) return undefined;
-    // One key stands for the sentence. So it needs a check of its own, which outlasts later keys.
+    return this.#retypingBy(earliest);
+  }
+
+  /** The same for a sentence that has been cut since, and may have been pasted elsewhere. */
+  retypingOfCut(words: string, typings: readonly Effect[]): Retyping | undefined {
+    if (this.old.untouched.has(words)) return undefined;
+    const { from, to } = this;
+    const earliest = this.#earliestNew(
+      typings.filter(({ stretch: { at } }) => from <= at && at <= to),
+    );
+    return earliest && this.#retypingBy(earliest);
+  }
+
+  #earliestNew(typings: readonly Effect[]): Effect | undefined {
+    let earliest: Effect | undefined;
+    for (const effect of typings) {
+      if (this.#isNew(effect, effect.first) && (!earliest || isBefore(effect, earliest)))
+        earliest = effect;
+    }
+    return earliest;
+  }
+
+  /** One key stands for the sentence. So it needs a check of its own, which outlasts later keys. */
+  #retypingBy(earliest: Effect): Retyping {
     const one = { ...earliest, step: earliest.first };
     const clashes = this.#lastMissed.map((other): Clash => ({ one, other, reason: "retyped" }));
     return { missed: this.old.missed, clashes };

@@ -1,7 +1,7 @@
-import type { AttributedText, Caret, Deed } from "../../laptop";
+import type { AttributedText, Deed } from "../../laptop";
 import type { ClashScan } from "./clash-scan";
-import { type Cut, Cuts } from "./cuts";
-import { deleting, type Effect, firstWhere, groupBy, isOneCut, typing } from "./edit-effects";
+import { type Cut, Cuts, endsOfCut } from "./cuts";
+import { deleting, type Effect, firstWhere, groupBy, had, isOneCut, typing } from "./edit-effects";
 import type { MovedText } from "./moved-text";
 import { type OldPassage, type Retypable, RetypedPassage } from "./retyped-passage";
 import type { ReviewAnnotations } from "./review-annotations";
@@ -54,18 +54,12 @@ export class RetypedPassages {
     // After a restart the bursts may have other numbers, and the whole text is scanned again.
     if (this.#restarts !== this.#annotations.restarts) this.#passages.clear();
     this.#restarts = this.#annotations.restarts;
-    // The range may lie within a long addition to an old passage, and show nothing of that passage.
-    const read = { ...range };
-    const reread = new Set<RetypedPassage>();
-    for (const known of this.#passages.values()) {
-      const { from, to } = known.oldRange;
-      if (from > range.to || to < range.from) continue;
-      [read.from, read.to] = [Math.min(read.from, from), Math.max(read.to, to)];
-      reread.add(known);
-    }
-    const isWider = read.from < range.from || read.to > range.to;
-    const all = isWider ? this.#text.stretches(read.from, read.to) : stretches;
-    const cuts = this.#cuts.touching(all, read);
+    const near = new Set(this.between(range.from, range.to));
+    const cuts = this.#cuts.touching(
+      stretches,
+      range,
+      [...near].map(({ old }) => old),
+    );
     const found = new Map(
       cuts
         .flatMap((cut) => this.#oldPassages(cut))
@@ -75,16 +69,16 @@ export class RetypedPassages {
     const kept: RetypedPassage[] = [];
     const unchanged = new Set<string>();
     for (const [key, known] of this.#passages) {
-      const { from, to } = known;
-      const isNear = from <= range.to && to >= range.from;
       const now = found.get(key);
+      if (!now && !near.has(known)) continue;
+      const { from, to } = known;
       if (now?.isLike(known)) {
         unchanged.add(key);
         stale.push(...differences({ from, to }, now));
-      } else if (now || reread.has(known)) {
+      } else if (now || this.#cuts.placeIfTouching(known.old, range)) {
         this.#passages.delete(key);
         stale.push({ from, to });
-      } else if (isNear) {
+      } else {
         known.findEnds();
         stale.push(...differences({ from, to }, known));
         kept.push(known);
@@ -98,15 +92,32 @@ export class RetypedPassages {
     return [...kept, ...found.values()];
   }
 
+  /** Those that are known, and touch a range. */
+  between(from: number, to: number): RetypedPassage[] {
+    return [...this.#passages.values()].filter((each) => each.from <= to && each.to >= from);
+  }
+
   /** One for each burst of a cut that missed a change. */
-  #oldPassages({ cut: { author }, among }: Cut): OldPassage[] {
+  #oldPassages({ cut: { author }, among, before }: Cut): OldPassage[] {
     if (among.reduce((sum, stretch) => sum + sizeOf(stretch), 0) < MIN_SIZE) return [];
     const hits = among.map(({ deleted }) => deleted.find((deed) => deed.author === author));
     const changes = this.#changesTo(among, hits);
+    // Words that were put in front of its first word belong to its first sentence.
+    if (before && /^\S/.test((among[0] as AttributedText).text)) {
+      const cut = hits[0] as Deed;
+      const effects = this.#missedBy(cut, before).filter(({ kind }) => kind === "typed");
+      if (effects.length > 0) changes.unshift({ cut, effects, from: 0, to: 0 });
+    }
     if (changes.length === 0) return [];
 
     const offsets = [0];
-    const texts = among.map((stretch, index) => (hits[index] ? stretch.text : ""));
+    // New words that were deleted in their turn lie here too, and are no part of the old passage.
+    const witness = changes.flatMap(({ effects }) => effects).at(-1) as Effect;
+    const isOld = ({ typed }: AttributedText) =>
+      typed.author.user !== author.user || had(this.#text, witness, typed);
+    const texts = among.map((stretch, index) =>
+      hits[index] && isOld(stretch) ? stretch.text : "",
+    );
     for (const { length } of texts) offsets.push((offsets.at(-1) as number) + length);
     const text = texts.join("");
     const sentences = sentencesOf(text);
@@ -149,8 +160,7 @@ export class RetypedPassages {
       return {
         cut,
         missed: effects,
-        start: caretOf((among[0] as AttributedText).typed),
-        end: caretOf((among.at(-1) as AttributedText).typedLast),
+        ...endsOfCut(among),
         size,
         untouched,
       };
@@ -166,6 +176,9 @@ export class RetypedPassages {
     const changes: { cut: Deed; effects: Effect[]; from: number; to: number }[] = [];
     for (let from = 0, to = 1; from < among.length; from = to++) {
       const hit = hits[from];
+      // A tally can hide a million pieces that only their own writer has touched.
+      const { typed, deleted } = among[from] as AttributedText;
+      if (hit && deleted.length === 1 && !this.#movedText.hasCopiesBy(typed.author)) continue;
       while (!hit && !hits[to]) to++;
       // What lies between two deletes is judged by the earlier, which had seen less.
       const [left, right] = [hits[from - 1] as Deed, hits[to] as Deed];
@@ -219,10 +232,6 @@ function isWhole(added: string): boolean {
 
 function sizeOf({ typed, typedLast }: AttributedText): number {
   return typedLast.step + 1 - typed.step;
-}
-
-function caretOf({ author, step }: Deed): Caret {
-  return { left: { author, number: step } };
 }
 
 function stepOf({ author, step }: Effect): string {
