@@ -217,6 +217,7 @@ The README's known issues say which are still open.
 - [A colleague's false copy made a laptop delete other words](bug-a-false-copy-deleted-other-words.md) (partly open)
 - [A mending tore a corrected word apart](bug-a-mending-tore-words-apart.md)
 - [A mending took a comment's passage away](bug-a-mending-took-a-comments-passage.md)
+- [After a restore, a reply was shown to nobody](bug-a-reply-was-lost-with-its-comment.md)
 - [After one failed read, another desk's copy kept a browser from storing a story](bug-another-desks-copy-stopped-a-browsers-storage.md)
 - [A Java laptop did not remember that a cluster had been given its desk's id](bug-a-java-laptop-kept-a-clusters-first-desk.md)
 - [A colleague's false note moved words that were made again](bug-a-false-note-moved-words.md)

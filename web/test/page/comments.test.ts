@@ -8,7 +8,8 @@ import {
   MAX_COMMENT_LENGTH,
   MAX_QUOTE_LENGTH,
 } from "../../src/laptop";
-import { Threads } from "../../src/page/comments/threads";
+import { spellNotes } from "../../src/laptop/recovery/remakes";
+import { type Thread, Threads } from "../../src/page/comments/threads";
 import { Replica } from "../../src/text";
 
 const USERS = ["ana", "ben", "cleo"];
@@ -68,6 +69,50 @@ test("whatever the order, all agree on threads, and one is resolved only by who 
         expect(resolve !== undefined).toBe(seenByResolvers.has(messages));
     }),
   );
+});
+
+/** Ben replies to Ana's comment and resolves it. A restore loses the comment, and she makes it again. */
+function remadeComment() {
+  const [ana, ben, anaAgain, dan] = ["ana", "ben", "ana", "dan"].map(
+    (user, index) => new Commenter(Author.of(user, String(index).repeat(16))),
+  ) as [Commenter, Commenter, Commenter, Commenter];
+  ana.threads.start("Can we name him?", undefined);
+  ben.receive(ana.annotations);
+  const thread = ben.all()[0] as Thread;
+  ben.threads.reply(thread, 0, "No. There is a court order.");
+  ben.threads.resolve(thread, 1);
+  anaAgain.threads.start("Can we name him?", undefined);
+  const steps = { author: ana.author, from: 0, to: 1 };
+  for (const body of spellNotes([{ steps, fate: "copied", step: 0 }])) anaAgain.annotate(body);
+  return {
+    lost: ana.annotations,
+    bens: ben.annotations.slice(1),
+    remade: anaAgain.annotations,
+    dan,
+  };
+}
+
+const saidIn = ({ replies, resolved }: Thread) => [...replies.map(({ text }) => text), !!resolved];
+
+test.each(["before", "after"])("a reply that is back %s its remade comment is shown", (when) => {
+  const { bens, remade, dan } = remadeComment();
+
+  for (const annotation of when === "before" ? [...bens, ...remade] : [...remade, ...bens]) {
+    dan.receive([annotation]);
+    dan.all();
+  }
+
+  expect(dan.all().map(saidIn)).toEqual([["No. There is a court order.", true]]);
+});
+
+test("a note does not move the replies to a comment that is still there", () => {
+  const { lost, bens, remade, dan } = remadeComment();
+  dan.receive([...bens, ...remade]);
+  dan.all();
+
+  dan.receive(lost);
+
+  expect(dan.all().map(saidIn)).toEqual([["No. There is a court order.", true], [false]]);
 });
 
 test("the longest comment fits an annotation, whatever its characters", () => {

@@ -1,14 +1,7 @@
 import type { Text } from "@codemirror/state";
-import {
-  type Annotation,
-  type Id,
-  isRemake,
-  MAX_QUOTE_LENGTH,
-  type Passage,
-  Remakes,
-  type Story,
-} from "../../laptop";
+import { type Id, MAX_QUOTE_LENGTH, type Passage, type Story } from "../../laptop";
 import { placeOf } from "../character-place";
+import { remakesOf } from "./known-remakes";
 
 export interface Range {
   from: number;
@@ -19,9 +12,6 @@ export interface Range {
 const SEARCH_REACH = 5_000;
 /** Shorter words could well be there by chance, so they count only at their old place. */
 const DISTINCTIVE_LENGTH = 16;
-
-/** For each story's annotations, how many have been read, and the recoveries' notes among them. */
-const notesRead = new WeakMap<readonly Annotation[], { count: number; remakes: Remakes }>();
 
 /** The passage that a range of the body is, unless it is empty. `doc` is the story's text. */
 export function passageAt(story: Story, doc: Text, range: Range): Passage | undefined {
@@ -78,13 +68,4 @@ function findCopy(story: Story, { first, last }: Passage): Range | undefined {
     pairs.find(({ start, end }) => start.isShown && end.isShown) ??
     pairs.find(({ start, end }) => start.author === end.author);
   return pair && { from: pair.start.from, to: pair.end.to };
-}
-
-function remakesOf(story: Story): Remakes {
-  const { annotations } = story;
-  const read = notesRead.get(annotations);
-  const isCurrent = read && !annotations.slice(read.count).some(isRemake);
-  const remakes = isCurrent ? read.remakes : new Remakes(story);
-  notesRead.set(annotations, { count: annotations.length, remakes });
-  return remakes;
 }

@@ -4,10 +4,12 @@ import {
   decodeComment,
   encodeComment,
   type Id,
+  isRemake,
   type Passage,
   type Story,
   spellId,
 } from "../../laptop";
+import { remakesOf } from "./known-remakes";
 
 export interface Message {
   readonly key: string;
@@ -25,6 +27,22 @@ class Discussion {
   readonly replies: Message[] = [];
   /** By how many replies each had seen. */
   readonly resolves = new Map<number, Message>();
+  /** Whether the comment that starts the thread is here. */
+  hasComment = false;
+
+  addResolve(message: Message): void {
+    const rival = this.resolves.get(message.seen);
+    if (!rival || inOrder(message, rival) < 0) this.resolves.set(message.seen, message);
+  }
+
+  static of(parts: readonly Discussion[]): Discussion {
+    const all = new Discussion();
+    for (const { replies, resolves } of parts) {
+      for (const reply of replies) all.replies.push(reply);
+      for (const resolve of resolves.values()) all.addResolve(resolve);
+    }
+    return all;
+  }
 }
 
 /**
@@ -32,7 +50,8 @@ class Discussion {
  * reply that was written meanwhile keeps it open, and a later one reopens it.
  */
 export class Thread {
-  readonly #discussion: Discussion;
+  readonly #own: Discussion;
+  #discussion: Discussion;
   #sorted = 0;
 
   constructor(
@@ -42,7 +61,16 @@ export class Thread {
     readonly passage: Passage | undefined,
     discussion: Discussion,
   ) {
+    this.#own = discussion;
     this.#discussion = discussion;
+  }
+
+  /** Shows these with its own, in place of any that it was given before. */
+  adopt(discussions: readonly Discussion[]): void {
+    if (discussions.length === 0 && this.#discussion === this.#own) return;
+    this.#discussion =
+      discussions.length > 0 ? Discussion.of([this.#own, ...discussions]) : this.#own;
+    this.#sorted = 0;
   }
 
   get replyCount(): number {
@@ -71,6 +99,7 @@ export class Threads {
   readonly #discussions = new Map<string, Discussion>();
   #annotations: readonly Annotation[] = [];
   #read = 0;
+  #isAdoptionDue = false;
 
   constructor(story: Pick<Story, "annotations" | "annotate">) {
     this.#story = story;
@@ -95,7 +124,13 @@ export class Threads {
       const annotation = this.#annotations[this.#read++] as Annotation;
       const event = decodeComment(annotation.body);
       if (event) this.#add(annotation, event);
-      changed ||= event !== undefined;
+      changed ||= event !== undefined || isRemake(annotation);
+    }
+    this.#isAdoptionDue ||= changed;
+    if (this.#isAdoptionDue && this.isRead) {
+      this.#isAdoptionDue = false;
+      this.#adoptOrphans();
+      return true;
     }
     return changed;
   }
@@ -128,6 +163,21 @@ export class Threads {
     this.#write({ kind: "resolve", atMillis: Date.now(), thread: id, seen });
   }
 
+  /**
+   * After a restore, a lost comment is made again under a new id, and replies may still name the old
+   * one. Replies to a comment that is here stay with it, so a false note cannot move them. O(threads).
+   */
+  #adoptOrphans(): void {
+    const remakes = remakesOf(this.#story);
+    if (remakes.notes.length === 0) return;
+    for (const thread of [...this.#byUser.values()].flat()) {
+      const others = remakes
+        .formsOf(thread.id)
+        .flatMap((form) => this.#discussions.get(spellId(form)) ?? []);
+      thread.adopt(others.filter(({ hasComment }) => !hasComment));
+    }
+  }
+
   #write(event: CommentEvent): void {
     this.#story.annotate(encodeComment(event), false);
   }
@@ -140,14 +190,14 @@ export class Threads {
     const discussion = this.#discussions.get(threadKey) ?? new Discussion();
     this.#discussions.set(threadKey, discussion);
     if (event.kind === "start") {
+      discussion.hasComment = true;
       const own = this.#byUser.get(user) ?? [];
       own.push(new Thread(id, message, event.passage, discussion));
       this.#byUser.set(user, own);
     } else if (event.kind === "reply") {
       discussion.replies.push(message);
     } else {
-      const rival = discussion.resolves.get(event.seen);
-      if (!rival || inOrder(message, rival) < 0) discussion.resolves.set(event.seen, message);
+      discussion.addResolve(message);
     }
   }
 }
