@@ -158,6 +158,7 @@ The README's known issues say which are still open.
 - [Dragging a passage deleted what a colleague typed in it](bug-drag-dropped-a-colleagues-words.md)
 - [A cut or Backspace took a neighbour when a colleague had just deleted the same words](bug-cut-took-a-whole-paragraph.md)
 - [Replace all changed characters that nobody had asked for](bug-replace-all-changed-other-characters.md)
+- [After a change of time zone, passing through the embargo's field moved the embargo](bug-a-new-time-zone-moved-the-embargo.md)
 - [A restore deleted what was written after History was opened](bug-restore-deleted-unseen-words.md)
 - [Android's keyboard wrote over a colleague's words](bug-android-keyboard-overwrote-words.md)
 - [A word that was being composed got doubled letters](bug-composition-guard-missed-an-edit.md)
@@ -200,6 +201,10 @@ The README's known issues say which are still open.
 
 - [A browser's compaction dropped part of a download](bug-compaction-dropped-a-download.md)
 - [The TypeScript check for forks was quadratic](bug-fork-check-was-quadratic.md)
+- [A browser's transaction was none if it began with a field or an annotation](bug-a-transaction-that-began-with-a-field-was-split.md)
+- [After a restore, a lost value came back over a colleague's correction](bug-a-remade-field-undid-a-correction.md)
+- [Anybody could prove a delete of lost words that they had never seen](bug-a-guess-proved-a-delete.md)
+- [In a second tab, the npm client took edits that were neither stored nor sent](bug-npm-client-took-edits-into-a-dead-copy.md)
 - [The npm client took an edit that no node would](bug-npm-client-took-too-large-an-edit.md)
 - [The npm client's `saved` rejected an edit that was then saved](bug-saved-rejected-after-renew.md)
 - [A tab did not notice that its storage was emptied](bug-emptied-storage-went-unnoticed.md)

@@ -24,7 +24,7 @@ export interface Laptop {
   /**
    * Resolves once every edit that was made here is on two servers. Like `upToDate`, it waits through
    * any outage, and rejects only if waiting cannot help: the token was turned down, the edits were
-   * refused for good, the story is archived, or the laptop has stopped.
+   * refused for good, the story is archived or replaced, or the laptop has stopped.
    */
   saved(story: Story): Promise<void>;
   /** Takes a new token for the same user. */
@@ -38,6 +38,9 @@ export interface Laptop {
 /**
  * A copy of a story. An edit changes it at once, online or not. Positions count UTF-16 units, as
  * JavaScript's strings do. A bad argument gets a `RangeError`, and then nothing has changed.
+ *
+ * After a restore, or on a cloned laptop, another tab may replace the browser's copy of the story.
+ * This one then stops being `live`, and its edits throw. Close it, and open it again.
  */
 export interface Story {
   readonly id: string;

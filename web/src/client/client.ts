@@ -1,12 +1,14 @@
 import type { Laptop } from "../laptop";
 import { Listeners } from "../laptop/listeners";
-import { Story } from "../laptop/story";
+import type { Story } from "../laptop/story";
 import type * as api from "./api";
+import { ClientStory, REPLACED } from "./client-story";
 
 /** The npm package's view of a laptop, with promises for what the editor shows as a status. */
 export class Client implements api.Laptop {
   readonly #laptop: Laptop;
   readonly #stopListeners = new Listeners();
+  readonly #views = new WeakMap<Story, ClientStory>();
   #isStopped = false;
 
   constructor(laptop: Laptop) {
@@ -25,16 +27,24 @@ export class Client implements api.Laptop {
     return this.#laptop.rejection;
   }
 
-  open(id: string): Promise<api.Story> {
-    return this.#laptop.open(id);
+  async open(id: string): Promise<api.Story> {
+    const story = await this.#laptop.open(id);
+    const view = this.#views.get(story) ?? new ClientStory(story);
+    this.#views.set(story, view);
+    return view;
   }
 
   upToDate(story: api.Story): Promise<void> {
-    return this.#until(story, () => story.live);
+    return this.#until(story, ({ live }) => live);
   }
 
   saved(story: api.Story): Promise<void> {
-    return this.#until(story, () => story.unsaved === 0);
+    // `unsaved` waits for this laptop's storage as well as for the servers.
+    const isStorageFailing = () => this.#laptop.storageFailure !== undefined;
+    return this.#until(
+      story,
+      (it) => it.unsaved === 0 || (isStorageFailing() && it.isAcknowledged),
+    );
   }
 
   renew(token: string): void {
@@ -51,12 +61,13 @@ export class Client implements api.Laptop {
     return this.#laptop.stop();
   }
 
-  #until(story: api.Story, isSo: () => boolean): Promise<void> {
+  #until(view: api.Story, isSo: (story: Story) => boolean): Promise<void> {
     return new Promise((resolve, reject) => {
-      if (!(story instanceof Story)) throw new RangeError("the story is not from `open`");
+      if (!(view instanceof ClientStory)) throw new RangeError("the story is not from `open`");
+      const { story } = view;
       const check = () => {
         const obstacle = this.#obstacleTo(story);
-        if (isSo()) resolve();
+        if (isSo(story)) resolve();
         else if (obstacle !== undefined) reject(new Error(obstacle));
         else return;
         for (const stop of stops) stop();
@@ -66,8 +77,9 @@ export class Client implements api.Laptop {
     });
   }
 
-  #obstacleTo({ archived, refusal }: Story): string | undefined {
+  #obstacleTo({ archived, refusal, isSetAside }: Story): string | undefined {
     if (this.#isStopped) return "the laptop has stopped";
+    if (isSetAside) return REPLACED;
     if (archived) return `the story is archived, and carries on as ${archived.successor}`;
     return this.rejection ?? (refusal?.retryable === false ? refusal.reason : undefined);
   }

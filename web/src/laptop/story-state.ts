@@ -5,7 +5,7 @@
  * so it is a privileged annotation (R9). Whatever takes either back names one that its maker had
  * seen, so a hand-in or a spike that was made meanwhile stands.
  */
-import type { Annotation, Author, Field, History } from "../text";
+import type { Annotation, Author, Edit, Field, History, Id } from "../text";
 import { spellId } from "./spelled-id";
 
 export type StoryState = "draft" | "ready" | "spiked";
@@ -42,13 +42,17 @@ export function standingHandIns(history: History): Field[] {
   return [...handIns.values()].filter((handIn) => !takenBack.has(spellId(handIn)));
 }
 
+export function isHandIn(edit: Edit): boolean {
+  return edit.kind === "field" && edit.name === STATE_FIELD && edit.value === "ready";
+}
+
 /** The body of the annotation that lifts a spike. */
 export function unspike(spikeId: string): string {
   return UNSPIKE + spikeId;
 }
 
 /** The value of the field that takes a hand-in back. */
-export function takeBack(handIn: Field): string {
+export function takeBack(handIn: Id): string {
   return TAKE_BACK + spellId(handIn);
 }
 

@@ -495,6 +495,30 @@ test("an embargo in the hour that the clocks skip is shown as it was stored", as
   expect(await ana.page.getByLabel("Embargo").inputValue()).toBe("2099-03-08T03:30");
 });
 
+test.each(["passes through", "stays in"])(
+  "an embargo does not move when the laptop changes its time zone, and its user %s the field",
+  async (how) => {
+    const ana = await editorWith("Rates rise.", { locale: "en-US" });
+    const browser = await ana.page.context().newCDPSession(ana.page);
+    const travelTo = (timezoneId: string) =>
+      browser.send("Emulation.setTimezoneOverride", { timezoneId });
+    const field = ana.page.getByLabel("Embargo");
+    await travelTo("Europe/London");
+    await field.focus();
+    await ana.type("011020991200P");
+    const stored = await field.getAttribute("data-value");
+    if (how === "passes through") await ana.editor.focus();
+
+    await travelTo("Europe/Berlin");
+    await field.focus();
+    await ana.editor.focus();
+
+    expect(await field.getAttribute("data-value")).toBe(stored);
+    expect(await field.inputValue()).toBe("2099-01-10T13:00");
+    await ana.page.getByText("Embargo · UTC+1").waitFor();
+  },
+);
+
 test("a watcher fetches only what is new of a story's sign-offs", async () => {
   const [ana, rui] = await Promise.all([editorWith("Nine dead"), arrive("rui", 2)]);
   await rui.button("Wire").click();

@@ -117,3 +117,26 @@ test("a row of pastes names a crowd only once", () => {
   hearFrom("ben");
   expect(namedBy(0, "third")).toBe(4);
 });
+
+test.each(["a field", "an annotation"])(
+  "a transaction that begins with %s is whole too",
+  (first) => {
+    const [source, reader] = [new Replica(), new Replica()];
+    source.insert(ANA, 0, "Guilty.", 0);
+    source.transact(ANA, 0, () => {
+      if (first === "an annotation") source.annotate(ANA, false, "claim");
+      source.setField(ANA, "slug", "WRITETHRU", 0);
+      source.delete(ANA, 0, 7, 0);
+      source.insert(ANA, 0, "Not guilty.", 0);
+    });
+    const assembler = new TransactionAssembler(reader.history);
+    const seen = new Set<string>();
+
+    for (const edit of source.history.lacking(() => 0, Infinity)) {
+      for (const part of assembler.add(edit)) reader.apply(part);
+      seen.add(`${reader.history.field("slug")?.value ?? ""}: ${reader.text()}`);
+    }
+
+    expect([...seen]).toEqual([": Guilty.", "WRITETHRU: Not guilty."]);
+  },
+);

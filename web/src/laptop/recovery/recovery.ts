@@ -3,6 +3,7 @@ import {
   type Caret,
   type Edit,
   encodeBatch,
+  type Field,
   type Id,
   type IdRange,
   type Replica,
@@ -12,9 +13,10 @@ import {
   type Version,
 } from "../../text";
 import { decodeComment, encodeComment } from "../comment-codec";
+import { FieldRemake } from "../field-remake";
 import { type Character, charactersOf } from "../rebase";
 import { makeSplices, type Splice } from "../splices";
-import { standingHandIns } from "../story-state";
+import { isHandIn, takeBack } from "../story-state";
 import { FormDeletes } from "./form-deletes";
 import { IdNumbering } from "./id-numbering";
 import { Mending } from "./mending";
@@ -105,15 +107,29 @@ export class Recovery {
     }
     const isMending = lost.size === 0 && this.#toDelete.size + this.#toInsert.size > 0;
     const opening = isMending ? MENDING : this.#toInsert.size > 0 ? COPYING : undefined;
-    const splices = this.#splices(draft, opening ? 1 : 0);
+    const fields = new FieldRemake(
+      replica.history,
+      (step) => this.withdrawal.has(step),
+      (change) => change.author.user === user && !this.#isSettled(change),
+    );
+    for (const { author, number } of fields.replaced) {
+      const steps = { author, from: number, to: number + 1 };
+      this.#note(steps, "deleted", this.#digests.through(steps));
+    }
+    const splices = this.#splices(draft, (opening ? 1 : 0) + fields.losingSteps);
     this.#noteWhatIsLeftOut();
     // Not the present time, which no other laptop would share.
     const seconds = users.reduce((last, { stamp }) => Math.max(last, stamp?.epochSeconds ?? 0), 0);
     const write = (into: Replica, author: Author) => {
       if (opening) into.annotate(author, false, opening);
+      fields.writeLosing(into, author, seconds);
       makeSplices(into, splices, author, seconds);
-      const ofComments = this.#redoFieldsAndComments(into, author, own, seconds);
-      const notes = [...this.#notes, ...ofComments, ...this.#withdrawnNotes()];
+      const notes = [
+        ...this.#notes,
+        ...this.#redoFields(into, author, fields.replacing, seconds),
+        ...this.#redoComments(into, author, own),
+        ...this.#withdrawnNotes(),
+      ];
       for (const body of spellNotes(notes)) into.annotate(author, false, body);
     };
     const placeholder = this.#unusedAuthor(0n);
@@ -441,21 +457,29 @@ export class Recovery {
     }
   }
 
-  /** Returns the notes of the comments' copies. */
-  #redoFieldsAndComments(
+  /** Returns the notes of the hand-ins' copies, by which a colleague can take those back. */
+  #redoFields(
     into: Replica,
     successor: Author,
-    own: readonly Edit[],
+    changes: readonly Field[],
     epochSeconds: number,
   ): Remark[] {
-    const { history } = this.#before;
-    const handIns = standingHandIns(history);
+    const handIns = this.#before.history.nonTextEdits.filter(isHandIn);
+    const notes: Remark[] = [];
+    for (const change of changes) {
+      const named = handIns.find((handIn) => takeBack(handIn) === change.value);
+      const value = named ? takeBack(this.#formNow(named, successor)) : change.value;
+      const step = into.setField(successor, change.name, value, epochSeconds).number;
+      for (const [steps] of isHandIn(change) ? this.#runsOfForms([change]) : [])
+        notes.push({ steps, fate: "copied", step });
+    }
+    return notes;
+  }
+
+  /** Returns the notes of the comments' copies. */
+  #redoComments(into: Replica, successor: Author, own: readonly Edit[]): Remark[] {
     const notes: Remark[] = [];
     for (const edit of own) {
-      const isStanding =
-        edit.kind === "field" && (history.field(edit.name) === edit || handIns.includes(edit));
-      if (isStanding && !this.#isSettled(edit))
-        into.setField(successor, edit.name, edit.value, epochSeconds);
       const comment = edit.kind === "annotation" && decodeComment(edit.body);
       // The Java laptop gives up comments without copying them.
       if (comment && !this.#remakes.formsOf(edit).some((form) => this.#isLeft(form))) {

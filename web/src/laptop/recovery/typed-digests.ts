@@ -3,7 +3,7 @@ import type { Author, History, IdRange } from "../../text";
 const MASK = 2 ** 30 - 1;
 
 /**
- * Numbers that only somebody who has seen an author's characters can give. The first question about
+ * Numbers that only somebody who has seen an author's steps can give. The first question about
  * an author costs O(steps of that author), and later ones O(1).
  */
 export class TypedDigests {
@@ -14,7 +14,7 @@ export class TypedDigests {
     this.#history = history;
   }
 
-  /** Covers all that the author had typed by the last of these characters, if the history has it. */
+  /** Covers all that the author had typed or set by the last of these steps, if the history has it. */
   through({ author, to }: IdRange): number | undefined {
     const byStep = this.#digests.get(author) ?? this.#digestsOf(author);
     this.#digests.set(author, byStep);
@@ -25,13 +25,21 @@ export class TypedDigests {
     const byStep = new Int32Array(this.#history.count(author));
     let digest = 0;
     for (const edit of this.#history.editsOf(author, 0, byStep.length)) {
-      if (edit.kind !== "insert") continue;
-      let step = edit.number;
-      for (const character of edit.text) {
-        digest = (31 * digest + (character.codePointAt(0) as number)) & MASK;
-        byStep[step++] = digest;
+      if (edit.kind === "insert") {
+        let step = edit.number;
+        for (const character of edit.text) {
+          digest = extend(digest, character);
+          byStep[step++] = digest;
+        }
+      } else {
+        const value = edit.kind === "field" ? edit.value : "";
+        byStep.fill([...value].reduce(extend, byStep[edit.number - 1] ?? 0), edit.number, edit.end);
       }
     }
     return byStep;
   }
+}
+
+function extend(digest: number, character: string): number {
+  return (31 * digest + (character.codePointAt(0) as number)) & MASK;
 }

@@ -39,7 +39,15 @@ export function embargoField(story: Story, readOnly: boolean): HTMLElement[] {
   let typed: string | undefined;
   let shown: string | undefined;
 
+  /** The control has no zone, so it must be drawn again if the laptop's has changed since. */
+  const followZone = () => {
+    if (zone.data === zoneLabel(story.field("embargo"))) return false;
+    typed = shown = undefined;
+    show();
+    return true;
+  };
   const store = () => {
+    if (followZone()) return;
     const present = readEmbargo(story.field("embargo"));
     if (readOnly || (control.validity.valid && control.value === localValue(present))) {
       // Nothing was changed, unless the last part of an unfinished one has just been emptied.
@@ -81,12 +89,14 @@ export function embargoField(story: Story, readOnly: boolean): HTMLElement[] {
       control.value = localValue(embargo);
     }
     control.dataset.value = value;
-    zone.data = ` · ${zoneOf(dateOf(embargo) ?? new Date())}`;
+    zone.data = zoneLabel(value);
     trouble.hidden = embargo.kind === "none" || embargo.kind === "time";
     field.classList.toggle("troubled", !trouble.hidden);
     if (!trouble.hidden) explain(embargo);
   };
 
+  for (const event of ["focus", "pointerdown", "keydown"])
+    control.addEventListener(event, followZone);
   // The parts of a date send no input event until all are there.
   for (const event of ["input", "keyup", "blur"]) control.addEventListener(event, store);
   // A time that the clocks skip was stored as the one an hour later.
@@ -97,6 +107,10 @@ export function embargoField(story: Story, readOnly: boolean): HTMLElement[] {
   story.onFields(show);
   show();
   return [field, trouble];
+}
+
+function zoneLabel(value: string): string {
+  return ` · ${zoneOf(dateOf(readEmbargo(value)) ?? new Date())}`;
 }
 
 function dateOf(embargo: Embargo): Date | undefined {

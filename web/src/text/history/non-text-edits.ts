@@ -55,6 +55,15 @@ export class NonTextEdits {
     return this.#fields.get(name)?.winner.field;
   }
 
+  changesByField(): Field[][] {
+    return [...this.#fields.values()].map(({ byAuthor }) =>
+      [...byAuthor.values()]
+        .flat()
+        .sort(compare)
+        .map(({ field }) => field),
+    );
+  }
+
   /** Changes that lost unseen, oldest first for each field, unless a later one says the same. */
   lost(): Field[] {
     return [...this.#fields.values()].flatMap(({ winner, byAuthor, unreplaced }) => {

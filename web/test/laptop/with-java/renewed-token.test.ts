@@ -1,7 +1,9 @@
 import { randomUUID } from "node:crypto";
 import { expect, inject, onTestFinished, test } from "vitest";
+import { Client } from "../../../src/client/client";
 import { startLaptop } from "../../../src/client/node";
 import { Cluster } from "../../browser/support/cluster";
+import { Machine } from "../support/machine";
 
 const cluster = new Cluster(inject("cluster").dir);
 
@@ -21,4 +23,24 @@ test("`saved` waits for the new token's answer after `renew`", async () => {
 
   await laptop.saved(story);
   expect(story.unsaved).toBe(0);
+});
+
+test("`saved` does not wait for a browser's storage that is failing", async () => {
+  const [token] = cluster.tokens(["rui"], "--role", "reporter");
+  const tab = await new Machine(token, cluster.node(0).url).tab();
+  const laptop = new Client(tab.laptop);
+  const story = await laptop.open(randomUUID());
+  await laptop.upToDate(story);
+  tab.storage.beforeWrite = () => Promise.reject(new DOMException("", "QuotaExceededError"));
+
+  for (const word of ["guilty.", "Not "]) {
+    story.insert(0, word);
+    await laptop.saved(story);
+  }
+
+  const colleague = await startLaptop({ token: token as string, servers: [cluster.node(1).url] });
+  onTestFinished(() => colleague.stop());
+  const copy = await colleague.open(story.id);
+  await colleague.upToDate(copy);
+  expect(copy.text()).toBe("Not guilty.");
 });

@@ -8,6 +8,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
 
 /// Where a story stands in the newsroom, which is apart from what the wire shows of it.
 ///
@@ -44,6 +45,15 @@ public enum StoryState {
     };
   }
 
+  public static boolean isHandIn(Edit.Field field) {
+    return field.name().equals(FIELD) && field.value().equals("ready");
+  }
+
+  /// The value of the field that takes a hand-in back.
+  public static String takeBack(Id handIn) {
+    return TAKE_BACK + spell(handIn);
+  }
+
   private static boolean isSpike(Edit.Annotation annotation) {
     return annotation.privileged() && annotation.body().equals(SPIKE);
   }
@@ -53,7 +63,11 @@ public enum StoryState {
   }
 
   private static String idOf(Edit edit) {
-    return "%016x:%s:%s".formatted(edit.author().nonce(), edit.number(), edit.author().user());
+    return spell(new Id(edit.author(), edit.number()));
+  }
+
+  private static String spell(Id step) {
+    return "%016x:%s:%s".formatted(step.author().nonce(), step.number(), step.author().user());
   }
 
   /// Works out one story's state. Its edits may come in any order, and more than once.
@@ -74,12 +88,21 @@ public enum StoryState {
         }
       } else if (edit instanceof Edit.Field field && field.name().equals(FIELD)) {
         String value = field.value();
-        var setting = new Setting(edit.number(), value.equals("ready") ? idOf(edit) : null);
+        var setting = new Setting(edit.number(), isHandIn(field) ? idOf(edit) : null);
         latest.merge(edit.author(), setting, (a, b) -> a.number() > b.number() ? a : b);
         if (value.startsWith(TAKE_BACK) && value.length() <= MAX_TAKE_BACK_CHARS) {
           takenBack.add(value.substring(TAKE_BACK.length()));
         }
       }
+    }
+
+    /// Whether `field` is a hand-in that has been neither replaced nor taken back.
+    public boolean stands(Edit.Field field) {
+      Setting last = latest.get(field.author());
+      return isHandIn(field)
+          && last != null
+          && last.number() == field.number()
+          && !takenBack.contains(idOf(field));
     }
 
     public StoryState state() {

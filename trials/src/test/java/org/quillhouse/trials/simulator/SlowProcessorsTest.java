@@ -21,6 +21,9 @@ class SlowProcessorsTest {
   private static final int STEP_MILLIS = 10;
   private static final int KEY_MILLIS = 200;
 
+  /// For 15,000 characters, at the 22 MB a second that a real node took in.
+  private static final int MICROS_A_PASTE = 680;
+
   private final UncheckedCluster cluster = new UncheckedCluster(6, 512 << 20);
   private final List<Laptop> reporters = new ArrayList<>();
   private final List<OpenStory> backlogs = new ArrayList<>();
@@ -87,6 +90,39 @@ class SlowProcessorsTest {
     assertThat(slowestKeyMillis)
         .as("the milliseconds that one of two colleagues waited")
         .isLessThan(400);
+  }
+
+  @Test
+  void aFloodOfPastesIsSavedWithinFiveSecondsByANodeWithAProcessorToItself() {
+    assertThat(millisToSaveAFlood(MICROS_A_PASTE)).isBetween(3_500, 5_000);
+  }
+
+  @Test
+  @KnownBug("until the flood is saved")
+  void soItIsByANodeWithHalfAProcessor() {
+    assertThat(millisToSaveAFlood(2 * MICROS_A_PASTE))
+        .as("the milliseconds until the flood is saved")
+        .isLessThan(5_000);
+  }
+
+  /// The fault run's `flood` once it has healed: ten feeds bring one node 18 pastes for each of 320
+  /// stories. Here a paste is one letter, and costs what 15,000 do.
+  private int millisToSaveAFlood(int microsAPaste) {
+    Server server = cluster.servers.getFirst();
+    for (int i = 0; i < 10; i++) {
+      Laptop feed = cluster.laptop("feed" + i, server, true);
+      String prefix = "results" + i + "-";
+      List<OpenStory> stories =
+          IntStream.range(0, 32).mapToObj(j -> feed.open(prefix + j)).toList();
+      feed.machine.offline();
+      for (int paste = 0; paste < 18; paste++) {
+        stories.forEach(story -> story.insert(0, "x"));
+      }
+      reporters.add(feed);
+      backlogs.addAll(stories);
+    }
+    server.chargeForEachEdit(microsAPaste);
+    return returnWhileTyping(0);
   }
 
   private OpenStory open(String user, int node) {

@@ -47,15 +47,15 @@ final class Rebase {
       findSplices(section, splices);
     }
     long steps = splices.stream().mapToLong(it -> it.deleted() + it.insertedCharacters()).sum();
+    var fields =
+        new FieldRemake(
+            before.history(), it -> isWithdrawn(new Id(it.author(), it.number())), _ -> true);
+    fields.writeLosing(after, author, epochSeconds);
     UnseenClaim.of(before.history(), withdrawn, steps)
-        .ifPresent(claim -> after.apply(new Edit.Annotation(author, 0, null, false, claim)));
+        .map(claim -> new Edit.Annotation(author, fields.losingSteps(), null, false, claim))
+        .ifPresent(after::apply);
     TextSplice.makeAll(after, splices, author, epochSeconds);
-    for (String name : before.history().fields().keySet()) {
-      Edit.Field field = before.history().field(name);
-      if (field != null && isWithdrawn(new Id(field.author(), field.number()))) {
-        after.setField(author, name, field.value(), epochSeconds);
-      }
-    }
+    fields.replacing.forEach(it -> after.setField(author, it.name(), it.value(), epochSeconds));
     return after.history().editsOf(author, 0, Integer.MAX_VALUE);
   }
 

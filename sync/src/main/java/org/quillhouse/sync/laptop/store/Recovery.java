@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.laptop.store.Remakes.Fate;
 import org.quillhouse.sync.laptop.store.Remakes.Note;
 import org.quillhouse.text.Replica;
@@ -65,6 +66,7 @@ final class Recovery {
   private final VisibleText visible;
   private final TypedDigests digests;
   private final FormDeletes formDeletes;
+  private final FieldRemake fields;
 
   // By offsets in the text that is left after the withdrawal.
   private final BitSet toDelete = new BitSet();
@@ -104,7 +106,8 @@ final class Recovery {
     boolean isMending =
         withdrawal.firstSteps().isEmpty() && !(toDelete.isEmpty() && toInsert.isEmpty());
     String opening = isMending ? Remakes.MENDING : toInsert.isEmpty() ? "" : Remakes.COPYING;
-    List<TextSplice> splices = splices(opening.isEmpty() ? 0 : 1);
+    fields = planFields();
+    List<TextSplice> splices = splices((opening.isEmpty() ? 0 : 1) + fields.losingSteps());
     noteWhatIsLeftOut();
     repeatWithdrawnNotes();
     // Not the present time, which no other laptop would share.
@@ -169,9 +172,11 @@ final class Recovery {
     if (!opening.isEmpty()) {
       into.apply(new Edit.Annotation(author, 0, null, false, opening));
     }
+    fields.writeLosing(into, author, seconds);
     TextSplice.makeAll(into, splices, author, seconds);
-    redoFields(into, author, seconds);
-    for (String body : Remakes.spell(notes)) {
+    var allNotes = new ArrayList<>(notes);
+    allNotes.addAll(redoFields(into, author, seconds));
+    for (String body : Remakes.spell(allNotes)) {
       into.apply(new Edit.Annotation(author, into.history().count(author), null, false, body));
     }
   }
@@ -548,16 +553,47 @@ final class Recovery {
         });
   }
 
-  private void redoFields(Replica into, Author author, long epochSeconds) {
+  private FieldRemake planFields() {
     Map<Author, BitSet> settled = settledSteps();
-    for (String name : before.history().fields().keySet()) {
-      Edit.Field field = before.history().field(name);
-      if (field != null
-          && field.author().user().equals(user)
-          && withdrawal.has(field.author(), field.number())
-          && !settled.getOrDefault(field.author(), new BitSet()).get(field.number())) {
-        into.setField(author, name, field.value(), epochSeconds);
+    var remake =
+        new FieldRemake(
+            before.history(),
+            it -> withdrawal.has(it.author(), it.number()),
+            it ->
+                it.author().user().equals(user)
+                    && !settled.getOrDefault(it.author(), new BitSet()).get(it.number()));
+    for (Edit.Field change : remake.replaced) {
+      var step = new IdRange(change.author(), change.number(), change.end());
+      notes.add(new Note(placeholder, step, Fate.DELETED, digests.through(step)));
+    }
+    return remake;
+  }
+
+  /// Returns the notes of the hand-ins' copies, by which a colleague can take those back.
+  private List<Note> redoFields(Replica into, Author author, long epochSeconds) {
+    var ofHandIns = new ArrayList<Note>();
+    for (Edit.Field change : fields.replacing) {
+      int step = into.setField(author, change.name(), valueNow(change), epochSeconds).number();
+      if (StoryState.isHandIn(change)) {
+        forEachRunOfForms(
+            List.of(new Id(change.author(), change.number())),
+            (steps, _) -> ofHandIns.add(new Note(placeholder, steps, Fate.COPIED, step)));
       }
     }
+    return ofHandIns;
+  }
+
+  /// A change that takes back a lost hand-in has to name its copy, if it has one.
+  private String valueNow(Edit.Field change) {
+    return before.history().fieldChanges().stream()
+        .filter(StoryState::isHandIn)
+        .map(handIn -> new Id(handIn.author(), handIn.number()))
+        .filter(handIn -> StoryState.takeBack(handIn).equals(change.value()))
+        .flatMap(handIn -> remakes.formsOf(handIn).stream())
+        .filter(form -> form.number() < before.history().count(form.author()))
+        .filter(form -> !withdrawal.has(form.author(), form.number()))
+        .map(StoryState::takeBack)
+        .findFirst()
+        .orElse(change.value());
   }
 }

@@ -37,7 +37,8 @@ public final class Remakes {
     GIVEN_UP,
     /// They were made again, from the writer's `step` on.
     COPIED,
-    /// The writer's user had deleted these characters. `step` is their [TypedDigests] number.
+    /// The writer's user had deleted these characters, or replaced this field's value. `step` is
+    /// their [TypedDigests] number.
     DELETED,
     /// The writer placed its copies without these steps of another user's.
     LEFT_OUT,

@@ -1,5 +1,6 @@
 package org.quillhouse.sync.laptop.store;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.quillhouse.text.edit.Author;
@@ -7,8 +8,8 @@ import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.history.History;
 
-/// Numbers that only somebody who has seen an author's characters can give. The first question
-/// about an author costs O(steps of that author), and later ones O(1).
+/// Numbers that only somebody who has seen an author's steps can give. The first question about an
+/// author costs O(steps of that author), and later ones O(1).
 final class TypedDigests {
   private static final int MASK = (1 << 30) - 1;
 
@@ -19,9 +20,10 @@ final class TypedDigests {
     this.history = history;
   }
 
-  /// Covers all that the author had typed by the last of `characters`, which the history must have.
-  int through(IdRange characters) {
-    return digests.computeIfAbsent(characters.author(), this::digestsOf)[characters.to() - 1];
+  /// Covers all that the author had typed or set by the last of `steps`, which the history must
+  /// have.
+  int through(IdRange steps) {
+    return digests.computeIfAbsent(steps.author(), this::digestsOf)[steps.to() - 1];
   }
 
   private int[] digestsOf(Author author) {
@@ -31,11 +33,20 @@ final class TypedDigests {
       if (edit instanceof Edit.Insert insert) {
         int step = edit.number();
         for (int codePoint : insert.text().codePoints().toArray()) {
-          digest = (31 * digest + codePoint) & MASK;
+          digest = extend(digest, codePoint);
           byStep[step++] = digest;
         }
+      } else {
+        String value = edit instanceof Edit.Field field ? field.value() : "";
+        int last = edit.number() == 0 ? 0 : byStep[edit.number() - 1];
+        int proof = value.codePoints().reduce(last, TypedDigests::extend);
+        Arrays.fill(byStep, edit.number(), edit.end(), proof);
       }
     }
     return byStep;
+  }
+
+  private static int extend(int digest, int codePoint) {
+    return (31 * digest + codePoint) & MASK;
   }
 }

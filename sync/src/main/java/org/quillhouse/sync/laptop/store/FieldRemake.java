@@ -1,0 +1,105 @@
+package org.quillhouse.sync.laptop.store;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.quillhouse.sync.StoryState;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Version;
+
+/// Which withdrawn changes to fields a [Rebase] or a [Recovery] makes again, and how. The browser's
+/// `field-remake.ts` has the same rules.
+///
+/// Of each field it is the last withdrawn change, if that is the user's. Its copy replaces only a
+/// value that it had seen. Any other value stands, and the copy is kept as one that lost to it,
+/// which browsers mark. It costs O(story).
+final class FieldRemake {
+  /// These had seen the value that is left. Hand-ins come last, so that none is undone by another.
+  final List<Edit.Field> replacing = new ArrayList<>();
+
+  /// Of each other author, the last withdrawn change that a copied one had seen.
+  final List<Edit.Field> replaced = new ArrayList<>();
+
+  private final List<Edit.Field> losing = new ArrayList<>();
+  private final Map<Edit.Field, Integer> arrivals = new HashMap<>();
+  private final Predicate<Edit.Field> isWithdrawn;
+
+  /// @param isOwn whether a withdrawn change is for this laptop to make again
+  FieldRemake(History history, Predicate<Edit.Field> isWithdrawn, Predicate<Edit.Field> isOwn) {
+    this.isWithdrawn = isWithdrawn;
+    var state = new StoryState.Reader();
+    for (Edit edit : history.lacking(Version.EMPTY, Integer.MAX_VALUE)) {
+      if (edit instanceof Edit.Field change) {
+        arrivals.put(change, arrivals.size());
+        state.add(change);
+      }
+    }
+    List<Edit.Field> all = history.fieldChanges();
+    var byName =
+        all.stream()
+            .collect(Collectors.groupingBy(Edit.Field::name, TreeMap::new, Collectors.toList()));
+    for (List<Edit.Field> changes : byName.values()) {
+      changes.reversed().stream()
+          .filter(isWithdrawn)
+          .findFirst()
+          .filter(isOwn)
+          .ifPresent(last -> plan(last, changes));
+    }
+    all.stream().filter(isWithdrawn.and(isOwn).and(state::stands)).forEach(replacing::add);
+  }
+
+  int losingSteps() {
+    return losing.size();
+  }
+
+  /// Before any other stamped edit of `author`'s, whose Lamport time would carry them past a rival.
+  void writeLosing(Replica into, Author author, long epochSeconds) {
+    var unaware = new CausalStamp(epochSeconds, List.of(), 0);
+    for (Edit.Field change : losing) {
+      int step = into.history().count(author);
+      into.apply(new Edit.Field(author, step, unaware, change.name(), change.value()));
+    }
+  }
+
+  /// @param changes all of that field's, with the winner last
+  private void plan(Edit.Field last, List<Edit.Field> changes) {
+    if (last.name().equals(StoryState.FIELD)) {
+      if (!StoryState.isHandIn(last)) {
+        replacing.add(last);
+      }
+      return;
+    }
+    List<Edit.Field> seen =
+        changes.subList(0, changes.indexOf(last)).stream()
+            .filter(change -> arrivals.getOrDefault(change, 0) < arrivals.getOrDefault(last, 0))
+            .toList();
+    // The one that is left may be a copy of one that was seen.
+    boolean isLeftSeen =
+        changes.reversed().stream()
+            .filter(isWithdrawn.negate())
+            .limit(1)
+            .allMatch(left ->
+                seen.stream()
+                    .anyMatch(it -> isBySameUser(it, left) && it.value().equals(left.value())));
+    (isLeftSeen ? replacing : losing).add(last);
+    var byAuthor = new TreeMap<Author, Edit.Field>();
+    for (Edit.Field change : seen) {
+      if (isWithdrawn.test(change) && !isBySameUser(change, last)) {
+        byAuthor.put(change.author(), change);
+      }
+    }
+    replaced.addAll(byAuthor.values());
+  }
+
+  private static boolean isBySameUser(Edit.Field a, Edit.Field b) {
+    return a.author().user().equals(b.author().user());
+  }
+}

@@ -1,0 +1,74 @@
+import type { Story } from "../laptop/story";
+import type * as api from "./api";
+
+export const REPLACED =
+  "another tab has replaced this laptop's copy of the story; close the story and open it again";
+
+/**
+ * The npm package's view of a story. Once another tab has replaced the stored copy, this one is
+ * neither stored nor sent. The editor's page then reloads, and a program gets an error.
+ */
+export class ClientStory implements api.Story {
+  constructor(readonly story: Story) {}
+
+  get id(): string {
+    return this.story.id;
+  }
+
+  get length(): number {
+    return this.story.length;
+  }
+
+  get live(): boolean {
+    return this.story.live;
+  }
+
+  get unsaved(): number {
+    return this.story.unsaved;
+  }
+
+  text(): string {
+    return this.story.text();
+  }
+
+  insert(at: number, text: string): void {
+    this.#editable.insert(at, text);
+  }
+
+  delete(from: number, to: number): void {
+    this.#editable.delete(from, to);
+  }
+
+  transact(make: () => void): void {
+    this.#editable.transact(make);
+  }
+
+  section(name: "headline" | "note"): api.Story {
+    return new ClientStory(this.story.section(name));
+  }
+
+  field(name: api.Field): string {
+    return this.story.field(name);
+  }
+
+  setField(name: api.Field, value: string): void {
+    this.#editable.setField(name, value);
+  }
+
+  onChange(listener: (changes: readonly api.Change[]) => void): () => void {
+    return this.story.onChange(listener);
+  }
+
+  onStatus(listener: () => void): () => void {
+    return this.story.onStatus(listener);
+  }
+
+  close(): void {
+    this.story.close();
+  }
+
+  get #editable(): Story {
+    if (this.story.isSetAside) throw new Error(REPLACED);
+    return this.story;
+  }
+}

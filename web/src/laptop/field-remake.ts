@@ -1,0 +1,57 @@
+import type { Author, Field, History, Id, Replica } from "../text";
+import { STATE_FIELD, standingHandIns } from "./story-state";
+
+/**
+ * Which withdrawn changes to fields a rebase or a recovery makes again, and how: the twin of Java's
+ * `FieldRemake`.
+ *
+ * Of each field it is the last withdrawn change, if that is the user's. Its copy replaces only a value
+ * that it had seen. Any other value stands, and the copy is kept as one that lost to it, which the
+ * review marks. It costs O(n log n) in the story's edits that are not text.
+ */
+export class FieldRemake {
+  /** These had seen the value that is left. Hand-ins come last, so that none is undone by another. */
+  readonly replacing: Field[] = [];
+  /** Of each other author, the last withdrawn change that a copied one had seen. */
+  readonly replaced: Field[] = [];
+  readonly #losing: Field[] = [];
+
+  /** @param isOwn whether a withdrawn change is for this laptop to make again */
+  constructor(
+    history: History,
+    isWithdrawn: (step: Id) => boolean,
+    isOwn: (change: Field) => boolean,
+  ) {
+    const arrivals = new Map(history.nonTextEdits.map((edit, index) => [edit, index]));
+    const arrivalOf = (change: Field) => arrivals.get(change) as number;
+    for (const changes of history.changesByField()) {
+      const last = changes.findLast(isWithdrawn);
+      if (!last || !isOwn(last)) continue;
+      if (last.name === STATE_FIELD) {
+        if (last.value !== "ready") this.replacing.push(last);
+        continue;
+      }
+      const seen = changes
+        .slice(0, changes.indexOf(last))
+        .filter((change) => arrivalOf(change) < arrivalOf(last));
+      const left = changes.findLast((change) => !isWithdrawn(change));
+      // The one that is left may be a copy of one that was seen.
+      const isSeen = ({ author, value }: Field) =>
+        seen.some((change) => change.author.user === author.user && change.value === value);
+      (!left || isSeen(left) ? this.replacing : this.#losing).push(last);
+      const others = seen.filter((it) => isWithdrawn(it) && it.author.user !== last.author.user);
+      this.replaced.push(...new Map(others.map((change) => [change.author, change])).values());
+    }
+    this.replacing.push(...standingHandIns(history).filter((it) => isWithdrawn(it) && isOwn(it)));
+  }
+
+  get losingSteps(): number {
+    return this.#losing.length;
+  }
+
+  /** Before any other stamped edit of `author`'s, whose Lamport time would carry them past a rival. */
+  writeLosing(into: Replica, author: Author, epochSeconds: number): void {
+    for (const { name, value } of this.#losing)
+      into.setFieldUnaware(author, name, value, epochSeconds);
+  }
+}
