@@ -16,5 +16,12 @@ keys that a burst gained after a colleague had named it. That case was not stage
 
 **Cost.** In a crowd, a PUT's stamp names up to 12 more steps. Speed was not measured.
 
-**Still open.** Among more than 16 typists a PUT can be marked needlessly, as before (`CrowdedPutStampTest`, expected to fail).
-Naming the words near each change, as laptops do, was not tried. The search for unnamed keys covers only the newest 1,024 authors.
+**Among more than 16 typists** a PUT was still marked needlessly, since its one stamp could leave out the words beside it. Now
+each of its changes then names up to 12 authors who typed or deleted near it, in a new stamp if none has named them (`NearbyAuthors`).
+Those stamps are full too, so the review draws no conclusion from them. `CrowdedPutStampTest.aPutNamesTheWordsBesideIt` was
+expected to fail, and two more tests have scattered changes, deletes and the headline. Such a PUT has up to 1,024 more stamps.
+Speed was not measured.
+
+**Still open.** The search is bounded, since it holds up the story: 1,024 changes of a PUT, 12 authors for each, and the deletes among
+the last 16 spans of the newest 1,024 authors. Beyond that a mark can still be needless
+(`CrowdedPutStampTest.soDoesAPutOfThousandsOfChanges`, expected to fail).

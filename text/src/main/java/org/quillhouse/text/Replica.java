@@ -4,7 +4,9 @@ import static org.quillhouse.text.edit.Preconditions.checkArgument;
 import static org.quillhouse.text.edit.Preconditions.checkState;
 
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -280,6 +282,20 @@ public final class Replica {
           ranges.add(new IdRange(log.author, adjoins ? ranges.removeLast().from() : start, end));
         });
     return ranges;
+  }
+
+  /// Who typed the text, deleted or not, within about `reach` characters and 256 pieces of a place.
+  public Set<Author> typistsNear(Section section, int position, int reach) {
+    checkRange(section, position, position);
+    var typists = new LinkedHashSet<Author>();
+    if (length(section) > 0) {
+      // The search starts from the character on the left, which must be in this section.
+      int from = order.pieces().start(section) + Math.max(1, position);
+      LongConsumer visitor =
+          piece -> typists.add(history.logs.get(Piece.author(Piece.last(piece))).author);
+      order.pieces().forEachNear(from, reach, MAX_PIECES_NEAR, visitor);
+    }
+    return typists;
   }
 
   /// The edit that would type `text` at `at`, as `first`'s author. It is not applied.

@@ -2,6 +2,7 @@ package org.quillhouse.node.put;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.protocol.Protocol;
@@ -26,6 +27,13 @@ final class PlanBuilder {
   private final PutMemory memory;
   private final List<Edit> edits = new ArrayList<>();
   private final UnnamedForms forms;
+
+  /// Null if one stamp can build on the whole story.
+  private final @Nullable NearbyAuthors nearby;
+
+  /// Those whom the next stamp should name for the present splice.
+  private List<Author> near = List.of();
+
   private int steps;
   private long epochSeconds;
 
@@ -35,6 +43,8 @@ final class PlanBuilder {
     this.author = author;
     this.memory = memory;
     forms = new UnnamedForms(story.history(), author);
+    int needed = story.history().causalIndex.newWholeStamp(author, 0, List.of()).saw().size();
+    nearby = needed < CausalStamp.MAX_SAW ? null : new NearbyAuthors(story, section);
   }
 
   /// @param splices from the end backwards, as [TextDiff] gives them
@@ -45,6 +55,7 @@ final class PlanBuilder {
             .mapToInt(it -> it.deleted() + it.inserted().codePointCount(0, it.inserted().length()))
             .sum();
     for (Splice splice : withOneForEachGap(splices)) {
+      near = nearby == null ? List.of() : nearby.unnamedNear(splice);
       delete(splice.at(), splice.at() + splice.deleted());
       if (!splice.inserted().isEmpty()) {
         add(
@@ -109,10 +120,19 @@ final class PlanBuilder {
   }
 
   private @Nullable CausalStamp stamp(List<Author> required) {
-    if (!edits.isEmpty() && required.isEmpty()) {
+    if (!edits.isEmpty() && required.isEmpty() && near.isEmpty()) {
       return null;
     }
-    CausalStamp stamp = story.history().causalIndex.newWholeStamp(author, epochSeconds, required);
+    List<Author> first =
+        Stream.concat(required.stream(), near.stream())
+            .distinct()
+            .limit(CausalStamp.MAX_SAW)
+            .toList();
+    near = List.of();
+    CausalStamp stamp = story.history().causalIndex.newWholeStamp(author, epochSeconds, first);
+    if (nearby != null) {
+      nearby.onStamped(stamp);
+    }
     return edits.isEmpty() ? stamp.covering(steps) : stamp;
   }
 }
