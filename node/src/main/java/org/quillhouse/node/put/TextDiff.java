@@ -3,6 +3,7 @@ package org.quillhouse.node.put;
 import com.github.difflib.algorithm.Change;
 import com.github.difflib.algorithm.myers.MyersDiffWithLinearSpace;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -17,6 +18,9 @@ import java.util.stream.IntStream;
 /// memory too, to a few megabytes and two copies of what differs.
 final class TextDiff {
   private static final int MAX_WORD_SPLICES = 50_000;
+
+  /// A shorter sentence, such as a row of a table, never counts as reworded.
+  private static final int MIN_REWORDED_WORDS = 4;
 
   private enum Granularity {
     SENTENCES(100_000),
@@ -56,6 +60,14 @@ final class TextDiff {
 
     String copy() {
       return text.substring(from, to);
+    }
+
+    Range through(Range later) {
+      return new Range(text, from, later.to);
+    }
+
+    boolean isOneSentence() {
+      return boundaries(Granularity.SENTENCES, 1).isPresent();
     }
 
     /// Where each piece begins, and where the last ends. Empty if there are more than `maxPieces`.
@@ -102,7 +114,7 @@ final class TextDiff {
     for (Stretch sentences : diff.differing(all, Granularity.SENTENCES)) {
       for (Stretch words :
           splices.size() < MAX_WORD_SPLICES
-              ? diff.differing(sentences, Granularity.WORDS)
+              ? withRewordedSentencesWhole(sentences, diff.differing(sentences, Granularity.WORDS))
               : List.of(sentences)) {
         position += from.codePointCount(passedUnits, words.old().from());
         passedUnits = words.old().from();
@@ -110,6 +122,53 @@ final class TextDiff {
       }
     }
     return splices.reversed();
+  }
+
+  /// Joins the changes within sentences that keep under half of their letters, if `sentences` has
+  /// several. What those keep is mostly spaces and small words, often of another old sentence. A
+  /// colleague's change would land there too, and the editor would mark the wrong sentence.
+  private static List<Stretch> withRewordedSentencesWhole(Stretch sentences, List<Stretch> words) {
+    Range next = sentences.next();
+    if (words.size() < 2 || (sentences.old().isOneSentence() && next.isOneSentence())) {
+      return words;
+    }
+    var added = new BitSet();
+    words.forEach(it -> added.set(it.next().from() - next.from(), it.next().to() - next.from()));
+    BitSet settled = outsideRewordedSentences(next, added);
+    var joined = new ArrayList<Stretch>();
+    for (Stretch stretch : words) {
+      if (joined.isEmpty()
+          || !settled
+              .get(joined.getLast().next().to() - next.from(), stretch.next().from() - next.from())
+              .isEmpty()) {
+        joined.add(stretch);
+      } else {
+        Stretch last = joined.removeLast();
+        joined.add(
+            new Stretch(last.old().through(stretch.old()), last.next().through(stretch.next())));
+      }
+    }
+    return joined;
+  }
+
+  /// Both sets hold offsets in `next`.
+  private static BitSet outsideRewordedSentences(Range next, BitSet added) {
+    var outside = new BitSet();
+    for (int start = next.from(), at = start; start < next.to(); start = at) {
+      int words = 0;
+      int addedLessKept = 0;
+      do {
+        if (!Granularity.isSeparator(next.text().charAt(at))) {
+          words += Granularity.WORDS.isBoundary(next.text(), at) ? 1 : 0;
+          addedLessKept += added.get(at - next.from()) ? 1 : -1;
+        }
+        at++;
+      } while (at < next.to() && !Granularity.SENTENCES.isBoundary(next.text(), at));
+      if (words < MIN_REWORDED_WORDS || addedLessKept <= 0) {
+        outside.set(start - next.from(), at - next.from());
+      }
+    }
+    return outside;
   }
 
   private List<Stretch> differing(Stretch untrimmed, Granularity granularity) {

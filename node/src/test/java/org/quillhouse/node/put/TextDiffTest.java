@@ -21,6 +21,27 @@ class TextDiffTest {
         .containsExactly(new Splice(33, 0, " long"), new Splice(14, 3, "back"));
   }
 
+  /// Or a colleague's delete of "not" would land in the first new sentence, and mark only that.
+  @Test
+  void rewordedSentencesAreReplacedTogether() {
+    String old = "Smith was held. He is not a suspect in the theft, said the police";
+    String wanted = "Officers arrested Smith at home early on Monday. No charge has been brought";
+
+    assertThat(TextDiff.between("Urgent.\n" + old + ".\nEnds", "Urgent.\n" + wanted + ".\nEnds"))
+        .containsExactly(new Splice(8, old.length(), wanted));
+  }
+
+  @Test
+  void butNotTheRowsOfATableOrSentencesThatMostlyStay() {
+    assertThat(TextDiff.between("Lee 1200\nKim 1300\n", "Lee 1250\nKim 1390\n"))
+        .containsExactly(new Splice(13, 4, "1390"), new Splice(4, 4, "1250"));
+    assertThat(
+            TextDiff.between(
+                "The old jury is out now. It sat for two days.",
+                "The new jury is back now. It met for six days."))
+        .hasSize(4);
+  }
+
   @Test
   void anEqualTextNeedsNoEdit() {
     assertThat(TextDiff.between("Guilty. ", "Guilty. ")).isEmpty();
