@@ -194,6 +194,7 @@ The README's known issues say which are still open.
 - [Notices said that edits were on the laptop when its storage had failed](bug-notices-said-edits-were-on-the-laptop.md)
 - [A colleague's selection was drawn twice](bug-selection-drawn-twice.md)
 - [A crash of the browser undid a sign-out, or a sign-in](bug-a-crash-undid-a-sign-out.md) (open if IndexedDB cannot be read afterwards)
+- [A tab with unsent edits stayed signed in for good](bug-a-tab-outlived-a-sign-out.md)
 - [The browser benchmark could wait for ever, and say nothing](bug-browser-benchmark-could-wait-for-ever.md) (the cause is open)
 - [One Backspace took two spaces at the start of a line](bug-backspace-took-two-spaces.md)
 - [In Firefox, a character beyond U+FFFF could not be typed by key](bug-firefox-could-not-type-an-emoji.md)

@@ -5,12 +5,16 @@
 import { IndexedDbStorage, type Laptop } from "../laptop";
 import { issuerOf } from "../laptop/token";
 import { ask } from "./confirm-dialog";
+import { element } from "./element";
 import { count } from "./format";
 import { forgetReadingPositions } from "./story/reading-position";
 import { currentToken, currentUser, keepToken, onTokenChange } from "./token";
 
 /** What a restored cluster says to an old token. What the old cluster saved may then be lost. */
 const TOKEN_OF_ANOTHER_CLUSTER = "the token is not one of this cluster";
+/** How often a tab that is signed out looks whether its last edits are safe. */
+const LOOK_MILLIS = 500;
+const COVERED_TITLE = "Unsent edits · Quillhouse";
 
 /** Signs out of every tab, after asking if there are unsent edits. */
 export async function signOut(): Promise<void> {
@@ -43,13 +47,27 @@ export async function unsentEditsWarning(user: string): Promise<string[]> {
 export function leaveWhenSignedOut(user: string, laptopNow: () => Laptop | undefined): void {
   let leaving = false;
   let issuer = issuerOf(currentToken() ?? "");
-  onTokenChange(async () => {
-    if (currentUser() === user) issuer = issuerOf(currentToken() ?? "");
+  let uncover: (() => void) | undefined;
+  let nextLook: ReturnType<typeof setTimeout> | undefined;
+  const look = async () => {
+    clearTimeout(nextLook);
+    if (leaving) return;
+    if (currentUser() === user) {
+      issuer = issuerOf(currentToken() ?? "");
+      uncover?.();
+      uncover = undefined;
+      return;
+    }
     const laptop = laptopNow();
     // If storage has failed, this tab may hold the only copy of some edits, so it stays open to
-    // send them.
-    const isOnlyCopy = laptop?.hasEditsOnlyInMemory ?? false;
-    if (leaving || currentUser() === user || isOnlyCopy) return;
+    // send or store them.
+    if (laptop?.hasEditsOnlyInMemory) {
+      uncover ??= coverPage(user);
+      // The story's page names the tab again whenever the headline changes.
+      document.title = COVERED_TITLE;
+      nextLook = setTimeout(look, LOOK_MILLIS);
+      return;
+    }
     leaving = true;
     document.body.inert = true;
     forgetReadingPositions();
@@ -57,7 +75,42 @@ export function leaveWhenSignedOut(user: string, laptopNow: () => Laptop | undef
     const savedAt = laptop?.rejection === TOKEN_OF_ANOTHER_CLUSTER ? "" : issuer;
     await withStorage(user, (storage) => storage.eraseSaved(savedAt));
     location.reload();
+  };
+  onTokenChange(look);
+}
+
+/** Hides the page with its dialogs, and so keeps all keys from it. Returns what shows it again. */
+function coverPage(user: string): () => void {
+  const { body, title } = document;
+  const cover = element(
+    "body",
+    {},
+    element(
+      "main",
+      { class: "message" },
+      element("h1", {}, "This tab has unsent edits"),
+      element(
+        "p",
+        {},
+        `${user} is signed out, but this browser could not store their last edits. Keep this tab open until it has sent them. To see them, sign in as ${user} in another tab.`,
+      ),
+    ),
+  );
+  const shortcuts = new AbortController();
+  addEventListener("keydown", (event) => event.stopImmediatePropagation(), {
+    capture: true,
+    signal: shortcuts.signal,
   });
+  body.inert = true;
+  body.style.display = "none";
+  body.after(cover);
+  return () => {
+    shortcuts.abort();
+    cover.remove();
+    body.inert = false;
+    body.style.display = "";
+    document.title = title;
+  };
 }
 
 /** A storage that fails must not keep anybody signed in. */

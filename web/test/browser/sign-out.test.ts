@@ -113,6 +113,53 @@ test("signing out with unsent edits asks first, and they are sent at her next si
   await expect.poll(savedText).toBe("Unsent");
 });
 
+/** Ana signs out in another tab, while only her story's tab has her last word. */
+async function signOutWithEditsOnlyInMemory() {
+  const ana = await arrive("ana");
+  await ana.readyForOffline();
+  const home = await ana.machine.visit(desk);
+  await home.button("Sign out").waitFor();
+  await ana.page.evaluate(() => {
+    const { transaction } = IDBDatabase.prototype;
+    IDBDatabase.prototype.transaction = function (this: IDBDatabase, stores, mode, options) {
+      if (this.name === "quillhouse/ana" && mode === "readwrite" && !("isMended" in window))
+        throw new DOMException("", "QuotaExceededError");
+      return transaction.call(this, stores, mode, options);
+    };
+  });
+  ana.proxy.cut();
+  await ana.type("Hers");
+  await ana.says(/4 edits in this tab only$/);
+  await home.button("Sign out").click();
+  await home.page.getByText("Sign in to the desk").waitFor();
+  await ana.page.getByRole("heading", { name: "This tab has unsent edits" }).waitFor();
+  return ana;
+}
+
+test("a tab that has the only copy of edits hides them at a sign-out, and leaves once they are safe", async () => {
+  const ana = await signOutWithEditsOnlyInMemory();
+  expect(await ana.page.getByText("Hers", { exact: true }).isVisible()).toBe(false);
+  await ana.type("A stranger");
+
+  await ana.page.evaluate(() => void Object.assign(window, { isMended: true }));
+
+  await ana.page.getByText("Sign in to the desk").waitFor();
+  ana.proxy.mend();
+  await ana.machine.visit(`${desk}/#token=${tokenOf("ana")}`);
+  await expect.poll(savedText).toBe("Hers");
+});
+
+test("that tab shows them again if she signs in again", async () => {
+  const ana = await signOutWithEditsOnlyInMemory();
+
+  const later = await ana.machine.context.newPage();
+  await later.goto(desk);
+  await later.evaluate((token) => localStorage.setItem("quillhouse.token", token), tokenOf("ana"));
+
+  await ana.editor.waitFor();
+  await ana.shows("Hers");
+});
+
 test("a browser that crashes just after a sign-in shows her words offline", async () => {
   const profile = join(cluster.dir, "..", story);
   const doomed = await Machine.start({}, profile);
