@@ -210,6 +210,7 @@ The README's known issues say which are still open.
 - [The npm client took an edit that no node would](bug-npm-client-took-too-large-an-edit.md)
 - [The npm client's `saved` rejected an edit that was then saved](bug-saved-rejected-after-renew.md)
 - [A tab did not notice that its storage was emptied](bug-emptied-storage-went-unnoticed.md)
+- [A tab that asked "Leave site?" kept the others from storing](bug-a-stopped-tab-kept-others-from-storing.md) (partly open)
 - [A browser clone's large paste was made again as two transactions](bug-clones-paste-was-split.md)
 - [A clone with two tabs was told "saved" of words that never were](bug-clones-other-tab-said-saved.md)
 - [After a restore, laptops said "Saved" of lost words, and could never save again](bug-restore-stranded-laptops.md)

@@ -29,7 +29,7 @@ export { REVIEW_REACH } from "./local-story";
 export type { Person } from "./presence";
 export { isRemake, Remakes } from "./recovery/remakes";
 export { parseId, spellId } from "./spelled-id";
-export { IndexedDbStorage } from "./store/indexed-db-storage";
+export { IndexedDbStorage, letOtherTabsStore } from "./store/indexed-db-storage";
 export type { Storage, StorySummary } from "./store/storage";
 export { type FieldName, isSection, type Story, type StoryVersion } from "./story";
 export type { StoryState } from "./story-state";

@@ -1,6 +1,7 @@
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { expect, test } from "vitest";
+import { knownBug } from "../known-bug";
 import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/fixtures";
 
 /** A `Rejected` reply that may not be retried. */
@@ -146,6 +147,49 @@ test("when storage is full the page says so, and the work can be downloaded", as
   await ana.says(/in this tab only$/);
   expect(await ana.download()).toBe(notes);
 });
+
+/** Ana's other tab is stopped by a dialog in the turn of a key. She types on in this one, offline. */
+async function typeBesideAStoppedTab(dialog: "leave" | "alert"): Promise<void> {
+  const ana = await arrive("ana");
+  await ana.readyForOffline();
+  const other = await ana.machine.visit(`${cluster.node(0).url}/stories/${story}-other`);
+  await other.says("Nothing written");
+  await other.type("x");
+  await other.says("Saved");
+  ana.proxy.cut();
+  // By now it has recorded the acknowledgement, and has nothing left to write.
+  await sleep(3_000);
+  const stopped = other.page.waitForEvent("dialog");
+  const stopping = other.page.evaluate(async (dialog) => {
+    document.execCommand("insertText", false, "q");
+    for (let promises = 0; promises < 100; promises++) await Promise.resolve();
+    if (dialog === "leave") location.assign("/");
+    else alert("Stopped");
+  }, dialog);
+  const prompt = await stopped;
+  try {
+    await ana.page.bringToFront();
+    await ana.type("Not guilty");
+    // A write that does not end is given up after 5 s.
+    await expect
+      .poll(() => ana.page.locator(".save-state").textContent(), { message: "her keys" })
+      .toMatch(/10 edits/);
+    expect(await ana.page.locator(".save-state").textContent(), "where her keys are").toBe(
+      "Offline, 10 edits on this laptop",
+    );
+  } finally {
+    await prompt.dismiss();
+    await stopping;
+  }
+  await other.says("Offline, 1 edit on this laptop");
+}
+
+test("a tab that asks whether to leave does not keep another from storing", () =>
+  typeBesideAStoppedTab("leave"));
+
+knownBug("nor does one that stops without warning", /where her keys are/, () =>
+  typeBesideAStoppedTab("alert"),
+);
 
 test("with no storage at all the page says so, and edits still reach the desk", async () => {
   const machine = await Machine.start();

@@ -7,6 +7,21 @@ const NEWER_FORMAT = "a newer editor has changed the format of its storage";
 /** A browser's storage can also fail by never answering. */
 const TIMEOUT_MILLIS = 5_000;
 const STORES = ["covers", "batches", "notes"];
+const GAVE_WAY = new Error("the write gave way to other tabs");
+
+/** What ends each of this page's writes that has the lock, and needs the page to go on. */
+const awaitingPage = new Set<() => void>();
+
+/**
+ * Call this just before the page stops for a prompt. A write that has yet to hear what it read would
+ * keep all the user's tabs from storing. So it is abandoned, and made again when the page goes on.
+ */
+export function letOtherTabsStore(): void {
+  for (const giveWay of awaitingPage) giveWay();
+  awaitingPage.clear();
+}
+
+type Stores = (name: string) => IDBObjectStore;
 
 /**
  * A user's storage in IndexedDB. Writes ask for strict durability, so they are on the disk when
@@ -46,17 +61,13 @@ export class IndexedDbStorage implements Storage {
     story: string,
     revise: (header: LogHeader | undefined) => Revision | undefined,
   ): Promise<void> {
-    await this.#transact("readwrite", (store, fail) => {
-      const present = store("covers").get(story);
-      present.onsuccess = () => {
-        try {
-          const revision = revise(present.result);
-          if (revision) put(story, revision, store);
-        } catch (failure) {
-          fail(failure);
-        }
-      };
-    });
+    await this.#update(
+      (store) => store("covers").get(story),
+      (present: LogHeader | undefined, store) => {
+        const revision = revise(present);
+        if (revision) put(story, revision, store);
+      },
+    );
     if (!this.#isClosed) this.#channel.postMessage(story);
   }
 
@@ -71,16 +82,16 @@ export class IndexedDbStorage implements Storage {
 
   /** Removes every story whose edits are all saved in the cluster that is named `issuer`. */
   async eraseSaved(issuer: string): Promise<void> {
-    await this.#transact("readwrite", (store) => {
-      const saved = store("covers").index("unsaved").getAll(0);
-      saved.onsuccess = () => {
-        for (const header of saved.result as LogHeader[]) {
+    await this.#update(
+      (store) => store("covers").index("unsaved").getAll(0),
+      (saved: LogHeader[], store) => {
+        for (const header of saved) {
           if (isFromAnotherCluster(header, issuer)) continue;
           store("batches").delete(entries(header.id, 0, Infinity));
           store("covers").delete(header.id);
         }
-      };
-    });
+      },
+    );
   }
 
   watch(listener: (story?: string) => void): void {
@@ -114,10 +125,50 @@ export class IndexedDbStorage implements Storage {
     this.#disconnect();
   }
 
+  /** Makes all its requests at once. It is committed by hand, so it ends even if the page stops. */
+  #transact<T>(mode: IDBTransactionMode, request: (store: Stores) => T): Promise<T> {
+    return this.#run(mode, (transaction) => {
+      const requests = request((name) => transaction.objectStore(name));
+      transaction.commit();
+      return requests;
+    });
+  }
+
+  /** Writes in one transaction with a read, and by what that found. */
+  async #update<T>(
+    read: (store: Stores) => IDBRequest<T>,
+    write: (found: T, store: Stores) => void,
+  ): Promise<void> {
+    for (;;) {
+      try {
+        return await this.#run("readwrite", (transaction, fail) => {
+          const store: Stores = (name) => transaction.objectStore(name);
+          const reading = read(store);
+          const giveWay = () => fail(GAVE_WAY);
+          awaitingPage.add(giveWay);
+          reading.onerror = () => void awaitingPage.delete(giveWay);
+          reading.onsuccess = () => {
+            awaitingPage.delete(giveWay);
+            try {
+              write(reading.result, store);
+              transaction.commit();
+            } catch (failure) {
+              fail(failure);
+            }
+          };
+        });
+      } catch (failure) {
+        if (failure !== GAVE_WAY) throw failure;
+      }
+      // Not in this turn, which ends only after the prompt.
+      await new Promise((resolve) => setTimeout(resolve));
+    }
+  }
+
   /** Resolves to what `begin` returned, once the transaction has committed. */
-  async #transact<T>(
+  async #run<T>(
     mode: IDBTransactionMode,
-    begin: (store: (name: string) => IDBObjectStore, fail: (failure: unknown) => void) => T,
+    begin: (transaction: IDBTransaction, fail: (failure: unknown) => void) => T,
   ): Promise<T> {
     if (this.#isClosed) throw new Error("the storage is closed");
     try {
@@ -129,14 +180,14 @@ export class IndexedDbStorage implements Storage {
           reject(failure);
           transaction.abort();
         };
-        const begun = begin((name) => transaction.objectStore(name), fail);
+        const begun = begin(transaction, fail);
         transaction.oncomplete = () => resolve(begun);
         transaction.onabort = () => reject(transaction.error ?? new Error("a write was abandoned"));
       });
       return await inTime(committed);
     } catch (failure) {
       // Some browsers lose the connection for good, and a new one is all that helps.
-      this.#disconnect();
+      if (failure !== GAVE_WAY) this.#disconnect();
       throw failure;
     }
   }
@@ -182,7 +233,7 @@ function inTime<T>(work: Promise<T>): Promise<T> {
   }).finally(() => clearTimeout(timer));
 }
 
-function put(story: string, revision: Revision, store: (name: string) => IDBObjectStore): void {
+function put(story: string, revision: Revision, store: Stores): void {
   if (revision.removeBelow > 0) store("batches").delete(entries(story, 0, revision.removeBelow));
   for (const { number, batches } of revision.entries) {
     batches.forEach((batch, part) => void store("batches").put(batch, [story, number, part]));

@@ -1,5 +1,5 @@
 import type { Extension } from "@codemirror/state";
-import type { Laptop, Story } from "../../laptop";
+import { type Laptop, letOtherTabsStore, type Story } from "../../laptop";
 import { CommentsPane } from "../comments/comments-pane";
 import { authorship } from "../editor/authorship";
 import { type EditorOptions, mountEditor, type SectionViews } from "../editor/editor";
@@ -206,8 +206,11 @@ function guardUnsavedWork(laptop: Laptop, story: Story, notices: Notices): void 
   story.onStatus(report);
   laptop.onStatus(report);
   addEventListener("beforeunload", (event) => {
-    if (story.unstored > 0) event.preventDefault();
+    if (story.unstored === 0) return;
+    event.preventDefault();
+    letOtherTabsStore();
   });
+  addEventListener("beforeprint", letOtherTabsStore);
   // Everything is saved as it is typed; the habit should not bring up the browser's "Save page".
   addEventListener("keydown", (event) => {
     if (event.key === "s" && (event.ctrlKey || event.metaKey)) event.preventDefault();
