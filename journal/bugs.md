@@ -213,6 +213,7 @@ The README's known issues say which are still open.
 - [A tab that asked "Leave site?" kept the others from storing](bug-a-stopped-tab-kept-others-from-storing.md) (partly open)
 - [A browser clone's large paste was made again as two transactions](bug-clones-paste-was-split.md)
 - [A clone with two tabs was told "saved" of words that never were](bug-clones-other-tab-said-saved.md)
+- [Another tab's recovery stranded the keys of whoever was typing](bug-another-tabs-recovery-stranded-keys.md) (partly open)
 - [After a restore, laptops said "Saved" of lost words, and could never save again](bug-restore-stranded-laptops.md)
 - [Sentences that a laptop made again after a restore were not marked](bug-remade-sentences-were-not-marked.md)
 - [A reporter's note could destroy a colleague's lost words](bug-a-note-destroyed-lost-words.md)

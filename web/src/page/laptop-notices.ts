@@ -31,11 +31,14 @@ async function loadNewEditor(): Promise<void> {
 /**
  * Shows a notice when the browser's storage fails, the cluster defers this tab or is too new for
  * it, or the sign-in ends. `rescue` has the actions by which the user can get unsaved work out.
+ *
+ * @param isStranded whether another tab has replaced the stored story, without this one's last edits
  */
 export function reportLaptopTrouble(
   laptop: Laptop,
   notices: Notices,
   rescue: Notice["actions"],
+  isStranded = () => false,
 ): void {
   const report = () => {
     const { storageFailure, rejection, deferral, isOutdated } = laptop;
@@ -44,12 +47,20 @@ export function reportLaptopTrouble(
       "storage",
       storageFailure === undefined
         ? undefined
-        : {
-            alarm: true,
-            title: "This browser cannot store your edits.",
-            detail: `${sentence(storageFailure)} Keep this tab open, or download a copy.`,
-            actions: rescue,
-          },
+        : isStranded()
+          ? {
+              alarm: true,
+              title: "This tab can no longer save.",
+              detail:
+                "Another tab has replaced this laptop’s copy of the story. Your last edits are only here. Download a copy, load the story again, and put them back in.",
+              actions: { ...rescue, "Load the story again": () => location.reload() },
+            }
+          : {
+              alarm: true,
+              title: "This browser cannot store your edits.",
+              detail: `${sentence(storageFailure)} Keep this tab open, or download a copy.`,
+              actions: rescue,
+            },
     );
     notices.set(
       "outdated",

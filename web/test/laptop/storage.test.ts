@@ -1,7 +1,10 @@
 import { setImmediate as turn } from "node:timers/promises";
 import fc from "fast-check";
 import { expect, test, vi } from "vitest";
-import { type Editor, Machine, type Tab, unsignedToken } from "./support/machine";
+import { systemClock } from "../../src/laptop/clock";
+import { PersistentReplica } from "../../src/laptop/store/persistent-replica";
+import { knownBug } from "../known-bug";
+import { type Editor, Line, Machine, type Tab, unsignedToken } from "./support/machine";
 
 const until = (check: () => unknown) => vi.waitFor(check, { timeout: 20_000, interval: 1 });
 const stored = ({ story }: Editor) => until(() => expect(story.unstored).toBe(0));
@@ -267,4 +270,53 @@ test("a key that is too late for the file stays in its tab, which says so", asyn
   await until(() => expect(tab.laptop.storageFailure).toMatch(/set this story’s edits aside/));
   expect([late.shown, late.story.unstored]).toEqual(["refused!", 1]);
   expect((await afterReload(machine)).shown).toBe("");
+});
+
+/** Ana types in one tab. The other wants to replace the log, as after a restore, during a key's write. */
+async function rebaseDuringAKey(pauseMillis: number) {
+  const machine = new Machine();
+  const tab = await machine.offlineTab();
+  const typist = await tab.open("budget");
+  // The other tab's time all but stands still, so that a busy machine makes no pause.
+  const time = { skippedMillis: 0 };
+  const nowMillis = () => time.skippedMillis + performance.now() / 1_000;
+  const other = await machine.tab(new Line(() => "refused"), {
+    clock: { ...systemClock, nowMillis },
+  });
+  const reading = vi.spyOn(PersistentReplica.prototype, "read");
+  const idle = await other.open("budget");
+  const idleLog = reading.mock.contexts[0] as PersistentReplica;
+  reading.mockRestore();
+  typist.type("He is ");
+  await until(() => expect(idle.shown).toBe("He is "));
+  await idleLog.read();
+  time.skippedMillis += pauseMillis;
+
+  const writing = vi.spyOn(other.storage, "write");
+  tab.storage.beforeWrite = async () => {
+    tab.storage.beforeWrite = async () => {};
+    idleLog.rebase(() => {});
+    await until(() => expect(writing.mock.settledResults[0]?.type).toBe("fulfilled"));
+  };
+  typist.type("not");
+  await until(() => expect(typist.story.unstored === 0 || typist.story.isSetAside).toBe(true));
+  return { machine, typist, time };
+}
+
+test("a tab does not replace the log while somebody is typing in another", async () => {
+  const { machine, typist, time } = await rebaseDuringAKey(0);
+  expect(typist.story.unstored, "stranded keys").toBe(0);
+
+  await until(() => {
+    time.skippedMillis += 3_000;
+    expect(typist.story.isSetAside).toBe(true);
+  });
+
+  expect((await afterReload(machine)).shown).toBe("He is not");
+});
+
+knownBug("nor during the first key after a pause", /stranded keys/, async () => {
+  const { typist } = await rebaseDuringAKey(60_000);
+
+  expect(typist.story.unstored, "stranded keys").toBe(0);
 });

@@ -172,7 +172,7 @@ function keepNamed(story: Story, heading: HTMLElement): void {
 
 function guardUnsavedWork(laptop: Laptop, story: Story, notices: Notices): void {
   const rescue = { "Download a copy": () => download(story) };
-  reportLaptopTrouble(laptop, notices, rescue);
+  reportLaptopTrouble(laptop, notices, rescue, () => story.isSetAside);
   reportLeftOutWords(story, notices);
   story.onStatus(() => {
     // After a recovery, the review's marks must be worked out again from the new history.
