@@ -1,6 +1,10 @@
 package org.quillhouse.node.config;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -20,6 +24,7 @@ import org.quillhouse.sync.Triples;
 /// cluster.json      where everything is
 /// cluster.key       the secret, from which tokens are made
 /// desk.id           the desk's id, which a restore takes from its backup
+/// unfinished        only until cluster.json is first written, and locked by its writer
 /// users             who was given a token
 /// ca.pem, ca.key    with TLS: the authority that signs nodes' certificates
 /// nodes/NAME/       all that one node needs, to be copied to its machine:
@@ -27,6 +32,7 @@ import org.quillhouse.sync.Triples;
 /// ```
 public final class ClusterFolder {
   private static final String SECRET = "cluster.key";
+  private static final String UNFINISHED = "unfinished";
   private static final String CA = "ca.pem";
   private static final String CA_KEY = "ca.key";
   private static final ConfigFile.Tls TLS_FILES = new ConfigFile.Tls("node.pem", "node.key", CA);
@@ -92,6 +98,7 @@ public final class ClusterFolder {
   }
 
   /// Writes a new cluster's files. `cluster.json` comes last, so a folder that has it is complete.
+  /// If an earlier attempt was stopped before that, this one starts afresh.
   ///
   /// @param founders whose URLs say whether there is TLS
   /// @param prepareData is given each node's configuration, on several threads at once
@@ -101,22 +108,50 @@ public final class ClusterFolder {
       Duration replaceAfter,
       SnapshotRestores restoresSnapshots,
       Consumer<NodeConfig> prepareData) {
-    if (isFounded() || Files.exists(dir.resolve("nodes"))) {
-      throw new SetupException(dir + " already holds a cluster, or part of one; use a new folder");
-    }
-    boolean tls = founders.getFirst().url().startsWith("https:");
-    String id = UUID.randomUUID().toString();
+    Path unfinished = dir.resolve(UNFINISHED);
+    Path nodes = dir.resolve("nodes");
+    requireNoCluster(Files.exists(nodes) && !Files.exists(unfinished));
     try {
-      DurableFiles.createFolder(dir.resolve("nodes"));
-      DurableFiles.writeSecret(dir.resolve(SECRET), ClusterSecret.generate().fileText());
-      DeskIdFile.write(dir, secret().issuer());
-      if (tls) {
-        CertificateAuthority.Issued authority = CertificateAuthority.found(id);
-        DurableFiles.write(dir.resolve(CA), authority.certificate());
-        DurableFiles.writeSecret(dir.resolve(CA_KEY), authority.key());
+      DurableFiles.createFolder(dir);
+      try (var lock = FileChannel.open(unfinished, CREATE, WRITE)) {
+        if (lock.tryLock() == null) {
+          throw new SetupException("another command is making a cluster in " + dir);
+        }
+        requireNoCluster(false);
+        if (Files.exists(nodes)) {
+          // Not deleted, in case somebody has started a node from it by hand.
+          DurableFiles.move(nodes, Files.createTempDirectory(dir, "abandoned-").resolve("nodes"));
+        }
+        writeAll(founders, shards, replaceAfter, restoresSnapshots, prepareData);
+        Files.delete(unfinished);
       }
     } catch (IOException e) {
       throw new SetupException("cannot write to " + dir, e);
+    }
+  }
+
+  private void requireNoCluster(boolean hasUnknownNodes) {
+    if (isFounded() || hasUnknownNodes) {
+      throw new SetupException(dir + " already holds a cluster, or part of one; use a new folder");
+    }
+  }
+
+  private void writeAll(
+      List<Member> founders,
+      Shards shards,
+      Duration replaceAfter,
+      SnapshotRestores restoresSnapshots,
+      Consumer<NodeConfig> prepareData)
+      throws IOException {
+    boolean tls = founders.getFirst().url().startsWith("https:");
+    String id = UUID.randomUUID().toString();
+    DurableFiles.createFolder(dir.resolve("nodes"));
+    DurableFiles.writeSecret(dir.resolve(SECRET), ClusterSecret.generate().fileText());
+    DeskIdFile.write(dir, secret().issuer());
+    if (tls) {
+      CertificateAuthority.Issued authority = CertificateAuthority.found(id);
+      DurableFiles.write(dir.resolve(CA), authority.certificate());
+      DurableFiles.writeSecret(dir.resolve(CA_KEY), authority.key());
     }
     Map<String, Integer> triples = Triples.of(founders).byName();
     var racks = new HashSet<String>();

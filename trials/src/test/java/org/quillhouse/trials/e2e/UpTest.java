@@ -2,6 +2,7 @@ package org.quillhouse.trials.e2e;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.quillhouse.trials.e2e.CommandsTest.assertFails;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
@@ -120,6 +121,19 @@ final class UpTest {
       eventually(() ->
           assertThat(cluster.text(cluster.node("n2"), "example-ferry").status()).isEqualTo(200));
     }
+  }
+
+  @Test
+  void aFirstSetUpThatWasStoppedIsBegunAgain() throws Exception {
+    Process first = up();
+    while (first.isAlive() && !Files.exists(dir.resolve("cluster/nodes"))) {
+      Thread.sleep(1);
+    }
+    first.destroyForcibly().waitFor();
+
+    assertThat(up().inputReader(UTF_8).readLine())
+        .as(() -> contentOf(dir.resolve("up.log").toFile()))
+        .contains("#token=");
   }
 
   @Test
