@@ -21,6 +21,7 @@ The README's known issues say which are still open.
 - [`cluster recover` ignored the former home, and saved a second content](bug-recover-ignored-the-former-home.md)
 - [`cluster recover` went on without a former home that was switched off](bug-recover-went-on-without-a-former-home.md)
 - [`cluster recover` forgot the home before last](bug-recover-forgot-the-home-before-last.md)
+- [A `cluster recover` or `retire` that had been given up was carried out later](bug-a-late-recovery-gave-up-disks.md)
 - [After `cluster recover`, a guest went on serving lost edits as saved](bug-a-guest-outlived-a-recovery.md)
 - [After `cluster recover`, words that were killed under embargo went out](bug-a-recovery-undid-a-kill.md)
 - [After `cluster recover`, new sign-offs never reached customers](bug-the-feed-split-after-a-recovery.md)
@@ -63,6 +64,7 @@ The README's known issues say which are still open.
 - [A retirement's reservation was granted although it could not be saved](bug-an-unsaved-reservation-was-granted.md)
 - [A damaged snapshot of ZooKeeper went unnoticed](bug-damaged-zookeeper-snapshot-unnoticed.md)
 - [One flipped bit in a roster spread to every node](bug-flipped-bit-in-the-roster-spread.md)
+- [A first set-up that was stopped left a folder that `up` refused](bug-a-stopped-set-up-spoiled-its-folder.md)
 - [A new node at a retired node's address could not be reached](bug-reused-address-could-not-be-reached.md)
 - [A taken ZooKeeper port leaked files and threads](bug-zookeeper-retries-leaked-files.md)
 - [A wiped member of ZooKeeper was slow to rejoin](bug-wiped-zookeeper-member-slow-to-rejoin.md) (open if a second host dies first)

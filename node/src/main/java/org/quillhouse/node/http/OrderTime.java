@@ -1,14 +1,19 @@
 package org.quillhouse.node.http;
 
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import org.quillhouse.sync.UserRole;
 
 /// When an admin's order was given. A paused node may handle a request minutes after its caller
 /// went to another node. So a command asks one node for the time, and every attempt names that.
 public record OrderTime(long epochMillis) {
   public static final String PATH = "/api/clock";
+
+  /// How long a command waits for a node's answer.
+  public static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private static final String PARAMETER = "at";
 
@@ -28,7 +33,17 @@ public record OrderTime(long epochMillis) {
     return OptionalLong.of(Long.parseLong(given.getFirst()));
   }
 
-  public String asQuery() {
-    return "?" + PARAMETER + "=" + epochMillis;
+  /// For an order that names this very node's time, and must be carried out promptly or never. The
+  /// result, which any thread may ask, says whether the caller can still be waiting. The time was
+  /// read before the request was sent, so it turns false before the command gives up.
+  public static BooleanSupplier isAwaited(ApiRequest request, InstantSource clock) {
+    long givenMillis = of(request).orElseGet(clock::millis);
+    // A time that is far ahead means that the clock has been set back, which could hide a pause.
+    return () ->
+        Math.abs(clock.millis() - givenMillis) < TIMEOUT.toMillis() && !request.isAbandoned();
+  }
+
+  public String addTo(String url) {
+    return url + (url.contains("?") ? "&" : "?") + PARAMETER + "=" + epochMillis;
   }
 }

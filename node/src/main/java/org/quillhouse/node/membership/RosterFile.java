@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 import org.quillhouse.node.config.ChecksummedJson;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
@@ -53,6 +54,15 @@ final class RosterFile {
     reserved = decided;
     reservedMillis = OptionalLong.of(nowMillis);
     return true;
+  }
+
+  /// Asks under the lock, so that no reservation is granted between the answer and the change.
+  synchronized boolean mergeIf(Roster other, BooleanSupplier isAwaited) {
+    boolean isInTime = isAwaited.getAsBoolean();
+    if (isInTime) {
+      merge(other);
+    }
+    return isInTime;
   }
 
   synchronized Roster merge(Roster other) {
