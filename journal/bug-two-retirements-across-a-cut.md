@@ -20,13 +20,31 @@ can be retired. A command that is killed at the wrong moment holds up the next f
 after a restart its minute begins when a command next asks. `aReservationOutlastsARestart` tests that. It costs
 one fsync on each node for each command.
 
-**Still open.** A reservation lasts a minute. If the command is paused for that long between reserving and handing
-out, while a second runs, both get through. The first fix's fallback covers that: the shards stay where they
-are, and `status` asks for a node. `aCommandThatWasPausedHandsOutNothingAfterAnother` is expected to fail.
+## A command could outlast its reservation
+
+**How it showed.** A reservation lasts a minute. If a command was paused for that long between reserving and handing out,
+while a second ran, both got through. So they did if the first reached only nodes that were then cut off.
+
+**The fix** has two parts, and needs both.
+
+- A change is taken within 25 s of the look at the cluster on which it rests, or never. The command reads the node's
+  clock, and then checks by its own that the look is under 20 s old. The node
+  [allows 5 s more](bug-a-late-recovery-gave-up-disks.md). The next command reserves a minute later at the earliest, so
+  its own look began after all that.
+- That look finds the first change, unless only silent nodes have it. So nodes remember all that was ever reserved. While
+  any member is silent, no node that a reservation retires is counted on as its rack's successor.
+
+**The tests.** `PausedCommandTest` and two cases of `LateCommandsTest`, all with real nodes.
+
+**The cost.** Suppose that a command was killed between reserving and handing out, and never run again. While any node
+is silent, the only other node of that rack cannot then be retired until one is added. The command says so.
+`/api/cluster/report` has one more field, so a command needs nodes of its own build or later.
+
+**Limits.** A reservation is lost with the disk of the only node that both commands reach. The first fix's fallback covers
+that: the shards stay where they are, and `status` asks for a node.
 
 | Option, by reasoning | Why not |
 | --- | --- |
-| The command looks at its clock before it hands out | It can be paused just after that. |
 | Nodes refuse a roster whose reservation has been replaced | Those on its own side of the cut have seen no other, take it, and pass it on. |
 | Reservations never end | A killed command blocks all others, and two can block each other. |
-| Ballots in two rounds, as in Paxos | It would work, and was not tried: it is a second protocol for agreeing, for a bug that loses nothing. |
+| Ballots in two rounds, as in Paxos | The next command would finish a retirement that its operator had given up. |

@@ -60,7 +60,7 @@ The README's known issues say which are still open.
 - [With host names, ZooKeeper never formed](bug-zookeeper-never-formed-with-host-names.md)
 - [`status` passed while no dead node could be replaced](bug-status-passed-without-zookeeper.md)
 - [Two retirements at once left ZooKeeper with two members](bug-two-retirements-left-zookeeper-two-members.md)
-- [Two retirements across a cut took a rack's last node](bug-two-retirements-across-a-cut.md) (open across a pause)
+- [Two retirements across a cut took a rack's last node](bug-two-retirements-across-a-cut.md)
 - [A retirement's reservation was granted although it could not be saved](bug-an-unsaved-reservation-was-granted.md)
 - [A damaged snapshot of ZooKeeper went unnoticed](bug-damaged-zookeeper-snapshot-unnoticed.md)
 - [One flipped bit in a roster spread to every node](bug-flipped-bit-in-the-roster-spread.md)

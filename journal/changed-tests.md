@@ -352,3 +352,9 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | --- | --- |
 | `FeedTest`'s test of long words passes `SignedTextStore.get` a draft that has nothing, since that now [takes one](bug-lost-words-stopped-customers.md). | As strict, says a second reader: half-written words still throw, and whole ones are still equal. |
 | The kill in `FeedTest.aKillUnderEmbargoFromAnEarlierBuildStillWithdraws` has its first time again. In `…LeavesOutWhatCameOutOfAnEarlierEmbargo` it is signed as the first embargo ends, and not 59 minutes later ([why](bug-an-old-kill-withdrew-what-had-gone-out.md)). | As strict, says a second reader. The first is the test as it was written, and the second now also fails if the kill is dated early. |
+
+## Retirements across a cut
+
+| Change | Verdict |
+| --- | --- |
+| The expected failure `RetirementsAcrossACutTest.aCommandThatWasPaused…` demanded that a roster refuses a merge, which it must never do, since nodes pass rosters on by merging. [The fix](bug-two-retirements-across-a-cut.md) keeps the late change from being merged. `PausedCommandTest` and two cases of `LateCommandsTest` demand that, of real nodes. | Not yet judged by a second reader. |

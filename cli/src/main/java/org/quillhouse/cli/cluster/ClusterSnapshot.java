@@ -23,6 +23,19 @@ record ClusterSnapshot(Map<String, MembershipReport> reports) {
         .orElseThrow();
   }
 
+  /// Those who certainly stay. A command that reserved a retirement may have handed it out to a
+  /// silent node alone, so while there is one, every such retirement counts as made.
+  List<Member> surelyStaying() {
+    Roster roster = roster();
+    if (roster.members().stream().allMatch(it -> answers(it.name()))) {
+      return roster.staying();
+    }
+    return reports.values().stream()
+        .map(MembershipReport::reserved)
+        .reduce(roster, Roster::merge)
+        .staying();
+  }
+
   boolean answers(String node) {
     return reports.containsKey(node);
   }

@@ -84,16 +84,25 @@ final class RetireCommand implements Callable<Integer> {
     if (!roster.staying().contains(member)) {
       return retiring;
     }
-    Member successor =
+    List<Member> others =
         roster.staying().stream()
             .filter(other -> other.rack().equals(member.rack()) && !other.equals(member))
             .filter(other -> snapshot.answers(other.name()))
+            .toList();
+    if (others.isEmpty()) {
+      throw new SetupException(
+          "%s is the last node of rack %s that could serve; add or start another first"
+              .formatted(member.name(), member.rack()));
+    }
+    requireMajority(snapshot);
+    Member successor =
+        others.stream()
+            .filter(snapshot.surelyStaying()::contains)
             .findFirst()
             .orElseThrow(() ->
                 new SetupException(
-                    "%s is the last node of rack %s that could serve; add or start another first"
-                        .formatted(member.name(), member.rack())));
-    requireMajority(snapshot);
+                    "another command began to retire %s, and may have told a node that does not answer; start every node, or add one to rack %s"
+                        .formatted(others.getFirst().name(), member.rack())));
     return roster.zooKeeperHosts().contains(member)
         ? retiring.withZooKeeperHost(successor)
         : retiring;
@@ -124,7 +133,7 @@ final class RetireCommand implements Callable<Integer> {
               .toList();
       long stored = snapshot.shardsStoredBy(name);
       if (!moving.isEmpty()) {
-        // Only if another command outlasted its reservation.
+        // Only if another command's reservation was lost with a disk.
         boolean rackIsEmpty =
             snapshot.roster().staying().stream().noneMatch(it -> it.rack().equals(member.rack()));
         String obstacle =

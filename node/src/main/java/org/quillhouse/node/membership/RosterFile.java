@@ -19,13 +19,15 @@ import org.slf4j.LoggerFactory;
 final class RosterFile {
   private static final Logger LOG = LoggerFactory.getLogger(RosterFile.class);
 
-  /// How long a command that was killed holds up the next.
+  /// How long a command that was killed holds up the next. It is over twice the 25 s within which a
+  /// command's change is taken or never, so the next one cannot get through on an earlier look.
   static final long RESERVATION_MILLIS = 60_000;
 
   private final Path file;
   private final Path reservationFile;
   private volatile Roster roster;
   private Roster reserved;
+  private volatile Roster everReserved;
 
   /// Empty for a reservation from before this start, whose time begins when a command next asks.
   private OptionalLong reservedMillis = OptionalLong.empty();
@@ -35,10 +37,17 @@ final class RosterFile {
     reservationFile = config.data().resolve("reserved-roster.json");
     roster = Roster.of(config).merge(read(file));
     reserved = read(reservationFile);
+    everReserved = reserved;
   }
 
   Roster get() {
     return roster;
+  }
+
+  /// All reservations, merged. Any of them may have been handed out to nodes that this one has not
+  /// heard from since.
+  Roster everReserved() {
+    return everReserved;
   }
 
   /// Promises to reserve no roster that lacks `decided`, for long enough that its command can hand
@@ -48,9 +57,11 @@ final class RosterFile {
     long sinceMillis = reservedMillis.orElse(nowMillis);
     reservedMillis = OptionalLong.of(sinceMillis);
     boolean isTaken = nowMillis - sinceMillis < RESERVATION_MILLIS && !decided.includes(reserved);
-    if (isTaken || !decided.includes(roster) || !write(reservationFile, decided)) {
+    Roster all = everReserved.merge(decided);
+    if (isTaken || !decided.includes(roster) || !write(reservationFile, all)) {
       return false;
     }
+    everReserved = all;
     reserved = decided;
     reservedMillis = OptionalLong.of(nowMillis);
     return true;

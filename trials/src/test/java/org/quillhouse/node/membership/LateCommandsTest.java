@@ -1,11 +1,13 @@
 package org.quillhouse.node.membership;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -56,7 +58,7 @@ final class LateCommandsTest {
       cluster.start(copy);
       ProcessWaits.until(
           "n1 to answer", () -> cluster.get(copy, ClusterRoutes.REPORT).join().status() == 200);
-      assertThat(Launcher.run(command(proxy, "recover", "--trust-copy", "n1")).status()).isOne();
+      assertThat(Launcher.run(command(proxy.dir(), "recover", "--trust-copy", "n1")).status()).isOne();
 
       List<Integer> statuses = proxy.deliver();
 
@@ -80,6 +82,26 @@ final class LateCommandsTest {
     }
   }
 
+  /// For all that the second command can know, n3 is beyond a cut, and has taken the first's change.
+  @Test
+  void aRetirementThatOnlyASilentNodeMayHaveTakenKeepsItsSuccessorInTheRack() throws Exception {
+    try (var cluster = start(4);
+        var proxy = new HoldingProxy(cluster, ClusterRoutes.ROSTER, dir.resolve("proxy"))) {
+      giveUp(proxy, "retire", "n1");
+      cluster.kill(cluster.node("n3"));
+
+      Process second = Launcher.start(command(cluster.dir(), "retire", "n4"));
+      Callable<List<Member>> staying = () -> report(cluster, cluster.node("n2")).roster().staying();
+      try {
+        ProcessWaits.until("it to decide", () -> !second.isAlive() || staying.call().size() < 4);
+        assertThat(staying.call()).map(Member::name).contains("n4");
+        assertThat(second.errorReader(UTF_8).readAllAsString()).contains("began to retire n1");
+      } finally {
+        Launcher.kill(second);
+      }
+    }
+  }
+
   private LocalCluster start(int nodes) {
     return LocalCluster.brief(nodes)
         .in(dir.resolve("cluster"))
@@ -89,7 +111,7 @@ final class LateCommandsTest {
 
   /// Kills the command once it has sent a request, and waits until it would have timed out.
   private static void giveUp(HoldingProxy proxy, String... arguments) throws InterruptedException {
-    Process command = Launcher.start(command(proxy, arguments));
+    Process command = Launcher.start(command(proxy.dir(), arguments));
     try {
       ProcessWaits.until("the command's request", () -> proxy.heldRequests() > 0);
     } finally {
@@ -98,10 +120,10 @@ final class LateCommandsTest {
     Thread.sleep(TIMEOUT_MILLIS);
   }
 
-  private static ProcessBuilder command(HoldingProxy proxy, String... arguments) {
+  private static ProcessBuilder command(Path folder, String... arguments) {
     var all = new ArrayList<>(List.of(arguments));
     all.addFirst("cluster");
-    all.add("--dir=" + proxy.dir());
+    all.add("--dir=" + folder);
     return Launcher.quillhouse(List.of(Launcher.QUICK_START), all);
   }
 

@@ -15,13 +15,12 @@ import org.quillhouse.node.config.SnapshotRestores;
 import org.quillhouse.node.membership.Roster.Standing;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
-import org.quillhouse.trials.KnownBug;
 
 /// Two `cluster retire` commands reach different nodes, and those cannot hear each other. Each
 /// needs a majority, so they have one node in common. Only that node's roster is real here, and
-/// [TwoRetirementsTest] has the command that reaches no majority.
+/// [TwoRetirementsTest] has the command that reaches no majority, and [LateCommandsTest] the one
+/// that was held up.
 class RetirementsAcrossACutTest {
-  private static final String RACKS = "the racks that keep a node";
   private static final Member N1 = new Member("n1", "r1", "http://127.0.0.1:7400");
   private static final Member N2 = new Member("n2", "r2", "http://127.0.0.2:7400");
   private static final Member N3 = new Member("n3", "r3", "http://127.0.0.3:7400");
@@ -86,19 +85,15 @@ class RetirementsAcrossACutTest {
   }
 
   @Test
-  @KnownBug(RACKS)
-  void aCommandThatWasPausedHandsOutNothingAfterAnother(@TempDir Path dir) throws IOException {
-    RosterFile common = rosterOf(found(dir), N2);
-    Roster first = common.get().with(N1, Standing.RETIRING);
-    Roster second = common.get().with(N4, Standing.RETIRING);
-    assertThat(common.reserve(first, 0)).isTrue();
-    if (common.reserve(second, RosterFile.RESERVATION_MILLIS)) {
-      common.merge(second);
-    }
+  void aReservationIsRememberedAfterAnotherHasTakenItsPlace(@TempDir Path dir) throws IOException {
+    ClusterFolder folder = found(dir);
+    RosterFile common = rosterOf(folder, N2);
+    Roster second = common.get().with(N3, Standing.RETIRING);
+    assertThat(common.reserve(common.get().with(N1, Standing.RETIRING), 0)).isTrue();
+    assertThat(common.reserve(second, RosterFile.RESERVATION_MILLIS)).isTrue();
 
-    common.merge(first);
-
-    assertThat(common.get().staying().stream().map(Member::rack)).as(RACKS).contains("r1");
+    assertThat(common.everReserved().staying()).containsExactly(N2, N4);
+    assertThat(rosterOf(folder, N2).everReserved().staying()).containsExactly(N2, N4);
   }
 
   private static ClusterFolder found(Path dir) {
