@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import org.quillhouse.cli.common.Plurals;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
@@ -33,6 +34,9 @@ import picocli.CommandLine.Parameters;
     name = "restore",
     description = "Puts a backup into a new cluster, after init and before its nodes first start.")
 public final class RestoreCommand implements Runnable {
+  /// Only a new secret tells laptops of the restore, and voids the tokens that had been revoked.
+  private static final String USE_A_FRESH_FOLDER = "; restore into a folder fresh from init";
+
   @Option(names = "--dir", required = true, paramLabel = "DIR", description = "From init.")
   Path dir;
 
@@ -49,14 +53,23 @@ public final class RestoreCommand implements Runnable {
       claimAll(nodes);
       List<ClusterFile.Entry> startable =
           nodes.stream().filter(it -> Files.exists(Path.of(it.config()))).toList();
+      if (folder.isRestored() && nodes.stream().noneMatch(it -> Files.exists(hidden(it)))) {
+        throw new SetupException(folder.path() + " has had its restore" + USE_A_FRESH_FOLDER);
+      }
       for (ClusterFile.Entry node : startable) {
         DurableFiles.move(Path.of(node.config()), hidden(node));
       }
       // Read through once, so that a damaged file leaves the cluster as it was.
       var orders = new HashMap<String, GossipMap.Entry>();
       try {
-        BackupFile.read(path, archived -> archived.asOrder().forEach(orders::putIfAbsent), _ -> {});
-      } catch (IOException e) {
+        BackupFile.Summary found =
+            BackupFile.read(path, it -> it.asOrder().forEach(orders::putIfAbsent), _ -> {});
+        // Nodes usually run from copies of their folders, which leaves no sign of life in these.
+        if (found.deskId().equals(OptionalLong.of(folder.secret().issuer()))) {
+          throw new SetupException(
+              "the cluster in " + folder.path() + " has run this desk before" + USE_A_FRESH_FOLDER);
+        }
+      } catch (IOException | SetupException e) {
         for (ClusterFile.Entry node : startable) {
           DurableFiles.move(hidden(node), Path.of(node.config()));
         }
@@ -95,8 +108,7 @@ public final class RestoreCommand implements Runnable {
     var disk = new BulkLoader(configOf(node));
     disks.put(node.name(), disk);
     if (disk.hasAny(DiskLayout.signOfLife())) {
-      throw new SetupException(
-          node.name() + " has run before; restore into a folder fresh from init");
+      throw new SetupException(node.name() + " has run before" + USE_A_FRESH_FOLDER);
     }
   }
 

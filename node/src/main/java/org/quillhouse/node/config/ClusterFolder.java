@@ -82,6 +82,11 @@ public final class ClusterFolder {
     return ClusterSecret.read(dir.resolve(SECRET));
   }
 
+  /// Whether [#continueDesk] has been called.
+  public boolean isRestored() {
+    return secret().isRestored();
+  }
+
   public long deskId() {
     return DeskIdFile.read(dir, secret());
   }

@@ -84,6 +84,33 @@ class BackupTest {
     }
   }
 
+  /// Nodes run from copies of their folders, so those that the operator keeps stay as they were.
+  @Test
+  void theFolderOfAClusterThatHasRunElsewhereTakesNoRestore() throws Exception {
+    Path file = scratch.resolve("desk.backup");
+    Path kept = scratch.resolve("kept");
+    try (LocalCluster old = LocalCluster.brief(3).initOptions("--shards", "16").init()) {
+      Launcher.run(new ProcessBuilder("cp", "-a", old.dir().toString(), kept.toString())).orThrow();
+      old.nodes().forEach(old::start);
+      old.awaitReady();
+      run("backup", old, file).orThrow();
+    }
+
+    assertThat(Launcher.run("restore", file.toString(), "--dir", kept.toString()).stderr())
+        .contains("has run this desk before");
+    assertThat(kept.resolve("nodes/n1/node.json")).exists();
+    try (LocalCluster fresh = LocalCluster.brief(3).initOptions("--shards", "16").init()) {
+      run("restore", fresh, file).orThrow();
+      // As if it had been interrupted before its last step.
+      Path config = fresh.nodes().getLast().config();
+      Files.move(config, Path.of(config + ".until-restored"));
+      run("restore", fresh, file).orThrow();
+
+      assertThat(run("restore", fresh, file).stderr()).contains("has had its restore");
+      assertThat(fresh.nodes()).allMatch(node -> Files.exists(node.config()));
+    }
+  }
+
   @Test
   void noNodeCanStartWhileARestoreFirstReadsItsFile() throws Exception {
     Path pipe = scratch.resolve("pipe");
