@@ -145,6 +145,7 @@ The README's known issues say which are still open.
 - [A kill from an earlier build made the whole feed answer 500](bug-an-old-kill-broke-the-feed.md)
 - [A kill from an earlier build withdrew a release that customers had](bug-an-old-kill-withdrew-what-had-gone-out.md)
 - [An interrupted `archive --again` sent people to a story that did not exist](bug-an-interrupted-archive-named-a-missing-story.md)
+- [`archive` chose an archived story as the successor](bug-an-archived-story-became-a-successor.md)
 - [`restore` took the folder of a cluster that had run](bug-restore-took-a-used-folder.md)
 - [`restore` and `up` in a copied cluster folder changed the original](bug-a-copied-folder-changed-the-original.md)
 - [With many delayed items, the feed withheld kills from healthy shards](bug-a-full-cursor-withheld-kills.md)

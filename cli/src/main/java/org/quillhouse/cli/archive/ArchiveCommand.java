@@ -175,6 +175,8 @@ public final class ArchiveCommand implements Callable<Integer> {
         .mapToObj(number -> stem + "." + number)
         .filter(id -> Shards.positionOf(id) == Shards.positionOf(origin))
         .filter(id -> known.stream().noneMatch(it -> it.successor().equals(id)))
+        // One that was replaced before anything was written in it is archived, and empty.
+        .filter(id -> find(id, known).isEmpty())
         .filter(id -> reader.read(id).version().isEmpty())
         .findFirst()
         .orElseThrow();

@@ -10,8 +10,11 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
+import org.quillhouse.node.archive.ArchiveRoutes;
+import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
@@ -78,6 +81,24 @@ class ArchiveTest {
         assertThat(desk.get(n1, "/api/stories/" + closed + "/text").body())
             .contains("carries on as " + last + ".");
       }
+    }
+  }
+
+  @Test
+  void aSuccessorThatWasReplacedWhileEmptyIsNotChosenAgain() {
+    try (var cluster = LocalCluster.brief(3).initOptions("--shards", "16").start();
+        var desk = new SignOffFixture(cluster, dir);
+        var admin = new AdminClient(new ClusterFolder(cluster.dir()))) {
+      desk.write("budget", "Taxes rise.", Map.of());
+      // As if `archive` had been stopped after its order.
+      var order = new ArchiveRoutes.Order("budget", "budget.5181");
+      admin.order(ArchiveRoutes.PATH, order, 0, ArchiveRoutes.Outcome.class);
+      String second = run(cluster, "archive budget --again").orThrow().strip();
+
+      String third = run(cluster, "archive " + second).orThrow().strip();
+
+      assertThat(desk.get(cluster.node("n1"), "/api/stories/" + third + "/text").body())
+          .isEqualTo("Taxes rise.");
     }
   }
 
