@@ -48,6 +48,7 @@ The README's known issues say which are still open.
 - [Two old disks gave old text, though the third home knew that one was old](bug-a-snapshot-relied-on-an-old-disk.md)
 - [A machine that was reverted with its memory went unnoticed](bug-a-machine-reverted-with-its-memory.md) (open if its clock hides it)
 - [Machines took themselves for reverted, or for copies](bug-machines-took-themselves-for-reverted.md)
+- [An upgrade without a reboot could look like a revert](bug-an-upgrade-looked-like-a-revert.md)
 - [The check's suspensions missed the nodes' new clock](bug-the-checks-suspensions-missed-the-new-clock.md)
 - [Two snapshots that no peer can detect give old text](bug-two-snapshots-give-old-text.md) (open if restored in place)
 - [After a reboot, late news of an old rollback voided a good mark](bug-a-reboot-let-old-news-void-a-mark.md)

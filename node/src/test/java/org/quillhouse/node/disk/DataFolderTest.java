@@ -5,6 +5,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.TestConfigs;
@@ -25,8 +27,10 @@ import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.config.SnapshotRestores;
 import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.storage.ClockPair;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.NodeMetadata;
+import org.quillhouse.sync.protocol.ClockReading;
 import org.rocksdb.RocksDBException;
 
 /// What a node is told at its start about a store that is damaged or old (R4, R16).
@@ -277,6 +281,31 @@ final class DataFolderTest {
     try (DataFolder folder = DataFolder.claim(config, () -> false, sys);
         RocksStore open = folder.openStore()) {
       return open.read(DiskLayout.factsPrefix(), NodeMetadata::read).copiedFolder();
+    }
+  }
+
+  /// Chrony has sped `System.nanoTime` up by an hour since this machine booted.
+  @Test
+  void anUpgradeWithoutARebootDoesNotMakeTheMachineSeemToHaveMissedTime() throws IOException {
+    LongSupplier machineMillis = () -> Math.floorDiv(System.nanoTime(), 1_000_000) - 3_600_000;
+    var theirs = new ClockReading(1, 2, 3);
+    var old = new ClockPair(Math.floorDiv(System.nanoTime(), 1_000_000), theirs);
+    long readAtMillis = old.ownMillis() - 3_600_000;
+    DataFolder.prepare(config, List.of(DiskLayout.peerClocks("n2", old)));
+    Path stamp = config.data().resolve("stamp.json");
+    Files.writeString(stamp, Files.readString(stamp).replaceFirst("(\"format\" ?: ?)\\d+", "$12"));
+
+    for (int start = 0; start < 2; start++) {
+      try (DataFolder folder = DataFolder.claim(config)) {
+        folder.upgradeClockReadings(machineMillis);
+        try (RocksStore open = folder.openStore()) {
+          NodeMetadata facts = open.read(DiskLayout.factsPrefix(), NodeMetadata::read);
+          assertThat(facts.peerClocks().values())
+              .singleElement()
+              .satisfies(it -> assertThat(it.theirs()).isEqualTo(theirs))
+              .satisfies(it -> assertThat(it.ownMillis()).isCloseTo(readAtMillis, within(60_000L)));
+        }
+      }
     }
   }
 
