@@ -27,7 +27,7 @@ is waited for.
 **Fix.** `Absences` keeps its counts in `absences.json`, and the core does not wait again for a node that is long
 absent. Neither decides whether a move is safe (R13), and Helix must still have assigned the shard to this node.
 
-**Test.** `RestartingStandInTest.aStandInThatKeepsRestartingReplacesADeadNode`. No test covers the core's wait.
+**Test.** `RestartingStandInTest.aStandInThatKeepsRestartingReplacesADeadNode`. `LongAbsentNewcomerTest` covers the core's wait.
 
 **Cost.** Up to 16 small writes on each node while another is absent. A restart loses up to a sixteenth of the wait.
 If the absent node came and went while this one was down, this one stands in as soon as Helix's own wait is over.

@@ -11,7 +11,7 @@ that story and loaded the next. A `?copy=local` ahead of it then built a third.
 **Fix.** A story of over 1/16 of the heap is counted as borrowed while its reads wait behind another story's (`WaitingReads`).
 Without room for that, the read gets 503. A story that has the thread to itself is read as before. The node then lived through six runs of 30 s.
 
-**Test.** `WaitingReadsTest`, which is of the new class alone. The runs on real nodes take minutes and are not in the suite.
+**Test.** `WaitingReadsTest` for the new class, and `QueuedReadsTest` for its use in `TextRenderer`. The runs on real nodes take minutes and are not in the suite.
 
 **Cost.** More 503s while several such stories are read on one node at once. In those runs nearly all but `?copy=local` got one, as most did before.
 
