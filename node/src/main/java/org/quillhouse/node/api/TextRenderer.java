@@ -81,7 +81,7 @@ public final class TextRenderer {
   }
 
   /// Reads this node's own replica, if it has one. That may hold edits that will never be saved.
-  <T> Optional<T> local(String story, Function<TextSnapshot, T> reader)
+  public <T> Optional<T> local(String story, Function<TextSnapshot, T> reader)
       throws InterruptedException, CoreBusyException {
     Optional<TextSnapshot> inMemory = core.ask(() -> node.localText(story));
     if (inMemory.isPresent()) {
@@ -96,22 +96,26 @@ public final class TextRenderer {
     ReadResult<List<byte[]>> result = core.await(answer -> node.readLocal(story, answer));
     List<byte[]> batches = contentOf(result).orElse(List.of());
     long bytes = batches.stream().mapToLong(Batch::bytesToBuild).sum();
-    return batches.isEmpty()
-        ? Optional.empty()
-        : Optional.of(run(bytes, new Object(), 0, loan -> reader.apply(build(batches, loan))));
+    if (batches.isEmpty()) {
+      return Optional.empty();
+    }
+    // Counted while they wait for their thread too, since no other read shares them.
+    try (var packed = new HeapLoan(node.heapBudget())) {
+      borrow(packed, batches.stream().mapToLong(batch -> batch.length).sum());
+      return Optional.of(run(bytes, new Object(), 0, loan -> reader.apply(build(batches, loan))));
+    }
   }
 
   private static TextSnapshot build(List<byte[]> batches, HeapLoan loan) {
-    long packedBytes = batches.stream().mapToLong(batch -> batch.length).sum();
     var history = new History();
     var assembler = new TransactionAssembler(history);
     for (byte[] batch : batches) {
       borrow(
           loan,
-          packedBytes + history.sizeBytes() + assembler.sizeBytes() + Batch.bytesToBuild(batch));
+          history.sizeBytes() + assembler.sizeBytes() + Batch.bytesToBuild(batch));
       history.applyPage(batch, Integer.MAX_VALUE, assembler);
     }
-    long heldBytes = packedBytes + history.sizeBytes();
+    long heldBytes = history.sizeBytes();
     return TextSnapshot.of(history).borrowingFrom(bytes -> borrow(loan, heldBytes + bytes));
   }
 

@@ -1,10 +1,15 @@
 package org.quillhouse.sync.node;
 
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.quillhouse.sync.node.cluster.ShardTable;
+import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.sync.node.replica.HeapLoan;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.story.HostedStory;
 import org.quillhouse.sync.node.story.StoryCache;
@@ -18,9 +23,11 @@ final class StoryReads {
   private final NodeContext context;
   private final StoryCache stories;
   private final ShardTable shards;
+  private final HeapBudget heapBudget;
   private int waiting;
 
-  StoryReads(NodeContext context, StoryCache stories, ShardTable shards) {
+  StoryReads(NodeContext context, StoryCache stories, ShardTable shards, HeapBudget heapBudget) {
+    this.heapBudget = heapBudget;
     this.context = context;
     this.stories = stories;
     this.shards = shards;
@@ -65,13 +72,28 @@ final class StoryReads {
       boolean exists = story.saved().weight() > 0 || story.hasUnsaved();
       read.give(resultOf(exists, story.allBatches()));
     } else if (shards.get(context.shards().of(id)).isStored()) {
-      context.read(
-          DiskLayout.storyPrefix(id),
-          DiskLayout::batches,
-          all -> read.give(resultOf(!all.isEmpty(), all)));
+      context.read(DiskLayout.storyPrefix(id), this::batchesIfRoom, read::give);
     } else {
       read.give(new ReadResult.NoSuchStory<>());
     }
+  }
+
+  /// Runs on the disk's thread. Each read gets a copy of its own, which its asker must go on counting.
+  private ReadResult<List<byte[]>> batchesIfRoom(Iterator<Disk.Entry> entries) {
+    var batches = new ArrayList<byte[]>();
+    try (var loan = new HeapLoan(heapBudget)) {
+      for (long bytes = 0; entries.hasNext(); ) {
+        Disk.Entry entry = entries.next();
+        if (DiskLayout.holdsEdits(entry.key())) {
+          bytes += entry.value().length;
+          if (!loan.tryGrowTo(bytes)) {
+            return new ReadResult.NotNow<>();
+          }
+          batches.add(entry.value());
+        }
+      }
+    }
+    return resultOf(!batches.isEmpty(), batches);
   }
 
   private <T> PendingAnswer<ReadResult<T>> begin(Consumer<ReadResult<T>> asker) {

@@ -4,21 +4,26 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.api.TextRenderer;
+import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.ReadResult;
 
 /// The real [TextRenderer] on a simulated node, whose time passes on the [CoreLoop]'s thread. The
-/// readers borrow nothing, so only the story that waits can be short of room.
+/// readers borrow nothing, so only a read that waits can be short of room.
 class QueuedReadsTest {
   private static final int MB = 1 << 20;
 
@@ -64,13 +69,62 @@ class QueuedReadsTest {
     }
   }
 
+  @Test
+  void copiesFromTheDiskAreCountedWhileTheyAreReadAndWhileTheyWait() throws Exception {
+    write("closed").close();
+    write("first");
+    cluster.pass(30_000);
+    var hasBegun = new CompletableFuture<String>();
+    var mayEnd = new CompletableFuture<String>();
+    try {
+      Future<Optional<String>> first =
+          read(
+              "first",
+              () -> {
+                hasBegun.complete("");
+                return mayEnd.join();
+              });
+      passUntilDone(hasBegun);
+      while (node.heapBudget().tryBorrow(MB / 16)) {
+        // Until nothing is left.
+      }
+      var withNoRoom = new CompletableFuture<ReadResult<List<byte[]>>>();
+      core.execute(() -> node.readLocal("closed", withNoRoom::complete));
+      passUntilDone(withNoRoom);
+      assertThat(withNoRoom.get()).isInstanceOf(ReadResult.NotNow.class);
+
+      // Room for one copy, and not for three.
+      node.heapBudget().giveBack(3 * MB);
+      Executor threads = Thread.ofPlatform().daemon()::start;
+      var refusal = new CompletableFuture<Exception>();
+      for (int i = 0; i < 3; i++) {
+        threads.execute(() -> {
+          try {
+            renderer.local("closed", _ -> "read");
+          } catch (Exception e) {
+            refusal.complete(e);
+          }
+        });
+      }
+      passUntilDone(refusal);
+
+      assertThat(refusal.get()).isInstanceOf(HttpProblem.class);
+      assertThat(first).isNotDone();
+    } finally {
+      mayEnd.complete("");
+      core.stop();
+    }
+  }
+
   /// Makes a story of over 1/16 of the heap, and keeps it open.
-  private void write(String id) {
+  private OpenStory write(String id) {
     OpenStory story = cluster.laptop(id, cluster.servers.getFirst(), true).open(id);
+    var random = new SplittableRandom(1);
     for (int paste = 0; paste < 5; paste++) {
-      story.insert(0, "Not guilty".repeat(50_000));
+      story.insert(0, new String(random.ints(500_000, '!', '~').toArray(), 0, 500_000));
       cluster.millisUntil(() -> story.unsaved() == 0);
     }
+    return story;
   }
 
   private Future<Optional<String>> read(String story, Supplier<String> reader) {
