@@ -96,6 +96,7 @@ The README's known issues say which are still open.
 - [A slow reader kept everybody else from long texts](bug-a-slow-reader-kept-others-from-long-texts.md)
 - [Waiting reads of huge stories ended a node](bug-waiting-reads-of-huge-stories-ended-a-node.md)
 - [Reads with `?copy=local` kept uncounted copies of a story](bug-local-copies-were-not-counted.md)
+- [A big story that loaded slowly answered 503 to every retry](bug-a-slow-load-was-dropped-before-each-retry.md)
 - [The ninjs of millions of control characters ended a node](bug-ninjs-of-control-characters-ended-a-node.md)
 - [A busy robot was refused for good after 3.5 hours](bug-a-busy-robot-was-refused-for-good.md)
 - [A paused node repeated a revocation, and voided the new token](bug-a-late-revocation-voided-a-new-token.md)

@@ -54,12 +54,17 @@ final class StoryReads {
         id,
         read::isPending,
         need,
-        story ->
-            read.awaitReadQuorum(
-                story,
-                need,
-                () -> read.give(resultOf(story.saved().weight() > 0, part.apply(story))),
-                () -> awaitSaved(id, need, part, read)));
+        story -> {
+          story.keepForRetry();
+          read.awaitReadQuorum(
+              story,
+              need,
+              () -> {
+                story.onReadAnswered();
+                read.give(resultOf(story.saved().weight() > 0, part.apply(story)));
+              },
+              () -> awaitSaved(id, need, part, read));
+        });
   }
 
   void local(String id, Consumer<ReadResult<List<byte[]>>> asker) {

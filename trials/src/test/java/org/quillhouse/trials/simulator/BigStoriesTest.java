@@ -34,6 +34,32 @@ class BigStoriesTest {
         .isLessThan(5_000);
   }
 
+  /// It takes over an eighth of the heap, and each home loads it only when the first has.
+  @ParameterizedTest
+  @ValueSource(ints = {1_400, 2_700})
+  void aClosedStoryThatLoadsSlowlyIsReadByACallerWhoTriesAgain(int diskMillis) {
+    var cluster = new UncheckedCluster(3, HEAP_BYTES);
+    Server server = cluster.servers.getFirst();
+    OpenStory story = cluster.laptop("ana", server, true).open("long");
+    for (int paste = 0; paste < 6; paste++) {
+      story.insert(0, TEXT);
+      cluster.millisUntil(() -> story.unsaved() == 0);
+    }
+    story.close();
+    cluster.pass(30_000);
+    cluster.diskMillis = diskMillis;
+
+    var answers = new ArrayList<ReadResult<TextSnapshot>>();
+    for (int attempt = 0; attempt < 4; attempt++) {
+      int before = answers.size();
+      server.node.readTextFor("ben", "long", answers::add);
+      cluster.millisUntil(() -> answers.size() > before);
+      cluster.pass(1_100);
+    }
+
+    assertThat(answers).anyMatch(ReadResult.Found.class::isInstance);
+  }
+
   @Test
   void storiesThatAreOnlyWatchedDoNotKeepEvictingEachOther() {
     var cluster = new UncheckedCluster(3, HEAP_BYTES);
