@@ -358,3 +358,10 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | Change | Verdict |
 | --- | --- |
 | The expected failure `RetirementsAcrossACutTest.aCommandThatWasPaused…` demanded that a roster refuses a merge, which it must never do, since nodes pass rosters on by merging. [The fix](bug-two-retirements-across-a-cut.md) keeps the late change from being merged. `PausedCommandTest` and two cases of `LateCommandsTest` demand that, of real nodes. | Not yet judged by a second reader. |
+
+## Two gaps in the simulator's operator
+
+| Change | Verdict |
+| --- | --- |
+| Founders without marks must settle with no operator if there has been no fault. Since the simulator gained an operator, their missing marks had counted as lost disks, so nodes that could never found a cluster passed. | The gap was a loosening, found by a reader who had not written it. The change only adds a demand. |
+| A run that ends as beyond repair still fails for any story of another shard. Those verdicts were dropped, in 4 of 2,000 seeds, where they hid no failure. | The same. |

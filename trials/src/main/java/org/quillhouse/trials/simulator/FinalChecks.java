@@ -165,14 +165,24 @@ final class FinalChecks {
                   failure.getMessage() + "; " + operator.describe(cluster.shards.of(story))));
         }
       }
-      BitSet helped = operator.attend();
-      failures.forEach((story, failure) -> {
-        if (!helped.get(cluster.shards.of(story))) {
-          throw failure;
-        }
-      });
+      BitSet helped;
+      try {
+        helped = operator.attend();
+      } catch (Operator.BeyondRepair end) {
+        throwUnlessHelped(failures, end.shards);
+        throw end;
+      }
+      throwUnlessHelped(failures, helped);
       due = due.stream().filter(story -> helped.get(cluster.shards.of(story))).toList();
     }
+  }
+
+  private void throwUnlessHelped(Map<String, Violation> failures, BitSet helped) {
+    failures.forEach((story, failure) -> {
+      if (!helped.get(cluster.shards.of(story))) {
+        throw failure;
+      }
+    });
   }
 
   /// Open bug: `StalledShardTest.clonesInDisputeAreSavedWhileOneHomeIsDown`. Only three homes can
@@ -208,6 +218,14 @@ final class FinalChecks {
     world.clones.stream()
         .filter(clone -> clone.storyId().equals(story) && !waiting.contains(clone))
         .forEach(ClonedLaptop::checkSettled);
+  }
+
+  /// Founders without marks need no operator if nothing goes wrong (R11).
+  void foundersSettle() {
+    Violation.unless(
+        time.runUntil(() -> cluster.unsettledReason().isEmpty(), MOVE_MICROS),
+        () -> "with no fault, the founders do not settle: " + cluster.unsettledReason());
+    world.oracle.onAllRecovered();
   }
 
   /// Each shard gets to where it is assigned, with three homes in sync, and is deleted elsewhere.

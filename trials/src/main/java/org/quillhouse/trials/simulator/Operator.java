@@ -34,6 +34,13 @@ final class Operator {
   /// Ends a run that has kept every promise, and of which nothing more is promised.
   static final class BeyondRepair extends RuntimeException {
     private static final long serialVersionUID = 1;
+
+    /// The shards that needed the operator. The others must still have passed their checks.
+    final BitSet shards;
+
+    BeyondRepair(BitSet shards) {
+      this.shards = shards;
+    }
   }
 
   /// The cases under "Outside the promises" in design.md, and then the open bugs. Remove a bug's
@@ -105,7 +112,7 @@ final class Operator {
     }
     // `cluster recover` is the last resort, and a trusted folder may yet make it needless.
     if (toTrust.isEmpty()) {
-      recover(toRecover);
+      recover(toRecover, helped);
     }
     toTrust.forEach(server -> server.node().ifPresent(Node::trustCopy));
     return helped;
@@ -197,7 +204,7 @@ final class Operator {
   }
 
   /// Starts any dead home on an empty disk first. The `Oracle` allows nothing to be lost by this.
-  private void recover(List<Placement> placements) {
+  private void recover(List<Placement> placements, BitSet helped) {
     if (placements.isEmpty()) {
       return;
     }
@@ -207,7 +214,7 @@ final class Operator {
         cluster.servers().forEach(server -> server.read(story, _ -> {}));
       }
       world.time.runFor(WATCH_MICROS);
-      throw new BeyondRepair();
+      throw new BeyondRepair(helped);
     }
     placements.stream().flatMap(this::homesOf).forEach(SimServer::reinstallIfGone);
     world.time.runFor(REINSTALL_MICROS);
