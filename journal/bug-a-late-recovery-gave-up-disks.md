@@ -18,6 +18,9 @@ or a bad network would. All three were carried out after their command had ended
 looks at the time at the last moment: on the core's thread, or under the roster's lock. It also refuses if it knows
 that the caller has hung up.
 
+A recovery must arrive within the 5 s, and then has until 20 s. Our first version allowed it only the 5 s. A tester saw that
+it could then never finish while a node was down, since announcing a rebuild takes 7 s. `SilentFormerHomeTest` has that case.
+
 **Tests.** `LateCommandsTest`, one for each row.
 
 **Cost.** One more request for each POST. A node that is too slow to begin within 5 s now does nothing, and `recover` and

@@ -37,10 +37,15 @@ public record OrderTime(long epochMillis) {
   /// result, which any thread may ask, says whether the caller can still be waiting. The time was
   /// read before the request was sent, so it turns false before the command gives up.
   public static BooleanSupplier isAwaited(ApiRequest request, InstantSource clock) {
+    BooleanSupplier isRecent = isYoungerThan(TIMEOUT, request, clock);
+    return () -> isRecent.getAsBoolean() && !request.isAbandoned();
+  }
+
+  public static BooleanSupplier isYoungerThan(
+      Duration age, ApiRequest request, InstantSource clock) {
     long givenMillis = of(request).orElseGet(clock::millis);
     // A time that is far ahead means that the clock has been set back, which could hide a pause.
-    return () ->
-        Math.abs(clock.millis() - givenMillis) < TIMEOUT.toMillis() && !request.isAbandoned();
+    return () -> Math.abs(clock.millis() - givenMillis) < age.toMillis();
   }
 
   public String addTo(String url) {
