@@ -110,9 +110,7 @@ public final class TextRenderer {
     var history = new History();
     var assembler = new TransactionAssembler(history);
     for (byte[] batch : batches) {
-      borrow(
-          loan,
-          history.sizeBytes() + assembler.sizeBytes() + Batch.bytesToBuild(batch));
+      borrow(loan, history.sizeBytes() + assembler.sizeBytes() + Batch.bytesToBuild(batch));
       history.applyPage(batch, Integer.MAX_VALUE, assembler);
     }
     long heldBytes = history.sizeBytes();

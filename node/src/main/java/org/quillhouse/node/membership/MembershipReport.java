@@ -13,7 +13,8 @@ import org.quillhouse.sync.node.cluster.ShardStatus;
 /// @param reserved all that commands have ever reserved there, whether or not they handed it out
 /// @param joined whether it is in Helix now, which takes a working ZooKeeper
 /// @param shards by shard number
-public record MembershipReport(Roster roster, Roster reserved, boolean joined, List<ShardStatus> shards) {
+public record MembershipReport(
+    Roster roster, Roster reserved, boolean joined, List<ShardStatus> shards) {
   /// The newest placement of each shard among `reports`, of which there must be at least one.
   public static List<Placement> newestPlacements(Collection<MembershipReport> reports) {
     return IntStream.range(0, reports.iterator().next().shards().size())

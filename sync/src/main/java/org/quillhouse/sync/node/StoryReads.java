@@ -83,7 +83,8 @@ final class StoryReads {
     }
   }
 
-  /// Runs on the disk's thread. Each read gets a copy of its own, which its asker must go on counting.
+  /// Runs on the disk's thread. Each read gets a copy of its own, which its asker must go on
+  /// counting.
   private ReadResult<List<byte[]>> batchesIfRoom(Iterator<Disk.Entry> entries) {
     var batches = new ArrayList<byte[]>();
     try (var loan = new HeapLoan(heapBudget)) {

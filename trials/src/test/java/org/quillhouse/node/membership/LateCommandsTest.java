@@ -58,7 +58,8 @@ final class LateCommandsTest {
       cluster.start(copy);
       ProcessWaits.until(
           "n1 to answer", () -> cluster.get(copy, ClusterRoutes.REPORT).join().status() == 200);
-      assertThat(Launcher.run(command(proxy.dir(), "recover", "--trust-copy", "n1")).status()).isOne();
+      assertThat(Launcher.run(command(proxy.dir(), "recover", "--trust-copy", "n1")).status())
+          .isOne();
 
       List<Integer> statuses = proxy.deliver();
 
@@ -82,7 +83,8 @@ final class LateCommandsTest {
     }
   }
 
-  /// For all that the second command can know, n3 is beyond a cut, and has taken the first's change.
+  /// For all that the second command can know, n3 is beyond a cut, and has taken the first's
+  /// change.
   @Test
   void aRetirementThatOnlyASilentNodeMayHaveTakenKeepsItsSuccessorInTheRack() throws Exception {
     try (var cluster = start(4);
