@@ -166,6 +166,7 @@ The README's known issues say which are still open.
 - [A cut or Backspace took a neighbour when a colleague had just deleted the same words](bug-cut-took-a-whole-paragraph.md)
 - [Replace all changed characters that nobody had asked for](bug-replace-all-changed-other-characters.md)
 - [After a change of time zone, passing through the embargo's field moved the embargo](bug-a-new-time-zone-moved-the-embargo.md)
+- [A crash during a sign-out left the user's stories in the browser](bug-a-crash-left-a-signed-out-users-stories.md)
 - [A restore deleted what was written after History was opened](bug-restore-deleted-unseen-words.md)
 - [Android's keyboard wrote over a colleague's words](bug-android-keyboard-overwrote-words.md)
 - [A word that was being composed got doubled letters](bug-composition-guard-missed-an-edit.md)
@@ -214,6 +215,7 @@ The README's known issues say which are still open.
 - [After a restore, a lost value came back over a colleague's correction](bug-a-remade-field-undid-a-correction.md)
 - [Anybody could prove a delete of lost words that they had never seen](bug-a-guess-proved-a-delete.md)
 - [In a second tab, the npm client took edits that were neither stored nor sent](bug-npm-client-took-edits-into-a-dead-copy.md)
+- [The npm client called a story up to date that lacked saved edits](bug-up-to-date-with-old-text.md)
 - [The npm client took an edit that no node would](bug-npm-client-took-too-large-an-edit.md)
 - [The npm client's `saved` rejected an edit that was then saved](bug-saved-rejected-after-renew.md)
 - [A tab did not notice that its storage was emptied](bug-emptied-storage-went-unnoticed.md)

@@ -221,6 +221,8 @@ export class Laptop {
       };
       story = localStory.loading.then(() => new Story(localStory, onClose));
       this.#open.set(id, story);
+      // It was in memory to be sent, and its subscription may not know yet that its node is silent.
+      if (localStory.isLive) localStory.resubscribe(this.#failover.current, true);
     }
     return story;
   }

@@ -8,11 +8,20 @@ const DATABASE = "quillhouse.sign-in";
 const STORE = "changes";
 const KEY = "last";
 
+/** Whose saved stories a change of user erases. */
+export interface Leaver {
+  user: string;
+  /** The cluster that is known to have them. */
+  savedAt: string;
+}
+
 export interface TokenChange {
   /** Missing after a sign-out. */
   token: string | undefined;
   /** Higher for a later change. */
   serial: number;
+  /** Who was signed in before. */
+  leaver?: Leaver | undefined;
 }
 
 export function readTokenChange(): Promise<TokenChange | undefined> {

@@ -8,7 +8,7 @@ import { renew } from "./laptop-notices";
 import { passThroughSignIn, SIGN_IN_PATH } from "./oidc-provider";
 import { askToSignIn } from "./sign-in";
 import { followSignInLink } from "./sign-in-link";
-import { leaveWhenSignedOut, signOut } from "./sign-out";
+import { eraseSavedStories, leaveWhenSignedOut, signOut } from "./sign-out";
 import { showStory } from "./story/story-page";
 import { applyChosenTheme } from "./theme";
 import { currentToken, currentUser, onNewToken, recoverToken } from "./token";
@@ -18,7 +18,8 @@ import { storyIdIn } from "./urls";
 /** Routes by URL. Each URL is a full page load, so nothing on a page ever has to be torn down. */
 async function start(): Promise<void> {
   applyChosenTheme();
-  await recoverToken();
+  const leaver = await recoverToken();
+  if (leaver) void eraseSavedStories(leaver);
   if (location.pathname === SIGN_IN_PATH) return passThroughSignIn();
   let running: Laptop | undefined;
   const earlier = currentUser();

@@ -5,10 +5,11 @@
 import { IndexedDbStorage, type Laptop } from "../laptop";
 import { issuerOf } from "../laptop/token";
 import { ask } from "./confirm-dialog";
+import type { Leaver } from "./durable-token";
 import { element } from "./element";
 import { count } from "./format";
 import { forgetReadingPositions } from "./story/reading-position";
-import { currentToken, currentUser, keepToken, onTokenChange } from "./token";
+import { currentToken, currentUser, describeLeaverWith, keepToken, onTokenChange } from "./token";
 
 /** What a restored cluster says to an old token. What the old cluster saved may then be lost. */
 const TOKEN_OF_ANOTHER_CLUSTER = "the token is not one of this cluster";
@@ -47,6 +48,11 @@ export async function unsentEditsWarning(user: string): Promise<string[]> {
 export function leaveWhenSignedOut(user: string, laptopNow: () => Laptop | undefined): void {
   let leaving = false;
   let issuer = issuerOf(currentToken() ?? "");
+  const leaver = () => ({
+    user,
+    savedAt: laptopNow()?.rejection === TOKEN_OF_ANOTHER_CLUSTER ? "" : issuer,
+  });
+  describeLeaverWith(leaver);
   let uncover: (() => void) | undefined;
   let nextLook: ReturnType<typeof setTimeout> | undefined;
   const look = async () => {
@@ -72,8 +78,7 @@ export function leaveWhenSignedOut(user: string, laptopNow: () => Laptop | undef
     document.body.inert = true;
     forgetReadingPositions();
     await laptop?.stop();
-    const savedAt = laptop?.rejection === TOKEN_OF_ANOTHER_CLUSTER ? "" : issuer;
-    await withStorage(user, (storage) => storage.eraseSaved(savedAt));
+    await eraseSavedStories(leaver());
     location.reload();
   };
   onTokenChange(look);
@@ -111,6 +116,11 @@ function coverPage(user: string): () => void {
     body.style.display = "";
     document.title = title;
   };
+}
+
+/** It is safe to repeat until that user signs in again, and each page does, in case of a crash. */
+export async function eraseSavedStories({ user, savedAt }: Leaver): Promise<void> {
+  await withStorage(user, (storage) => storage.eraseSaved(savedAt));
 }
 
 /** A storage that fails must not keep anybody signed in. */

@@ -1,6 +1,6 @@
 import { Listeners } from "../laptop/listeners";
 import { claimsOf } from "../laptop/token";
-import { readTokenChange, type TokenChange, writeTokenChange } from "./durable-token";
+import { type Leaver, readTokenChange, type TokenChange, writeTokenChange } from "./durable-token";
 import { onRememberedElsewhere, recall, remember } from "./preferences";
 
 /** A storage that hangs must not keep anybody from signing in or out. */
@@ -15,6 +15,7 @@ let token = recall("token");
 /** The latest change that this page knows to be on disk. */
 let durableSerial = 0;
 const durableListeners = new Listeners();
+let leaverNow: () => Leaver | undefined = () => undefined;
 
 onRememberedElsewhere("token", (changed) => {
   token = changed;
@@ -53,6 +54,7 @@ export async function keepToken(accepted: string | undefined): Promise<void> {
   const change = {
     token: accepted,
     serial: Math.max(Date.now(), rememberedSerial() + 1, durableSerial + 1),
+    leaver: leaverNow(),
   };
   // On disk first, so that no tab shows a change that a crash could undo.
   await makeDurable(change);
@@ -63,17 +65,27 @@ export async function keepToken(accepted: string | undefined): Promise<void> {
 /**
  * Makes the last sign-in or sign-out again, if a crash has taken it from local storage. If it is
  * IndexedDB that missed it, the earlier token must not stay there.
+ *
+ * @returns the user whom that change signed out, if any
  */
-export async function recoverToken(): Promise<void> {
+export async function recoverToken(): Promise<Leaver | undefined> {
+  let leaver: Leaver | undefined;
   const reading = readTokenChange()
     .catch(readTokenChange)
     .then((last) => {
       if (last !== undefined && last.serial > rememberedSerial()) apply(last);
+      if (last?.serial === rememberedSerial()) leaver = last.leaver;
       onDurable(last?.serial ?? 0);
     });
   await waitBriefly(reading, token === undefined ? STORAGE_MILLIS : READ_MILLIS);
   const serial = rememberedSerial();
   if (durableSerial < serial) await waitBriefly(makeDurable({ token: recall("token"), serial }));
+  return leaver?.user === currentUser() ? undefined : leaver;
+}
+
+/** Has each change of token that this page makes say whose stories it was to erase. */
+export function describeLeaverWith(describe: () => Leaver): void {
+  leaverNow = describe;
 }
 
 /** Whether a crash could not undo the last sign-in or sign-out. */

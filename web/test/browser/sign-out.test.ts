@@ -178,6 +178,22 @@ test("a browser that crashes just after a sign-in shows her words offline", asyn
   await after.shows("Noon");
 });
 
+test("stories that a sign-out did not get to erase go when a page is next opened", async () => {
+  const ana = await arrive("ana");
+  await ana.type("Acme buys Zenith.");
+  await ana.says("Saved");
+  await ana.page.goto(desk);
+  await ana.page.evaluate(() => {
+    // As in a crash, this page never erases anything.
+    IDBObjectStore.prototype.delete = () => ({}) as IDBRequest<undefined>;
+  });
+
+  await ana.button("Sign out").click();
+
+  await ana.page.getByText("Sign in to the desk").waitFor();
+  await expect.poll(() => storedStories(ana, "ana")).toEqual([]);
+});
+
 test("a browser that crashes just after a sign-out comes back signed out", async () => {
   const profile = join(cluster.dir, "..", story);
   const yesterday = await Machine.start({}, profile);

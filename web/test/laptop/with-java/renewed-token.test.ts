@@ -44,3 +44,26 @@ test("`saved` does not wait for a browser's storage that is failing", async () =
   await colleague.upToDate(copy);
   expect(copy.text()).toBe("Not guilty.");
 });
+
+test("`upToDate` waits for what was saved before a story with unsent edits was opened again", async () => {
+  const [ana = "", ben = ""] = cluster.tokens(["ana", "ben"], "--role", "reporter");
+  const tab = await new Machine(ana, cluster.node(0).url).tab();
+  const laptop = new Client(tab.laptop);
+  const story = await laptop.open(randomUUID());
+  story.insert(0, "Guilty.");
+  await Promise.all([laptop.upToDate(story), laptop.saved(story)]);
+  const colleague = await startLaptop({ token: ben, servers: [cluster.node(1).url] });
+  onTestFinished(() => colleague.stop());
+  const copy = await colleague.open(story.id);
+  await colleague.upToDate(copy);
+  tab.line.silence();
+  copy.insert(0, "Not ");
+  await colleague.saved(copy);
+  story.setField("slug", "TRIAL");
+  story.close();
+
+  const reopened = await laptop.open(story.id);
+  await laptop.upToDate(reopened);
+
+  expect(reopened.text()).toBe("Not Guilty.");
+});
