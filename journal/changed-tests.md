@@ -365,3 +365,23 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | --- | --- |
 | Founders without marks must settle with no operator if there has been no fault. Since the simulator gained an operator, their missing marks had counted as lost disks, so nodes that could never found a cluster passed. | The gap was a loosening, found by a reader who had not written it. The change only adds a demand. |
 | A run that ends as beyond repair still fails for any story of another shard. Those verdicts were dropped, in 4 of 2,000 seeds, where they hid no failure. | The same. |
+
+## The oracles, read again at 64dff860
+
+The reader wrote none of these, and went through each file of the simulator, the model and the fault run that has changed since dde8ae29.
+
+| Change | Verdict |
+| --- | --- |
+| `FinalChecks` names no former homes when it recovers two wiped disks (a3af378d). | As strict. The shards have settled by then, so only homes store them, and the command would name none either. `Operator` does name them. But it leaves out the silent ones, and ends the run if only a former home has an edit of two lost disks. So only scripted tests show that those are waited for. |
+| The model has `rebase_on_two` and `refuse_pledges` (e7a20f5f). | As strict: without them no step changes. The tests lack the controls, so they were run by hand. `forger rebase` and `forger wipe rebase` hold. |
+| The model has `records` (4dc16482). | As strict. The promises and the test of healing are unchanged, and the original disk loses only fields that a restart had cleared. But **no test runs a sound scenario with `records`**, which is the rule that ships. `move records wipe` keeps the promises in 963,761 states, and fails the check for healing. By reading, that dead end is the model's own: D can register only before it has caught up with anybody. |
+| `Operator` counts a founder's missing mark as a lost disk (ee398e19 and after). | **Looser, with no good reason.** It also comes before any fault, where founders used to have to settle unaided. With a planted bug by which they never do, 100 seeds passed, and six of them called the operator for it. It has since been [mended](#two-gaps-in-the-simulators-operator), and that bug fails seed 17. |
+| A run ends if two lost disks may have taken saved edits (ee398e19). | Sound for that shard, since promise 2 excepts it. **Too wide** for the others: `allCopiesMatch` ends the run before it throws their failures. That dropped verdicts in 4 of the first 2,000 seeds, and none of those was a failure. It has been mended too, and 5,000 seeds pass. |
+| The operator's calls have new caps. | **Looser**, as recorded above. Also, only `SimulationTest` has them, so `./quillhouse simulate` passes with any number. Of the first 2,000 seeds, 213 had a call for a reboot with a lost disk, 49 for two lost disks, and one for an open bug. |
+| `allCopiesMatch` goes story by story, and has the clones' wait from `Simulation`. | Otherwise stricter. Only a shard that the operator helped gets five more seconds, and each home's disk is compared step by step. In the one run of eight with `twoRacksAnswer`, two racks have had five seconds more, and some reads. |
+| `DiskLosses` loses two disks at once, and counts no shard that was handed over. `Oracle` lets two lost disks stand for both copies. | Stricter in what it tries. The allowance is only for the shards of `loseTwo`, and ends when they recover. |
+| `RunShape` gives pastes of over 200,000 characters nine nodes and fast lines. `HostileClient` resets one more kind of forger at the heal. | The first is **a little narrower**: such pastes no longer meet three nodes, or lines of over 1 ms. It makes a race likelier, and excuses nothing. The second is sound, since a stalled offer is a keystroke. |
+| `LongMerge`, `BulkLaptops`, `Workload`, `Journalist`, `InterleavingRace`, `TrackedStory` and `FaultsCommand` | As strict. The five seconds' check has only moved. A round that fills the hot story is judged both times. |
+| `OverloadFault`, and `flood` under six nodes | Stricter with six nodes or more. With fewer it is **not tested**, and the run says so. `FaultRunTest` never had that round. The reason is sound: with three nodes, every node of another rack is a home, and would save the flood. |
+| OWN_SHARE | **Still looser** than at dde8ae29, on a machine that delays edits with no attack. That is no proof, but a delay is no refusal, and promise 17 has always allowed slower saves. A node's refusal still fails it, and the 10 s are new. |
+| `FeedCheck`, `TwoRackOutage`, `MessageTap` and the simulator's other actors | As the earlier readers found. |
