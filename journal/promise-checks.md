@@ -7,6 +7,7 @@ In four later runs **a refilling disk was too slow for promise 7**. The last, at
 After a second fix, one run at 29a80759 broke none, but a refill had only 0.3 s to spare.
 At b896882c **promises 7 and 25 were broken**, and new rounds and scripts broke 15, 19 and 22.
 At 34eb062b one full run broke none, but a refill had only 0.14 s to spare.
+At 64dff860 and eb054889 **promise 7 was broken**, on cores of which a hypervisor withheld up to 45%. All else held, by a stricter judge.
 
 The check is [`trials/promises`](../trials/promises/README.md), and shares no code with the product. It starts each node
 as a process in its own network namespace, with TLS and HAProxy. In each round it causes one fault,
@@ -17,7 +18,7 @@ it pass. [An earlier check](independent-check.md) used other drivers.
 
 ## Runs
 
-Add a row for each run. All had 8 cores, or for seeds 2102 to 2203 and 2311 10, of a machine whose other cores were busy. The aim is for those
+Add a row for each run. All had 8 cores, or for seeds 2102 to 2203 and from 2311 on 10, of a machine whose other cores were busy. The aim is for those
 cores to be 60% busy in the calm round, and every run so far was above that.
 
 | Commit | Seed | Nodes | Rounds | Edits | Busy in calm, % | Slowest match, s | Promises broken |
@@ -39,6 +40,8 @@ cores to be 60% busy in the calm round, and every run so far was above that.
 | 64db7fc7 | 2308 | 6 | 15 | 79,963 | 85 | 3.0 | none |
 | 772970b7 | 2310, with `MACHINES` | 6 | 16 | 85,797 | 85 | 3.1 | none |
 | 34eb062b | 2311 | 6 | 48 | 381,213 | 81 | 4.9 | none |
+| 64dff860 | 2401 | 6 | 48 | 479,518 | 88 | 18.1 | 7 |
+| eb054889 | 2402, with `MACHINES` | 6 | 29 | 222,914 | 85 | 11.1 | 7 |
 
 ## Seeds 1 to 5, at dde8ae29
 
@@ -393,7 +396,7 @@ A second checker, which shares no code with the judge, read the record without t
 
 The judge is kinder than docs/promises.md in four ways. It requires a read to have what was saved, but not what was only shown.
 It excuses any late PUT without `If-Match`, and a revoked user's edit if any node did not confirm. And of each outage of 12 s,
-it times only the keys of the first two seconds.
+it times only the keys of the first two seconds. All four have [since been closed](#a-stricter-judge).
 
 ## Power cuts, suspensions, full disks and Firefox
 
@@ -451,6 +454,70 @@ a story that is read as empty before its first PUT now breaks 21.
 - All 2,444 refusals were retryable, but for three more of expired tokens.
 - The record was not read again without the judge's allowances, and `--doctor` was not run on it. The run had neither
   `MACHINES` nor Firefox, so it says nothing about power cuts, suspensions or a full cursor.
+
+## Seed 2401, at 64dff860
+
+All 48 rounds took 1,736 s, and **broke promise 7 in 1,034 of 5,472 cases, in 13 rounds**. All else that it checks held.
+It was run once, by a sixth reviewer. Laptops typed 395 keys a second in the calm round.
+
+The machine's other cores were overloaded, and its hypervisor withheld 28 to 45% of the check's ten in each minute from
+round 30 to round 47. That was not measured before. It is the likely reason why this run was so much slower than seed 2311,
+but no control was run. *Busy* has always included such time, so earlier runs may have had some too.
+
+| Round | Lost or damaged disk | Slowest match, s | Stories seen to differ after 5 s |
+| --- | --- | --: | --: |
+| `browsers+upgrade` | yes | 18.1 | 40 |
+| `browsers+lone-witness` | yes | 12.9 | 7 |
+| `flipped-bit` | yes | 11.6 | 7 |
+| `states-and-comments` | yes | 11.2 | 22 |
+| `forgery` | yes | 9.8 | 3 |
+| `wiped-disk` | yes | 8.6 | 1 |
+| `old-disk` | yes | 7.2 | 0 |
+| `blackout` | no | 10.9 | 0 |
+| `mixed`, twice, and `browsers+mixed` | no | 5.3 to 9.8 | 0 |
+| `rack-loss`, `two-homes-down` | no | 6.5, 6.1 | 0 |
+
+- In 70 of those 80 stories the late copy was on the emptied node. That is [the slow refill](bug-refilling-a-disk-takes-over-five-seconds.md).
+  In `flipped-bit` laptops still had unsaved keys after the limit.
+- Where none was seen to differ, polls were answered late, by nodes that took seconds over a read. The last key was saved
+  within the limit, except in `old-disk` (5.25 s) and `blackout` (5.03 s).
+- 12 of 4,228 sign-offs were named in `tooLate`. The judge allows that, and the README lists it as a bug.
+
+## A stricter judge
+
+These changes came after seed 2401, whose record was then judged again. **It showed nothing more.** The frozen list has not changed,
+so the judge now holds promises 21, 22 and 26 to docs/promises.md, which promises more.
+
+| Promise | The judge used to | Now |
+| --- | --- | --- |
+| 12, 24 | Require of a read only what a laptop had called saved | Also every key and delete that anybody but its author had been shown |
+| 21 | Excuse any late PUT without `If-Match` | Only against a text that was put within 250 ms of it, or while it waited for a suspended machine |
+| 21 | Let a read go back from a text that had got no 200 | Only to a text that was given up, which may take effect at any time |
+| 22 | Excuse a revoked user's edit if any node did not confirm | Only if those nodes are in several racks |
+| 22, 26 | Excuse such nodes for the rest of the run, and for an archiving all others too | Only those nodes, and only until the next round |
+| 26 | Let a node that did not confirm find an archived story | Only as it may serve it |
+| 14 | Time the keys of the first 2 s of an outage | All of its 12 s. The driver then waits for those keys before it heals, for up to 10 s. |
+| 28 | Look for half an insert in each read, but not for half a delete | For both |
+| 19, 25 | Accept `delayed`, `partial` and 503 with no fault | Not in the calm round |
+
+`--doctor` has 13 more spoilings for these. The old judge missed all 13, and this one caught all 93 in the record of seed 2401.
+
+It is still kind in these ways:
+
+- A kill that is sent under embargo, and answered after it, need not withdraw its item.
+- Under most faults any read may get 503, and any search may say `partial`. Only outages and the calm round demand answers.
+- In an outage, a search that gets no answer at all is not counted, since some go to the dead nodes.
+- Promise 7 is not timed for sign-offs, or for the stories of most scripts.
+
+## Seed 2402, at eb054889
+
+The 29 rounds of `MACHINES` took 866 s, with the stricter judge, and **broke promise 7 in 91 of 2,116 cases**. All else that they check held.
+The run was made once. While copies were compared, the hypervisor withheld 7 to 41% of the cores.
+
+- 90 were in `rolling-reboot`, which matched after 11.05 s, with the cores 98% busy and 34% withheld. No disk was lost. Each rack rebooted
+  before the last had caught up, so no shard could save until the third had. By their logs, that took its nodes 9.7 and 9.9 s.
+  The last key was saved after 9.0 s. Seed 2305 missed this round too, by at most 0.5 s.
+- One was in `full-disks`, at 5.03 s.
 
 ## What no run checked
 
