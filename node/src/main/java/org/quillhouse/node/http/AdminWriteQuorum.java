@@ -41,10 +41,8 @@ public record AdminWriteQuorum(CoreLoop core, Node node, GossipMap orders) {
           if (!Tokens.isForOneRequest(request.token())) {
             // Each node confirms an order with all the orders that it has.
             spread(Map.of());
-            if (!route.onlyReads()) {
-              // A node with an empty disk confirms too, but has lost the revocations.
-              NewsOfOrders.await(core, node);
-            }
+            // A node with an empty disk confirms too, but has lost the revocations.
+            NewsOfOrders.await(core, node);
             request.checkTokenAgain().run();
           }
           return route.handler().answer(request);

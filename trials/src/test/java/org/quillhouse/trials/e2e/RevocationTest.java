@@ -156,7 +156,6 @@ class RevocationTest {
   }
 
   @Test
-  @KnownBug("a read on the word of an empty disk")
   void norDoesItForHerReads() {
     try (LocalCluster cluster = LocalCluster.brief(3).start()) {
       String old = cluster.token("mallory", "admin");

@@ -22,6 +22,10 @@ import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
 import tools.jackson.databind.json.JsonMapper;
+import java.net.URI;
+import java.time.InstantSource;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.token.Tokens;
 
 /// An answer that does not say `partial` lacks nothing that was saved 3 s before it was asked for.
 /// That holds however slow the machine is.
@@ -29,6 +33,7 @@ import tools.jackson.databind.json.JsonMapper;
 @SuppressWarnings("NullAway.Init")
 class WholeSearchTest {
   private static final Duration LAG = Duration.ofSeconds(3);
+  private static final String PART_PATH = "/api/desk/part";
 
   private static LocalCluster cluster;
   private static Node n1;
@@ -101,11 +106,18 @@ class WholeSearchTest {
          "shards": %s}\
         """
             .formatted(IntStream.range(0, 16).boxed().toList());
+    var request =
+        cluster.request(absent, PART_PATH).POST(HttpRequest.BodyPublishers.ofString(question));
+    // Nodes ask each other with a token for that one request.
+    var tokens = new Tokens(new ClusterFolder(cluster.dir()).secret(), InstantSource.system());
+    URI url = request.build().uri();
     Answer part =
-        SignOffFixture.firstAnswer(() -> send(absent, "POST", "/api/desk/part", question));
+        SignOffFixture.firstAnswer(
+            () -> cluster.send(request.copy(), tokens.issueFor(url, "n1")).join());
 
     assertThat(part.body()).contains("\"covered\":[]");
     // It could have missed a revocation just as well.
+    assertThat(send(absent, "POST", PART_PATH, question).status()).isEqualTo(503);
     assertThat(cluster.get(absent, "/api/stories").join().status()).isEqualTo(503);
   }
 
