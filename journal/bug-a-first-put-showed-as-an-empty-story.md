@@ -11,10 +11,10 @@ story exist. The check of the promises recorded a 404 as an empty text, so it co
 
 **Fix.** `StoryExistence` is the one rule for the text, the headline, the proof, `If-Match: *`, the list and search:
 plans and votes alone make no story. A put of the empty text does make one. Replication and backups keep every
-edit as before, and `?copy=local` and `inspect` still show whatever a node holds. The indexer treats the next change
+edit as before. At first `?copy=local` and `inspect` still showed an empty text; they now go by the same rule. The indexer treats the next change
 of such a story as a new story, so a list that lacks it then says `partial`.
 
-**Test.** `HttpPutTest.aNewStoryIsNotThereUntilItsFirstPutIsWhole`, `PutAttemptTest.aNewStoryExistsOnlyOnce…` and
+**Test.** `HttpPutTest.aNewStoryIsNotThereUntilItsFirstPutIsWhole` and `norDoesAHomeShowACopyOfIt`, `PutAttemptTest.aNewStoryExistsOnlyOnce…` and
 `StalledIndexerTest.aStoryIsListedOnlyOnce…`. The check of the promises now tells the two answers apart.
 
 **Cost.** Each node builds its search index again once.

@@ -7,8 +7,10 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.sync.Names;
+import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.TextSnapshot;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -34,11 +36,12 @@ final class InspectCommand implements Callable<Integer> {
     List<byte[]> batches =
         DataFolder.inspect(data, DiskLayout.storyPrefix(story), DiskLayout::batches)
             .orElse(List.of());
-    if (batches.isEmpty()) {
+    Replica copy = Replica.load(batches);
+    if (batches.isEmpty() || !StoryExistence.exists(TextSnapshot.of(copy.history()))) {
       System.err.println("no copy");
       return 1;
     }
-    System.out.writeBytes(Replica.load(batches).text().getBytes(UTF_8));
+    System.out.writeBytes(copy.text().getBytes(UTF_8));
     return System.out.checkError() ? 1 : 0;
   }
 }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.quillhouse.node.http.ApiRequest;
@@ -14,6 +15,7 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.text.TextSnapshot;
@@ -72,7 +74,8 @@ public final class StoryRoutes {
     }
     ApiResponse copy =
         renderer
-            .local(story, text)
+            .local(story, it -> Optional.of(it).filter(StoryExistence::exists).map(text))
+            .flatMap(Function.identity())
             .orElseThrow(() -> HttpProblem.notFound("This node holds no copy."));
     // Asked second, so that it is never older than the text.
     long sinceMillis = core.ask(() -> node.unchangedSinceMillis(story));

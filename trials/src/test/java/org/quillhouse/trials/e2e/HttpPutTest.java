@@ -106,6 +106,25 @@ class HttpPutTest {
     assertThat(LaptopUsers.savedText(cluster, n2, "blank")).isEmpty();
   }
 
+  /// A laptop writes the vote, which is all that a PUT leaves if it gets no further.
+  @Test
+  void norDoesAHomeShowACopyOfIt() throws InterruptedException {
+    try (LocalCluster own = LocalCluster.brief(3).start();
+        var users = new LaptopUsers(own, scratch)) {
+      Node home = own.node("n1");
+      users.startLaptop("ana", home, "planned");
+      users.laptops.call("ana", "field", "story", "planned", "name", "put", "value", "vote 1 1 7");
+      users.laptops.awaitSaved("ana", "planned", 1);
+      eventually(() -> assertThat(own.metric(home, "quillhouse_unwritten_bytes")).isZero());
+
+      int status = SignOffFixture.firstAnswer(() -> own.localText(home, "planned")).status();
+      own.kill(home);
+      var inspected = Launcher.run("inspect", home.data().toString(), "--story", "planned");
+
+      assertThat(List.of(status, inspected.status())).containsExactly(404, 1);
+    }
+  }
+
   @Test
   void aChangeInSeveralPlacesIsOneEdit() {
     put(n1, "toll/text", "At least 12 died. More soon. Police said 12 died.");
