@@ -1,7 +1,7 @@
 # A slow clock hid the newest story from the desk's list
 
 A home now dates a change within the span in which it knows that the change was saved, by the median of the
-nodes' clocks. An author's slow clock still counts where a home knows no such span.
+nodes' clocks. It stores that span with the story, and a copy gets the span of its original.
 
 **Found by** the independent check (`SEED=2301`, after `clock-hours-off`), and by a tester who typed on a laptop that was
 an hour slow.
@@ -15,15 +15,20 @@ story. Either clock could therefore sink a new one, and the index kept that time
 anti-entropy, and before now. The author's stamp only places it within that span. Both ends are by `DeskTime`, from the
 clock readings that nodes exchange already. So a story that was written offline is listed by when it was saved.
 
-**Still open.** A home has no lower bound for what it copies into an empty disk, missed while it was down, or indexes
-again after a crash. It then goes by the author's stamp. A home that was cut off dates a slow laptop's story at the
-start of the cut. The fix would be to store and replicate the time with the story, which changes the disk's format and
-the protocol. That has not been tried.
+**Second fix.** A home had no lower bound for what it copied into an empty disk, missed while it was away, or indexed
+again, and so still went by the author's stamp. Now each write of new edits stores the span, and the indexer reads it.
+Homes tell each other the span and the digest that it belongs to, ahead of any edits that they copy (`ChangeDating`).
+The digest decides, and not the way in which the edits came, since after a crash old edits come again as unsaved ones.
+
+**Still open.** A backup has no spans. So after a restore a story goes by its author's stamp until it next changes, as
+does one that an earlier build wrote. Putting them in the backup's format has not been tried.
 
 **Limits.** Most nodes' clocks must be right. A story that is stamped by a fast clock, on a home that is fast too,
 stays near the top until that time.
 
-**Tests.** `ListOrderTest`, whose `aRefilledHomeDoesNotGoByASlowLaptopsClock` is expected to fail, and
+**Tests.** `ListOrderTest`, whose `norDoesARestoredOne` is expected to fail, and
 `StalledIndexerTest.aNewStoryIsDatedByTheDeskAndNotByItsAuthorOrThisMachine`.
 
-**Cost.** A sort of one number for each node ten times a second, and a hash table's update for each write. No format changed.
+**Cost.** A sort of one number for each node ten times a second, and a hash table's update for each write. Each write of a story
+has one more small entry, and each subscription between nodes one or two more messages. That was not timed. The data folder is
+now in format 4, which earlier builds refuse, and the protocol has `Dated` and `TellDated`.

@@ -9,7 +9,7 @@ public final class Formats {
   public static final FormatRange PROTOCOL = new FormatRange(1, 1);
 
   /// A node's data folder. A node stamps it with the newest version before it writes anything else.
-  public static final FormatRange DATA_FOLDER = new FormatRange(2, 3);
+  public static final FormatRange DATA_FOLDER = new FormatRange(2, 4);
 
   /// A Java laptop's folder, which is stamped in the same way, and each story's file in it.
   public static final FormatRange LAPTOP_FOLDER = new FormatRange(1, 1);

@@ -147,11 +147,11 @@ final class RocksDiskTest {
   @Test
   void aLaterFormatIsLeftAlone() throws IOException {
     write(put("a"));
-    Files.writeString(file("stamp.json"), "{\"format\":4}");
+    Files.writeString(file("stamp.json"), "{\"format\":5}");
 
     assertThatThrownBy(() -> read(""))
         .isInstanceOf(SetupException.class)
-        .hasMessageContaining("format 4");
+        .hasMessageContaining("format 5");
     assertThat(config.data().resolve("store")).isNotEmptyDirectory();
   }
 
@@ -164,7 +164,7 @@ final class RocksDiskTest {
 
     assertThat(read("a")).isNotEmpty();
 
-    assertThat(Files.readString(stamp)).containsPattern("\"format\" ?: ?3");
+    assertThat(Files.readString(stamp)).containsPattern("\"format\" ?: ?4");
   }
 
   @Test

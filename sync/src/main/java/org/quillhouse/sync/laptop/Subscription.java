@@ -357,6 +357,7 @@ final class Subscription implements NodeConnection.Stream {
       case Reply.Report _,
           Reply.Votes _,
           Reply.Flush _,
+          Reply.Dated _,
           Reply.Differs _,
           Reply.Quarantined _,
           Reply.OverLimit _ ->

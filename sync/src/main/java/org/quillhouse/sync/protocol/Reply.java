@@ -215,6 +215,9 @@ public sealed interface Reply {
   /// now. While the typing goes on, another follows in about `periodMillis`. It is only advice.
   record Flush(int subscriptionId, int periodMillis) implements OnSubscription, ToNode {}
 
+  /// When this home's replica last changed. It comes ahead of the edits that the asker lacks.
+  record Dated(int subscriptionId, DatedReplica replica) implements OnSubscription, ToNode {}
+
   /// Answers a [Request.Quarantine]: this home is in sync, has `count` steps of the author, all
   /// saved, and will vote for no more.
   record Quarantined(int subscriptionId, Author author, int count)

@@ -16,6 +16,7 @@ import org.quillhouse.sync.protocol.Reply.AudienceSize;
 import org.quillhouse.sync.protocol.Reply.Busy;
 import org.quillhouse.sync.protocol.Reply.Chunk;
 import org.quillhouse.sync.protocol.Reply.Clocks;
+import org.quillhouse.sync.protocol.Reply.Dated;
 import org.quillhouse.sync.protocol.Reply.Differs;
 import org.quillhouse.sync.protocol.Reply.Edits;
 import org.quillhouse.sync.protocol.Reply.Elsewhere;
@@ -228,6 +229,10 @@ public final class ReplyCodec {
         begin(out, 84, subscriptionId);
         out.writeVarint(periodMillis);
       }
+      case Dated(int subscriptionId, var replica) -> {
+        begin(out, 87, subscriptionId);
+        ValueCodecs.writeDated(out, replica);
+      }
       case Differs(int subscriptionId, var author, int number) -> {
         begin(out, 37, subscriptionId);
         out.writeAuthor(author);
@@ -362,6 +367,7 @@ public final class ReplyCodec {
           case 73 -> new StoryLoads(in.readString());
           case 80 -> new Progress(in.readInt(), in.readVarint(), true);
           case 84 -> new Flush(in.readInt(), in.readInt());
+          case 87 -> new Dated(in.readInt(), ValueCodecs.readDated(in));
           default -> throw new MalformedException("unknown kind of reply: " + kind);
         };
     in.expectEnd();

@@ -68,6 +68,9 @@ public sealed interface Request {
   record TellSaved(int subscriptionId, List<Reply.Vote> saved)
       implements OnSubscription, FromNode {}
 
+  /// Like [Reply.Dated], ahead of the unsaved edits that a new subscription forwards.
+  record TellDated(int subscriptionId, DatedReplica replica) implements OnSubscription, FromNode {}
+
   /// Asks a home to vote for no more steps of an author that has given one id two contents (R5).
   record Quarantine(int subscriptionId, Author author) implements OnSubscription, FromNode {}
 

@@ -29,6 +29,7 @@ import org.quillhouse.sync.protocol.Request.Quarantine;
 import org.quillhouse.sync.protocol.Request.Register;
 import org.quillhouse.sync.protocol.Request.ShardDigest;
 import org.quillhouse.sync.protocol.Request.TellClocks;
+import org.quillhouse.sync.protocol.Request.TellDated;
 import org.quillhouse.sync.protocol.Request.TellSaved;
 import org.quillhouse.sync.protocol.Request.TellSignedOff;
 import org.quillhouse.sync.protocol.Request.Upload;
@@ -88,6 +89,10 @@ public final class RequestCodec {
       case TellSaved(int subscriptionId, var saved) -> {
         begin(out, 66, subscriptionId);
         writeList(out, saved, ReplyCodec::writeVote);
+      }
+      case TellDated(int subscriptionId, var replica) -> {
+        begin(out, 87, subscriptionId);
+        ValueCodecs.writeDated(out, replica);
       }
       case Quarantine(int subscriptionId, var author) -> {
         begin(out, 40, subscriptionId);
@@ -204,6 +209,7 @@ public final class RequestCodec {
           case 50 -> new CountAudience(in.readString());
           case 66 -> new TellSaved(in.readInt(), readList(in, ReplyCodec::readVote));
           case 73 -> new CheckStory(in.readString());
+          case 87 -> new TellDated(in.readInt(), ValueCodecs.readDated(in));
           case 93 -> new Needed(in.readInt(), ValueCodecs.readEnum(in, Need.values()));
           default -> throw new MalformedException("unknown kind of request: " + kind);
         };

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.FormatRange;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
@@ -96,6 +97,24 @@ public final class ValueCodecs {
 
   public static DiskProgress readProgress(ByteReader in) {
     return new DiskProgress(in.readVarint(), in.readVarint());
+  }
+
+  public static void writeTime(ByteWriter out, ChangeTime time) {
+    out.writeLong(time.earliestMillis());
+    out.writeLong(time.latestMillis());
+  }
+
+  public static ChangeTime readTime(ByteReader in) {
+    return new ChangeTime(in.readLong(), in.readLong());
+  }
+
+  static void writeDated(ByteWriter out, DatedReplica replica) {
+    out.writeLong(replica.digest());
+    writeTime(out, replica.time());
+  }
+
+  static DatedReplica readDated(ByteReader in) {
+    return new DatedReplica(in.readLong(), readTime(in));
   }
 
   public static void writeClocks(ByteWriter out, ClockReading reading) {

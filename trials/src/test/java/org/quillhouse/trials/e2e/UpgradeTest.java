@@ -116,7 +116,7 @@ final class UpgradeTest {
       cluster.stop(cluster.node("n1"));
       assertFails(
           current.run("node", cluster.node("n1").config().toString()),
-          "is in format 4, and this build reads format 2 to 3: use a newer release");
+          "is in format 5, and this build reads format 2 to 4: use a newer release");
       String token = cluster.token("hana", "reporter");
       try (var train = new LaptopUsers(cluster, dir.resolve("train"), current.launcher())) {
         assertThat(
@@ -170,9 +170,9 @@ final class UpgradeTest {
 
       Map<Path, String> before = filesIn(cluster.node("n3").data());
       String tooOld = "is in format %d, and this build reads format 8 to 9: use an older release";
-      assertFails(distant.run("node", odd.config().toString()), tooOld.formatted(3));
+      assertFails(distant.run("node", odd.config().toString()), tooOld.formatted(4));
       assertFails(
-          distant.run("inspect", odd.data().toString(), "--story", STORY), tooOld.formatted(3));
+          distant.run("inspect", odd.data().toString(), "--story", STORY), tooOld.formatted(4));
       assertFails(distant.run("restore", backup, "--dir", desk), tooOld.formatted(2));
       assertThat(filesIn(odd.data())).isEqualTo(before);
 

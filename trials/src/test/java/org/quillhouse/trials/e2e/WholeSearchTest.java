@@ -3,8 +3,10 @@ package org.quillhouse.trials.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
 
+import java.net.URI;
 import java.net.http.HttpRequest;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
@@ -15,17 +17,15 @@ import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
+import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.search.SearchResult;
 import org.quillhouse.node.search.index.StorySummary;
+import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
 import tools.jackson.databind.json.JsonMapper;
-import java.net.URI;
-import java.time.InstantSource;
-import org.quillhouse.node.config.ClusterFolder;
-import org.quillhouse.node.token.Tokens;
 
 /// An answer that does not say `partial` lacks nothing that was saved 3 s before it was asked for.
 /// That holds however slow the machine is.

@@ -4,16 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quillhouse.node.search.index.ChangeTime;
+import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.laptop.OpenStory;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
+import java.util.ArrayList;
+import java.util.Arrays;
+import org.quillhouse.node.api.TextRenderer;
+import org.quillhouse.sync.node.Backups;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.node.storage.DiskLayout.Section;
+import org.quillhouse.trials.KnownBug;
 
 /// The time by which a home puts a story in the desk's list, while clocks are wrong (promise 25).
 class ListOrderTest {
@@ -83,7 +91,6 @@ class ListOrderTest {
   }
 
   @Test
-  @KnownBug("the time in the list")
   void aRefilledHomeDoesNotGoByASlowLaptopsClock() {
     file(-HOUR_MILLIS);
 
@@ -92,12 +99,57 @@ class ListOrderTest {
     assertIsDatedWithin(30_000);
   }
 
-  private void watch(Server server) {
-    server.node.listenToStoryChanges((story, earliest) ->
-        times.put(story, new ChangeTime(earliest, server.node.deskTime().latest())));
+  /// These are the entries that `restore` makes of what `backup` reads.
+  @Test
+  @KnownBug("the time of a restored story")
+  void norDoesARestoredOne() {
+    file(-HOUR_MILLIS);
+    var backedUp = new ArrayList<List<byte[]>>();
+    home.node.read("flash", it -> TextRenderer.contentOf(it).ifPresent(backedUp::add));
+    cluster.millisUntil(() -> !backedUp.isEmpty());
+
+    assertThat(Backups.entriesOf(home.node.sharding(), "flash", backedUp.getFirst(), 1))
+        .as("the time of a restored story")
+        .anyMatch(it ->
+            it instanceof Disk.Put put
+                && Arrays.equals(put.key(), DiskLayout.batch("flash", Section.CHANGED, 0)));
   }
 
-  private void file(long clockErrorMillis) {
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void aHomeThatWasCutOffGetsTheTimeWithTheStory(int hours) {
+    watch(home);
+    Runnable heal = cluster.cutOff(home);
+    cluster.pass(60_000);
+    file(hours * HOUR_MILLIS);
+    cluster.pass(60_000);
+
+    heal.run();
+
+    assertIsDatedWithin(1_000);
+  }
+
+  /// After a blackout the story is only in the others' logs, so it comes as unsaved edits.
+  @ParameterizedTest
+  @ValueSource(ints = {-1, 1})
+  void theTimeOutlivesABlackoutAndEveryDiskThatFirstHadIt(int hours) {
+    file(hours * HOUR_MILLIS).machine.offline();
+    List.copyOf(cluster.servers).forEach(cluster::restart);
+
+    for (Server server : List.copyOf(cluster.servers)) {
+      times.clear();
+      watch(cluster.wipe(server));
+
+      assertIsDatedWithin(1_000);
+      cluster.pass(60_000);
+    }
+  }
+
+  private void watch(Server server) {
+    server.node.listenToStoryChanges(times::put);
+  }
+
+  private Laptop file(long clockErrorMillis) {
     cluster.pass(2_000);
     Laptop ana = cluster.laptop("ana", other, true);
     ana.host.clockErrorMillis = clockErrorMillis;
@@ -106,6 +158,7 @@ class ListOrderTest {
     cluster.millisUntil(() -> story.unsaved() == 0);
     savedAtMillis = other.process().epochMillis();
     typedAtMillis = savedAtMillis + clockErrorMillis;
+    return ana;
   }
 
   private void assertIsDatedWithin(long millis) {

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.quillhouse.node.disk.RocksDisk;
+import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapLoan;
@@ -14,7 +15,8 @@ import org.quillhouse.text.TextSnapshot;
 /// A story as the desk reads it off this node's disk: with all that is durable there, which for a
 /// moment may be more than is saved.
 ///
-/// @param typedAtMillis when its latest burst began, by its author's clock
+/// @param datedMillis when it last changed, by its stored [ChangeTime]. If it has none, that is
+///   when its latest burst began, by its author's clock.
 /// @param buildBytes the memory that building all of it would take, as a measure of the work
 /// @param isCut whether the text and the fields are those of only its first edits
 /// @param exists false if it has only the plans of puts, so that nothing may list it
@@ -24,7 +26,7 @@ record IndexInput(
     StoryState state,
     String text,
     Set<String> writers,
-    long typedAtMillis,
+    long datedMillis,
     long buildBytes,
     boolean isCut,
     boolean exists) {
@@ -103,7 +105,7 @@ record IndexInput(
   }
 
   long changedAtMillis(ChangeTime known) {
-    return known.given(typedAtMillis);
+    return known.given(datedMillis);
   }
 
   StorySummary summary(long changedAtMillis) {

@@ -7,6 +7,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Shards;
 
@@ -120,14 +121,13 @@ public final class PendingChanges {
     latestEpochMillis = epochMillis;
   }
 
-  /// For a change that is on the disk by now, and was not saved before `earliestEpochMillis`.
-  ChangeTime timeSince(long earliestEpochMillis) {
-    return new ChangeTime(earliestEpochMillis, latestEpochMillis.getAsLong());
+  /// For a change that is on the disk by now, and of which no more is known.
+  ChangeTime anyTimeUntilNow() {
+    return new ChangeTime(0, latestEpochMillis.getAsLong());
   }
 
-  void onWritten(String story, long digest, boolean changesState, long earliestEpochMillis) {
+  void onWritten(String story, long digest, boolean changesState, ChangeTime time) {
     long nowMillis = clock.nowMillis();
-    ChangeTime time = timeSince(earliestEpochMillis);
     int stateChanges = changesState ? 1 : 0;
     stories.compute(
         story,

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.env.Disk;
@@ -30,6 +31,7 @@ final class StoryScan {
   private final Set<String> writers = new HashSet<>();
   private final StoryState.Reader states = new StoryState.Reader();
   private final Map<Author, Integer> ends = new HashMap<>();
+  private Optional<ChangeTime> changeTime = Optional.empty();
   private boolean hasNotedKept;
   private long typedAtSeconds;
   private long keptBytes;
@@ -45,6 +47,8 @@ final class StoryScan {
         } else {
           Batch.decode(entry.value(), Integer.MAX_VALUE).forEach(this::note);
         }
+      } else if (changeTime.isEmpty()) {
+        changeTime = DiskLayout.changeTimeIn(entry);
       }
     });
   }
@@ -52,17 +56,17 @@ final class StoryScan {
   /// Empty if building the whole story would take more than `maxBuildBytes`. It then reads no
   /// further.
   static Optional<StoryScan> ifAtMost(Iterator<Disk.Entry> entries, long maxBuildBytes) {
-    var edits = new ArrayList<Disk.Entry>();
+    var read = new ArrayList<Disk.Entry>();
     long bytes = 0;
     while (entries.hasNext() && bytes <= maxBuildBytes) {
       Disk.Entry entry = entries.next();
       if (DiskLayout.holdsEdits(entry.key())) {
         bytes += Batch.bytesToBuild(entry.value());
-        edits.add(entry);
       }
+      read.add(entry);
     }
     return bytes <= maxBuildBytes
-        ? Optional.of(new StoryScan(edits.iterator(), Long.MAX_VALUE))
+        ? Optional.of(new StoryScan(read.iterator(), Long.MAX_VALUE))
         : Optional.empty();
   }
 
@@ -99,13 +103,14 @@ final class StoryScan {
   private IndexInput inputOf(String id, TextSnapshot story, boolean isCut) {
     String text = story.text();
     Map<String, String> fields = story.fields();
+    long typedAtMillis = typedAtSeconds * 1000;
     return new IndexInput(
         id,
         fields,
         states.state(),
         text,
         writers,
-        typedAtSeconds * 1000,
+        changeTime.map(it -> it.given(typedAtMillis)).orElse(typedAtMillis),
         allBytes,
         isCut,
         isCut || StoryExistence.exists(story));

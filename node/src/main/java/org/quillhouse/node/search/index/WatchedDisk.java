@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.quillhouse.node.disk.RocksDisk;
+import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
@@ -21,7 +22,7 @@ public final class WatchedDisk implements Disk, DiskLayout.Observer {
   private final RocksDisk disk;
   private final PendingChanges changes;
   private final Set<String> withNewState = new HashSet<>();
-  private final Map<String, Long> earliestEpochMillis = new HashMap<>();
+  private final Map<String, ChangeTime> times = new HashMap<>();
 
   public WatchedDisk(Shards shards, RocksDisk disk, Clock clock) {
     this.disk = disk;
@@ -56,15 +57,15 @@ public final class WatchedDisk implements Disk, DiskLayout.Observer {
     withNewState.add(story);
   }
 
-  /// The core says that the write has new edits, which were not saved before `epochMillis`.
-  public void onChangeWritten(String story, long epochMillis) {
-    earliestEpochMillis.put(story, epochMillis);
+  /// The core says that the write has new edits, and when they were saved.
+  public void onChangeWritten(String story, ChangeTime time) {
+    times.put(story, time);
   }
 
   @Override
   public void onStoryWritten(String story, long digest) {
-    long earliest = Objects.requireNonNullElse(earliestEpochMillis.remove(story), 0L);
-    changes.onWritten(story, digest, withNewState.remove(story), earliest);
+    ChangeTime time = Objects.requireNonNullElseGet(times.remove(story), changes::anyTimeUntilNow);
+    changes.onWritten(story, digest, withNewState.remove(story), time);
   }
 
   @Override

@@ -19,6 +19,7 @@ import org.quillhouse.node.TestConfigs;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.node.disk.RocksDisk;
+import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.TestConfigs;
 import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.node.disk.RocksDisk;
+import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.StoryState;
@@ -31,6 +32,7 @@ import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import java.util.ArrayList;
 
 /// Promise 25 on a real disk, while the indexer does nothing. It has read one story, "verdict".
 @Timeout(60)
@@ -107,11 +109,23 @@ final class StalledIndexerTest implements Clock {
 
   @Test
   void aNewStoryIsDatedByTheDeskAndNotByItsAuthorOrThisMachine() throws IOException {
-    changes.dateBy(() -> 7_200_000);
-    watched.onChangeWritten("flash", 7_199_000);
+    watched.onChangeWritten("flash", new ChangeTime(7_199_000, 7_200_000));
     write("flash", story -> story.insert(ANA, 0, "Earthquake.", 1));
 
     assertThat(wholeAnswerTo(PLAIN_LIST).getFirst().changedAtMillis()).isEqualTo(7_200_000);
+  }
+
+  @Test
+  void anIndexThatIsBuiltAgainGoesByTheStoredTime() throws Exception {
+    var time = new ChangeTime(7_199_000, 7_200_000);
+    watched.write(List.of(DiskLayout.changeTime("verdict", time)), () -> {});
+    write("verdict", story -> story.insert(ANA, 0, "Not ", 1));
+    var dates = new ArrayList<Long>();
+
+    IndexInput.read(
+        "verdict", disk, heap, HEAP_BYTES, _ -> Optional.empty(), it -> dates.add(it.datedMillis()));
+
+    assertThat(dates).containsExactly(7_200_000L);
   }
 
   @Test

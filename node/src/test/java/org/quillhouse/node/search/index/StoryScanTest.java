@@ -30,7 +30,7 @@ final class StoryScanTest {
     assertThat(story.text()).isEqualTo("Votes are in.");
     assertThat(story.state()).isEqualTo(StoryState.READY);
     assertThat(story.writers()).containsOnly("ana", "ben");
-    assertThat(story.typedAtMillis()).isEqualTo(300_000);
+    assertThat(story.datedMillis()).isEqualTo(300_000);
   }
 
   private static Disk.Entry entry(int index, Edit edit) {

@@ -43,7 +43,7 @@ public final class DeskTime {
   }
 
   /// The earliest time of day that it may have been when [Clock#nowMillis] was `millis`.
-  long earliestAt(long millis) {
+  public long earliestAt(long millis) {
     return millis + lowLeadMillis;
   }
 

@@ -2,9 +2,11 @@ package org.quillhouse.sync.node.env;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Member;
@@ -39,7 +41,7 @@ public final class NodeContext {
   private final PendingReads pendingReads = new PendingReads();
   private State state = State.STARTING;
   private volatile Consumer<String> storyStateListener = _ -> {};
-  private volatile Consumer<String> storyChangeListener = _ -> {};
+  private volatile BiConsumer<String, ChangeTime> storyChangeListener = (_, _) -> {};
 
   public NodeContext(
       Member self,
@@ -137,12 +139,12 @@ public final class NodeContext {
   }
 
   /// Any thread may call this.
-  public void listenToStoryChanges(Consumer<String> listener) {
+  public void listenToStoryChanges(BiConsumer<String, ChangeTime> listener) {
     storyChangeListener = listener;
   }
 
-  public void onStoryChanged(String story) {
-    storyChangeListener.accept(story);
+  public void onStoryChanged(String story, ChangeTime time) {
+    storyChangeListener.accept(story, time);
   }
 
   /// See [Disk#read].

@@ -3,6 +3,7 @@ package org.quillhouse.sync.node.replica;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.DiskLayout.Section;
@@ -22,7 +23,8 @@ public record LoadedReplica(
     SnapshotPages pages,
     HeapReservation reservation,
     int logRecords,
-    int pledgeRecords) {
+    int pledgeRecords,
+    Optional<ChangeTime> changeTime) {
   /// Gives up, and returns nothing, as soon as the story outgrows the memory that is free.
   ///
   /// @throws UnreadableStoryException if an entry is malformed or does not apply
@@ -35,11 +37,12 @@ public record LoadedReplica(
     var pages = new SnapshotPages(replica);
     int logRecords = 0;
     int pledgeRecords = 0;
+    Optional<ChangeTime> changeTime = Optional.empty();
     while (reservation.tryFollow(replica)) {
       if (!entries.hasNext()) {
         replica.allProgress().forEach(progress -> progress.markDurable(progress.applied()));
         return Optional.of(
-            new LoadedReplica(replica, pages, reservation, logRecords, pledgeRecords));
+            new LoadedReplica(replica, pages, reservation, logRecords, pledgeRecords, changeTime));
       }
       Disk.Entry entry = entries.next();
       try {
@@ -61,6 +64,7 @@ public record LoadedReplica(
         switch (section) {
           case PAGE -> pages.add(SnapshotPages.Page.of(entry.value(), edits));
           case TAIL -> {}
+          case CHANGED -> changeTime = DiskLayout.changeTimeIn(entry);
           case LOG -> logRecords++;
           case PLEDGED -> {
             pledgeRecords++;

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
@@ -40,6 +41,7 @@ public final class StoryLog implements GroupCommit.Writer {
   private final StoryReplica replica;
   private final SnapshotPages pages;
   private final ShardDigests digests;
+  private final ChangeDating dating;
   private final NodeContext context;
   private final GroupCommit commit;
   private final Listener listener;
@@ -65,6 +67,7 @@ public final class StoryLog implements GroupCommit.Writer {
       String story,
       LoadedReplica loaded,
       ShardDigests digests,
+      ChangeDating dating,
       NodeContext context,
       GroupCommit commit,
       Listener listener) {
@@ -72,6 +75,7 @@ public final class StoryLog implements GroupCommit.Writer {
     this.replica = loaded.replica();
     this.pages = loaded.pages();
     this.digests = digests;
+    this.dating = dating;
     this.context = context;
     this.commit = commit;
     this.listener = listener;
@@ -171,7 +175,9 @@ public final class StoryLog implements GroupCommit.Writer {
       whenDurable.add(() -> context.onStoryStateWritten(story));
     }
     if (digest != durableDigest) {
-      whenDurable.add(() -> context.onStoryChanged(story));
+      ChangeTime time = dating.current().orElseThrow().time();
+      changes.add(DiskLayout.changeTime(story, time));
+      whenDurable.add(() -> context.onStoryChanged(story, time));
     }
     forgetUnwritten();
     writing = true;

@@ -9,7 +9,9 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
@@ -68,7 +70,10 @@ public final class DiskLayout {
     QUARANTINED,
 
     /// Not a batch, but how far some authors are pledged (R5). The highest count for each holds.
-    PLEDGED
+    PLEDGED,
+
+    /// Not a batch, but the [ChangeTime] of the last change. A restored or older story has none.
+    CHANGED
   }
 
   /// Is told what a write means for the stories.
@@ -220,6 +225,17 @@ public final class DiskLayout {
         .map(entry -> ValueCodecs.readList(new ByteReader(entry.value()), ByteReader::readAuthor))
         .flatMap(List::stream)
         .toList();
+  }
+
+  public static Disk.Put changeTime(String story, ChangeTime time) {
+    return put(batch(story, Section.CHANGED, 0), out -> ValueCodecs.writeTime(out, time));
+  }
+
+  /// What an entry under a [#storyPrefix] holds, if that is a [#changeTime].
+  public static Optional<ChangeTime> changeTimeIn(Disk.Entry entry) {
+    return sectionOf(entry.key()) == Section.CHANGED
+        ? Optional.of(ValueCodecs.readTime(new ByteReader(entry.value())))
+        : Optional.empty();
   }
 
   /// Whether the value of this key, under a [#storyPrefix], is a batch.

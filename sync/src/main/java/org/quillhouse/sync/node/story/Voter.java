@@ -42,6 +42,7 @@ final class Voter {
             && shard.isEnoughToBeInSync(story.upstreams.copiedFrom())
             && shard.prepareToVote(story.upstreams.copiedFrom()))) {
       inSync = true;
+      story.onCaughtUp();
       announceAll();
     }
   }

@@ -25,6 +25,7 @@ import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.replica.ChangeDating;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapReservation;
 import org.quillhouse.sync.node.replica.LoadedReplica;
@@ -230,7 +231,8 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
     LoadedReplica loaded =
         LoadedReplica.read(Collections.emptyIterator(), context.checksum(), reservation, 0)
             .orElseThrow();
-    var log = new StoryLog(STORY, loaded, shard().digests(), context, commit, (_, _) -> {});
+    var dating = new ChangeDating(loaded, () -> 0, () -> 0);
+    var log = new StoryLog(STORY, loaded, shard().digests(), dating, context, commit, (_, _) -> {});
     loaded.replica().addUnsaved(edit, 0, false);
     log.append(loaded.replica().measure(List.of(edit)));
     runDue();

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.GoldenFormat;
 import org.quillhouse.sync.Member;
@@ -41,6 +42,7 @@ class DataFolderFormatTest {
     lines.add("Restored " + hex(DiskLayout.markRestored(SHARD)));
     lines.add("Digest " + hex(DiskLayout.digest(Shards.DEFAULT, "budget", 1)));
     lines.add("UnsettledDigest " + hex(DiskLayout.unsettledDigest(Shards.DEFAULT, "budget", 1)));
+    lines.add("ChangeTime " + hex(DiskLayout.changeTime("budget", new ChangeTime(300, 301))));
     lines.add("SetAside " + hex(DiskLayout.setAside("budget", 300)));
 
     new GoldenFormat("data folder", Formats.DATA_FOLDER).check(lines);

@@ -153,6 +153,7 @@ public final class MessageTap implements SimSocket.Observer {
       case Reply.Report _,
           Reply.Votes _,
           Reply.Flush _,
+          Reply.Dated _,
           Reply.Differs _,
           Reply.Quarantined _,
           Reply.OverLimit _ ->

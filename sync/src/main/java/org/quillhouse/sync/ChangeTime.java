@@ -1,14 +1,14 @@
-package org.quillhouse.node.search.index;
+package org.quillhouse.sync;
 
 /// The times of day between which a story's change was saved, as far as this node knows. This is
 /// the one rule for the time that orders the desk's list.
 ///
 /// An author's clock only says where in that span the change falls. The span is about a second for
-/// a home that is keeping up, as long as the cut for one that was cut off, and unbounded for a copy
-/// of a shard. So a wrong clock cannot hide new words, and a repair does not lift old ones.
+/// a home that is keeping up, which stores it with the story and passes it on with each copy. So a
+/// wrong clock cannot hide new words, and a repair does not lift old ones.
 ///
-/// @param earliestMillis when the disk was last shown to lack nothing, or 0
-/// @param latestMillis when the disk had the change
+/// @param earliestMillis when a disk was last shown to lack nothing, or 0
+/// @param latestMillis when a disk had the change
 public record ChangeTime(long earliestMillis, long latestMillis) {
   /// A burst lasts ten seconds. The rest is for a laptop's clock and line.
   private static final long LIVE_MILLIS = 30_000;
