@@ -19,7 +19,8 @@ reached only a peer with a new disk.
 - A peer that shares shards with the node, and claims to hold none of them, is no source of news. That
   goes for edits too.
 
-**Limits.** A peer that shares no shard with the node is believed, and so is one whose disk is an old snapshot.
+**Limits.** A peer that shares no shard with the node is believed, and so is one whose disk is an old snapshot that
+does not show as a copy.
 
 **Tests.** `SearchTest.aNodeThatIsAloneCannotKnowWhatIsNewAndSaysSo`, the last test of `WholeSearchTest`, and
 `UnawareNodeTest.aPeerWithAnEmptyDiskIsNoSourceOfNews`.

@@ -172,6 +172,19 @@ class RevocationTest {
     }
   }
 
+  @Test
+  void norDoesTheNodeWithTheEmptyDiskGoByOneThatWasAway() {
+    try (LocalCluster cluster = LocalCluster.brief(3).start()) {
+      String old = cluster.token("mallory", "admin");
+      revokeMalloryAndLeaveOnlyAnEmptyPeer(cluster);
+      Node emptied = cluster.node("n2");
+
+      assertThat(List.of("/api/archive", "/api/stories", "/api/revocations"))
+          .map(path -> cluster.send(cluster.request(emptied, path), old).join().status())
+          .isSubsetOf(0, 503);
+    }
+  }
+
   /// Returns the node that has not heard of it.
   private static Node revokeMalloryAndLeaveOnlyAnEmptyPeer(LocalCluster cluster) {
     Node away = cluster.node("n3");

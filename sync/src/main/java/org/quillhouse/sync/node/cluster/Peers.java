@@ -116,6 +116,16 @@ public final class Peers {
     return false;
   }
 
+  /// Whether nodes of two racks have brought news since this node started.
+  public boolean haveBroughtNewsFromTwoRacks() {
+    return peers.values().stream()
+            .filter(peer -> peer.answeredAsOfMillis() > Long.MIN_VALUE)
+            .map(Peer::rack)
+            .distinct()
+            .count()
+        >= 2;
+  }
+
   boolean haveConnectedOrTimedOut() {
     return peers.values().stream().allMatch(Peer::hasConnectedOrTimedOut);
   }

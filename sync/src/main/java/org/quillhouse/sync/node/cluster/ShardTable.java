@@ -85,6 +85,11 @@ public final class ShardTable {
     return shards.stream().map(Shard::placement).filter(each -> each.number() > 1).toList();
   }
 
+  /// Whether this node may have lost its disk, and not yet have copied any shard from the others.
+  public boolean mayKnowNothing() {
+    return all().stream().anyMatch(Shard::isHome) && all().stream().noneMatch(Shard::hasKeptItsDisk);
+  }
+
   /// The shards that this node was a home of at the last tick. Anti-entropy reads this for each
   /// peer, so its work does not grow with the size of the cluster.
   List<Shard> own() {
