@@ -392,3 +392,4 @@ The reader wrote none of these, and went through each file of the simulator, the
 | The last test of `WholeSearchTest` asks for a node's part of a search with a token for one request, as nodes do, and demands the same answer. With an admin's own token it now [demands 503](bug-an-empty-disk-vouched-for-a-revoked-admin.md). | Not yet read by a second reader. |
 | `ListOrderTest` and one test of `StalledIndexerTest` take both ends of a change's span from the node, which [now stores them](bug-a-slow-clock-hid-the-newest-story.md). They used to read the clock for the later end. Their assertions are unchanged. | Not yet read by a second reader. |
 | `UpgradeTest`, its two patches and two tests of `RocksDiskTest` name data folder formats that are one higher, for the same fix. | Not yet read by a second reader. |
+| `GossipTest.anOrderThatHasChangedOnDisk…` damages both files, since there are [now two](bug-damaged-orders-were-forgotten.md). A new test damages one. | Not yet read by a second reader. |

@@ -25,6 +25,8 @@ import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
 import tools.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.nio.file.Files;
 
 @Timeout(300)
 class RevocationTest {
@@ -182,6 +184,32 @@ class RevocationTest {
       assertThat(List.of("/api/archive", "/api/stories", "/api/revocations"))
           .map(path -> cluster.send(cluster.request(emptied, path), old).join().status())
           .isSubsetOf(0, 503);
+    }
+  }
+
+  @Test
+  void aNodeWhoseOrdersAreDamagedDoesNotVouchForARevokedUser() throws IOException {
+    try (LocalCluster cluster = LocalCluster.brief(3).start()) {
+      Node damaged = cluster.node("n2");
+      Node away = cluster.node("n3");
+      String old = cluster.token("mallory", "admin");
+      cluster.kill(away);
+      Launcher.run("revoke", "mallory", "--dir", cluster.dir().toString()).orThrow();
+      cluster.kill(cluster.nodes().subList(0, 2));
+      Files.writeString(damaged.data().resolve("orders.json"), "{");
+      Files.writeString(damaged.data().resolve("orders-copy.json"), "{");
+      cluster.start(damaged);
+      cluster.start(away);
+      eventually(() -> assertThat(cluster.isReady(away) && cluster.isReady(damaged)).isTrue());
+
+      for (Node node : List.of(away, damaged)) {
+        assertThat(List.of("/api/stories/none/text", "/api/stories", "/api/archive"))
+            .map(path -> cluster.send(cluster.request(node, path), old).join().status())
+            .isSubsetOf(0, 503);
+      }
+      cluster.start(cluster.node("n1"));
+      assertThat(firstAnswer(cluster, damaged, "none", old)).isEqualTo(401);
+      assertThat(firstAnswer(cluster, damaged, "none", cluster.adminToken())).isEqualTo(404);
     }
   }
 

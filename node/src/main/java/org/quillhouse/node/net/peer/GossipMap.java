@@ -27,17 +27,23 @@ import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Collections;
 
 /// A small last-writer-wins map that every node holds in full. It stores what admins have ordered:
 /// who is revoked, which stories are archived, and when shards were rebuilt.
 ///
 /// Keys are never removed, so replicas merge in any order with no ZooKeeper. A node applies a
-/// change at once, writes `orders.json`, and then gossips the whole map. So one message both
+/// change at once, writes `orders.json` and its copy, and then gossips the whole map. So one message both
 /// spreads an entry and acknowledges it. A node that was down gets it before any peer's reply can
 /// complete a read quorum (R10). Any thread may call it; a lookup is O(1).
 public final class GossipMap {
   private static final Logger LOG = LoggerFactory.getLogger(GossipMap.class);
-  private static final String FILE = "orders.json";
+
+  /// Each has the whole map. A node that forgot it would still count in quorums.
+  private static final List<String> FILES = List.of("orders.json", "orders-copy.json");
+
   private static final String REQUEST = "request/";
   private static final Comparator<Entry> EARLIEST_FIRST =
       Comparator.comparingLong(Entry::epochSeconds).thenComparing(Entry::value);
@@ -87,19 +93,43 @@ public final class GossipMap {
 
   /// Replaces the map in a data folder.
   public static void write(Path data, Map<String, Entry> entries) throws IOException {
-    ChecksummedJson.write(data.resolve(FILE), new Stored(new TreeMap<>(entries)));
+    for (String file : FILES) {
+      ChecksummedJson.write(data.resolve(file), new Stored(new TreeMap<>(entries)));
+    }
   }
 
   /// Takes up what is on disk. It must be called before any request is served.
   public void load() {
-    if (Files.exists(data.resolve(FILE))) {
-      try {
-        entries.putAll(ChecksummedJson.read(data.resolve(FILE), Stored.class).orders());
-        post.accept(gossipOf(Map.copyOf(entries)));
-      } catch (SetupException e) {
-        LOG.warn("{}; the other nodes have copies", e.getMessage());
+    List<Map<String, Entry>> copies = readableCopies();
+    if (copies.isEmpty()) {
+      return;
+    }
+    copies.forEach(this::merge);
+    Map<String, Entry> all = Map.copyOf(entries);
+    post.accept(gossipOf(all));
+    if (!copies.equals(Collections.nCopies(FILES.size(), all))) {
+      tryToWrite(all);
+    }
+  }
+
+  /// Whether this node had orders on its disk, and can no longer read them.
+  public boolean hasLostItsFiles() {
+    return FILES.stream().anyMatch(file -> Files.exists(data.resolve(file)))
+        && readableCopies().isEmpty();
+  }
+
+  private List<Map<String, Entry>> readableCopies() {
+    var copies = new ArrayList<Map<String, Entry>>();
+    for (String file : FILES) {
+      if (Files.exists(data.resolve(file))) {
+        try {
+          copies.add(ChecksummedJson.read(data.resolve(file), Stored.class).orders());
+        } catch (SetupException e) {
+          LOG.warn("{}; there are other copies", e.getMessage());
+        }
       }
     }
+    return copies;
   }
 
   public @Nullable Entry get(String key) {
@@ -165,8 +195,12 @@ public final class GossipMap {
     confirm(sender, theirs);
   }
 
-  private void take(Map<String, Entry> news) {
+  private void merge(Map<String, Entry> news) {
     news.forEach((key, entry) -> entries.merge(key, entry, BinaryOperator.maxBy(EARLIEST_FIRST)));
+  }
+
+  private void take(Map<String, Entry> news) {
+    merge(news);
     onChange.run();
     if (writeIsDue.compareAndSet(false, true)) {
       writer.execute(this::store);
@@ -179,12 +213,19 @@ public final class GossipMap {
     synchronized (this) {
       all = Map.copyOf(entries);
     }
-    try {
-      write(data, all);
+    if (tryToWrite(all)) {
       confirm(self, all);
       post.accept(gossipOf(all));
+    }
+  }
+
+  private boolean tryToWrite(Map<String, Entry> all) {
+    try {
+      write(data, all);
+      return true;
     } catch (IOException e) {
-      LOG.warn("Cannot write {}: {}", data.resolve(FILE), e.toString());
+      LOG.warn("Cannot write the orders in {}: {}", data, e.toString());
+      return false;
     }
   }
 

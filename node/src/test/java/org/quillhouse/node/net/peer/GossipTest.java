@@ -51,14 +51,29 @@ final class GossipTest {
   void anOrderThatHasChangedOnDiskIsNeitherObeyedNorPassedOn(@TempDir Path data)
       throws IOException {
     GossipMap.write(data, Map.of("k", new GossipMap.Entry(300, "v")));
-    Path file = data.resolve("orders.json");
-    Files.writeString(file, Files.readString(file).replace("300", "700"));
+    damage(data.resolve("orders.json"));
+    damage(data.resolve("orders-copy.json"));
 
     var orders = new GossipMap("n1", data, () -> {}, this::note);
     orders.load();
 
     assertThat(orders.get("k")).isNull();
     assertThat(payloads).isEmpty();
+    assertThat(orders.hasLostItsFiles()).isTrue();
+  }
+
+  @Test
+  void oneDamagedOrMissingFileLosesNoOrderAndIsMended(@TempDir Path data) throws IOException {
+    GossipMap.write(data, Map.of("k", new GossipMap.Entry(300, "v")));
+
+    damage(data.resolve("orders.json"));
+    new GossipMap("n1", data, () -> {}, this::note).load();
+    Files.deleteIfExists(data.resolve("orders-copy.json"));
+    new GossipMap("n1", data, () -> {}, this::note).load();
+    Files.delete(data.resolve("orders.json"));
+    new GossipMap("n1", data, () -> {}, this::note).load();
+
+    assertThat(payloads).containsExactly(PAYLOAD, PAYLOAD, PAYLOAD);
   }
 
   @Test
@@ -70,6 +85,10 @@ final class GossipTest {
     gossip.hear(HexFormat.of().parseHex("00" + "0101" + "0a" + PAYLOAD));
 
     assertThat(payloads).containsExactly(PAYLOAD);
+  }
+
+  private static void damage(Path file) throws IOException {
+    Files.writeString(file, Files.readString(file).replace("300", "700"));
   }
 
   private void note(byte[] payload) {

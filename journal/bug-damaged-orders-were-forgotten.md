@@ -1,0 +1,23 @@
+# A node with a damaged `orders.json` forgot every revocation, and still vouched
+
+A node now keeps its orders in two files, and mends one from the other. If it can read neither, it treats its data
+folder as an old copy, and waits for the other homes.
+
+**Found by** a tester of the operator's tools.
+
+**How it showed.** One node was down during `revoke` and `archive`. A bit flipped in the second's `orders.json`, and the
+third went down. A revoked editor then read, wrote and signed off, and the archived story took edits.
+
+**Cause.** The node logged a warning and went on with no orders. Its store was whole, so it counted in quorums, and as a
+source of news.
+
+**Not chosen.** To give up the node's claims to its shards, as after lost writes. A passing read error on two homes
+would then need `cluster recover`.
+
+**Tests.** `GossipTest.oneDamagedOrMissingFileLosesNoOrderAndIsMended` and
+`RevocationTest.aNodeWhoseOrdersAreDamagedDoesNotVouchForARevokedUser`.
+
+**Cost.** Each order is written twice, and so is each request with an admin's own token. A node that has lost both files
+saves nothing until both other homes have answered.
+
+**Limits.** If somebody deletes both files and leaves the store, the node takes itself for one that never had an order.
