@@ -33,3 +33,5 @@ memory is short. So does a big one while megabytes wait for a peer. Neither was 
 **What is left.** Another home's offers are never refused, so those that come after a loan are bounded only by their own
 limits. Those are fixed numbers, chosen for the default heap. No budget counts laptops' unfinished edits, or the packed
 pages that the indexer keeps while it waits, which are at most a 24th of the heap. We have seen no node die of these.
+`MemoryInTransitTest` has an expected failure for the first two. Counting unfinished edits would let one reporter keep
+everybody from the largest stories for ten minutes, and a home that refused another could not catch up.

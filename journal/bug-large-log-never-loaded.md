@@ -18,4 +18,5 @@ laptop until the heap is larger. With the default heap none does. Not measured.
 and is expected to fail.
 
 **What it relies on.** Homes must have the same heap, and it must not be made smaller. A home never
-refuses another home, so three that each took the largest edit at once could still pass 3/4.
+refuses another home, so three that each took the largest edit at once can still pass 3/4, if the heap is small.
+`BigStoriesTest.aStoryLoadsThoughThreeHomesEachTookAHugeEditAtOnce` is expected to fail.

@@ -15,5 +15,8 @@ Without room for that, the read gets 503. A story that has the thread to itself 
 
 **Cost.** More 503s while several such stories are read on one node at once. In those runs nearly all but `?copy=local` got one, as most did before.
 
-**Left.** The story at the head of the line is still read uncounted if there is no room to count it, and so are waiting stories
-of under 1/16 of the heap. Neither has been seen to end a node.
+**Later.** Any number of stories of under 1/16 of the heap could still wait uncounted, and 32 of them are twice the heap. That
+was found by reading. Now they share one sixteenth, and the rest are counted (`WaitingReadsTest.soAreManySmallerOnes`).
+
+**Left.** The story at the head of the line is still read uncounted if there is no room to count it, since a full story could
+otherwise not be read. That has not been seen to end a node. `LongReadsTest.aStoryThatLeavesMemory…` is expected to fail.

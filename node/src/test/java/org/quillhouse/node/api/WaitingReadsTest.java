@@ -33,6 +33,15 @@ class WaitingReadsTest {
   }
 
   @Test
+  void soAreManySmallerOnes() {
+    for (int story = 0; story < 14; story++) {
+      reads.join(story, 32 * MB);
+    }
+
+    assertThatThrownBy(() -> reads.join("more", 32 * MB)).hasMessageContaining("short of memory");
+  }
+
+  @Test
   void aStoryThatHasTheThreadToItselfNeedsNoRoom() {
     assertThat(heap.tryBorrow(384 * MB)).isTrue();
 

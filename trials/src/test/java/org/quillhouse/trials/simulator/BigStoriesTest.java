@@ -231,6 +231,29 @@ class BigStoriesTest {
     assertThat(readAfterCrashing(cluster, story)).isInstanceOf(ReadResult.Found.class);
   }
 
+  /// Each edit is one that a story loads with, as above. A home never refuses another home.
+  @Test
+  @KnownBug("a read after three huge edits")
+  void aStoryLoadsThoughThreeHomesEachTookAHugeEditAtOnce() {
+    int ranges = 12_000;
+    var cluster = new UncheckedCluster(3, 8 << 20);
+    var stories = new ArrayList<OpenStory>();
+    for (Server home : cluster.servers) {
+      stories.add(cluster.laptop("at-" + home.member.name(), home, true).open("verdict"));
+    }
+    scatter(cluster, stories.getFirst(), ranges);
+    cluster.delayBetweenServers(200);
+
+    stories.forEach(story -> story.delete(0, ranges));
+    cluster.millisUntil(() -> stories.stream().allMatch(story -> story.unsaved() == 0));
+    stories.subList(1, 3).forEach(OpenStory::close);
+    cluster.delayBetweenServers(0);
+
+    assertThat(readAfterCrashing(cluster, stories.getFirst()))
+        .as("a read after three huge edits")
+        .isInstanceOf(ReadResult.Found.class);
+  }
+
   private static ReadResult<List<byte[]>> readAfterCrashingWithADeleteOf(int ranges) {
     var cluster = new UncheckedCluster(3, 8 << 20);
     Laptop ana = cluster.laptop("ana", cluster.servers.getFirst(), true);
@@ -242,6 +265,13 @@ class BigStoriesTest {
   /// A log is read as unsaved edits, and each range of an unsaved delete counts as 400 bytes.
   private static OpenStory deleteRanges(UncheckedCluster cluster, Laptop laptop, int ranges) {
     OpenStory story = laptop.open("verdict");
+    scatter(cluster, story, ranges);
+    story.delete(0, ranges);
+    return story;
+  }
+
+  /// Leaves a text of `ranges` letters, of which no two have neighbouring ids.
+  private static void scatter(UncheckedCluster cluster, OpenStory story, int ranges) {
     story.insert(0, "ab".repeat(ranges));
     for (int i = 0; i < ranges; i++) {
       story.delete(i, i + 1);
@@ -250,8 +280,6 @@ class BigStoriesTest {
       }
     }
     cluster.pass(30_000);
-    story.delete(0, ranges);
-    return story;
   }
 
   private static ReadResult<List<byte[]>> readAfterCrashing(

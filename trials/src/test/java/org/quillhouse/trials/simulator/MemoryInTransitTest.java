@@ -8,6 +8,8 @@ import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
+import org.quillhouse.trials.KnownBug;
+import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 
 /// A node must not lend, for building a text, the memory that a paste takes between two nodes.
 class MemoryInTransitTest {
@@ -18,7 +20,8 @@ class MemoryInTransitTest {
   private final UncheckedCluster cluster = new UncheckedCluster(3, HEAP_BYTES);
   private final Server sender = cluster.servers.get(0);
   private final Server receiver = cluster.servers.get(1);
-  private final OpenStory story = cluster.laptop("ana", sender, true).open("verdict");
+  private final Laptop ana = cluster.laptop("ana", sender, true);
+  private final OpenStory story = ana.open("verdict");
 
   @Test
   void whatIsQueuedForAPeerIsNotLent() {
@@ -38,6 +41,34 @@ class MemoryInTransitTest {
     cluster.pass(500);
 
     assertThatAMegabyteIsKeptBackUntil(receiver, mend);
+  }
+
+  @Test
+  @KnownBug("a laptop's unfinished paste")
+  void norIsWhatALaptopHasOfferedInPart() {
+    story.insert(0, PASTE);
+    cluster.millisUntil(() -> sender.node.meter(Meter.UPLOADS_BYTES) > 2 * MEGABYTE);
+    ana.machine.offline();
+    cluster.pass(500);
+
+    assertThat(lendsAllButAMegabyte(sender))
+        .as("whether the memory of a laptop's unfinished paste is lent")
+        .isFalse();
+  }
+
+  @Test
+  @KnownBug("a peer's offers beside a loan")
+  void aPeersOffersTakeNoMemoryThatIsLent() {
+    assertThat(lendsAllButAMegabyte(receiver)).isTrue();
+
+    story.insert(0, PASTE);
+
+    cluster.millisUntil(() -> {
+      assertThat(receiver.node.meter(Meter.UPLOADS_BYTES))
+          .as("a peer's offers beside a loan")
+          .isLessThan(2L * MEGABYTE);
+      return story.unsaved() == 0;
+    });
   }
 
   private void assertThatAMegabyteIsKeptBackUntil(Server server, Runnable mend) {
