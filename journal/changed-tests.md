@@ -393,3 +393,4 @@ The reader wrote none of these, and went through each file of the simulator, the
 | `ListOrderTest` and one test of `StalledIndexerTest` take both ends of a change's span from the node, which [now stores them](bug-a-slow-clock-hid-the-newest-story.md). They used to read the clock for the later end. Their assertions are unchanged. | Not yet read by a second reader. |
 | `UpgradeTest`, its two patches and two tests of `RocksDiskTest` name data folder formats that are one higher, for the same fix. | Not yet read by a second reader. |
 | `GossipTest.anOrderThatHasChangedOnDisk…` damages both files, since there are [now two](bug-damaged-orders-were-forgotten.md). A new test damages one. | Not yet read by a second reader. |
+| `HeavyStoryPutTest` was expected to fail on the estimate for a laptop's copy, which such a PUT [no longer makes](bug-junk-stopped-every-put.md). It now takes every step of a PUT, with the same story and heap, and demands the text. | Not yet read by a second reader. |

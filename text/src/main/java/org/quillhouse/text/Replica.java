@@ -39,7 +39,7 @@ import org.quillhouse.text.order.TextOrder;
 ///
 /// An edit or a look-up costs O(log n) and its own length. Edits applied with no listener are put
 /// in order by the next call that reads the text, so even reading is for one thread.
-public final class Replica {
+public final class Replica implements StoryView {
   /// How far a typist's stamp looks each way, in characters and in pieces. A browser's does the
   /// same.
   private static final int REVIEW_REACH = 400;
@@ -80,6 +80,7 @@ public final class Replica {
     return Batch.pack(history.lacking(Version.EMPTY, Integer.MAX_VALUE));
   }
 
+  @Override
   public History history() {
     return history;
   }
@@ -231,6 +232,7 @@ public final class Replica {
     return length(Section.BODY);
   }
 
+  @Override
   public int length(Section section) {
     return order.pieces().length(section);
   }
@@ -243,6 +245,7 @@ public final class Replica {
     return text(Section.BODY, from, to);
   }
 
+  @Override
   public String text(Section section) {
     return text(section, 0, length(section));
   }
@@ -265,6 +268,7 @@ public final class Replica {
     return idsBetween(Section.BODY, from, to);
   }
 
+  @Override
   public List<IdRange> idsBetween(Section section, int from, int to) {
     checkRange(section, from, to);
     var ranges = new ArrayList<IdRange>(1);
@@ -298,7 +302,7 @@ public final class Replica {
     return typists;
   }
 
-  /// The edit that would type `text` at `at`, as `first`'s author. It is not applied.
+  @Override
   public Edit.Insert draftInsert(
       Id first, @Nullable CausalStamp stamp, Section section, int at, String text) {
     checkRange(section, at, at);

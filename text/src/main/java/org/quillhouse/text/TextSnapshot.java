@@ -225,7 +225,7 @@ public final class TextSnapshot {
     return new Tombstones(logs, keptSteps);
   }
 
-  private long bytesToWalk() {
+  long bytesToWalk() {
     return logs.stream()
         .mapToLong(log ->
             WALK_BYTES_AN_AUTHOR

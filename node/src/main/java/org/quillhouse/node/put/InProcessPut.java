@@ -105,7 +105,7 @@ final class InProcessPut {
     outcome.completeExceptionally(new HttpProblem(403, "Refused: " + reason + "."));
   }
 
-  private static HttpProblem notSaved(String reason) {
+  static HttpProblem notSaved(String reason) {
     return HttpProblem.notNow("Not known to be saved: " + reason + ". Send it again.");
   }
 

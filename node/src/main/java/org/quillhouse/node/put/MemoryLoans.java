@@ -5,6 +5,7 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.sync.node.pacing.UserRateLimiter;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.quota.Quota;
+import org.quillhouse.sync.node.replica.HeapLoan;
 
 /// Lends a node's heap to PUTs. A user may hold three eighths of it, and borrow a thirty-second of
 /// it each second: all that is lent becomes garbage, and collecting that pauses everybody's keys.
@@ -36,6 +37,11 @@ final class MemoryLoans {
     return new Loan(user);
   }
 
+  /// Whether a replica of this size would leave a PUT less than a quarter of what it may borrow.
+  boolean isTooHeavyToCopy(long replicaBytes) {
+    return replicaBytes > held.capacity() / 8 * 3;
+  }
+
   private synchronized void charge(String user, long bytes) {
     tick();
     borrowed.charge(user, bytes);
@@ -51,7 +57,9 @@ final class MemoryLoans {
   /// what the story holds, and may add to that meanwhile. One thread at a time calls it.
   final class Loan implements AutoCloseable {
     private final String user;
+    private final HeapLoan kept = new HeapLoan(heap);
     private long borrowedBytes;
+    private long keptBytes;
 
     private Loan(String user) {
       this.user = user;
@@ -63,7 +71,7 @@ final class MemoryLoans {
       if (more <= 0) {
         return;
       }
-      if (bytes > held.capacity() / 2) {
+      if (bytes > held.capacity() / 2 || bytes + 2 * keptBytes > held.capacity()) {
         throw new HttpProblem(
             413,
             "Too large: this change to this story needs more memory than this node gives one user."
@@ -80,8 +88,18 @@ final class MemoryLoans {
       charge(user, more);
     }
 
+    /// Counts the node's own history a second time, since the PUT keeps that alive if it is evicted.
+    /// That makes no garbage, and is no part of the user's share.
+    void keep(long historyBytes) {
+      keptBytes = historyBytes;
+      if (!kept.tryGrowTo(historyBytes)) {
+        throw HttpProblem.notNow("This node is short of memory.");
+      }
+    }
+
     @Override
     public void close() {
+      kept.close();
       heap.giveBack(borrowedBytes);
       held.giveBack(user, borrowedBytes);
       borrowedBytes = 0;

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.StoryView;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
@@ -21,14 +22,14 @@ final class PlanBuilder {
   /// The ids of so many characters are looked up at a time, and then memory is asked for.
   private static final int CHARACTERS_A_LOOK = 4096;
 
-  private final Replica story;
+  private final StoryView story;
   private final Section section;
   private final Author author;
   private final PutMemory memory;
   private final List<Edit> edits = new ArrayList<>();
   private final UnnamedForms forms;
 
-  /// Null if one stamp can build on the whole story.
+  /// Null if one stamp can build on the whole story, or the order of what is deleted is not at hand.
   private final @Nullable NearbyAuthors nearby;
 
   /// Those whom the next stamp should name for the present splice.
@@ -37,14 +38,17 @@ final class PlanBuilder {
   private int steps;
   private long epochSeconds;
 
-  PlanBuilder(Replica story, Section section, Author author, PutMemory memory) {
+  PlanBuilder(StoryView story, Section section, Author author, PutMemory memory) {
     this.story = story;
     this.section = section;
     this.author = author;
     this.memory = memory;
     forms = new UnnamedForms(story.history(), author);
     int needed = story.history().causalIndex.newWholeStamp(author, 0, List.of()).saw().size();
-    nearby = needed < CausalStamp.MAX_SAW ? null : new NearbyAuthors(story, section);
+    nearby =
+        needed >= CausalStamp.MAX_SAW && story instanceof Replica replica
+            ? new NearbyAuthors(replica, section)
+            : null;
   }
 
   /// @param splices from the end backwards, as [TextDiff] gives them

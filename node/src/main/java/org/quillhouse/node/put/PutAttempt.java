@@ -19,6 +19,8 @@ import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
+import org.quillhouse.text.StoryView;
+import org.quillhouse.text.FrozenStory;
 
 /// The state machine of one put. It first completes the latest plan in its user's [PutLog], whoever
 /// proposed it, and only then compares the texts. A retry needs nothing that this object holds.
@@ -138,13 +140,22 @@ public final class PutAttempt {
 
   /// Each call needs a read (R10) that began after the last returned, and its step saved.
   public Step next(Replica story) {
+    onGrowth(story.history());
+    return stepIn(story);
+  }
+
+  /// The same for a history that somebody else keeps in memory, and that does not change.
+  Step nextIn(History frozen) {
+    return stepIn(new FrozenStory(frozen, memory::reserveForOrder));
+  }
+
+  private Step stepIn(StoryView story) {
     History history = story.history();
     if (proposal != null
         && proposal.hasEdits()
         && history.count(proposal.author()) >= proposal.steps()) {
       return new Done(true);
     }
-    onGrowth(history);
     var putLog = new PutLog(history, user, section);
     // A read is not atomic. Two reads that agree show the votes as they were at a moment between
     // them.
@@ -193,7 +204,7 @@ public final class PutAttempt {
   }
 
   /// A plan that is in the way is left to its own put, and cancelled once that cannot be running.
-  private Step vote(PutLog putLog, Replica story) {
+  private Step vote(PutLog putLog, StoryView story) {
     String favourite = putLog.favourite();
     if (putLog.isInFirstRound() && !isOwn(favourite)) {
       String text = textOf(story);
@@ -249,7 +260,7 @@ public final class PutAttempt {
             putLog.isWoken() ? putLog.endOfQuiet(clock.millis() - QUIET_MILLIS) : putLog.waking()));
   }
 
-  private Step propose(PutLog putLog, Replica story, String text) {
+  private Step propose(PutLog putLog, StoryView story, String text) {
     if (arrival != null && arrival.isOvertakenIn(putLog, clock.millis())) {
       return new Overtaken();
     }
@@ -276,7 +287,7 @@ public final class PutAttempt {
     return new Send(edits);
   }
 
-  private String textOf(Replica story) {
+  private String textOf(StoryView story) {
     memory.reserveForComparing(story.length(section), 0);
     return story.text(section);
   }

@@ -46,6 +46,12 @@ final class PutMemory {
     }
   }
 
+  /// The same for a put that has no replica, but only the order of the visible text.
+  void reserveForOrder(long bytes) {
+    heldBytes = inputBytes + bytes;
+    loan.accept(heldBytes);
+  }
+
   void reserveForComparing(int characters, int splices) {
     comparingBytes = (long) BYTES_PER_CHARACTER * characters + (long) BYTES_PER_SPLICE * splices;
     loan.accept(heldBytes + comparingBytes);
@@ -67,7 +73,8 @@ final class PutMemory {
     loan.accept(heldBytes + proposalBytes + PLAN_COPIES * Batch.bytesToBuild(packed));
   }
 
-  private static long bytesFor(History history) {
+  /// What a replica of its own would take.
+  static long bytesFor(History history) {
     // A piece of the order has at least one character, however often that has been deleted.
     long pieces = Math.min(history.spanCount(), history.slotCount());
     return 2 * history.sizeBytes() + BYTES_PER_PIECE * pieces;

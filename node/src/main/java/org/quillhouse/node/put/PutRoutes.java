@@ -29,6 +29,7 @@ import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.history.History;
 
 /// The HTTP routes with which a script writes a story's text or its headline.
 public final class PutRoutes {
@@ -41,6 +42,15 @@ public final class PutRoutes {
   private static final Pattern START = Pattern.compile("(?:t=)?(\\d{10})\\.?(\\d{3})\\d{0,3}");
 
   private record Saved(boolean changed) {}
+
+  /// What a story's text takes to read, and what a replica of it takes. One that does not exist may
+  /// still have plans and votes.
+  private record Size(boolean exists, long readBytes, long replicaBytes) {
+    static Size of(History history) {
+      var story = TextSnapshot.of(history);
+      return new Size(StoryExistence.exists(story), story.bytesToRead(), PutMemory.bytesFor(history));
+    }
+  }
 
   private final CoreLoop core;
   private final Node node;
@@ -109,21 +119,24 @@ public final class PutRoutes {
     String wanted = inputOf(request, section);
     EntityTags expected = EntityTags.in(request, "If-Match");
     EntityTags unwanted = EntityTags.in(request, "If-None-Match");
-    Optional<Long> bytesToRead = bytesToRead(request.user(), story);
-    if (expected.isWildcard() && bytesToRead.isEmpty()) {
+    Size size = sizeOf(request.user(), story);
+    if (expected.isWildcard() && !size.exists()) {
       throw new HttpProblem(412, "There is no such story.");
     }
     Predicate<String> mayReplace =
         text ->
             (expected.isAbsent() || expected.isWildcard() || expected.lists(text))
                 && (unwanted.isWildcard() ? text.isEmpty() : !unwanted.lists(text));
-    // A download makes room for all of a long story at once.
-    loan.growTo(bytesToRead.orElse(0L));
+    boolean isHeavy = loans.isTooHeavyToCopy(Math.max(size.readBytes(), size.replicaBytes()));
+    if (!isHeavy) {
+      // A download makes room for all of a long story at once.
+      loan.growTo(size.readBytes());
+    }
     var clock = InstantSource.system();
     var attempt =
         new PutAttempt(request.user(), section, wanted, mayReplace, loan::growTo, random, clock);
     attempt.setArrival(arrival);
-    return switch (run(request, attempt)) {
+    return switch (run(request, attempt, isHeavy, loan)) {
       // The tag is of what was sent, so it never vouches for words that the caller has not seen.
       case PutAttempt.Done done ->
           ApiResponse.json(new Saved(done.changed())).with("ETag", EntityTags.of(request.body()));
@@ -136,18 +149,21 @@ public final class PutRoutes {
     };
   }
 
-  private Optional<Long> bytesToRead(String user, String story)
+  private Size sizeOf(String user, String story)
       throws InterruptedException, CoreBusyException {
-    Optional<TextSnapshot> saved =
-        TextRenderer.contentOf(core.await(answer -> node.readTextFor(user, story, answer)));
-    return saved.filter(StoryExistence::exists).map(TextSnapshot::bytesToRead);
+    Optional<History> saved =
+        TextRenderer.contentOf(core.await(answer -> node.readHistoryFor(user, story, answer)));
+    return Size.of(saved.orElseGet(History::new));
   }
 
-  private PutAttempt.Outcome run(ApiRequest request, PutAttempt attempt)
+  private PutAttempt.Outcome run(
+      ApiRequest request, PutAttempt attempt, boolean isHeavy, MemoryLoans.Loan loan)
       throws InterruptedException {
     try {
-      return new InProcessPut(core, node::acceptLaptop, nodeUrl, request, attempt)
-          .run(PutAttempt.TIMEOUT);
+      return isHeavy
+          ? new SharedHistoryPut(core, node, archived, request, attempt, loan).run()
+          : new InProcessPut(core, node::acceptLaptop, nodeUrl, request, attempt)
+              .run(PutAttempt.TIMEOUT);
     } catch (SetupException tooLarge) {
       throw new HttpProblem(413, "Too large: " + tooLarge.getMessage() + ".");
     } catch (HttpProblem refusal) {

@@ -13,6 +13,7 @@ import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.FrozenStory;
 
 /// Compares a plan with the same changes typed on a copy of the story.
 class PlanBuilderTest {
@@ -35,6 +36,8 @@ class PlanBuilderTest {
 
       List<Edit> plan =
           new PlanBuilder(story, section, ROBOT, new PutMemory("", _ -> {})).build(splices, 0);
+      var frozen = new FrozenStory(story.history().frozen(), _ -> {});
+      String before = story.text(section);
 
       for (Splice it : splices) {
         if (it.deleted() > 0) {
@@ -48,6 +51,11 @@ class PlanBuilderTest {
       story.checkInvariants();
       assertThat(story.text(section)).as("seed %d", seed).isEqualTo(copy.text(section));
       assertThat(Math.max(1, plan.getFirst().transactionSteps())).isEqualTo(plan.getLast().end());
+      // The story has grown since it was frozen.
+      assertThat(frozen.text(section)).as("seed %d", seed).isEqualTo(before);
+      assertThat(new PlanBuilder(frozen, section, ROBOT, new PutMemory("", _ -> {})).build(splices, 0))
+          .as("seed %d", seed)
+          .isEqualTo(plan);
     }
   }
 

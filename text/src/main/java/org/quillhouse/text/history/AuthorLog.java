@@ -82,7 +82,11 @@ public final class AuthorLog {
         + bytesElsewhere;
   }
 
-  void countBytesElsewhere(int bytes) {
+  long bytesElsewhere() {
+    return bytesElsewhere;
+  }
+
+  void countBytesElsewhere(long bytes) {
     bytesElsewhere += bytes;
   }
 

@@ -59,6 +59,15 @@ public final class AuthorLogs {
     return frozen;
   }
 
+  /// The same for all of each log, and also for looking up an author.
+  AuthorLogs frozen() {
+    AuthorLogs frozen = frozenAt(AuthorLog::count);
+    frozen.byNonce = byNonce.clone();
+    overflow.forEach((author, log) -> frozen.overflow.put(author, frozen.get(log.index)));
+    stream().forEach(log -> frozen.get(log.index).countBytesElsewhere(log.bytesElsewhere()));
+    return frozen;
+  }
+
   public @Nullable AuthorLog find(Author author) {
     int hash = hash(author);
     for (int probe = 0; probe < PROBES; probe++) {

@@ -53,7 +53,7 @@ public final class CausalIndex {
   private static final int OUTSIDE = -2;
 
   private final AuthorLogs logs;
-  private final ByteWriter stamps = new ByteWriter();
+  private final ByteWriter stamps;
   private long firstSeconds;
   private int[] latest = {};
   private long[] latestSeconds = {};
@@ -61,6 +61,17 @@ public final class CausalIndex {
 
   CausalIndex(AuthorLogs logs) {
     this.logs = logs;
+    stamps = new ByteWriter();
+  }
+
+  /// For reading what `other` has now. Nothing may be added to this one.
+  CausalIndex(CausalIndex other, AuthorLogs frozenLogs) {
+    logs = frozenLogs;
+    stamps = other.stamps.frozen();
+    firstSeconds = other.firstSeconds;
+    latest = other.latest.clone();
+    latestSeconds = other.latestSeconds.clone();
+    newest = other.newest;
   }
 
   /// Opens a burst at `log`'s next step, and returns its name.

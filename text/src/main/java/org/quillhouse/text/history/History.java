@@ -35,16 +35,35 @@ public final class History implements KnownSteps {
   private static final int MOST_SPAN_BYTES = 40;
   private static final int MOST_CHARACTER_BYTES = 6;
 
-  public final AuthorLogs logs = new AuthorLogs();
-  public final CausalIndex causalIndex = new CausalIndex(logs);
-  public final NonTextEdits nonTextEdits = new NonTextEdits();
+  public final AuthorLogs logs;
+  public final CausalIndex causalIndex;
+  public final NonTextEdits nonTextEdits;
   private ObjIntConsumer<AuthorLog> onGrowth = (_, _) -> {};
   private int arrivals;
   private long steps;
   private long weight;
   private long reservedWeight;
 
-  public History() {}
+  public History() {
+    logs = new AuthorLogs();
+    causalIndex = new CausalIndex(logs);
+    nonTextEdits = new NonTextEdits();
+  }
+
+  private History(History other) {
+    logs = other.logs.frozen();
+    causalIndex = new CausalIndex(other.causalIndex, logs);
+    nonTextEdits = other.nonTextEdits.copy();
+    arrivals = other.arrivals;
+    steps = other.steps;
+    weight = other.weight;
+  }
+
+  /// This history as it stands, for one other thread to read while this one grows. It shares the
+  /// arrays, so nothing may be added to it. O(authors and non-text edits).
+  public History frozen() {
+    return new History(this);
+  }
 
   /// The history of standalone `batches`, which must apply in the order given.
   ///

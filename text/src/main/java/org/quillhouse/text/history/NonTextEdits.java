@@ -46,6 +46,14 @@ public final class NonTextEdits {
     return bytes;
   }
 
+  NonTextEdits copy() {
+    var copy = new NonTextEdits();
+    copy.all.addAll(all);
+    copy.winners.putAll(winners);
+    writersOfNotes.forEach((user, writers) -> copy.writersOfNotes.put(user, new TreeSet<>(writers)));
+    return copy;
+  }
+
   int size() {
     return all.size();
   }

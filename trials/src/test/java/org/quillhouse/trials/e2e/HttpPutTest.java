@@ -430,6 +430,37 @@ class HttpPutTest {
     }
   }
 
+  /// A laptop's copy of this history would take more than the node lends to one user.
+  @Test
+  void norDoesALongPast() {
+    try (var small = LocalCluster.brief(3).start();
+        var desk = new SignOffFixture(small, scratch)) {
+      Story story = desk.laptop.open("results").join();
+      var replica = new Replica();
+      var eve = new Author("eve", 1);
+      for (int paste = 0; paste < 3; paste++) {
+        story.take(List.of(replica.insert(eve, 0, "x".repeat(3_500_000), 0)));
+        story.take(replica.delete(eve, 1, replica.length(), 0));
+        SignOffFixture.awaitSaved(story);
+      }
+      Node node = small.node("n1");
+      small.kill(node);
+      small.start(node, List.of("-Xmx96m"));
+      var longText = new StringBuilder();
+      new Random(1).ints(60_000, 0x1F600, 0x1F640).forEach(longText::appendCodePoint);
+
+      for (String text : List.of("Two dead.", "Three dead.", "Three dead.", longText.toString())) {
+        var request =
+            small.request(node, "/api/stories/results/text").PUT(BodyPublishers.ofString(text));
+        Answer answer =
+            SignOffFixture.firstAnswer(() -> small.send(request.copy(), desk.editorToken).join());
+
+        assertThat(answer.status()).as(answer.body()).isEqualTo(200);
+        assertThat(LaptopUsers.savedText(small, small.node("n2"), "results")).isEqualTo(text);
+      }
+    }
+  }
+
   @Test
   void notEvenAnAdminWritesInAnArchivedStory() {
     put(n1, "old/text", "Guilty.");

@@ -1,0 +1,184 @@
+package org.quillhouse.text;
+
+import static org.quillhouse.text.edit.Preconditions.checkArgument;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.edit.CausalStamp;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.IdRange;
+import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.edit.Side;
+import org.quillhouse.text.history.AuthorLog;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Piece;
+import org.quillhouse.text.history.TextBuilder;
+import org.quillhouse.text.order.Tombstones;
+import org.quillhouse.text.order.TreeWalk;
+
+/// A view of a history that no longer changes, such as a [History#frozen] one. Unlike a [Replica],
+/// it keeps the order of only the visible text, so what has been deleted costs it one [TreeWalk]
+/// and nothing afterwards. It walks when it is first asked about a section. For one thread.
+public final class FrozenStory implements StoryView {
+  private static final int BYTES_PER_PIECE = 2 * Long.BYTES + Integer.BYTES;
+  private static final long NO_KEY = -1;
+
+  private final History history;
+  private final LongConsumer loan;
+  private @Nullable VisiblePieces walked;
+
+  /// @param loan is told how many bytes are needed in all, and throws if there is no such room
+  public FrozenStory(History history, LongConsumer loan) {
+    this.history = history;
+    this.loan = loan;
+  }
+
+  @Override
+  public History history() {
+    return history;
+  }
+
+  @Override
+  public int length(Section section) {
+    VisiblePieces visible = piecesOf(section);
+    return visible.ends[visible.last];
+  }
+
+  @Override
+  public String text(Section section) {
+    var text = new TextBuilder(length(section));
+    VisiblePieces visible = piecesOf(section);
+    for (int index = 1; index <= visible.last; index++) {
+      long piece = visible.pieces[index];
+      int slot = Piece.slot(Piece.first(piece));
+      text.append(logOf(Piece.first(piece)).characters, slot, slot + Piece.length(piece));
+    }
+    return text.toString();
+  }
+
+  @Override
+  public List<IdRange> idsBetween(Section section, int from, int to) {
+    checkArgument(0 <= from && from <= to && to <= length(section), "outside the text");
+    VisiblePieces visible = piecesOf(section);
+    var ranges = new ArrayList<IdRange>();
+    for (int at = from, index = visible.indexEndingAt(from + 1); at < to; index++) {
+      Id first = idOf(visible.keyAt(index, at));
+      int count = Math.min(to, visible.ends[index]) - at;
+      boolean adjoins =
+          !ranges.isEmpty()
+              && ranges.getLast().to() == first.number()
+              && ranges.getLast().author().equals(first.author());
+      int start = adjoins ? ranges.removeLast().from() : first.number();
+      ranges.add(new IdRange(first.author(), start, first.number() + count));
+      at += count;
+    }
+    return ranges;
+  }
+
+  /// Rule R1, for an author who has no characters here.
+  @Override
+  public Edit.Insert draftInsert(
+      Id first, @Nullable CausalStamp stamp, Section section, int at, String text) {
+    checkArgument(0 <= at && at <= length(section), "outside the text");
+    checkArgument(history.count(first.author()) == 0, "the author is not new");
+    VisiblePieces visible = piecesOf(section);
+    int index = visible.indexEndingAt(at);
+    long below = at < visible.ends[index] ? visible.keyAt(index, at) : visible.firstBelow[index];
+    Side side = below == NO_KEY ? Side.RIGHT : Side.LEFT;
+    Id parent =
+        below != NO_KEY ? idOf(below) : at == 0 ? null : idOf(Piece.last(visible.pieces[index]));
+    Section root = parent == null ? section : null;
+    return new Edit.Insert(first.author(), first.number(), stamp, parent, root, side, text);
+  }
+
+  private VisiblePieces piecesOf(Section section) {
+    if (walked == null || walked.section != section) {
+      walked = null;
+      long walkBytes = TextSnapshot.of(history).bytesToWalk();
+      loan.accept(walkBytes);
+      var tombstones = new Tombstones(history.logs);
+      // A span makes a piece and cuts another, or cuts two. So does the end of each block of slots.
+      long mostPieces = 2L * history.spanCount() + (history.slotCount() >> Piece.BLOCK_BITS);
+      int capacity = 1 + (int) Math.min(tombstones.visibleCount(), mostPieces);
+      loan.accept(walkBytes + (long) BYTES_PER_PIECE * capacity);
+      var visible = new VisiblePieces(section, capacity);
+      TreeWalk.visit(history.logs, tombstones, visible);
+      walked = visible;
+    }
+    return walked;
+  }
+
+  private AuthorLog logOf(long key) {
+    return history.logs.get(Piece.author(key));
+  }
+
+  private Id idOf(long key) {
+    AuthorLog log = logOf(key);
+    return new Id(log.author, log.step(key));
+  }
+
+  /// One section's visible pieces, from index 1. Index 0 stands for its root.
+  private static final class VisiblePieces implements TreeWalk.Visitor {
+    final Section section;
+    final long[] pieces;
+
+    /// The position after each.
+    final int[] ends;
+
+    /// For each, the next character if that descends from its last one. It may be deleted.
+    final long[] firstBelow;
+
+    int last;
+    private boolean inSection;
+
+    /// Whether the piece that was visited before is the one at `last`, and how deep it ends.
+    private boolean followsLast = true;
+
+    private int lastRightDepth;
+
+    VisiblePieces(Section section, int capacity) {
+      this.section = section;
+      pieces = new long[capacity];
+      ends = new int[capacity];
+      firstBelow = new long[capacity];
+      firstBelow[0] = NO_KEY;
+    }
+
+    @Override
+    public void begin(Section next) {
+      inSection = next == section;
+    }
+
+    @Override
+    public void visit(long piece, int rightDepth, int leftDepth) {
+      if (!inSection) {
+        return;
+      }
+      if (followsLast && rightDepth > lastRightDepth) {
+        firstBelow[last] = Piece.first(piece);
+      }
+      followsLast = !Piece.isDeleted(piece);
+      if (followsLast) {
+        last++;
+        pieces[last] = piece;
+        ends[last] = ends[last - 1] + Piece.length(piece);
+        firstBelow[last] = NO_KEY;
+        lastRightDepth = rightDepth + Piece.length(piece) - 1;
+      }
+    }
+
+    /// The first piece that ends at `position` or later.
+    int indexEndingAt(int position) {
+      int found = Arrays.binarySearch(ends, 0, last + 1, position);
+      return found < 0 ? -found - 1 : found;
+    }
+
+    long keyAt(int index, int position) {
+      return Piece.first(pieces[index]) + position - ends[index - 1];
+    }
+  }
+}
