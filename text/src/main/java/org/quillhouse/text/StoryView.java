@@ -21,5 +21,6 @@ public interface StoryView {
   List<IdRange> idsBetween(Section section, int from, int to);
 
   /// The edit that would type `text` at `at`, as `first`'s author. It is not applied.
-  Edit.Insert draftInsert(Id first, @Nullable CausalStamp stamp, Section section, int at, String text);
+  Edit.Insert draftInsert(
+      Id first, @Nullable CausalStamp stamp, Section section, int at, String text);
 }

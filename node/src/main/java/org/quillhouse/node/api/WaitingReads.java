@@ -45,7 +45,8 @@ final class WaitingReads {
 
   private boolean tryKeep(Readers readers, long bytes) {
     long othersBytes =
-        bySource.values().stream().mapToLong(it -> it.uncountedBytes).sum() - readers.uncountedBytes;
+        bySource.values().stream().mapToLong(it -> it.uncountedBytes).sum()
+            - readers.uncountedBytes;
     if (othersBytes + bytes > heapBudget.mostTextBytes()) {
       return readers.loan.tryGrowTo(bytes);
     }

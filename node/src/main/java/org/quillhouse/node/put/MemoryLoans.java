@@ -4,8 +4,8 @@ import java.util.function.LongSupplier;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.sync.node.pacing.UserRateLimiter;
 import org.quillhouse.sync.node.replica.HeapBudget;
-import org.quillhouse.sync.quota.Quota;
 import org.quillhouse.sync.node.replica.HeapLoan;
+import org.quillhouse.sync.quota.Quota;
 
 /// Lends a node's heap to PUTs. A user may hold three eighths of it, and borrow a thirty-second of
 /// it each second: all that is lent becomes garbage, and collecting that pauses everybody's keys.
@@ -88,8 +88,8 @@ final class MemoryLoans {
       charge(user, more);
     }
 
-    /// Counts the node's own history a second time, since the PUT keeps that alive if it is evicted.
-    /// That makes no garbage, and is no part of the user's share.
+    /// Counts the node's own history a second time, since the PUT keeps that alive if it is
+    /// evicted. That makes no garbage, and is no part of the user's share.
     void keep(long historyBytes) {
       keptBytes = historyBytes;
       if (!kept.tryGrowTo(historyBytes)) {

@@ -24,8 +24,8 @@ import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Edit;
 
 /// Offers edits to this node as a laptop would, with the caller's token, so that roles, quotas and
-/// archiving apply. It is sent nothing of the story, and no acknowledgements: only a read shows what
-/// is saved. It is of no more use after its first refusal. For one thread, which it blocks.
+/// archiving apply. It is sent nothing of the story, and no acknowledgements: only a read shows
+/// what is saved. It is of no more use after its first refusal. For one thread, which it blocks.
 final class OfferSession implements Receiver, AutoCloseable {
   private static final int SUBSCRIPTION = 1;
 

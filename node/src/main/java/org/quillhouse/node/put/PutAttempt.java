@@ -12,15 +12,15 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.TextHash;
 import org.quillhouse.sync.StoryExistence;
+import org.quillhouse.text.FrozenStory;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.StoryView;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
-import org.quillhouse.text.StoryView;
-import org.quillhouse.text.FrozenStory;
 
 /// The state machine of one put. It first completes the latest plan in its user's [PutLog], whoever
 /// proposed it, and only then compares the texts. A retry needs nothing that this object holds.

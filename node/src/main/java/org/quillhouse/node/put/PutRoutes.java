@@ -48,7 +48,8 @@ public final class PutRoutes {
   private record Size(boolean exists, long readBytes, long replicaBytes) {
     static Size of(History history) {
       var story = TextSnapshot.of(history);
-      return new Size(StoryExistence.exists(story), story.bytesToRead(), PutMemory.bytesFor(history));
+      return new Size(
+          StoryExistence.exists(story), story.bytesToRead(), PutMemory.bytesFor(history));
     }
   }
 
@@ -149,8 +150,7 @@ public final class PutRoutes {
     };
   }
 
-  private Size sizeOf(String user, String story)
-      throws InterruptedException, CoreBusyException {
+  private Size sizeOf(String user, String story) throws InterruptedException, CoreBusyException {
     Optional<History> saved =
         TextRenderer.contentOf(core.await(answer -> node.readHistoryFor(user, story, answer)));
     return Size.of(saved.orElseGet(History::new));

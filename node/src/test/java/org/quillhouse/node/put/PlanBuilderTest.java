@@ -7,13 +7,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.text.FrozenStory;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Section;
-import org.quillhouse.text.FrozenStory;
 
 /// Compares a plan with the same changes typed on a copy of the story.
 class PlanBuilderTest {
@@ -53,7 +53,8 @@ class PlanBuilderTest {
       assertThat(Math.max(1, plan.getFirst().transactionSteps())).isEqualTo(plan.getLast().end());
       // The story has grown since it was frozen.
       assertThat(frozen.text(section)).as("seed %d", seed).isEqualTo(before);
-      assertThat(new PlanBuilder(frozen, section, ROBOT, new PutMemory("", _ -> {})).build(splices, 0))
+      assertThat(
+              new PlanBuilder(frozen, section, ROBOT, new PutMemory("", _ -> {})).build(splices, 0))
           .as("seed %d", seed)
           .isEqualTo(plan);
     }

@@ -50,7 +50,8 @@ public final class NonTextEdits {
     var copy = new NonTextEdits();
     copy.all.addAll(all);
     copy.winners.putAll(winners);
-    writersOfNotes.forEach((user, writers) -> copy.writersOfNotes.put(user, new TreeSet<>(writers)));
+    writersOfNotes.forEach(
+        (user, writers) -> copy.writersOfNotes.put(user, new TreeSet<>(writers)));
     return copy;
   }
 

@@ -8,10 +8,10 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
-import org.quillhouse.text.edit.Section;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.IdRange;
+import org.quillhouse.text.edit.Section;
+import org.quillhouse.trials.KnownBug;
 
 /// A story that is within one reporter's share should still take a PUT.
 class HeavyStoryPutTest {

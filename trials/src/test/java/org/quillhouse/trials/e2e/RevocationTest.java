@@ -3,8 +3,10 @@ package org.quillhouse.trials.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
 
+import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -25,8 +27,6 @@ import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
 import tools.jackson.databind.JsonNode;
-import java.io.IOException;
-import java.nio.file.Files;
 
 @Timeout(300)
 class RevocationTest {

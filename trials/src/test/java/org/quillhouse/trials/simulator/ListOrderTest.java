@@ -3,6 +3,8 @@ package org.quillhouse.trials.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,18 +12,16 @@ import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.laptop.OpenStory;
-import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
-import org.quillhouse.trials.simulator.UncheckedCluster.Server;
-import java.util.ArrayList;
-import java.util.Arrays;
-import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.DiskLayout.Section;
 import org.quillhouse.trials.KnownBug;
+import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
+import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 
 /// The time by which a home puts a story in the desk's list, while clocks are wrong (promise 25).
 class ListOrderTest {

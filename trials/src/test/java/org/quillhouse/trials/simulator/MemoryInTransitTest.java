@@ -7,9 +7,9 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.replica.HeapBudget;
-import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
+import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 
 /// A node must not lend, for building a text, the memory that a paste takes between two nodes.
 class MemoryInTransitTest {

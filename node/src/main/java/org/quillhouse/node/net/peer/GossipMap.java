@@ -5,8 +5,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
@@ -27,17 +30,14 @@ import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import java.util.List;
-import java.util.ArrayList;
-import java.util.Collections;
 
 /// A small last-writer-wins map that every node holds in full. It stores what admins have ordered:
 /// who is revoked, which stories are archived, and when shards were rebuilt.
 ///
 /// Keys are never removed, so replicas merge in any order with no ZooKeeper. A node applies a
-/// change at once, writes `orders.json` and its copy, and then gossips the whole map. So one message both
-/// spreads an entry and acknowledges it. A node that was down gets it before any peer's reply can
-/// complete a read quorum (R10). Any thread may call it; a lookup is O(1).
+/// change at once, writes `orders.json` and its copy, and then gossips the whole map. So one
+/// message both spreads an entry and acknowledges it. A node that was down gets it before any
+/// peer's reply can complete a read quorum (R10). Any thread may call it; a lookup is O(1).
 public final class GossipMap {
   private static final Logger LOG = LoggerFactory.getLogger(GossipMap.class);
 

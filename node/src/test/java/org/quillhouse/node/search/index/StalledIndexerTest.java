@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -32,7 +33,6 @@ import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
-import java.util.ArrayList;
 
 /// Promise 25 on a real disk, while the indexer does nothing. It has read one story, "verdict".
 @Timeout(60)
@@ -123,7 +123,12 @@ final class StalledIndexerTest implements Clock {
     var dates = new ArrayList<Long>();
 
     IndexInput.read(
-        "verdict", disk, heap, HEAP_BYTES, _ -> Optional.empty(), it -> dates.add(it.datedMillis()));
+        "verdict",
+        disk,
+        heap,
+        HEAP_BYTES,
+        _ -> Optional.empty(),
+        it -> dates.add(it.datedMillis()));
 
     assertThat(dates).containsExactly(7_200_000L);
   }

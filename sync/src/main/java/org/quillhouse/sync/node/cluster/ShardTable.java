@@ -87,7 +87,8 @@ public final class ShardTable {
 
   /// Whether this node may have lost its disk, and not yet have copied any shard from the others.
   public boolean mayKnowNothing() {
-    return all().stream().anyMatch(Shard::isHome) && all().stream().noneMatch(Shard::hasKeptItsDisk);
+    return all().stream().anyMatch(Shard::isHome)
+        && all().stream().noneMatch(Shard::hasKeptItsDisk);
   }
 
   /// The shards that this node was a home of at the last tick. Anti-entropy reads this for each
