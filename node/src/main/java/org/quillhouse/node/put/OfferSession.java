@@ -99,8 +99,8 @@ final class OfferSession implements Receiver, AutoCloseable {
     refusal = refusal.or(() -> Optional.of(new Refusal(retryable, reason)));
   }
 
-  private void send(Request request) {
-    connection.send(RequestCodec.encode(request));
+  private void send(Request message) {
+    connection.send(RequestCodec.encode(message));
   }
 
   /// By halves, since finding a code point in a long text costs its length.

@@ -29,7 +29,8 @@ final class PlanBuilder {
   private final List<Edit> edits = new ArrayList<>();
   private final UnnamedForms forms;
 
-  /// Null if one stamp can build on the whole story, or the order of what is deleted is not at hand.
+  /// Null if one stamp can build on the whole story, or the order of what is deleted is not at
+  /// hand.
   private final @Nullable NearbyAuthors nearby;
 
   /// Those whom the next stamp should name for the present splice.

@@ -62,11 +62,18 @@ class RareMovesTest {
   void twoPlacementsWithOneNumberAndALostDiskNeedTheOperator(boolean restored) {
     SimServer wiped = homes.getLast();
     wiped.crash(true);
-    for (SimServer home : homes.subList(0, 2)) {
-      home.node().orElseThrow().learn(first.replace(home.name(), spare(home, 0).name()));
+    List<Placement> rivals =
+        homes.stream().map(home -> first.replace(home.name(), spare(home, 0).name())).toList();
+    // Only one home takes the first rival. If its newcomer did too, that could give way (R13).
+    for (SimServer server : cluster.servers()) {
+      server.node().ifPresent(it -> it.learn(rivals.get(server == homes.getFirst() ? 0 : 1)));
     }
     wiped.replaceDisk(restored ? wiped.durableState().copy().markedAsCopied() : new DurableState());
     wiped.start();
+    while (wiped.node().isEmpty()) {
+      time.runFor(10);
+    }
+    wiped.node().orElseThrow().learn(rivals.get(1));
     time.runFor(10 * EventQueue.SECOND);
     assertThat(read()).isInstanceOf(ReadResult.NotNow.class);
 
