@@ -277,6 +277,8 @@ The README's known issues say which are still open.
 - [A large upload used up its own rate limit, and might never be saved](bug-repeated-offers-used-up-the-rate.md) (open from about 500 refused stories)
 - [A flood of pastes takes over five seconds to save (open)](bug-a-flood-takes-over-five-seconds.md)
 - [Backlogs take over five seconds on busy processors (open)](bug-backlogs-take-over-five-seconds-on-busy-processors.md)
+- [On full processors, catching up takes over five seconds with no lost disk (open)](bug-catching-up-on-full-processors.md)
+- [Hundreds of large pastes, sent at once, upload at a fraction of the user's rate (open)](bug-hundreds-of-large-pastes-crawl.md)
 
 ## Search
 

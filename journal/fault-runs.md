@@ -314,3 +314,48 @@ went on with `--resume`. Every promise held, and copies matched within 0.1 s. NO
 | The same | The same | `flood`, three times | **FIVE_SECONDS broken**: saved after 7.8 to 8.0 s |
 | The same | 3, 48, with a hot story of 1,040,000 | `crowded-gap`, and `kill` before and after the story was full | held; the restarted home matched after 2.1 and 4.8 s |
 | 965c1ed2 | 6, 100, three runs side by side on ten cores | 24 kinds between them | All held, but `flood` could not go on: its node [no longer fills](changed-tests.md#the-fault-run-under-load). |
+
+## The third full-size run
+
+At 64dff860 the run **failed, and did not finish**. It played 21 of its 40 rounds in 52 minutes, with 6.3 million saved
+edits. No read, sign-off or page of the feed was wrong.
+
+```sh
+./quillhouse faults --hot-characters 100000 --seed 20270105 --minutes 67
+```
+
+The machine had 32 cores and 128 GB, and ran nothing else. But its host withheld 26% of the processors' time, the load average
+was about 280, and a save took 2 s at the median before any fault.
+
+**FIVE_SECONDS was broken in eight rounds**, and the last round never settled.
+
+| Round | Hot story, characters typed | Last copy matched, s | Stories late |
+| --- | --: | --: | --: |
+| `balancer-cut` | 193,000 | 6.7 | 1 |
+| `wiped-disk` | 710,000 | 8.7 | 1 |
+| `rolling-restart` | 823,000 | 25.4 | 110 |
+| `pause` | 839,000 | 10.4 | 41 |
+| `rack-loss` | 844,000 | 18.1 | 434 |
+| `rack-power-cut` | 923,000 | 24.4 | 91 |
+| `lone-witness` | 932,000 | 36.7 | 699 |
+| `desk-cut` | 949,000 | 24.2 | 425 |
+
+The other twelve matched within 4 s. The long misses came once the hot story was large, when the machine was also at its fullest. We
+did not find out how much of them is the product's.
+
+**`cluster recover` took 485 s** in `two-disks-lost`, and the wire answered 503 for nearly all of that. The repair of the feed
+read one story at a time.
+
+**The run's own laptops ran out of heap** in `keeper-cuts`, with a hot story of over a million pieces. Three of the twelve processes
+that host 350 laptops each logged `OutOfMemoryError`, and three laptops stopped answering. We killed all twelve to get a verdict. Its findings under SAME_TEXT,
+NO_SILENT_LOSS and STAYS_UP are of those three laptops, each of which had one edit that was not yet saved. Those processes took 93 GB, so this
+machine cannot give them much more.
+
+**It could not have finished here in any case.** The laptops' folders and the record grew by 1.1 GB a minute, and 70 GB were free at the start.
+We had just arranged to stop it between two rounds.
+
+**The hot story's last text could not be read**, which is the one finding under NOTHING_LOST. By then we had let other work onto the machine,
+and the last reads have two minutes between them. We do not know whether that was the cause. `inspect` gave the same 963,878 characters from
+all three homes' disks.
+
+The 19 rounds that were not played include `power-cut`, `dead-node`, `attack`, `long-merge`, `flood` and `saturation`.

@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.laptop.OpenStory;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 
 /// One feed of the fault run's `flood`, when neither processors nor network are short. Its rate
@@ -45,6 +46,16 @@ class BulkUploadTest {
 
     assertSavedWithin(
         60_000, 1_000, 2, () -> new String(random.ints(15_000, 'a', 'z').toArray(), 0, 15_000));
+  }
+
+  /// The rate limit needs 15 s for these 24 MB. Each paste takes several offers.
+  @Test
+  @KnownBug("the stories that are not saved")
+  void hundredsOfLargePastesAreSavedInTwiceTheTimeThatTheirRateNeeds() {
+    var random = new SplittableRandom(1);
+
+    assertSavedWithin(
+        30_000, 400, 1, () -> new String(random.ints(60_000, 'a', 'z').toArray(), 0, 60_000));
   }
 
   private void assertSavedWithinFiveSeconds(int storyCount, int pastes, Supplier<String> paste) {

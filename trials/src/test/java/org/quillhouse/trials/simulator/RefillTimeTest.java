@@ -3,6 +3,7 @@ package org.quillhouse.trials.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
@@ -12,7 +13,7 @@ import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 
-/// Promise 7 for a node that has lost its disk.
+/// Promise 7 for a node that has lost its disk, or has been away.
 class RefillTimeTest {
   private static final int LAPTOPS = 12;
 
@@ -41,11 +42,35 @@ class RefillTimeTest {
         .isLessThan(5_000);
   }
 
-  private static int millisToRefill(int storiesEach, int diskMillis, int microsForAStory) {
+  @Test
+  void aRestartedHomeCatchesUpWithinFiveSeconds() {
+    assertThat(millisToCatchUpAfterARestart(0)).isLessThan(5_000);
+  }
+
+  @Test
+  @KnownBug("until a slow processor has caught up")
+  void soItDoesThoughItsProcessorIsSlow() {
+    assertThat(millisToCatchUpAfterARestart(10_000))
+        .as("the milliseconds until a slow processor has caught up with 600 stories")
+        .isLessThan(5_000);
+  }
+
+  private static int millisToCatchUpAfterARestart(int microsForAStory) {
     var cluster = new UncheckedCluster(3, 512 << 20);
-    cluster.diskMillis = diskMillis;
+    Server away = cluster.servers.getLast();
+    cluster.cutOff(away);
+    write(cluster, 50, cluster.servers.subList(0, 2));
+
+    Server restarted = cluster.restart(away);
+    restarted.chargeForEach(Meter.STORIES_REPAIRED_TOTAL, microsForAStory);
+
+    return cluster.millisUntil(
+        () -> restarted.node.meter(Meter.STORIES_REPAIRED_TOTAL) >= 50 * LAPTOPS);
+  }
+
+  private static void write(UncheckedCluster cluster, int storiesEach, List<Server> through) {
     for (int i = 0; i < LAPTOPS; i++) {
-      Laptop laptop = cluster.laptop("u" + i, cluster.servers.get(i % 3), true);
+      Laptop laptop = cluster.laptop("u" + i, through.get(i % through.size()), true);
       var stories = new ArrayList<OpenStory>();
       for (int j = 0; j < storiesEach; j++) {
         laptop.machine.open("s" + i + "-" + j, stories::add, _ -> {});
@@ -56,6 +81,12 @@ class RefillTimeTest {
       laptop.machine.stop(() -> {});
     }
     cluster.pass(30_000);
+  }
+
+  private static int millisToRefill(int storiesEach, int diskMillis, int microsForAStory) {
+    var cluster = new UncheckedCluster(3, 512 << 20);
+    cluster.diskMillis = diskMillis;
+    write(cluster, storiesEach, cluster.servers);
 
     Server wiped = cluster.wipe(cluster.servers.get(1));
     wiped.chargeForEach(Meter.STORIES_REPAIRED_TOTAL, microsForAStory);
