@@ -385,6 +385,7 @@ The reader wrote none of these, and went through each file of the simulator, the
 | `OverloadFault`, and `flood` under six nodes | Stricter with six nodes or more. With fewer it is **not tested**, and the run says so. `FaultRunTest` never had that round. The reason is sound: with three nodes, every node of another rack is a home, and would save the flood. |
 | OWN_SHARE | **Still looser** than at dde8ae29, on a machine that delays edits with no attack. That is no proof, but a delay is no refusal, and promise 17 has always allowed slower saves. A node's refusal still fails it, and the 10 s are new. |
 | `FeedCheck`, `TwoRackOutage`, `MessageTap` and the simulator's other actors | As the earlier readers found. |
+
 ## An admin's reads, and the dates in the desk's list
 
 | Change | Verdict |
