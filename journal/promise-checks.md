@@ -519,6 +519,10 @@ The run was made once. While copies were compared, the hypervisor withheld 7 to 
   The last key was saved after 9.0 s. Seed 2305 missed this round too, by at most 0.5 s.
 - One was in `full-disks`, at 5.03 s.
 
+Two runs of four rounds, with seed 2404 at 99d215b1, then looked for the cause. Both broke promise 7 in `rolling-reboot` alone:
+7.25 s with 200 laptops, and 5.76 s with 24. So most of the time is not spent on the typing. But 26 and 38% of the cores were
+withheld, and a run of the tests shared them, so the round has still not been timed on idle cores.
+
 ## What no run checked
 
 An upgrade between two releases, near-simultaneous changes for promise 27, any browser but Chromium and Firefox,
