@@ -15,8 +15,8 @@ past it.
 outage would otherwise be voted out by the first poll. The node that began the rebuild runs the repair, or any
 node that cannot reach it. So it does not depend on the command, which only waits for it.
 
-**What is still lost.** A sign-off that neither its story nor the feed has any more, and votes. An item that went
-out just ahead of its kill can therefore be called withdrawn afterwards. What a disk that was given up brings back later gets
+**What is still lost.** A sign-off that neither its story nor the feed has any more, and votes. The repair
+[flags what may have gone out](bug-lost-votes-withdraw-what-went-out.md) on those. What a disk that was given up brings back later gets
 [another repair](bug-a-given-up-disk-brings-half-a-kill.md).
 
 **Test.** `AfterRecoverTest.theOtherNodesAgreeWithTheRebuiltStories`, and

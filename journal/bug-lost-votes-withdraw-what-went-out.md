@@ -1,14 +1,25 @@
-# Open: after `cluster recover`, an item that went out can be called withdrawn
+# After `cluster recover`, an item that went out could be called withdrawn
 
-This is open. It needs two lost disks. Customers still get the kill, but the editor is not told that it came too late.
+The repair of the wire now flags each sign-off that may have gone out on votes that are lost. If such a one is stopped, no more
+customers get it, and the editor reads "Not withdrawn in time: clients may have this version".
 
-**How it shows.** A tester of [the repair](bug-a-recovery-undid-a-kill.md) sent an update that ended an embargo early. A customer got it
+**How it showed.** A tester of [the repair](bug-a-recovery-undid-a-kill.md) sent an update that ended an embargo early. A customer got it
 while one home was down, and the other two then lost their disks. After the command, and before the next poll, an editor killed the
 release that it followed. The story listed the update as `withdrawn`, which says that no customer has had it.
 
 **Cause.** Only the votes say that it went out, and they were on those two disks alone.
 
-**The fix.** None is possible from what survives: the disks are the same as if no customer had asked. Calling it out would send killed
-words in that case. Votes could be copied to a second shard, which would not help a cluster of three nodes.
+**Fix.** The disks are the same as if no customer had asked, so we first thought that no fix existed: calling it out would send
+killed words in that case. But whether to send it and what to tell the editor are two questions. The ballot still decides the first.
+For the second, `FeedRepair` flags each sign-off that is not out, is no longer under its own embargo, and whose votes do not rule out
+that it went. That includes votes of two ballots that have been mixed, since [a disk came back](bug-a-given-up-disk-brings-half-a-kill.md).
+A flagged sign-off is never called `withdrawn`. One that nobody stops goes out as before.
 
-**Test.** `AfterRecoverTest.anItemThatWentOutIsNotWithdrawnOnceItsVotesAreLost` is expected to fail.
+**Tests.** `AfterRecoverTest.anItemThatWentOutIsNotWithdrawnOnceItsVotesAreLost`, and in `FeedTest`
+`whatMayHaveGoneOutOnVotesThatWereLost…` and the two after it.
+
+**Cost.** An editor can be warned of words that no customer got. `tooLate` no longer always means that every customer gets them.
+The repair reads each story that has had an embargo once more. An earlier build ignores the flag.
+
+**Not covered.** A restored backup lacks the votes since it began, and is not repaired. If the lost disks had the only copies of a kill,
+the words that it had withdrawn go out, as the guide warns.

@@ -28,7 +28,7 @@ The README's known issues say which are still open.
 - [After `cluster recover`, an item's words answered 503 for ever](bug-lost-words-stopped-customers.md)
 - [A backup that was taken during the repair of the wire let killed words out](bug-a-backup-missed-the-repair.md)
 - [A disk that was given up brought back a kill that customers never got](bug-a-given-up-disk-brings-half-a-kill.md)
-- [Open: after `cluster recover`, an item that went out can be called withdrawn](bug-lost-votes-withdraw-what-went-out.md)
+- [After `cluster recover`, an item that went out could be called withdrawn](bug-lost-votes-withdraw-what-went-out.md)
 - [A home waited for a dead former home, and `--without` could not end that](bug-a-rebuilt-shard-waited-for-a-dead-former-home.md)
 - [Two complete copies needed an operator when a newcomer and a home were lost](bug-two-copies-need-an-operator.md)
 - [A node that rejoined with a quarantine needed an operator after one lost disk](bug-rejoining-with-a-quarantine-stalls.md)

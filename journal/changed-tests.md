@@ -396,3 +396,9 @@ The reader wrote none of these, and went through each file of the simulator, the
 | `GossipTest.anOrderThatHasChangedOnDisk…` damages both files, since there are [now two](bug-damaged-orders-were-forgotten.md). A new test damages one. | Not yet read by a second reader. |
 | `HeavyStoryPutTest` was expected to fail on the estimate for a laptop's copy, which such a PUT [no longer makes](bug-junk-stopped-every-put.md). It now takes every step of a PUT, with the same story and heap, and demands the text. | Not yet read by a second reader. |
 | `RareMovesTest.twoPlacementsWithOneNumberAndALostDisk…` now tells each node which rival it takes. It left that to the order of messages, which the two new ones changed. In some orders a newcomer gives way (R13), and the story is rightly read with no operator: so it was at 64dff860 with the seed 4. The seed and the assertions are unchanged. | Not yet read by a second reader. |
+
+## The wire after a disk's return, and cancelled attempts
+
+| Change | Verdict |
+| --- | --- |
+| `FeedTest.whateverPartOfTheWireIsLost…` gives its repair a clock, which [it now takes](bug-lost-votes-withdraw-what-went-out.md). No assertion changed. | Awaits a second reader. |

@@ -83,7 +83,10 @@ public final class FeedAfterRebuilds {
       var patient = new PatientStore(rebuild);
       patient.retry(this::checkTurn);
       var repair =
-          new FeedRepair(patient, prefix -> patient.retry(() -> listing.storiesWith(prefix)));
+          new FeedRepair(
+              patient,
+              prefix -> patient.retry(() -> listing.storiesWith(prefix)),
+              rebuilds.clock());
       int volume = repair.firstChangedVolume();
       patient.retry(() -> {
         rebuilds.noteFeedChanged(rebuild, volume);

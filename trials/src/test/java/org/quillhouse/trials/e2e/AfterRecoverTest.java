@@ -19,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.sync.Shards;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -168,7 +167,6 @@ final class AfterRecoverTest {
   }
 
   @Test
-  @KnownBug("whether the update that went out is withdrawn")
   void anItemThatWentOutIsNotWithdrawnOnceItsVotesAreLost(@TempDir Path dir) {
     try (var cluster = LocalCluster.brief(3).start();
         var desk = new SignOffFixture(cluster, dir)) {

@@ -41,6 +41,9 @@ final class Ballot {
     }
   }
 
+  /// Holds the flag. No outcome depends on this round, so a build that knows no flags ignores it.
+  private static final int FLAG_ROUND = -2;
+
   private final String id;
   private final Map<Integer, Set<Outcome>> rounds = new HashMap<>();
   private int lastRound;
@@ -64,6 +67,23 @@ final class Ballot {
 
   boolean isOpen() {
     return !hasChosen(Outcome.WITHDRAWN) && !hasChosen(Outcome.OUT);
+  }
+
+  /// Whether these could be a part of votes that chose [Outcome#OUT], or such votes mixed with those
+  /// of a ballot that was held again without them.
+  boolean mayHaveChosenOut() {
+    return isOpen()
+        || rounds.entrySet().stream()
+            .anyMatch(round -> round.getKey() > 1 && round.getValue().contains(Outcome.OUT));
+  }
+
+  /// A mark that is kept with the votes, and is not one. [SignOffs] says what it means.
+  Vote flag() {
+    return new Vote(id, FLAG_ROUND, Outcome.OUT);
+  }
+
+  boolean isFlagged() {
+    return rounds.containsKey(FLAG_ROUND);
   }
 
   /// @param ifFirst counts only if nobody has voted

@@ -1,6 +1,7 @@
 package org.quillhouse.node.signoff.feed;
 
 import java.time.Instant;
+import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.HashMap;
@@ -9,15 +10,18 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.token.ClockSkew;
 import org.quillhouse.text.edit.Edit;
 
 /// Makes the feed log, the embargo schedule and the stories' sign-offs agree again after a shard
 /// was rebuilt. They are in different shards, and any of them may have lost what another still has.
 ///
 /// It fills each volume that has a later one, since readers and writers stop at the first that is
-/// not full. Then it publishes again every sign-off that one of the three lacks. All of that is
+/// not full. Then it publishes again every sign-off that one of the three lacks. Last, it flags
+/// each that may have gone out on votes that are lost. All of that is
 /// safe to repeat, and to do on two nodes at once. It reads every sign-off, and keeps about 100
 /// bytes for each. Used once, by one thread.
 public final class FeedRepair {
@@ -29,12 +33,17 @@ public final class FeedRepair {
 
   private final SignOffStore store;
   private final Listing listing;
+  private final InstantSource clock;
   private final Feed feed;
   private final FeedLog feedLog;
   private final EmbargoSchedule embargoSchedule;
   private final Map<Instant, Set<String>> notedByHour = new HashMap<>();
 
-  public FeedRepair(SignOffStore store, Listing listing) {
+  /// Only these stories have votes.
+  private final Set<String> withEmbargoes = new TreeSet<>();
+
+  public FeedRepair(SignOffStore store, Listing listing, InstantSource clock) {
+    this.clock = clock;
     this.store = store;
     this.listing = listing;
     feed = new Feed(store);
@@ -64,7 +73,10 @@ public final class FeedRepair {
     // For each sign-off, the internal story that has it.
     var shownIn = new LinkedHashMap<Long, String>();
     for (String stored : listing.storiesWith(SignOffs.PREFIX)) {
-      signOffsIn(store.read(stored)).forEach(it -> shownIn.put(keyOf(it), stored));
+      for (SignOffRecord signOff : signOffsIn(store.read(stored))) {
+        shownIn.put(keyOf(signOff), stored);
+        noteIfEmbargoed(signOff);
+      }
     }
 
     var filed = new HashSet<Long>();
@@ -73,6 +85,7 @@ public final class FeedRepair {
         long key = keyOf(signOff);
         if (filed.add(key) && (shownIn.remove(key) == null || lacksNote(signOff))) {
           feed.publish(signOff);
+          noteIfEmbargoed(signOff);
         }
       }
     }
@@ -83,6 +96,18 @@ public final class FeedRepair {
           feed.publish(signOff);
         }
       }
+    }
+
+    for (String story : withEmbargoes) {
+      // Another node's clock may be ahead.
+      Instant latest = clock.instant().plus(ClockSkew.DIFFER_BY_AT_MOST);
+      store.enterAll(SignOffs.storedAs(story), feed.read(story).flagsForLostVotes(latest));
+    }
+  }
+
+  private void noteIfEmbargoed(SignOffRecord signOff) {
+    if (signOff.embargo().isPresent()) {
+      withEmbargoes.add(signOff.story());
     }
   }
 

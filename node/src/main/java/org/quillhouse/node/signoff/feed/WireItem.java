@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 /// @param latest the id of the sign-off that decides the state, and that the next should follow
 /// @param until when the embargo ends, while the state is [State#EMBARGOED]
 /// @param tooLate the sign-offs that were held, killed or replaced as their embargo ended, and that
-///   all customers get all the same
+///   all customers get all the same. After a rebuild, also those that some may have got.
 public record WireItem(
     String uri, String latest, State state, @Nullable Instant until, List<String> tooLate) {
   /// Of sign-offs that were made unaware of each other, the one with the later state here wins.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -210,10 +211,7 @@ class FeedTest {
     poll(NOON);
     stories.keySet().removeIf(story -> story.startsWith(lost));
 
-    var repair =
-        new FeedRepair(
-            new Server(),
-            prefix -> stories.keySet().stream().filter(it -> it.startsWith(prefix)).toList());
+    FeedRepair repair = repairAt(NOON);
     cursor = cursor.backTo(repair.firstChangedVolume());
     repair.run();
 
@@ -223,6 +221,56 @@ class FeedTest {
     assertThat(poll(EMBARGO)).containsExactly("budget");
     cursor = Feed.beginning(EMBARGO);
     assertThat(poll(EMBARGO)).hasSameElementsAs(all);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatMayHaveGoneOutOnVotesThatWereLostIsNeitherSentNorCalledWithdrawn(boolean killIsLater)
+      throws Exception {
+    SignOffRecord first = publish(release("rates", EMBARGO));
+    SignOffRecord kill = next(SignOffKind.KILL, first, null);
+    assertThat(pollIds(EMBARGO)).containsExactly(first.id());
+    if (!killIsLater) {
+      publish(kill);
+    }
+    loseVotes();
+
+    repairAt(EMBARGO).run();
+    publish(kill);
+
+    assertThat(withdrawn()).isEmpty();
+    assertThat(rates().items(EMBARGO).getFirst().tooLate()).containsExactly(first.id());
+    cursor = Feed.beginning(EMBARGO);
+    assertThat(pollIds(EMBARGO)).containsExactly(kill.id());
+  }
+
+  @Test
+  void norIsWhatWentOutWhileTheDisksThatHadWithdrawnItWereAway() throws Exception {
+    SignOffRecord first = publish(release("rates", EMBARGO));
+    SignOffRecord kill = next(SignOffKind.KILL, first, null);
+    assertThat(pollIds(EMBARGO)).containsExactly(first.id());
+    publish(kill);
+    for (int round = 1; round <= 4; round++) {
+      var returned = new Ballot.Vote(first.id(), round, Ballot.Outcome.WITHDRAWN);
+      new Server().enter(SignOffs.storedAs("rates"), returned.statement());
+    }
+
+    repairAt(EMBARGO).run();
+
+    assertThat(withdrawn()).isEmpty();
+  }
+
+  @Test
+  void aRepairLeavesWithdrawnWhatCannotHaveGoneOutAndSendsWhatNobodyStopped() throws Exception {
+    SignOffRecord first = publish(release("rates", EMBARGO));
+    SignOffRecord update = publish(next(SignOffKind.UPDATE, first, EMBARGO));
+    assertThat(withdrawn()).containsExactly(first.id());
+
+    repairAt(EMBARGO).run();
+
+    assertThat(withdrawn()).containsExactly(first.id());
+    assertThat(pollIds(EMBARGO)).containsExactly(update.id());
+    assertThat(rates().items(EMBARGO).getFirst().tooLate()).isEmpty();
   }
 
   @Test
@@ -620,6 +668,19 @@ class FeedTest {
             "words":{"version":"AA","from":0,"to":1,"sha256":"00"},\
             "fields":{"embargo":"2031-05-01T12:00:00Z"},"reason":""}\
             """);
+  }
+
+  private FeedRepair repairAt(Instant now) {
+    return new FeedRepair(
+        new Server(),
+        prefix -> stories.keySet().stream().filter(it -> it.startsWith(prefix)).toList(),
+        InstantSource.fixed(now));
+  }
+
+  private void loseVotes() {
+    stories
+        .values()
+        .forEach(edits -> edits.removeIf(it -> Ballot.Vote.in(it.statement()).isPresent()));
   }
 
   private SignOffRecord publish(SignOffRecord signOff)
