@@ -44,20 +44,24 @@ public record ArchivedStories(GossipMap orders) {
 
   /// The id that wire systems know this story by.
   public String originOf(String story) {
-    GossipMap.Entry origin = orders.get(ORIGIN + story);
-    return origin == null ? story : origin.value();
+    // A node that had not heard of an earlier archiving names a story in the middle of the line.
+    return lastInChain(ORIGIN, story);
   }
 
   /// The story that people now write in: this one, unless it is archived.
   public String latestOf(String story) {
+    return lastInChain(SUCCESSOR, story);
+  }
+
+  private String lastInChain(String prefix, String story) {
     var passed = new HashSet<String>();
-    String latest = story;
+    String last = story;
     // Concurrent archivings by two admins could form a cycle.
-    while (passed.add(latest)) {
-      GossipMap.Entry next = orders.get(SUCCESSOR + latest);
-      latest = next == null ? latest : next.value();
+    while (passed.add(last)) {
+      GossipMap.Entry next = orders.get(prefix + last);
+      last = next == null ? last : next.value();
     }
-    return latest;
+    return last;
   }
 
   /// For each archived story, the one that people now write in.
