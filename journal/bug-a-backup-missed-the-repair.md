@@ -16,5 +16,13 @@ restored from that backup did not: it sent the killed words when their embargo e
 
 **Cost.** A backup fails if the repair outlasts its `--timeout`, and leaves the previous file.
 
-**Not covered.** A backup that is half done when two disks are lost, and goes on after their rebuilding and the repair, all
-within that timeout. It could have a sign-off in its story and not in the feed. That is by reading.
+## A backup that spanned the rebuild
+
+**How it showed.** By reading, and then with a scripted cluster. A backup had copied a story's sign-offs when two disks were lost,
+and went on after their rebuilding and the repair, all within its timeout. It succeeded, with a sign-off in its story and not in the feed.
+
+**Fix.** Each listing names the latest rebuild, and a backup that sees two fails. It leaves the previous file, and says to run it again.
+
+**Test.** `BackupRunTest.aBackupFailsIfShardsAreRebuiltBetweenAStorysSignOffsAndTheFeed`.
+
+**Cost.** That backup has to be taken again. A listing has one more field, so this build cannot back up nodes of an earlier one.

@@ -402,3 +402,4 @@ The reader wrote none of these, and went through each file of the simulator, the
 | Change | Verdict |
 | --- | --- |
 | `FeedTest.whateverPartOfTheWireIsLost…` gives its repair a clock, which [it now takes](bug-lost-votes-withdraw-what-went-out.md). No assertion changed. | Awaits a second reader. |
+| `BackupRunTest`'s scripted cluster gives the number of its latest rebuild with each listing ([why](bug-a-backup-missed-the-repair.md)). No assertion changed. | Awaits a second reader. |

@@ -7,6 +7,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -43,6 +44,7 @@ final class BackupRun {
   private final BackupSource source;
   private final Duration timeout;
   private final ExecutorService workers = Executors.newFixedThreadPool(GROUPS_AT_ONCE);
+  private final Set<Long> rebuilds = ConcurrentHashMap.newKeySet();
 
   BackupRun(BackupSource source, Duration timeout) {
     this.source = source;
@@ -122,7 +124,7 @@ final class BackupRun {
       throws IOException, InterruptedException {
     Optional<BackupSource.Contents> contents = source.contentsOf(group, prefix);
     if (contents.isPresent()) {
-      task.run(group.getFirst(), contents.get());
+      task.run(group.getFirst(), checked(contents.get()));
       return;
     }
     // They may no longer have the same homes.
@@ -131,8 +133,18 @@ final class BackupRun {
           "two homes of shard "
               + shard
               + " do not answer for it, or the wire is still being repaired after `cluster recover`";
-      task.run(shard, await(() -> source.contentsOf(List.of(shard), prefix), trouble));
+      task.run(shard, checked(await(() -> source.contentsOf(List.of(shard), prefix), trouble)));
     }
+  }
+
+  /// The order of [#PREFIXES] holds only while nothing that is saved is lost, or comes back. The
+  /// last listing follows the copying of the whole wire.
+  private BackupSource.Contents checked(BackupSource.Contents contents) {
+    rebuilds.add(contents.rebuild());
+    if (rebuilds.size() > 1) {
+      throw new SetupException("shards were rebuilt during the backup; run it again");
+    }
+    return contents;
   }
 
   private void copy(

@@ -10,7 +10,9 @@ import org.quillhouse.node.backup.BackupRoutes.Wanted;
 /// A running cluster, as a [BackupRun] asks it. Any thread may call it.
 interface BackupSource {
   /// Some shards' stories, and a home to get them from.
-  record Contents(String url, List<Wanted> stories) {}
+  ///
+  /// @param rebuild the number of the last rebuild of shards before they were listed
+  record Contents(String url, List<Wanted> stories, long rebuild) {}
 
   /// Asks every node where the shards are now.
   void locate();

@@ -26,12 +26,12 @@ import org.quillhouse.node.api.NodeStatus;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes;
+import org.quillhouse.node.backup.BackupRoutes.Listing;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Member;
-import org.quillhouse.sync.node.Backups.Inventory;
 import org.quillhouse.sync.protocol.Reply.StoryDigest;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Edit;
@@ -92,17 +92,17 @@ final class ShardSources implements BackupSource {
   @Override
   public Optional<Contents> contentsOf(List<Integer> group, String prefix) {
     String numbers = group.stream().map(String::valueOf).collect(Collectors.joining("-"));
-    var inventories = new ArrayList<Inventory>();
+    var inventories = new ArrayList<Listing>();
     for (String url : bestFirst(group.getFirst())) {
       var request = admin.request(url + BackupRoutes.SHARDS + numbers + "?prefix=" + prefix);
-      Inventory inventory = admin.ask(request.build(), Inventory.class).join().orElse(null);
+      Listing inventory = admin.ask(request.build(), Listing.class).join().orElse(null);
       if (inventory == null) {
         countFailure(url);
         continue;
       }
-      for (Inventory other : inventories) {
-        if (other.placement() == inventory.placement()) {
-          return Optional.of(new Contents(url, union(inventory, other)));
+      for (Listing other : inventories) {
+        if (other.placement() == inventory.placement() && other.rebuild() == inventory.rebuild()) {
+          return Optional.of(new Contents(url, union(inventory, other), inventory.rebuild()));
         }
       }
       inventories.add(inventory);
@@ -183,7 +183,7 @@ final class ShardSources implements BackupSource {
     failures.merge(url, 1, Integer::sum);
   }
 
-  private static List<Wanted> union(Inventory one, Inventory other) {
+  private static List<Wanted> union(Listing one, Listing other) {
     var both = new TreeMap<String, Wanted>();
     one.stories().forEach(it -> both.put(it.story(), new Wanted(it.story(), null)));
     var agreed = new HashSet<>(one.stories());

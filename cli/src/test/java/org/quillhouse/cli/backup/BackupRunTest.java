@@ -29,6 +29,8 @@ final class BackupRunTest {
   private static class Desk implements BackupSource {
     final Set<String> stories = new ConcurrentSkipListSet<>(List.of("_wire.0", "trial"));
 
+    volatile long rebuild;
+
     /// The last is repeated.
     final ArrayDeque<Optional<List<Succession>>> archived =
         new ArrayDeque<>(List.of(Optional.of(List.of(TRIAL))));
@@ -53,7 +55,7 @@ final class BackupRunTest {
               .filter(it -> it.startsWith(prefix) && it.equals("_wire.1") == group.contains(1))
               .map(it -> new Wanted(it, null))
               .toList();
-      return Optional.of(new Contents("home", found));
+      return Optional.of(new Contents("home", found, rebuild));
     }
 
     @Override
@@ -128,6 +130,26 @@ final class BackupRunTest {
         });
 
     assertThat(copied).containsExactly("_wire.0", "trial");
+  }
+
+  /// The file would have a kill in its story, and not in the feed.
+  @Test
+  void aBackupFailsIfShardsAreRebuiltBetweenAStorysSignOffsAndTheFeed() {
+    var desk =
+        new Desk() {
+          @Override
+          public List<BackupEntry> fetch(String url, List<Wanted> wanted) {
+            if (stories.remove("_signoffs:trial")) {
+              stories.remove("_wire.0");
+              rebuild = 7;
+            }
+            return super.fetch(url, wanted);
+          }
+        };
+    desk.stories.add("_signoffs:trial");
+
+    assertThatThrownBy(() -> backUp(desk)).hasMessageContaining("rebuilt during the backup");
+    assertThat(path).doesNotExist();
   }
 
   private void backUp(Desk desk) throws IOException, InterruptedException {

@@ -30,8 +30,8 @@ import org.quillhouse.sync.protocol.Reply.StoryDigest;
 /// What `quillhouse backup` asks of a node. One request is served at a time, and one story at a
 /// time, so a backup never takes more than one of the threads that read the disk.
 public final class BackupRoutes {
-  /// With the numbers of some shards after it, as in `4-7-9`, gives one [Backups.Inventory] of them
-  /// all, with the sum of their placements' fingerprints. After a rebuild it answers 503 until the
+  /// With the numbers of some shards after it, as in `4-7-9`, gives one [Listing] of them
+  /// all. After a rebuild it answers 503 until the
   /// feed is repaired, since no restored cluster would do that. The repair itself asks with
   /// `?unrepaired=true`.
   public static final String SHARDS = "/api/backup/shards/";
@@ -44,6 +44,12 @@ public final class BackupRoutes {
   private static final int SLICE_BYTES = 256 << 10;
   private static final int FULL_BYTES = 2 << 20;
   private static final long FULL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /// A [Backups.Inventory] of several shards.
+  ///
+  /// @param placement the sum of their placements' fingerprints
+  /// @param rebuild the latest of the [Rebuilds]
+  public record Listing(long placement, List<StoryDigest> stories, long rebuild) {}
 
   /// A story to send.
   ///
@@ -75,17 +81,18 @@ public final class BackupRoutes {
   }
 
   private ApiResponse inventory(ApiRequest request) throws InterruptedException, CoreBusyException {
-    if (request.query().getOrDefault("unrepaired", List.of()).contains("true")) {
-      return list(request);
-    }
     long rebuild = rebuilds.latest();
+    if (request.query().getOrDefault("unrepaired", List.of()).contains("true")) {
+      return list(request, rebuild);
+    }
     rebuilds.checkRepairedAfter(rebuild);
-    ApiResponse inventory = list(request);
+    ApiResponse inventory = list(request, rebuild);
     rebuilds.checkRepairedAfter(rebuild);
     return inventory;
   }
 
-  private ApiResponse list(ApiRequest request) throws InterruptedException, CoreBusyException {
+  private ApiResponse list(ApiRequest request, long rebuild)
+      throws InterruptedException, CoreBusyException {
     String prefix = request.query().getOrDefault("prefix", List.of("")).getFirst();
     long placements = 0;
     var stories = new ArrayList<StoryDigest>();
@@ -96,7 +103,7 @@ public final class BackupRoutes {
       placements += one.placement();
       one.stories().stream().filter(it -> it.story().startsWith(prefix)).forEach(stories::add);
     }
-    return ApiResponse.json(new Backups.Inventory(placements, stories));
+    return ApiResponse.json(new Listing(placements, stories, rebuild));
   }
 
   private List<Integer> shardsIn(String spelled) {
