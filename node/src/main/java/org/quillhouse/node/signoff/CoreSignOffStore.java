@@ -1,8 +1,11 @@
 package org.quillhouse.node.signoff;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.http.HttpProblem;
@@ -66,6 +69,16 @@ record CoreSignOffStore(CoreLoop core, Node node) implements SignOffStore {
     if (refusal.isPresent()) {
       throw HttpProblem.notNow("Not now, because " + refusal.get() + ".");
     }
+  }
+
+  @Override
+  public Map<String, Set<String>> homesOf(Set<String> stories)
+      throws InterruptedException, CoreBusyException {
+    return core.ask(() -> {
+      var homes = new HashMap<String, Set<String>>();
+      stories.forEach(story -> homes.put(story, Set.copyOf(node.placementOf(story).names())));
+      return homes;
+    });
   }
 
   @Override

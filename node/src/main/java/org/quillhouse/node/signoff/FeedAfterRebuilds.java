@@ -2,6 +2,8 @@ package org.quillhouse.node.signoff;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.NodeClient;
@@ -149,6 +151,12 @@ public final class FeedAfterRebuilds {
       rebuilds.checkRepairedAfter(rebuild);
       store.enterAll(story, statements);
       rebuilds.checkRepairedAfter(rebuild);
+    }
+
+    @Override
+    public Map<String, Set<String>> homesOf(Set<String> stories)
+        throws InterruptedException, CoreBusyException {
+      return store.homesOf(stories);
     }
 
     @Override

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -136,6 +137,11 @@ public final class Feed {
     }
   }
 
+  Map<String, Set<String>> homesOf(Set<String> stories)
+      throws InterruptedException, CoreBusyException {
+    return store.homesOf(stories);
+  }
+
   public static FeedCursor beginning(Instant now) {
     return new FeedCursor(0, EmbargoSchedule.Place.at(now));
   }
@@ -172,7 +178,7 @@ public final class Feed {
     var page =
         new FeedPage(
             this, now, Stream.of(cursor.delayed(), filed, noted).flatMap(List::stream).toList());
-    page.add(cursor.delayed());
+    page.addNamed(cursor.delayed());
     FeedCursor.Overflow earlier = cursor.overflow();
     if (earlier != null && page.delayed().size() < cursor.delayed().size()) {
       // A shard is back, so some of the overflow may be too.

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.sync.Names;
@@ -30,6 +32,12 @@ public record FeedCursor(
 
   /// With the counts of a full volume, this keeps a request's line under 4 KB.
   private static final int MAX_DELAYED_BYTES = 1_400;
+
+  /// A reader goes back for its [Overflow] when an entry that it names can be read again. So the
+  /// room beyond the first of these is kept for other stories, and beyond the second for other homes.
+  private static final int BYTES_FOR_ANY_ENTRY = 800;
+
+  private static final int BYTES_FOR_ANY_STORY = 1_100;
 
   /// A sign-off that a reader has come to.
   ///
@@ -72,10 +80,24 @@ public record FeedCursor(
     return new FeedCursor(Math.min(volume, firstChanged), Map.of(), schedulePlace, delayed, owed);
   }
 
-  static boolean canCarry(List<Entry> delayed) {
+  /// Whether a cursor that names the entries `named` should name `entry` too.
+  static boolean hasRoomFor(Entry entry, List<Entry> named, Function<String, Set<String>> homesOf) {
+    int bytes = bytesOf(named) + bytesOf(List.of(entry));
+    if (bytes <= BYTES_FOR_ANY_ENTRY) {
+      return true;
+    }
+    List<String> stories = named.stream().map(Entry::story).toList();
+    if (bytes > MAX_DELAYED_BYTES || stories.contains(entry.story())) {
+      return false;
+    }
+    return bytes <= BYTES_FOR_ANY_STORY
+        || stories.stream().map(homesOf).noneMatch(homesOf.apply(entry.story())::equals);
+  }
+
+  private static int bytesOf(List<Entry> delayed) {
     var out = new ByteWriter();
     delayed.forEach(entry -> write(entry, out));
-    return out.toBytes().length <= MAX_DELAYED_BYTES;
+    return out.toBytes().length;
   }
 
   public static FeedCursor parse(String text) {
@@ -97,7 +119,8 @@ public record FeedCursor(
       Overflow overflow =
           in.hasMore() ? new Overflow(in.readInt(), readPlace(in), in.readInt()) : null;
       in.expectEnd();
-      if (!canCarry(delayed) || !delayed.stream().map(Entry::story).allMatch(Names::isValid)) {
+      if (bytesOf(delayed) > MAX_DELAYED_BYTES
+          || !delayed.stream().map(Entry::story).allMatch(Names::isValid)) {
         throw new MalformedException("no node delayed these");
       }
       return new FeedCursor(volume, counts, schedulePlace, delayed, overflow);

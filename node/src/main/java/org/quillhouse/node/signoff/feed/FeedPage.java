@@ -28,6 +28,7 @@ final class FeedPage {
   private final Feed feed;
   private final Instant now;
   private final Map<String, Future<SignOffs>> stories = new HashMap<>();
+  private final Map<String, Set<String>> homes = new HashMap<>();
   private final ReentrantLock finishing = new ReentrantLock();
   private final List<SignOffs.Summary> items = new ArrayList<>();
   private final Set<FeedCursor.Entry> delayed = new LinkedHashSet<>();
@@ -45,20 +46,41 @@ final class FeedPage {
         });
   }
 
+  /// Adds the entries that the cursor names. Those that are still delayed keep their room in it.
+  void addNamed(List<FeedCursor.Entry> entries) throws InterruptedException, CoreBusyException {
+    for (FeedCursor.Entry entry : entries) {
+      if (!tryAdd(entry)) {
+        delayed.add(entry);
+      }
+    }
+  }
+
   /// Adds entries in order, and returns how many were delayed and did not fit in a cursor.
   int add(List<FeedCursor.Entry> entries) throws InterruptedException, CoreBusyException {
     int overflow = 0;
     for (FeedCursor.Entry entry : entries) {
-      try {
-        find(entry).ifPresent(items::add);
-      } catch (HttpProblem _) {
-        if (delayed.add(entry) && !FeedCursor.canCarry(delayed())) {
-          delayed.remove(entry);
-          overflow++;
-        }
+      if (tryAdd(entry) || delayed.contains(entry)) {
+        continue;
+      }
+      if (homes.isEmpty()) {
+        homes.putAll(feed.homesOf(stories.keySet()));
+      }
+      if (FeedCursor.hasRoomFor(entry, delayed(), it -> homes.getOrDefault(it, Set.of()))) {
+        delayed.add(entry);
+      } else {
+        overflow++;
       }
     }
     return overflow;
+  }
+
+  private boolean tryAdd(FeedCursor.Entry entry) throws InterruptedException, CoreBusyException {
+    try {
+      find(entry).ifPresent(items::add);
+      return true;
+    } catch (HttpProblem _) {
+      return false;
+    }
   }
 
   List<SignOffs.Summary> items() {

@@ -1,6 +1,8 @@
 package org.quillhouse.node.signoff.feed;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.text.edit.Edit;
 
@@ -32,6 +34,12 @@ public interface SignOffStore {
   /// on those. Throws 503 if the user is past it.
   default void chargeStory(String user, int characters)
       throws InterruptedException, CoreBusyException {}
+
+  /// The names of each story's homes, if they are known. They are those of its sign-offs too.
+  default Map<String, Set<String>> homesOf(Set<String> stories)
+      throws InterruptedException, CoreBusyException {
+    return Map.of();
+  }
 
   /// Tells the pages that have `story` open to ask for its sign-offs again. It waits for nothing.
   void announce(String story);

@@ -1,5 +1,6 @@
 package org.quillhouse.node.signoff.feed;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -63,6 +64,12 @@ class FeedTest {
       List<Edit.SignOff> edits = stories.computeIfAbsent(story, _ -> new CopyOnWriteArrayList<>());
       int number = (int) edits.stream().filter(edit -> edit.author().equals(author)).count();
       edits.add(new Edit.SignOff(author, number, null, statement));
+    }
+
+    /// Stories whose ids begin alike have the same homes.
+    @Override
+    public Map<String, Set<String>> homesOf(Set<String> ids) {
+      return ids.stream().collect(toMap(it -> it, it -> Set.of(it.substring(0, 1))));
     }
 
     @Override
@@ -334,6 +341,24 @@ class FeedTest {
     assertThat(poll(now)).containsAll(late.subList(100, late.size()));
     assertThat(server.feed.after(cursor, now).delayed()).isZero();
     assertThat(poll(now)).isEmpty();
+  }
+
+  /// The cursor is full of many stories with other homes, or of one story with the same.
+  @ParameterizedTest
+  @ValueSource(strings = {"down-%d", "broken"})
+  void anItemThatCanBeReadAgainDoesNotWaitForThoseThatFilledTheCursor(String others)
+      throws Exception {
+    for (int i = 0; i < 2 * Feed.PAGE_ITEMS; i++) {
+      String story = others.formatted(i);
+      publish(release("editor-" + i, story, null));
+    }
+    publish(release("back", null));
+    stories.keySet().stream().filter(it -> it.startsWith(SignOffs.PREFIX)).forEach(unreadable::add);
+    assertThat(poll(NOON)).isEmpty();
+
+    unreadable.remove(SignOffs.storedAs("back"));
+
+    assertThat(poll(NOON)).containsOnly("back");
   }
 
   @Test
