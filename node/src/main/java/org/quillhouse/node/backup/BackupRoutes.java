@@ -86,6 +86,9 @@ public final class BackupRoutes {
       return list(request, rebuild);
     }
     rebuilds.checkRepairedAfter(rebuild);
+    if (!rebuilds.leftOut().isEmpty()) {
+      throw HttpProblem.notNow("A story's sign-offs are still to be checked against the feed.");
+    }
     ApiResponse inventory = list(request, rebuild);
     rebuilds.checkRepairedAfter(rebuild);
     return inventory;

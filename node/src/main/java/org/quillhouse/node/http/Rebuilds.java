@@ -5,6 +5,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.net.CoreBusyException;
@@ -33,6 +35,10 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
 
   /// With a node's name, and a number no later than the first rebuild that its disk missed.
   private static final String ABSENCE = "absence/";
+
+  /// With the id of a story that a repair could not load. The value is [#SETTLED], or [#OPEN] and
+  /// the name of the node that is to try again.
+  private static final String LEFT_OUT = "left-out/";
 
   private static final String OPEN = "open";
   private static final String SETTLED = "settled";
@@ -139,8 +145,39 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
     }
   }
 
-  public void noteFeedRepairedAfter(long rebuild) throws InterruptedException, CoreBusyException {
+  /// @param leftOut the internal stories that stay closed
+  public void noteFeedRepairedAfter(long rebuild, Set<String> leftOut)
+      throws InterruptedException, CoreBusyException {
+    if (!leftOut.isEmpty()) {
+      var entries = new HashMap<String, GossipMap.Entry>();
+      leftOut.forEach(it -> entries.put(LEFT_OUT + it, new GossipMap.Entry(rebuild, OPEN + self)));
+      quorum.spread(entries);
+    }
     quorum.save(Map.of(FEED_REPAIRED, new GossipMap.Entry(rebuild, "")));
+  }
+
+  /// The stories that a repair has left out, each with the node that did.
+  public Map<String, String> leftOut() {
+    var nodes = new TreeMap<String, String>();
+    quorum
+        .orders()
+        .under(LEFT_OUT)
+        .forEach((story, entry) -> {
+          if (entry.value().startsWith(OPEN)) {
+            nodes.put(story, entry.value().substring(OPEN.length()));
+          }
+        });
+    return nodes;
+  }
+
+  public boolean isLeftOut(String story) {
+    GossipMap.Entry entry = quorum.orders().get(LEFT_OUT + story);
+    return entry != null && entry.value().startsWith(OPEN);
+  }
+
+  public void noteStoryRepairedAfter(long rebuild, String story)
+      throws InterruptedException, CoreBusyException {
+    quorum.spread(Map.of(LEFT_OUT + story, new GossipMap.Entry(rebuild, SETTLED)));
   }
 
   /// Records that `rebuild` may have changed the feed from `volume` on. Each attempt at a repair

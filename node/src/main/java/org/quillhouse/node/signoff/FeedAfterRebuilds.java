@@ -3,7 +3,10 @@ package org.quillhouse.node.signoff;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.NodeClient;
@@ -21,13 +24,21 @@ import org.slf4j.LoggerFactory;
 
 /// Keeps the wire right across [Rebuilds]. Each rebuild gets a new [Feed], so nothing that a node
 /// remembered outlasts it. That answers 503 until some node has run a [FeedRepair], since a story
-/// may have lost a kill that the feed log still has.
+/// may have lost a kill that the feed log still has. A story whose sign-offs do not load is left
+/// out, and only that one goes on answering 503.
 ///
 /// The node that began the rebuild runs the repair, and so does any node that cannot reach that
 /// one. Any thread may call this.
 public final class FeedAfterRebuilds {
   private static final Logger LOG = LoggerFactory.getLogger(FeedAfterRebuilds.class);
   private static final Duration RETRY_TIME = Duration.ofMillis(500);
+  private static final Duration LEFT_OUT_RETRY_TIME = Duration.ofSeconds(5);
+
+  /// Each takes up to 2.5 s.
+  private static final int READS_BEFORE_LEAVING_OUT = 3;
+
+  /// More than this is an outage, which the repair waits for.
+  private static final int MAX_LEFT_OUT = 16;
 
   /// The feed as it is after `rebuild`, and until the next.
   record Current(long rebuild, Feed feed) {}
@@ -82,32 +93,60 @@ public final class FeedAfterRebuilds {
 
   private void repairAfter(long rebuild) {
     try {
-      var patient = new PatientStore(rebuild);
-      patient.retry(this::checkTurn);
-      var repair =
-          new FeedRepair(
-              patient,
-              prefix -> patient.retry(() -> listing.storiesWith(prefix)),
-              rebuilds.clock());
-      int volume = repair.firstChangedVolume();
-      patient.retry(() -> {
-        rebuilds.noteFeedChanged(rebuild, volume);
-        return true;
-      });
-      repair.run();
-      patient.retry(() -> {
-        rebuilds.noteFeedRepairedAfter(rebuild);
-        return true;
-      });
-      LOG.info("The sign-offs agree again after the rebuilding of shards");
-    } catch (Superseded _) {
-      // Nothing is left to do for this rebuild.
-    } catch (HttpProblem | CoreBusyException _) {
-      // Two nodes' repairs can fill each other's volumes.
-      Thread.ofVirtual().name("feed-repair").start(() -> repairAfter(rebuild));
+      while (rebuild == rebuilds.latest()) {
+        try {
+          if (!rebuilds.isFeedRepairedAfter(rebuild)) {
+            repairAll(rebuild);
+          } else if (rebuilds.leftOut().isEmpty()) {
+            return;
+          } else {
+            Thread.sleep(LEFT_OUT_RETRY_TIME);
+            repairLeftOut(rebuild);
+          }
+        } catch (Superseded | HttpProblem | CoreBusyException _) {
+          // Two nodes' repairs can fill each other's volumes.
+        }
+      }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
+  }
+
+  private void repairAll(long rebuild) throws InterruptedException, CoreBusyException {
+    var patient =
+        new PatientStore(
+            () -> rebuild == rebuilds.latest() && !rebuilds.isFeedRepairedAfter(rebuild));
+    patient.retry(this::checkTurn);
+    FeedRepair repair = repairWith(patient);
+    int volume = repair.firstChangedVolume();
+    patient.retry(() -> {
+      rebuilds.noteFeedChanged(rebuild, volume);
+      return true;
+    });
+    Set<String> leftOut = repair.run(patient::readOrGiveUp);
+    patient.retry(() -> {
+      rebuilds.noteFeedRepairedAfter(rebuild, leftOut);
+      return true;
+    });
+    LOG.info("The sign-offs agree again after the rebuilding of shards");
+    leftOut.forEach(it -> LOG.warn("{} does not load, and answers 503 until it does", it));
+  }
+
+  private void repairLeftOut(long rebuild) throws InterruptedException, CoreBusyException {
+    for (Map.Entry<String, String> leftOut : rebuilds.leftOut().entrySet()) {
+      String story = leftOut.getKey();
+      var patient =
+          new PatientStore(() -> rebuild == rebuilds.latest() && rebuilds.isLeftOut(story));
+      if (isToActFor(leftOut.getValue()) && patient.readOrGiveUp(story).isPresent()) {
+        repairWith(patient).runFor(story);
+        rebuilds.noteStoryRepairedAfter(rebuild, story);
+      }
+    }
+  }
+
+  private FeedRepair repairWith(PatientStore patient) {
+    return new FeedRepair(
+        patient, prefix -> patient.retry(() -> listing.storiesWith(prefix)), rebuilds.clock());
   }
 
   private boolean checkTurn() throws InterruptedException, CoreBusyException {
@@ -115,11 +154,15 @@ public final class FeedAfterRebuilds {
       throw HttpProblem.notNow("The homes are still copying from this disk.");
     }
     String first = rebuilds.begunBy();
-    if (!core.ask(
-        () -> node.isReady() && (first.equals(rebuilds.self()) || !node.isReachable(first)))) {
+    if (!isToActFor(first)) {
       throw HttpProblem.notNow(first + " is repairing the feed.");
     }
     return true;
+  }
+
+  private boolean isToActFor(String other) throws InterruptedException, CoreBusyException {
+    return core.ask(
+        () -> node.isReady() && (other.equals(rebuilds.self()) || !node.isReachable(other)));
   }
 
   /// Serves only between the repair after one rebuild and the next rebuild.
@@ -132,11 +175,19 @@ public final class FeedAfterRebuilds {
 
     @Override
     public List<Edit.SignOff> read(String story) throws InterruptedException, CoreBusyException {
-      rebuilds.checkRepairedAfter(rebuild);
+      checkOpen(story);
       List<Edit.SignOff> edits = store.read(story);
       // A node that was away may have heard of a rebuild only in the course of that read.
-      rebuilds.checkRepairedAfter(rebuild);
+      checkOpen(story);
       return edits;
+    }
+
+    private void checkOpen(String story) {
+      rebuilds.checkRepairedAfter(rebuild);
+      if (rebuilds.isLeftOut(story)) {
+        throw HttpProblem.notNow(
+            "This story's sign-offs could not be checked after the rebuilding of shards.");
+      }
     }
 
     @Override
@@ -148,9 +199,9 @@ public final class FeedAfterRebuilds {
     @Override
     public void enterAll(String story, List<String> statements)
         throws InterruptedException, CoreBusyException {
-      rebuilds.checkRepairedAfter(rebuild);
+      checkOpen(story);
       store.enterAll(story, statements);
-      rebuilds.checkRepairedAfter(rebuild);
+      checkOpen(story);
     }
 
     @Override
@@ -167,10 +218,22 @@ public final class FeedAfterRebuilds {
 
   /// Tries each step again after a 503, so that one slow read does not begin a long repair anew.
   private final class PatientStore implements SignOffStore {
-    private final long rebuild;
+    private final BooleanSupplier isNeeded;
+    private int leftOut;
 
-    PatientStore(long rebuild) {
-      this.rebuild = rebuild;
+    PatientStore(BooleanSupplier isNeeded) {
+      this.isNeeded = isNeeded;
+    }
+
+    Optional<List<Edit.SignOff>> readOrGiveUp(String story) throws InterruptedException {
+      var reads = new AtomicInteger();
+      Optional<List<Edit.SignOff>> edits =
+          retry(() ->
+              reads.incrementAndGet() > READS_BEFORE_LEAVING_OUT && leftOut < MAX_LEFT_OUT
+                  ? Optional.empty()
+                  : Optional.of(store.read(story)));
+      leftOut += edits.isEmpty() ? 1 : 0;
+      return edits;
     }
 
     @Override
@@ -197,7 +260,7 @@ public final class FeedAfterRebuilds {
     }
 
     <T> T retry(ConcurrencyLimit.Work<T> step) throws InterruptedException {
-      while (rebuild == rebuilds.latest() && !rebuilds.isFeedRepairedAfter(rebuild)) {
+      while (isNeeded.getAsBoolean()) {
         try {
           return step.run();
         } catch (HttpProblem | CoreBusyException e) {

@@ -9,8 +9,10 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.token.ClockSkew;
@@ -31,6 +33,11 @@ public final class FeedRepair {
     Collection<String> storiesWith(String prefix) throws InterruptedException, CoreBusyException;
   }
 
+  /// Reads a story's sign-offs, or gives up on them.
+  public interface Loader {
+    Optional<List<Edit.SignOff>> load(String stored) throws InterruptedException, CoreBusyException;
+  }
+
   private final SignOffStore store;
   private final Listing listing;
   private final InstantSource clock;
@@ -38,6 +45,9 @@ public final class FeedRepair {
   private final FeedLog feedLog;
   private final EmbargoSchedule embargoSchedule;
   private final Map<Instant, Set<String>> notedByHour = new HashMap<>();
+
+  /// For each sign-off, the internal story that has it.
+  private final Map<Long, String> shownIn = new LinkedHashMap<>();
 
   /// Only these stories have votes.
   private final Set<String> withEmbargoes = new TreeSet<>();
@@ -68,22 +78,43 @@ public final class FeedRepair {
   }
 
   public void run() throws InterruptedException, CoreBusyException {
+    run(stored -> Optional.of(store.read(stored)));
+  }
+
+  /// Returns the internal stories that `loader` gave up on. Each may still lack a kill, so nobody
+  /// may use it until [#runFor] it has run.
+  public Set<String> run(Loader loader) throws InterruptedException, CoreBusyException {
     int lastVolume = feedLog.fillGaps(listing.storiesWith(FeedLog.PREFIX));
-
-    // For each sign-off, the internal story that has it.
-    var shownIn = new LinkedHashMap<Long, String>();
+    var leftOut = new TreeSet<String>();
     for (String stored : listing.storiesWith(SignOffs.PREFIX)) {
-      for (SignOffRecord signOff : signOffsIn(store.read(stored))) {
-        shownIn.put(keyOf(signOff), stored);
-        noteIfEmbargoed(signOff);
-      }
+      loader.load(stored).ifPresentOrElse(edits -> take(stored, edits), () -> leftOut.add(stored));
     }
+    reconcile(lastVolume, stored -> !leftOut.contains(stored));
+    return leftOut;
+  }
 
+  /// Repairs a story that was left out, while the rest of the wire is in use.
+  public void runFor(String stored) throws InterruptedException, CoreBusyException {
+    take(stored, store.read(stored));
+    reconcile(feedLog.open(), stored::equals);
+  }
+
+  private void take(String stored, List<Edit.SignOff> edits) {
+    for (SignOffRecord signOff : signOffsIn(edits)) {
+      shownIn.put(keyOf(signOff), stored);
+      noteIfEmbargoed(signOff);
+    }
+  }
+
+  private void reconcile(int lastVolume, Predicate<String> isWanted)
+      throws InterruptedException, CoreBusyException {
     var filed = new HashSet<Long>();
     for (int volume = 0; volume <= lastVolume; volume++) {
       for (SignOffRecord signOff : signOffsIn(feedLog.entriesOf(volume))) {
         long key = keyOf(signOff);
-        if (filed.add(key) && (shownIn.remove(key) == null || lacksNote(signOff))) {
+        if (isWanted.test(SignOffs.storedAs(signOff.story()))
+            && filed.add(key)
+            && (shownIn.remove(key) == null || lacksNote(signOff))) {
           feed.publish(signOff);
           noteIfEmbargoed(signOff);
         }

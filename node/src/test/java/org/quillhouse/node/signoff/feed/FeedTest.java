@@ -281,6 +281,21 @@ class FeedTest {
   }
 
   @Test
+  void aStoryThatARepairLeftOutGetsItsKillBackLater() throws Exception {
+    SignOffRecord first = publish(release("rates", EMBARGO));
+    publish(next(SignOffKind.KILL, first, null));
+    String stored = SignOffs.storedAs("rates");
+    stories.computeIfPresent(stored, (_, edits) -> new CopyOnWriteArrayList<>(edits.subList(0, 1)));
+    unreadable.add(stored);
+    assertThat(repairAt(NOON).run(_ -> Optional.empty())).containsExactly(stored);
+
+    unreadable.clear();
+    repairAt(NOON).runFor(stored);
+
+    assertThat(withdrawn()).containsExactly(first.id());
+  }
+
+  @Test
   void aStoryWhoseSignOffsCannotBeReadDelaysOnlyItsOwnItems() throws Exception {
     var server = new Server();
     server.feed.publish(release("verdict", null));
