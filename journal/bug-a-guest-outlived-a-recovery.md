@@ -25,8 +25,8 @@ whenever a connection ends, and would do nothing for the feed.
   A node's author for sign-offs changes once the reloaded story lacks its last step.
 - A revocation or an archiving is on every node that could be reached. If only the two lost disks had it,
   nothing can bring it back, so the command and the guide now say to repeat it.
-- `--trust-copy` is no rebuild, since the operator states that nothing is lost. If that is untrue, guests and
-  the feed can disagree as they did here. So they can after
+- `--trust-copy` is no rebuild, since the operator states that nothing is lost. If that is untrue, the feed is
+  [mended once the disk is found old](bug-a-wrong-trust-hid-a-kill.md). Guests and the feed can disagree as they did here after
   [two snapshots that nobody notices](bug-two-snapshots-give-old-text.md).
 
 **Test.** `AfterRecoverTest.theOtherNodesAgreeWithTheRebuiltStories`. The tester's case passes too, also with

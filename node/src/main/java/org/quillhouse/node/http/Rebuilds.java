@@ -1,5 +1,6 @@
 package org.quillhouse.node.http;
 
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -40,6 +41,9 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
   /// the name of the node that is to try again.
   private static final String LEFT_OUT = "left-out/";
 
+  /// With a node's name. The value is when an operator vouched for its disk, which was old.
+  private static final String TRUSTED = "trusted/";
+
   private static final String OPEN = "open";
   private static final String SETTLED = "settled";
 
@@ -54,6 +58,22 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
     givenUp.forEach(
         node -> loss.put(ABSENCE + node + "/" + number, new GossipMap.Entry(number, OPEN)));
     quorum.save(loss);
+  }
+
+  /// Has the wire repaired, since this node has served from an old disk since `trustedAt`.
+  public void beginAfterWrongTrust(Instant trustedAt)
+      throws InterruptedException, CoreBusyException {
+    quorum.spread(rebuildFor(List.of(TRUSTED + self), trustedAt.toString(), nextNumber()));
+  }
+
+  /// Since when the feed may have run on disks that were old, or [Instant#MAX]. Only rebuilds that
+  /// are still to be repaired count.
+  public Instant firstTrustInDoubt() {
+    return quorum.orders().under(TRUSTED).values().stream()
+        .filter(it -> !isFeedRepairedAfter(it.epochSeconds()))
+        .map(it -> Instant.parse(it.value()))
+        .min(Instant::compareTo)
+        .orElse(Instant.MAX);
   }
 
   /// Whether a rebuild that is still to be repaired has gone on without `node`.
@@ -101,9 +121,9 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
   }
 
   private Map<String, GossipMap.Entry> rebuildFor(
-      List<String> absences, String state, long number) {
+      List<String> keys, String value, long number) {
     var entries = new HashMap<>(Map.of(LATEST, new GossipMap.Entry(number, self)));
-    absences.forEach(key -> entries.put(key, new GossipMap.Entry(number, state)));
+    keys.forEach(key -> entries.put(key, new GossipMap.Entry(number, value)));
     return entries;
   }
 

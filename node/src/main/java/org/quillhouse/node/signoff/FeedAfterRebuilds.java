@@ -118,7 +118,7 @@ public final class FeedAfterRebuilds {
             () -> rebuild == rebuilds.latest() && !rebuilds.isFeedRepairedAfter(rebuild));
     patient.retry(this::checkTurn);
     FeedRepair repair = repairWith(patient);
-    int volume = repair.firstChangedVolume();
+    int volume = repair.firstChangedVolume(rebuilds.firstTrustInDoubt());
     patient.retry(() -> {
       rebuilds.noteFeedChanged(rebuild, volume);
       return true;

@@ -1,5 +1,6 @@
 package org.quillhouse.node.signoff.feed;
 
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
@@ -38,6 +39,9 @@ public final class FeedRepair {
     Optional<List<Edit.SignOff>> load(String stored) throws InterruptedException, CoreBusyException;
   }
 
+  /// Twice what a `signedAt` may differ from its node's clock, for another node's may be off too.
+  private static final Duration TIMES_DIFFER_BY_AT_MOST = Duration.ofMinutes(10);
+
   private final SignOffStore store;
   private final Listing listing;
   private final InstantSource clock;
@@ -68,9 +72,11 @@ public final class FeedRepair {
   }
 
   /// The volume from which a reader must go on, if it had got further. Ask before [#run].
-  public int firstChangedVolume() throws InterruptedException, CoreBusyException {
+  ///
+  /// @param trustedAt volumes that were filled after this may have lacked entries that are back now
+  public int firstChangedVolume(Instant trustedAt) throws InterruptedException, CoreBusyException {
     int volume = 0;
-    while (FeedLog.isFull(feedLog.entriesOf(volume))) {
+    while (wasFullBefore(trustedAt, feedLog.entriesOf(volume))) {
       volume++;
     }
     // An entry that came too late for the volume before may have lost its copy in this one.
@@ -97,6 +103,12 @@ public final class FeedRepair {
   public void runFor(String stored) throws InterruptedException, CoreBusyException {
     take(stored, store.read(stored));
     reconcile(feedLog.open(), stored::equals);
+  }
+
+  private static boolean wasFullBefore(Instant time, List<Edit.SignOff> entries) {
+    Instant safely = time.minus(TIMES_DIFFER_BY_AT_MOST);
+    return FeedLog.isFull(entries)
+        && signOffsIn(entries).stream().allMatch(it -> it.signedAt().isBefore(safely));
   }
 
   private void take(String stored, List<Edit.SignOff> edits) {

@@ -219,7 +219,7 @@ class FeedTest {
     stories.keySet().removeIf(story -> story.startsWith(lost));
 
     FeedRepair repair = repairAt(NOON);
-    cursor = cursor.backTo(repair.firstChangedVolume());
+    cursor = cursor.backTo(repair.firstChangedVolume(Instant.MAX));
     repair.run();
 
     assertThat(withdrawn()).containsExactly(first.id());

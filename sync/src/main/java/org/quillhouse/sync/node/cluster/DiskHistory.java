@@ -82,6 +82,15 @@ public final class DiskHistory {
     write();
   }
 
+  /// The latest incarnation that was given to [#accountFor], or 0.
+  long lastLost() {
+    return history.stream()
+        .filter(past -> past.writes() == Long.MAX_VALUE)
+        .mapToLong(DiskProgress::incarnation)
+        .max()
+        .orElse(0);
+  }
+
   private void write() {
     commit.add(
         DiskLayout.put(

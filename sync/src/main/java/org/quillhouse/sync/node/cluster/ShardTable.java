@@ -120,6 +120,10 @@ public final class ShardTable {
     return hasLostDisk;
   }
 
+  public long lastLostIncarnation() {
+    return diskHistory.lastLost();
+  }
+
   /// Whether the disk has been found to be replaced or rolled back, and that is not yet durable.
   public boolean isRecordingRollback() {
     return rollbacksBeingRecorded > 0;
