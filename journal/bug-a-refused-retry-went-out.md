@@ -29,8 +29,8 @@ other. One that sees a refusal gives up. A refusal is told only when all that pa
 
 **Cost.** Every sign-off, a kill too, takes one more write, two more reads and one more internal story. So does a
 refusal, with a third read. Not measured. A body that was refused stays refused, so a new try needs a new `signedAt`,
-as the page gives it. If a node dies just after an attempt has passed, and the retry then fails a check, that body gets
-[503 for good](bug-a-retried-kill-got-503-for-good.md), with the reason. That node cannot be told from a paused one, which would still publish.
+as the page gives it. If a node dies just after an attempt has passed, and the retry then fails a check, that body got
+[503 for good](bug-a-retried-kill-got-503-for-good.md), until a retry could cancel such an attempt.
 
 **Not chosen.** Checking again after a first write would spare refusals their write, but only holds for checks that
 can never pass once they have failed. A `revision` that is too high, or a `signedAt` in the future, can.

@@ -404,3 +404,4 @@ The reader wrote none of these, and went through each file of the simulator, the
 | `FeedTest.whateverPartOfTheWireIsLost…` gives its repair a clock, which [it now takes](bug-lost-votes-withdraw-what-went-out.md). No assertion changed. | Awaits a second reader. |
 | `BackupRunTest`'s scripted cluster gives the number of its latest rebuild with each listing ([why](bug-a-backup-missed-the-repair.md)). No assertion changed. | Awaits a second reader. |
 | `FeedTest.whateverPartOfTheWireIsLost…` also tells its repair that no disk was trusted ([why](bug-a-wrong-trust-hid-a-kill.md)). No assertion changed. | Awaits a second reader. |
+| In `OvertakenSignOffTest`, a retry that overtakes an attempt before its second write got 503, and that attempt 200. It now [cancels it](bug-a-retried-kill-got-503-for-good.md), so they get 422 and 503. The test still asserts that nothing is both refused and published. It and `InterruptedSignOffTest` pass `SignOffAttempts` a feed. | Awaits a second reader. |

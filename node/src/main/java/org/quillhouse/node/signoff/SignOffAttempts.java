@@ -1,6 +1,8 @@
 package org.quillhouse.node.signoff;
 
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
@@ -8,6 +10,7 @@ import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.signoff.feed.Feed;
 import org.quillhouse.node.signoff.feed.SignOffRecord;
 import org.quillhouse.node.signoff.feed.SignOffStore;
 import org.quillhouse.node.signoff.feed.SignedText;
@@ -20,14 +23,15 @@ import org.quillhouse.text.edit.Edit;
 ///
 /// Each request has an internal story. An attempt writes there that it has passed, or that the
 /// request is refused, and then reads. So of two that disagree, at least one sees the other (R10).
-/// One that has passed gives up if it sees a refusal. A refusal is told only if all that passed
-/// have given up, and until then the answer is 503.
+/// One that has passed gives up if it sees a refusal. One that has passed and not given up may be
+/// paused or dead, so a refusal is told only once its sign-off has been cancelled in the [Feed]. If
+/// that is too late, the refused attempt publishes it instead.
 ///
 /// An attempt that has passed may fail to publish, and cannot always say so. Its retries are
 /// therefore not refused here for their age, or an outage would leave them at 503 for good. Words
 /// that have been overtaken meanwhile still are, by [SignOffRequest#check].
 ///
-/// It costs a sign-off one write and two reads. For any thread.
+/// It costs a sign-off one write and three reads. For any thread.
 final class SignOffAttempts {
   private static final String PASSED = "passed ";
   private static final String GAVE_UP = "gave-up ";
@@ -35,12 +39,33 @@ final class SignOffAttempts {
 
   private record Refusal(int status, String detail) {}
 
+  /// An attempt that has passed.
+  ///
+  /// @param story the one whose sign-offs it is for
+  /// @param firstVolume of the feed log that it could be filed in
+  private record Attempt(String nonce, String story, String signOffId, int firstVolume) {
+    /// Empty for an attempt of an earlier build, which said only its nonce.
+    static Optional<Attempt> parse(String text) {
+      String[] words = text.split(" ", -1);
+      return words.length == 1
+          ? Optional.empty()
+          : Optional.of(new Attempt(words[0], words[1], words[2], Integer.parseInt(words[3])));
+    }
+
+    String encode() {
+      return nonce + " " + story + " " + signOffId + " " + firstVolume;
+    }
+  }
+
   private final SignOffStore store;
+  private final Feed feed;
   private final String user;
   private final SignOffRequest request;
   private final String id;
 
-  SignOffAttempts(SignOffStore store, String story, String user, SignOffRequest request) {
+  SignOffAttempts(
+      SignOffStore store, Feed feed, String story, String user, SignOffRequest request) {
+    this.feed = feed;
     this.store = store;
     this.user = user;
     this.request = request;
@@ -48,13 +73,15 @@ final class SignOffAttempts {
     this.id = Names.attachedTo(story, "attempts." + hash);
   }
 
-  /// Returns what `checks` makes, which may then be published.
+  /// Returns what `checks` makes, or what an earlier attempt has filed. It may then be published.
   ///
   /// @throws HttpProblem 403 or 422 only if no attempt has been or will be published
   SignOffRecord admit(Instant now, ConcurrencyLimit.Work<SignOffRecord> checks)
       throws InterruptedException, CoreBusyException {
     List<Edit.SignOff> earlier = store.read(id);
-    throwIfRefused(earlier);
+    if (refusalIn(earlier).isPresent()) {
+      return settle();
+    }
     SignOffRecord signOff;
     try {
       if (withPrefix(PASSED, earlier).isEmpty()) {
@@ -66,14 +93,15 @@ final class SignOffAttempts {
         store.chargeStory(user, problem.detail().length());
         var refusal = new Refusal(problem.status(), problem.detail());
         store.enter(id, REFUSED + Json.MAPPER.writeValueAsString(refusal));
-        throwIfRefused(store.read(id));
+        return settle();
       }
       throw problem;
     }
-    String attempt = UUID.randomUUID().toString();
+    String nonce = UUID.randomUUID().toString();
+    String attempt = new Attempt(nonce, signOff.story(), signOff.id(), feed.openVolume()).encode();
     if (refusalIn(pass(attempt)).isPresent()) {
       store.enter(id, GAVE_UP + attempt);
-      throwIfRefused(store.read(id));
+      return settle();
     }
     return signOff;
   }
@@ -90,15 +118,28 @@ final class SignOffAttempts {
     }
   }
 
-  private void throwIfRefused(List<Edit.SignOff> known)
-      throws InterruptedException, CoreBusyException {
-    Refusal refusal = refusalIn(known).orElse(null);
-    if (refusal == null) {
-      return;
-    }
+  /// Once a refusal is saved, throws that, or returns the sign-off that it came too late for.
+  private SignOffRecord settle() throws InterruptedException, CoreBusyException {
     // A read is not atomic. Only one that began after the refusal was saved has all that passed.
     List<Edit.SignOff> attempts = store.read(id);
-    if (withPrefix(GAVE_UP, attempts).containsAll(withPrefix(PASSED, attempts))) {
+    Refusal refusal =
+        refusalIn(attempts).orElseThrow(() -> HttpProblem.notNow("Send the same request again."));
+    var underWay = new ArrayList<>(withPrefix(PASSED, attempts));
+    underWay.removeAll(withPrefix(GAVE_UP, attempts));
+    List<Attempt> known =
+        underWay.stream()
+            .flatMap(it -> Attempt.parse(it).stream())
+            .sorted(Comparator.comparingInt(Attempt::firstVolume))
+            .toList();
+    // The first vote on a sign-off must follow a search from the earliest volume.
+    for (Attempt attempt : known) {
+      Optional<SignOffRecord> filed =
+          feed.cancel(attempt.story(), attempt.signOffId(), attempt.firstVolume());
+      if (filed.isPresent()) {
+        return filed.get();
+      }
+    }
+    if (known.size() == underWay.size()) {
       throw new HttpProblem(refusal.status(), refusal.detail());
     }
     throw HttpProblem.notNow(

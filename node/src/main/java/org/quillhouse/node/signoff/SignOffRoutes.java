@@ -136,7 +136,7 @@ public final class SignOffRoutes {
       return ApiResponse.json(signOffs.summaryOf(earlierAttempt.get()));
     }
     SignOffRecord signOff =
-        new SignOffAttempts(store, draft, user, signOffRequest)
+        new SignOffAttempts(store, feed(), draft, user, signOffRequest)
             .admit(clock.instant(), () -> prepare(signOffRequest, request, story, signOffs));
     feed().publish(signOff);
     if (archived.find(story).isPresent()) {
@@ -166,6 +166,10 @@ public final class SignOffRoutes {
                     saved -> VersionedText.of(words, saved, heapBudget.mostTextBytes()))
                 .orElseThrow(VersionedText::notSaved);
     SignOffRecord signOff = signOffRequest.check(story, user, signOffs, proof, clock.instant());
+    if (signOffs.isCancelled(signOff.id())) {
+      // Two bodies can make one sign-off, as when only one spells out its revision.
+      throw new HttpProblem(422, "This sign-off has been refused. Sign again with a new signedAt.");
+    }
     feed().checkRoom(signOff);
     if (words != null && proof != null) {
       // A valid hold or kill is never held up by this limit.

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.signoff.feed.Feed;
 import org.quillhouse.node.signoff.feed.SignOffKind;
 import org.quillhouse.node.signoff.feed.SignOffRecord;
 import org.quillhouse.node.signoff.feed.SignOffStore;
@@ -19,7 +20,6 @@ import org.quillhouse.node.signoff.feed.SignOffs;
 import org.quillhouse.node.signoff.feed.SignedText;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.trials.KnownBug;
 
 /// An outage begins when an attempt has passed its checks, and before it has published anything.
 class InterruptedSignOffTest {
@@ -109,7 +109,6 @@ class InterruptedSignOffTest {
   }
 
   @Test
-  @KnownBug("the answer to a retry")
   void aRetryThatFailsAnotherCheckGetsAFinalAnswer() throws Exception {
     assertThat(admitAt(NOON)).isEqualTo(200);
     isArchived = true;
@@ -120,7 +119,8 @@ class InterruptedSignOffTest {
   /// 200 if the attempt may publish.
   private int admitAt(Instant now) throws InterruptedException, CoreBusyException {
     try {
-      new SignOffAttempts(store, "rates", "eve", request).admit(now, () -> check(request, now));
+      new SignOffAttempts(store, new Feed(store), "rates", "eve", request)
+          .admit(now, () -> check(request, now));
       return 200;
     } catch (HttpProblem problem) {
       return problem.status();

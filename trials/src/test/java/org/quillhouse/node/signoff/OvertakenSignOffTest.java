@@ -56,7 +56,7 @@ class OvertakenSignOffTest {
   private int retryStatus;
 
   @ParameterizedTest
-  @CsvSource({"1, 422, 422", "2, 503, 200", "3, 200, 200", "4, 200, 200"})
+  @CsvSource({"1, 422, 422", "2, 422, 503", "3, 200, 200", "4, 200, 200"})
   void aSignOffWhoseRetryWasRefusedDoesNotGoOut(int stalledWrite, int toRetry, int toFirst)
       throws InterruptedException, CoreBusyException {
     this.stalledWrite = stalledWrite;
@@ -84,7 +84,7 @@ class OvertakenSignOffTest {
     var request = new SignOffRequest(SignOffKind.RELEASE, NOON, null, rates.words(), "");
     try {
       feed.publish(
-          new SignOffAttempts(store, "rates", rates.by(), request)
+          new SignOffAttempts(store, feed, "rates", rates.by(), request)
               .admit(NOON, () -> checked(rates)));
       return 200;
     } catch (HttpProblem problem) {

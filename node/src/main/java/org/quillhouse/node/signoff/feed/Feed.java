@@ -23,6 +23,10 @@ import org.quillhouse.text.edit.Edit;
 /// the writes; whoever reads the feed log then publishes the sign-off again, so whatever the feed
 /// shows is in its story.
 ///
+/// A sign-off can be *cancelled* until it is in the feed log. Whoever cancels flags a [Ballot] in the
+/// story and then looks in the feed log. Whoever would enter it in the story does the reverse, so at
+/// least one sees the other (R10), and then they vote. Readers pass over an entry that has lost.
+///
 /// None of this reads or writes the draft.
 ///
 /// A clock decides when an embargo ends, and never whether a sign-off is listed. For any thread.
@@ -66,20 +70,87 @@ public final class Feed {
     }
   }
 
-  /// Refuses nothing. If it throws, the sign-off may still go out.
+  /// Refuses nothing. If it throws, the sign-off may still go out, unless it has been cancelled.
   public void publish(SignOffRecord signOff) throws InterruptedException, CoreBusyException {
+    file(signOff);
+    if (!mayEnter(signOff)) {
+      throw HttpProblem.notNow("Another attempt at this sign-off was refused. Send it again.");
+    }
+    enter(signOff);
+  }
+
+  /// For a sign-off that has been found in the feed log or in its story.
+  void publishAgain(SignOffRecord signOff) throws InterruptedException, CoreBusyException {
+    if (mayEnter(signOff)) {
+      file(signOff);
+      enter(signOff);
+    }
+  }
+
+  /// Nothing that is published from now on is filed in an earlier volume.
+  public int openVolume() throws InterruptedException, CoreBusyException {
+    return feedLog.open();
+  }
+
+  /// Makes sure that a sign-off never goes out, or else returns it, and it is to be published.
+  ///
+  /// @param firstVolume the [#openVolume] before any attempt began to publish it
+  public Optional<SignOffRecord> cancel(String story, String id, int firstVolume)
+      throws InterruptedException, CoreBusyException {
+    Ballot ballot = read(story).ballotOn(SignOffs.entryOf(id));
+    if (!ballot.isFlagged()) {
+      store.enter(SignOffs.storedAs(story), ballot.flag().statement());
+    }
+    Optional<SignOffRecord> filed =
+        ballot.hasChosen(Ballot.Outcome.WITHDRAWN)
+            ? Optional.empty()
+            : feedLog.find(id, firstVolume);
+    SignOffs known = read(story);
+    if (known.find(id).isPresent()) {
+      return known.find(id);
+    }
+    Ballot.Outcome proposed = filed.isPresent() ? Ballot.Outcome.OUT : Ballot.Outcome.WITHDRAWN;
+    if (!voteOnEntry(story, known, id, proposed)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        filed.orElseThrow(() -> HttpProblem.notNow("Another attempt has just gone out.")));
+  }
+
+  /// Only for a sign-off that was in the feed log or in its story before this call.
+  private boolean mayEnter(SignOffRecord signOff) throws InterruptedException, CoreBusyException {
+    String id = signOff.id();
+    SignOffs known = read(signOff.story());
+    return !known.ballotOn(SignOffs.entryOf(id)).isFlagged()
+        || known.find(id).isPresent()
+        || voteOnEntry(signOff.story(), known, id, Ballot.Outcome.OUT);
+  }
+
+  /// Returns whether the sign-off enters its story.
+  private boolean voteOnEntry(String story, SignOffs known, String id, Ballot.Outcome proposed)
+      throws InterruptedException, CoreBusyException {
+    String entry = SignOffs.entryOf(id);
+    return decide(story, known, _ -> List.of(entry), proposed)
+        .ballotOn(entry)
+        .hasChosen(Ballot.Outcome.OUT);
+  }
+
+  private void file(SignOffRecord signOff) throws InterruptedException, CoreBusyException {
     Optional<Instant> embargo = signOff.embargo();
     if (embargo.isPresent()) {
       embargoSchedule.note(signOff, embargo.get());
     }
     feedLog.file(signOff);
+  }
+
+  private void enter(SignOffRecord signOff) throws InterruptedException, CoreBusyException {
     store.enter(SignOffs.storedAs(signOff.story()), signOff.encode());
     store.announce(signOff.story());
   }
 
   /// Each of these that was stopped is either withdrawn or out, for good.
   public SignOffs signOffsOf(String story) throws InterruptedException, CoreBusyException {
-    return decide(story, read(story), SignOffs::stopped);
+    return decide(story, read(story), SignOffs::stopped, Ballot.Outcome.OUT);
   }
 
   /// Decides whether customers get those of these sign-offs that are not under embargo, and returns
@@ -93,12 +164,16 @@ public final class Feed {
         signOffs ->
             ids.stream()
                 .filter(id -> signOffs.find(id).filter(it -> !it.isEmbargoedAt(now)).isPresent())
-                .toList());
+                .toList(),
+        Ballot.Outcome.OUT);
   }
 
   /// Votes until each [Ballot] that is `wanted` has chosen.
   private SignOffs decide(
-      String story, SignOffs known, Function<SignOffs, Collection<String>> wanted)
+      String story,
+      SignOffs known,
+      Function<SignOffs, Collection<String>> wanted,
+      Ballot.Outcome unlessStopped)
       throws InterruptedException, CoreBusyException {
     var earlier = new SignOffs(List.of());
     var leftToOthers = new HashSet<String>();
@@ -107,7 +182,7 @@ public final class Feed {
       Collection<String> ids = wanted.apply(signOffs);
       // A read is not atomic. Two that agree show the votes as they were at a moment between them.
       if (signOffs.hasTheVotesOf(earlier, ids)) {
-        List<String> votes = signOffs.nextVotesOn(ids);
+        List<String> votes = signOffs.nextVotesOn(ids, unlessStopped);
         if (votes.isEmpty()) {
           return signOffs;
         }
@@ -208,7 +283,7 @@ public final class Feed {
     for (Edit.SignOff edit : feedLog.read(entry.volume()).entries()) {
       SignOffRecord signOff = SignOffRecord.decode(edit.statement());
       if (signOff.id().equals(entry.id()) && signOff.story().equals(entry.story())) {
-        publish(signOff);
+        publishAgain(signOff);
         return;
       }
     }

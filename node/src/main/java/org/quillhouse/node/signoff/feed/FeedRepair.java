@@ -127,7 +127,7 @@ public final class FeedRepair {
         if (isWanted.test(SignOffs.storedAs(signOff.story()))
             && filed.add(key)
             && (shownIn.remove(key) == null || lacksNote(signOff))) {
-          feed.publish(signOff);
+          feed.publishAgain(signOff);
           noteIfEmbargoed(signOff);
         }
       }
@@ -136,7 +136,7 @@ public final class FeedRepair {
     for (String stored : shownIn.values().stream().distinct().toList()) {
       for (SignOffRecord signOff : signOffsIn(store.read(stored))) {
         if (filed.add(keyOf(signOff))) {
-          feed.publish(signOff);
+          feed.publishAgain(signOff);
         }
       }
     }
