@@ -118,7 +118,7 @@ public final class SignOffRoutes {
     SignOffRequest signOffRequest = SignOffRequest.parse(request.body());
     ConcurrencyLimit concurrencyLimit =
         signOffRequest.wordsToProve() == null ? holdsAndKills : signingWords;
-    return concurrencyLimit.serve(request, () -> sign(signOffRequest, request));
+    return concurrencyLimit.serve(request, () -> feed().serve(() -> sign(signOffRequest, request)));
   }
 
   private ApiResponse sign(SignOffRequest signOffRequest, ApiRequest request)
@@ -193,11 +193,11 @@ public final class SignOffRoutes {
   private ApiResponse list(ApiRequest request) throws InterruptedException, CoreBusyException {
     String after = request.query().getOrDefault("after", List.of("")).getFirst();
     ConcurrencyLimit concurrencyLimit = request.hasRole(UserRole.EDITOR) ? editorsLists : lists;
-    return concurrencyLimit.serve(
-        request,
+    ConcurrencyLimit.Work<ApiResponse> listing =
         () ->
             ApiResponse.json(
-                SignOffListing.of(signOffsOf(request.name("story")), after, clock.instant())));
+                SignOffListing.of(signOffsOf(request.name("story")), after, clock.instant()));
+    return concurrencyLimit.serve(request, () -> feed().serve(listing));
   }
 
   private ApiResponse proof(ApiRequest request) throws InterruptedException, CoreBusyException {
@@ -231,7 +231,7 @@ public final class SignOffRoutes {
   /// Answers with one sign-off and its words, in the given `form`.
   private Route.Handler item(BiFunction<SignOffRecord, String, ApiResponse> form) {
     return request -> {
-      SignOffRecord signOff = lookUps.serve(request, () -> signOffFor(request));
+      SignOffRecord signOff = lookUps.serve(request, () -> feed().serve(() -> signOffFor(request)));
       SignedText words = signOff.words();
       if (words == null || words.length() == 0) {
         return form.apply(signOff, "");

@@ -3,15 +3,14 @@ package org.quillhouse.node.signoff.feed;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.text.edit.Edit;
@@ -34,9 +33,6 @@ public final class Feed {
   /// From the feed log, and as many again from the embargo schedule.
   static final int PAGE_ITEMS = 50;
 
-  private static final int MANY_SIGN_OFFS = 32;
-  private static final int MAX_DECODED = 8;
-
   /// A [Ballot] takes five reads, and a few more when nodes vote at once.
   private static final int MAX_READS_TO_DECIDE = 64;
 
@@ -44,18 +40,18 @@ public final class Feed {
   /// @param delayed how many sign-offs the cursor is still owed, since they could not be read
   public record Page(List<SignOffs.Summary> items, String cursor, boolean more, int delayed) {}
 
-  private record Decoded(List<Edit.SignOff> edits, SignOffs signOffs) {}
-
-  /// Everybody in a live story asks for its sign-offs after each new one, and it may have
-  /// thousands.
-  private final SequencedMap<String, Decoded> decoded = new LinkedHashMap<>();
-
   private final SignOffStore store;
+  private final SignOffMemory memory;
   private final FeedLog feedLog;
   private final EmbargoSchedule embargoSchedule;
   private final VoteWriter voteWriter;
 
   public Feed(SignOffStore store) {
+    this(store, Runtime.getRuntime().maxMemory());
+  }
+
+  Feed(SignOffStore store, long heapBytes) {
+    this.memory = new SignOffMemory(store, heapBytes);
     this.store = store;
     this.feedLog = new FeedLog(store);
     this.embargoSchedule = new EmbargoSchedule(store);
@@ -195,21 +191,13 @@ public final class Feed {
   }
 
   SignOffs read(String story) throws InterruptedException, CoreBusyException {
-    List<Edit.SignOff> edits = store.read(SignOffs.storedAs(story));
-    if (edits.size() < MANY_SIGN_OFFS) {
-      return new SignOffs(edits);
-    }
-    synchronized (decoded) {
-      Decoded known = decoded.remove(story);
-      if (known == null || !known.edits().equals(edits)) {
-        known = new Decoded(edits, new SignOffs(edits));
-      }
-      decoded.putLast(story, known);
-      if (decoded.size() > MAX_DECODED) {
-        decoded.pollFirstEntry();
-      }
-      return known.signOffs();
-    }
+    return memory.read(story);
+  }
+
+  /// Runs a request that reads one story's sign-offs, within [SignOffMemory]'s bound.
+  public <T> T serve(ConcurrencyLimit.Work<T> request)
+      throws InterruptedException, CoreBusyException {
+    return memory.serve(request);
   }
 
   Map<String, Set<String>> homesOf(Set<String> stories)

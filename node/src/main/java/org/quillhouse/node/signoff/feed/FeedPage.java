@@ -27,7 +27,7 @@ import org.quillhouse.node.net.CoreBusyException;
 final class FeedPage {
   private final Feed feed;
   private final Instant now;
-  private final Map<String, Future<SignOffs>> stories = new HashMap<>();
+  private final Map<String, Future<Map<String, SignOffs.Summary>>> stories = new HashMap<>();
   private final Map<String, Set<String>> homes = new HashMap<>();
   private final ReentrantLock finishing = new ReentrantLock();
   private final List<SignOffs.Summary> items = new ArrayList<>();
@@ -40,7 +40,7 @@ final class FeedPage {
     entries.stream()
         .collect(groupingBy(FeedCursor.Entry::story))
         .forEach((story, its) -> {
-          var reading = new FutureTask<>(() -> lookUp(story, its));
+          var reading = new FutureTask<>(() -> feed.serve(() -> lookUp(story, its)));
           stories.put(story, reading);
           Thread.startVirtualThread(reading);
         });
@@ -96,17 +96,12 @@ final class FeedPage {
 
   private Optional<SignOffs.Summary> find(FeedCursor.Entry entry)
       throws InterruptedException, CoreBusyException {
-    SignOffs signOffs = signOffsOf(entry.story());
-    // One under embargo may have been delayed by a node whose clock is ahead. The embargo schedule
-    // will bring it again.
-    return signOffs
-        .find(entry.id())
-        .filter(it -> !it.isEmbargoedAt(now) && signOffs.isOut(entry.id()))
-        .map(signOffs::summaryOf);
+    return Optional.ofNullable(itemsOf(entry.story()).get(entry.id()));
   }
 
   /// Finishes all of a story's entries before it decides on any, since one may be another's kill.
-  private SignOffs lookUp(String story, List<FeedCursor.Entry> entries)
+  /// Returns only those that are to be listed, by their ids, since the rest may take megabytes.
+  private Map<String, SignOffs.Summary> lookUp(String story, List<FeedCursor.Entry> entries)
       throws InterruptedException, CoreBusyException {
     SignOffs signOffs = feed.read(story);
     for (FeedCursor.Entry entry : entries) {
@@ -123,10 +118,22 @@ final class FeedPage {
         signOffs = feed.read(story);
       }
     }
-    return feed.letOut(story, signOffs, entries.stream().map(FeedCursor.Entry::id).toList(), now);
+    List<String> ids = entries.stream().map(FeedCursor.Entry::id).toList();
+    SignOffs decided = feed.letOut(story, signOffs, ids, now);
+    var listed = new HashMap<String, SignOffs.Summary>();
+    for (String id : ids) {
+      // One under embargo may have been delayed by a node whose clock is ahead. The embargo
+      // schedule will bring it again.
+      decided
+          .find(id)
+          .filter(it -> !it.isEmbargoedAt(now) && decided.isOut(id))
+          .ifPresent(it -> listed.put(id, decided.summaryOf(it)));
+    }
+    return listed;
   }
 
-  private SignOffs signOffsOf(String story) throws InterruptedException, CoreBusyException {
+  private Map<String, SignOffs.Summary> itemsOf(String story)
+      throws InterruptedException, CoreBusyException {
     try {
       return Objects.requireNonNull(stories.get(story)).get();
     } catch (ExecutionException e) {
