@@ -153,6 +153,7 @@ The README's known issues say which are still open.
 - [`restore` took the folder of a cluster that had run](bug-restore-took-a-used-folder.md)
 - [`restore` and `up` in a copied cluster folder changed the original](bug-a-copied-folder-changed-the-original.md)
 - [With many delayed items, the feed withheld kills from healthy shards](bug-a-full-cursor-withheld-kills.md)
+- [The repair after `cluster recover` kept the wire closed for eight minutes](bug-the-repair-kept-the-wire-closed-for-minutes.md)
 - [A few stories full of heavy sign-offs could take a node's whole heap](bug-heavy-sign-offs-ended-a-node.md)
 - [After a wrong `--trust-copy`, a kill came back to its story and never reached customers](bug-a-wrong-trust-hid-a-kill.md)
 - [After a rebuild, one story that did not load kept the whole wire closed](bug-one-story-kept-the-wire-closed.md)

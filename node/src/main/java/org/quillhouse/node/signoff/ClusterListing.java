@@ -3,14 +3,12 @@ package org.quillhouse.node.signoff;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
@@ -30,19 +28,18 @@ import org.quillhouse.sync.protocol.Reply.StoryDigest;
 
 /// Names the cluster's stories as a backup does, from two homes of each shard that are in sync. It
 /// throws a 503 if any shard lacks those. For any thread but the core's.
-record ClusterListing(CoreLoop core, Node node, NodeClient others) implements FeedRepair.Listing {
+record ClusterListing(CoreLoop core, Node node, NodeClient others) {
   private static final int SHARDS_A_REQUEST = 16;
 
-  @Override
-  public Collection<String> storiesWith(String prefix)
+  /// @param listed the shards that are done. It adds to them, so a retry goes on where this failed.
+  void addStoriesWith(String prefix, Set<Integer> listed, Set<String> stories)
       throws InterruptedException, CoreBusyException {
-    var stories = new TreeSet<String>();
-    for (List<Placement> group : groupsOf(_ -> true)) {
+    for (List<Placement> group : groupsOf(it -> !listed.contains(it.placement().shard()))) {
       for (Backups.Inventory inventory : inventoriesOf(group, prefix).values()) {
         inventory.stories().forEach(it -> stories.add(it.story()));
       }
+      group.forEach(it -> listed.add(it.shard()));
     }
-    return stories;
   }
 
   /// Throws a 503 unless every read finds all that this node's disk has of the wire. That is so for

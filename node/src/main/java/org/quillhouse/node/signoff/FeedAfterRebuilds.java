@@ -1,10 +1,12 @@
 package org.quillhouse.node.signoff;
 
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import org.quillhouse.node.http.ConcurrencyLimit;
@@ -145,8 +147,16 @@ public final class FeedAfterRebuilds {
   }
 
   private FeedRepair repairWith(PatientStore patient) {
-    return new FeedRepair(
-        patient, prefix -> patient.retry(() -> listing.storiesWith(prefix)), rebuilds.clock());
+    FeedRepair.Listing stories =
+        prefix -> {
+          var listed = new HashSet<Integer>();
+          var found = new TreeSet<String>();
+          return patient.retry(() -> {
+            listing.addStoriesWith(prefix, listed, found);
+            return found;
+          });
+        };
+    return new FeedRepair(patient, stories, rebuilds.clock());
   }
 
   private boolean checkTurn() throws InterruptedException, CoreBusyException {
@@ -219,7 +229,7 @@ public final class FeedAfterRebuilds {
   /// Tries each step again after a 503, so that one slow read does not begin a long repair anew.
   private final class PatientStore implements SignOffStore {
     private final BooleanSupplier isNeeded;
-    private int leftOut;
+    private final AtomicInteger leftOut = new AtomicInteger();
 
     PatientStore(BooleanSupplier isNeeded) {
       this.isNeeded = isNeeded;
@@ -227,13 +237,11 @@ public final class FeedAfterRebuilds {
 
     Optional<List<Edit.SignOff>> readOrGiveUp(String story) throws InterruptedException {
       var reads = new AtomicInteger();
-      Optional<List<Edit.SignOff>> edits =
-          retry(() ->
-              reads.incrementAndGet() > READS_BEFORE_LEAVING_OUT && leftOut < MAX_LEFT_OUT
-                  ? Optional.empty()
-                  : Optional.of(store.read(story)));
-      leftOut += edits.isEmpty() ? 1 : 0;
-      return edits;
+      return retry(() ->
+          reads.incrementAndGet() > READS_BEFORE_LEAVING_OUT
+                  && leftOut.incrementAndGet() <= MAX_LEFT_OUT
+              ? Optional.empty()
+              : Optional.of(store.read(story)));
     }
 
     @Override

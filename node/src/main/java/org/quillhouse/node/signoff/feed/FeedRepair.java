@@ -18,6 +18,8 @@ import java.util.stream.Stream;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.token.ClockSkew;
 import org.quillhouse.text.edit.Edit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// Makes the feed log, the embargo schedule and the stories' sign-offs agree again after a shard
 /// was rebuilt. They are in different shards, and any of them may have lost what another still has.
@@ -34,10 +36,12 @@ public final class FeedRepair {
     Collection<String> storiesWith(String prefix) throws InterruptedException, CoreBusyException;
   }
 
-  /// Reads a story's sign-offs, or gives up on them.
+  /// Reads a story's sign-offs, or gives up on them. Several threads call it at once.
   public interface Loader {
     Optional<List<Edit.SignOff>> load(String stored) throws InterruptedException, CoreBusyException;
   }
+
+  private static final Logger LOG = LoggerFactory.getLogger(FeedRepair.class);
 
   /// Twice what a `signedAt` may differ from its node's clock, for another node's may be off too.
   private static final Duration TIMES_DIFFER_BY_AT_MOST = Duration.ofMinutes(10);
@@ -76,8 +80,10 @@ public final class FeedRepair {
   /// @param trustedAt volumes that were filled after this may have lacked entries that are back now
   public int firstChangedVolume(Instant trustedAt) throws InterruptedException, CoreBusyException {
     int volume = 0;
-    while (wasFullBefore(trustedAt, feedLog.entriesOf(volume))) {
-      volume++;
+    try (ReadAhead volumes = feedLog.volumesBefore(Integer.MAX_VALUE)) {
+      while (wasFullBefore(trustedAt, volumes.next().edits().orElseThrow())) {
+        volume++;
+      }
     }
     // An entry that came too late for the volume before may have lost its copy in this one.
     return Math.max(0, volume - 1);
@@ -92,9 +98,15 @@ public final class FeedRepair {
   public Set<String> run(Loader loader) throws InterruptedException, CoreBusyException {
     int lastVolume = feedLog.fillGaps(listing.storiesWith(FeedLog.PREFIX));
     var leftOut = new TreeSet<String>();
-    for (String stored : listing.storiesWith(SignOffs.PREFIX)) {
-      loader.load(stored).ifPresentOrElse(edits -> take(stored, edits), () -> leftOut.add(stored));
+    Collection<String> all = listing.storiesWith(SignOffs.PREFIX);
+    LOG.info("Reading the sign-offs of {} stories", all.size());
+    try (var stories = new ReadAhead(all.iterator(), loader)) {
+      while (stories.hasNext()) {
+        ReadAhead.Read read = stories.next();
+        read.edits().ifPresentOrElse(it -> take(read.story(), it), () -> leftOut.add(read.story()));
+      }
     }
+    LOG.info("Checking them against {} volumes of the feed", lastVolume + 1);
     reconcile(lastVolume, stored -> !leftOut.contains(stored));
     return leftOut;
   }
@@ -121,8 +133,9 @@ public final class FeedRepair {
   private void reconcile(int lastVolume, Predicate<String> isWanted)
       throws InterruptedException, CoreBusyException {
     var filed = new HashSet<Long>();
-    for (int volume = 0; volume <= lastVolume; volume++) {
-      for (SignOffRecord signOff : signOffsIn(feedLog.entriesOf(volume))) {
+    try (ReadAhead volumes = feedLog.volumesBefore(lastVolume + 1)) {
+      while (volumes.hasNext()) {
+      for (SignOffRecord signOff : signOffsIn(volumes.next().edits().orElseThrow())) {
         long key = keyOf(signOff);
         if (isWanted.test(SignOffs.storedAs(signOff.story()))
             && filed.add(key)
@@ -130,6 +143,7 @@ public final class FeedRepair {
           feed.publishAgain(signOff);
           noteIfEmbargoed(signOff);
         }
+      }
       }
     }
 
@@ -141,16 +155,20 @@ public final class FeedRepair {
       }
     }
 
-    for (String story : withEmbargoes) {
-      // Another node's clock may be ahead.
-      Instant latest = clock.instant().plus(ClockSkew.DIFFER_BY_AT_MOST);
-      store.enterAll(SignOffs.storedAs(story), feed.read(story).flagsForLostVotes(latest));
+    try (ReadAhead stories = ReadAhead.of(withEmbargoes.iterator(), store)) {
+      while (stories.hasNext()) {
+        ReadAhead.Read read = stories.next();
+        // Another node's clock may be ahead.
+        Instant latest = clock.instant().plus(ClockSkew.DIFFER_BY_AT_MOST);
+        var signOffs = new SignOffs(read.edits().orElseThrow());
+        store.enterAll(read.story(), signOffs.flagsForLostVotes(latest));
+      }
     }
   }
 
   private void noteIfEmbargoed(SignOffRecord signOff) {
     if (signOff.embargo().isPresent()) {
-      withEmbargoes.add(signOff.story());
+      withEmbargoes.add(SignOffs.storedAs(signOff.story()));
     }
   }
 

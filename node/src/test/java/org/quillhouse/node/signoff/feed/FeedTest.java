@@ -17,6 +17,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -278,6 +280,23 @@ class FeedTest {
     assertThat(withdrawn()).containsExactly(first.id());
     assertThat(pollIds(EMBARGO)).containsExactly(update.id());
     assertThat(rates().items(EMBARGO).getFirst().tooLate()).isEmpty();
+  }
+
+  /// No read of a story is answered until sixteen are under way.
+  @Test
+  void aRepairReadsManyStoriesAtOnce() throws Exception {
+    fillAVolume();
+    var underWay = new CountDownLatch(16);
+
+    Set<String> leftOut =
+        repairAt(NOON)
+            .run(stored -> {
+              underWay.countDown();
+              assertThat(underWay.await(30, TimeUnit.SECONDS)).as("reads at once").isTrue();
+              return Optional.of(stories.getOrDefault(stored, List.of()));
+            });
+
+    assertThat(leftOut).isEmpty();
   }
 
   @Test
