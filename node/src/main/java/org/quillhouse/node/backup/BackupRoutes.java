@@ -30,10 +30,9 @@ import org.quillhouse.sync.protocol.Reply.StoryDigest;
 /// What `quillhouse backup` asks of a node. One request is served at a time, and one story at a
 /// time, so a backup never takes more than one of the threads that read the disk.
 public final class BackupRoutes {
-  /// With the numbers of some shards after it, as in `4-7-9`, gives one [Listing] of them
-  /// all. After a rebuild it answers 503 until the
-  /// feed is repaired, since no restored cluster would do that. The repair itself asks with
-  /// `?unrepaired=true`.
+  /// With the numbers of some shards after it, as in `4-7-9`, gives one [Listing] of them all.
+  /// After a rebuild it answers 503 until the feed is repaired, since no restored cluster would do
+  /// that. The repair itself asks with `?unrepaired=true`.
   public static final String SHARDS = "/api/backup/shards/";
 
   /// Takes a list of [Wanted]. Gives the backup format in four bytes, and then a [BackupEntry] in

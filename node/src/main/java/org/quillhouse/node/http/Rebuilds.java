@@ -120,8 +120,7 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
     quorum.spread(rebuildFor(absences, SETTLED, nextNumber()));
   }
 
-  private Map<String, GossipMap.Entry> rebuildFor(
-      List<String> keys, String value, long number) {
+  private Map<String, GossipMap.Entry> rebuildFor(List<String> keys, String value, long number) {
     var entries = new HashMap<>(Map.of(LATEST, new GossipMap.Entry(number, self)));
     keys.forEach(key -> entries.put(key, new GossipMap.Entry(number, value)));
     return entries;

@@ -69,8 +69,8 @@ final class Ballot {
     return !hasChosen(Outcome.WITHDRAWN) && !hasChosen(Outcome.OUT);
   }
 
-  /// Whether these could be a part of votes that chose [Outcome#OUT], or such votes mixed with those
-  /// of a ballot that was held again without them.
+  /// Whether these could be a part of votes that chose [Outcome#OUT], or such votes mixed with
+  /// those of a ballot that was held again without them.
   boolean mayHaveChosenOut() {
     return isOpen()
         || rounds.entrySet().stream()

@@ -22,9 +22,10 @@ import org.quillhouse.text.edit.Edit;
 /// the writes; whoever reads the feed log then publishes the sign-off again, so whatever the feed
 /// shows is in its story.
 ///
-/// A sign-off can be *cancelled* until it is in the feed log. Whoever cancels flags a [Ballot] in the
-/// story and then looks in the feed log. Whoever would enter it in the story does the reverse, so at
-/// least one sees the other (R10), and then they vote. Readers pass over an entry that has lost.
+/// A sign-off can be *cancelled* until it is in the feed log. Whoever cancels flags a [Ballot] in
+/// the story and then looks in the feed log. Whoever would enter it in the story does the reverse,
+/// so at least one sees the other (R10), and then they vote. Readers pass over an entry that has
+/// lost.
 ///
 /// None of this reads or writes the draft.
 ///

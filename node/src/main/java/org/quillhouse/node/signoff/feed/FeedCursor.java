@@ -34,7 +34,8 @@ public record FeedCursor(
   private static final int MAX_DELAYED_BYTES = 1_400;
 
   /// A reader goes back for its [Overflow] when an entry that it names can be read again. So the
-  /// room beyond the first of these is kept for other stories, and beyond the second for other homes.
+  /// room beyond the first of these is kept for other stories, and beyond the second for other
+  /// homes.
   private static final int BYTES_FOR_ANY_ENTRY = 800;
 
   private static final int BYTES_FOR_ANY_STORY = 1_100;

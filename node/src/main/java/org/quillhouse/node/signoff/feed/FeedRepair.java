@@ -26,9 +26,9 @@ import org.slf4j.LoggerFactory;
 ///
 /// It fills each volume that has a later one, since readers and writers stop at the first that is
 /// not full. Then it publishes again every sign-off that one of the three lacks. Last, it flags
-/// each that may have gone out on votes that are lost. All of that is
-/// safe to repeat, and to do on two nodes at once. It reads every sign-off, and keeps about 100
-/// bytes for each. Used once, by one thread.
+/// each that may have gone out on votes that are lost. All of that is safe to repeat, and to do on
+/// two nodes at once. It reads every sign-off, and keeps about 100 bytes for each. Used once, by
+/// one thread.
 public final class FeedRepair {
   /// Names the internal stories.
   public interface Listing {
@@ -135,15 +135,15 @@ public final class FeedRepair {
     var filed = new HashSet<Long>();
     try (ReadAhead volumes = feedLog.volumesBefore(lastVolume + 1)) {
       while (volumes.hasNext()) {
-      for (SignOffRecord signOff : signOffsIn(volumes.next().edits().orElseThrow())) {
-        long key = keyOf(signOff);
-        if (isWanted.test(SignOffs.storedAs(signOff.story()))
-            && filed.add(key)
-            && (shownIn.remove(key) == null || lacksNote(signOff))) {
-          feed.publishAgain(signOff);
-          noteIfEmbargoed(signOff);
+        for (SignOffRecord signOff : signOffsIn(volumes.next().edits().orElseThrow())) {
+          long key = keyOf(signOff);
+          if (isWanted.test(SignOffs.storedAs(signOff.story()))
+              && filed.add(key)
+              && (shownIn.remove(key) == null || lacksNote(signOff))) {
+            feed.publishAgain(signOff);
+            noteIfEmbargoed(signOff);
+          }
         }
-      }
       }
     }
 
