@@ -33,3 +33,16 @@ newer one, however long ago it was. `orders.json` has two more kinds of key. Whi
 
 **Limits.** A disk is not noticed if an earlier build gave it up. Nor is one that is destroyed within milliseconds of
 its return, after another home has copied from it and before its node has written the absence down.
+
+## A store that was put back alone
+
+**How it showed.** A tester of this fix gave up only the `store` in two data folders, as the guide says for read errors, and later put one
+back. The kill returned to its story and not to customers, as before.
+
+**Cause.** `orders.json` is beside the store. It had stayed, and heard of the rebuild.
+
+**Fix.** The store keeps the number of the last rebuild too (`StoreRebuildNumber`), and a start compares the two.
+
+**Test.** `AfterRecoverTest.soDoesOneThatComesBackWithOnlyTheStore`.
+
+**Cost.** One more key in the store, which earlier builds ignore.

@@ -107,6 +107,16 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
     return amended;
   }
 
+  /// At a start, records an absence if the store has missed a rebuild that the orders know of.
+  ///
+  /// @param lastOfStore the latest rebuild that the store was in use for
+  public void noticeOldStore(long lastOfStore, BooleanSupplier hasStories) {
+    if (numberAt(LATEST_LOSS) > lastOfStore && hasStories.getAsBoolean()) {
+      List<String> absence = List.of(ownAbsences() + (lastOfStore + 1));
+      quorum.orders().add(rebuildFor(absence, OPEN, numberAfter(latest())));
+    }
+  }
+
   /// This node's absences that are still to be settled.
   public List<String> openAbsences() {
     return quorum.orders().under(ownAbsences()).entrySet().stream()

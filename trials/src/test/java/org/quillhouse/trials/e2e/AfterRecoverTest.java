@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.Folders;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
 
@@ -27,6 +28,7 @@ import org.quillhouse.trials.cluster.LocalCluster;
 /// other triple runs throughout, and so remembers what `cluster recover` gives up.
 final class AfterRecoverTest {
   private static final int MORE_THAN_A_VOLUME = 130;
+  private static final int MORE_THAN_A_HEAVY_VOLUME = 33;
 
   @Test
   void theOtherNodesAgreeWithTheRebuiltStories(@TempDir Path dir) throws InterruptedException {
@@ -163,6 +165,33 @@ final class AfterRecoverTest {
       assertThat(ids(desk.poll(first)))
           .as("what the customer got after the disk came back")
           .contains(kill);
+    }
+  }
+
+  /// The rest of the data folder stays, and hears of the rebuild.
+  @Test
+  void soDoesOneThatComesBackWithOnlyTheStore(@TempDir Path dir) {
+    try (var cluster = LocalCluster.brief(3).start();
+        var desk = new SignOffFixture(cluster, dir)) {
+      Node first = cluster.nodes().getFirst();
+      String release = desk.sign(first, "libel", release(desk.write("libel", "Libel", Map.of())));
+      cluster.kill(cluster.nodes().getLast());
+      String kill = desk.sign(first, "libel", request("kill").put("follows", release));
+      cluster.kill(first);
+      cluster.copyData(first, dir.resolve("disk"));
+      loseTwoDisksAndRecover(cluster, cluster.nodes());
+      Story result = desk.write("result", "Result", Map.of("byline", "x".repeat(9_000)));
+      for (int i = 0; i < MORE_THAN_A_HEAVY_VOLUME; i++) {
+        desk.sign(first, "result", release(result).put("reason", "take " + i));
+      }
+      desk.poll(first);
+
+      cluster.kill(first);
+      Folders.replace(first.data().resolve("store"), dir.resolve("disk/store"));
+      cluster.start(first);
+
+      eventually(() -> assertThat(ids(desk.signOffs(first, "libel"))).contains(kill));
+      assertThat(ids(desk.poll(first))).as("what the customer got").contains(kill);
     }
   }
 

@@ -147,6 +147,11 @@ public final class GossipMap {
     return found;
   }
 
+  /// Applies `order`, and waits for no disk.
+  public synchronized void add(Map<String, Entry> order) {
+    take(order);
+  }
+
   /// Returns the nodes that have `order` on disk, once they are `enough` or time is up.
   public Set<String> put(Map<String, Entry> order, Predicate<Set<String>> enough, Duration timeout)
       throws InterruptedException {

@@ -31,6 +31,7 @@ import org.quillhouse.text.edit.Author;
 /// s position story 0 SECTION index  its edits, as batches in an order in which they apply
 /// x position story 0 time           edits that were set aside (R5), kept for an operator to read
 /// u time key                        the entries of a story that did not load (R4), likewise
+/// r                                 the last rebuild of shards, kept by the process around the node
 /// ```
 ///
 /// A shard and a position (see [Shards]) take two bytes each.
