@@ -9,6 +9,9 @@ For nearly all of that every sign-off and poll got 503, kills too.
 their round trips. And one slow answer made it list every shard again.
 
 **Fix.** `ReadAhead`. A story of over 300 KB is read again in its turn, so that the others' reads hold little memory. The repair logs its stages.
+A home also lists the 16 shards of one request together. One by one, that was 1,024 round trips for each listing, and
+`AfterRecoverTest.aKillThatComesBackWithAGivenUpDisk…` once found the wire closed for over 90 s at a load of 200 to 300. That
+this was the cause is by arithmetic.
 
 **Test.** `FeedTest.aRepairReadsManyStoriesAtOnce`. The full-size run has not been repeated.
 

@@ -82,30 +82,52 @@ public final class BackupRoutes {
   private ApiResponse inventory(ApiRequest request) throws InterruptedException, CoreBusyException {
     long rebuild = rebuilds.latest();
     if (request.query().getOrDefault("unrepaired", List.of()).contains("true")) {
-      return list(request, rebuild);
+      // The wire is closed until the repair has listed every shard.
+      return list(request, rebuild, Integer.MAX_VALUE);
     }
     rebuilds.checkRepairedAfter(rebuild);
     if (!rebuilds.leftOut().isEmpty()) {
       throw HttpProblem.notNow("A story's sign-offs are still to be checked against the feed.");
     }
-    ApiResponse inventory = list(request, rebuild);
+    ApiResponse inventory = list(request, rebuild, 1);
     rebuilds.checkRepairedAfter(rebuild);
     return inventory;
   }
 
-  private ApiResponse list(ApiRequest request, long rebuild)
+  private ApiResponse list(ApiRequest request, long rebuild, int shardsAtOnce)
       throws InterruptedException, CoreBusyException {
     String prefix = request.query().getOrDefault("prefix", List.of("")).getFirst();
     long placements = 0;
     var stories = new ArrayList<StoryDigest>();
-    for (int shard : shardsIn(request.name("shards"))) {
-      Backups.Inventory one =
-          core.<Optional<Backups.Inventory>>await(asker -> backups.list(shard, asker))
-              .orElseThrow(() -> HttpProblem.notNow("This node is not in sync for the shard."));
-      placements += one.placement();
-      one.stories().stream().filter(it -> it.story().startsWith(prefix)).forEach(stories::add);
+    List<Integer> shards = shardsIn(request.name("shards"));
+    int step = Math.min(shardsAtOnce, shards.size());
+    for (int from = 0; from < shards.size(); from += step) {
+      List<Integer> some = shards.subList(from, Math.min(from + step, shards.size()));
+      for (Optional<Backups.Inventory> answer : inventoriesOf(some)) {
+        Backups.Inventory one =
+            answer.orElseThrow(() -> HttpProblem.notNow("This node is not in sync for the shard."));
+        placements += one.placement();
+        one.stories().stream().filter(it -> it.story().startsWith(prefix)).forEach(stories::add);
+      }
     }
     return ApiResponse.json(new Listing(placements, stories, rebuild));
+  }
+
+  private List<Optional<Backups.Inventory>> inventoriesOf(List<Integer> shards)
+      throws InterruptedException, CoreBusyException {
+    var answers = new ArrayList<Optional<Backups.Inventory>>();
+    return core.await(asker -> {
+      for (int shard : shards) {
+        backups.list(
+            shard,
+            answer -> {
+              answers.add(answer);
+              if (answers.size() == shards.size()) {
+                asker.accept(answers);
+              }
+            });
+      }
+    });
   }
 
   private List<Integer> shardsIn(String spelled) {
