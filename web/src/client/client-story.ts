@@ -1,4 +1,4 @@
-import type { Story } from "../laptop/story";
+import { isSection, type Story } from "../laptop/story";
 import type * as api from "./api";
 
 export const REPLACED =
@@ -52,6 +52,7 @@ export class ClientStory implements api.Story {
   }
 
   setField(name: api.Field, value: string): void {
+    if (isSection(name)) throw new RangeError(`the ${name} is no field: edit it as a section`);
     this.#editable.setField(name, value);
   }
 
