@@ -17,6 +17,10 @@ between its first change and its last. Such neighbours become one change. The co
 **Cost.** The few words that such sentences had kept become the script's. A colleague's simultaneous change to one of them is no longer
 merged in place. It stays at the end of the passage, and every reworded sentence is marked.
 
+**What was wrong with the fix at first.** New digits counted as new letters, so a robot that changed only the figures of rows like
+"Utah: Lee 129188, Kim 120904" replaced its whole table. A tester's offline "(recount)" after "Utah" landed in Maine's row, and every
+row was marked. Now only new letters count (`TextDiffTest.norRowsThatAreMostlyFigures`). The count of 19 was not taken again.
+
 **Still open.** A new sentence that shares most of its words with the wrong old one is still paired with it
 (`RewordedPutTest`, expected to fail). Replacing every row of differing sentences whole would end that, but a script's
 tally would then be marked whole for one correction, so it was not built.

@@ -151,7 +151,7 @@ final class TextDiff {
     return joined;
   }
 
-  /// Both sets hold offsets in `next`.
+  /// New figures reword nothing, so a tally keeps its rows. Both sets hold offsets in `next`.
   private static BitSet outsideRewordedSentences(Range next, BitSet added) {
     var outside = new BitSet();
     for (int start = next.from(), at = start; start < next.to(); start = at) {
@@ -160,7 +160,11 @@ final class TextDiff {
       do {
         if (!Granularity.isSeparator(next.text().charAt(at))) {
           words += Granularity.WORDS.isBoundary(next.text(), at) ? 1 : 0;
-          addedLessKept += added.get(at - next.from()) ? 1 : -1;
+          if (!added.get(at - next.from())) {
+            addedLessKept--;
+          } else if (Character.isLetter(next.text().codePointAt(at))) {
+            addedLessKept++;
+          }
         }
         at++;
       } while (at < next.to() && !Granularity.SENTENCES.isBoundary(next.text(), at));

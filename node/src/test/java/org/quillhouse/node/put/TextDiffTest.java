@@ -42,6 +42,17 @@ class TextDiffTest {
         .hasSize(4);
   }
 
+  /// Or a colleague's note on Ohio would land in Utah's row.
+  @Test
+  void norRowsThatAreMostlyFigures() {
+    assertThat(
+            TextDiff.between(
+                "Ohio: Lee 120300, Kim 110400\nUtah: Lee 220300, Kim 210400\n",
+                "Ohio: Lee 128077, Kim 119591\nUtah: Lee 229188, Kim 220904\n"))
+        .extracting(Splice::inserted)
+        .containsExactly("220904", "229188", "119591", "128077");
+  }
+
   @Test
   void anEqualTextNeedsNoEdit() {
     assertThat(TextDiff.between("Guilty. ", "Guilty. ")).isEmpty();
