@@ -50,3 +50,12 @@ The robot's tally still has none. These marks offer no one-click wording, and a 
 A first review of 8,000 lines with 6,000 unaware edits, some hundreds of them such cuts, took 6.5 s of CPU (before: 2.4 s) and gave the
 same number of marks. One of a figure that two robots had both replaced 2,000 times took 4.8 s (before: 1.3 s). Each is one run, on an
 overloaded machine.
+
+**Still open.** A tester found that each of three limits can leave the sentence that lost a correction unmarked. They are expected
+failures at the end of `retyped-passages.test.ts`, each beside a case just within the limit.
+
+| Limit | Example | Tried |
+| --- | --- | --- |
+| A cut of under 12 characters | Three sentences over "Not guilty.", while a colleague deletes "Not". Only the last is marked. | With no least size this is marked, but three tests fail for needless marks: 302 more in one. Undone. |
+| Typing that is begun long after the cut | Ben cuts three lines, writes 720 characters elsewhere, and after two minutes retypes them. Nothing is marked. | Nothing yet. Counting only the keys in the passage's place should mend this case, though not a pause of an hour. |
+| Over 256 contested sentences | A retyped sentence is moved, and begins and ends unlike the old one. | Nothing yet. |

@@ -1,5 +1,6 @@
 import { describe, expect, test } from "vitest";
 import { deleting } from "../../src/page/review/edit-effects";
+import { knownBug } from "../known-bug";
 import { Reviewer } from "./support/reviewer";
 
 const OLD = ["Smith was held.", "He is not a suspect.", "Police gave no details."];
@@ -273,4 +274,63 @@ describe("a retyped passage has no mark", () => {
 
     expect(agreed(ana, ben)).toEqual(NEW);
   });
+});
+
+describe("the sentence that lost a colleague's correction is marked", () => {
+  const DENIAL = "Police do not suspect him.";
+  const anew = NEW.with(1, DENIAL).join("\n");
+  const expectMark = (sentence: string, ...people: Reviewer[]) => {
+    const marked = agreed(...people).join("\n");
+    expect(marked, "the correction is lost without a mark").toContain(sentence);
+  };
+
+  function retypeVerdict(verdict: string): void {
+    const [ana, ben] = desk(verdict);
+    ana.rewrite("[Not |]");
+    ben.rewrite(`[${verdict}|He was found not guilty. The jury took an hour. He left.]`);
+    expectMark("He was found not guilty.", ana, ben);
+  }
+
+  test("if the old words had 12 characters", () => retypeVerdict("Not guilty!!"));
+  knownBug("if they had 11", /without a mark/, () => retypeVerdict("Not guilty."));
+
+  function retypeLater(seconds: number, sentencesElsewhere: number): void {
+    const [ana, ben] = desk();
+    ana.rewrite("[not |]");
+    ben.rewrite(
+      `[${OLD_TEXT}|]`,
+      `ends.[|${" More of it follows here.".repeat(sentencesElsewhere)}]`,
+    );
+    ben.seconds += seconds;
+    ben.rewrite(`begins.\n[|${anew}]`);
+    expectMark(DENIAL, ana, ben);
+  }
+
+  test("if it is typed within an hour and a few sentences", () => retypeLater(3_500, 10));
+  knownBug("if it is typed over an hour after the cut", /without a mark/, () =>
+    retypeLater(3_700, 1),
+  );
+  knownBug("if its writer first wrote much elsewhere", /without a mark/, () =>
+    retypeLater(120, 30),
+  );
+
+  function retypeAndMoveAfterCutting(contested: number): void {
+    const tally = lines(contested, (ward) => `Ward ${ward} has not voted for Lee.`).join("\n");
+    const [ana, ben] = desk(`${OLD_TEXT}\nThe results:\n${tally}`);
+    ana.rewrite("is [not |]", ...lines(contested, (ward) => `Ward ${ward} has [not |]`));
+    ben.rewrite(`[${tally}\n|]`, `[${OLD_TEXT}|${anew}]`, `[${anew}\n|]`, `ends.[|\n${anew}]`);
+    expectMark(DENIAL, ana, ben);
+  }
+
+  test(
+    "if it is moved after 200 contested sentences were cut",
+    () => retypeAndMoveAfterCutting(200),
+    60_000,
+  );
+  knownBug(
+    "if it is moved after 260 were",
+    /without a mark/,
+    () => retypeAndMoveAfterCutting(260),
+    60_000,
+  );
 });
