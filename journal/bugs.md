@@ -100,6 +100,7 @@ The README's known issues say which are still open.
 - [The ninjs of millions of control characters ended a node](bug-ninjs-of-control-characters-ended-a-node.md)
 - [A busy robot was refused for good after 3.5 hours](bug-a-busy-robot-was-refused-for-good.md)
 - [A paused node repeated a revocation, and voided the new token](bug-a-late-revocation-voided-a-new-token.md)
+- [Reads of a huge headline ended a node](bug-a-huge-headline-ended-a-node.md)
 
 ## The wire, scripts and backups
 

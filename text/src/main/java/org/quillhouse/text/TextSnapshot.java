@@ -136,6 +136,11 @@ public final class TextSnapshot {
     return textKeeping(section, version::count);
   }
 
+  /// The same, without a copy of its characters.
+  public TextPieces pieces(Section section) {
+    return piecesKeeping(section, version::count);
+  }
+
   /// As much of the body as lies from `from` up to `to`. O(story).
   public String text(int from, int to) {
     return body(from, to).text();
@@ -195,9 +200,13 @@ public final class TextSnapshot {
   /// A section as it would read had each author stopped after `keptSteps`. What others typed among
   /// the words that are left out stays where it is.
   public String textKeeping(Section section, ToIntFunction<Author> keptSteps) {
+    return piecesKeeping(section, keptSteps).text();
+  }
+
+  private TextPieces piecesKeeping(Section section, ToIntFunction<Author> keptSteps) {
     var whole = new Excerpt(0, Integer.MAX_VALUE);
     walk(Map.of(section, whole), tombstonesKeeping(log -> keptSteps.applyAsInt(log.author)));
-    return whole.visible.text();
+    return whole.visible;
   }
 
   private record Reading(TextPieces body, Map<String, String> shortTexts) {}

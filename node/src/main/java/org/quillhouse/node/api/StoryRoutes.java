@@ -1,7 +1,5 @@
 package org.quillhouse.node.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -10,7 +8,6 @@ import java.util.function.UnaryOperator;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
-import org.quillhouse.node.http.EntityTags;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
@@ -83,7 +80,8 @@ public final class StoryRoutes {
   }
 
   private ApiResponse headline(ApiRequest request) throws InterruptedException, CoreBusyException {
-    return saved(request, story -> tagged(story.text(Section.HEADLINE).getBytes(UTF_8)));
+    return saved(
+        request, story -> renderer.answers().plain(request.user(), story.pieces(Section.HEADLINE)));
   }
 
   private ApiResponse saved(ApiRequest request, Function<TextSnapshot, ApiResponse> reader)
@@ -91,10 +89,6 @@ public final class StoryRoutes {
     return renderer
         .saved(request.user(), request.name("story"), reader)
         .orElseThrow(() -> HttpProblem.notFound("There is no such story."));
-  }
-
-  private static ApiResponse tagged(byte[] utf8) {
-    return ApiResponse.text(utf8).with("ETag", EntityTags.of(utf8));
   }
 
   private ApiResponse homes(ApiRequest request) throws InterruptedException, CoreBusyException {

@@ -3,8 +3,10 @@ package org.quillhouse.trials.simulator;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -14,13 +16,22 @@ import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.node.api.StoryRoutes;
 import org.quillhouse.node.api.TextRenderer;
+import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.http.LongBody;
+import org.quillhouse.node.http.RawRequest;
+import org.quillhouse.node.http.Route;
+import org.quillhouse.node.net.ClientAddress;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Section;
 
 /// The real [TextRenderer] on a simulated node, whose time passes on the [CoreLoop]'s thread. The
 /// readers borrow nothing, so only a read that waits can be short of room.
@@ -114,6 +125,36 @@ class QueuedReadsTest {
       mayEnd.complete("");
       core.stop();
     }
+  }
+
+  @Test
+  void aHugeHeadlineIsSentWithoutACopy() throws Exception {
+    OpenStory story = cluster.laptop("eve", cluster.servers.getFirst(), true).open("long");
+    for (int nonce = 1; nonce <= 3; nonce++) {
+      var author = new Author("eve", nonce);
+      story.take(
+          List.of(new Replica().insert(author, Section.HEADLINE, 0, "é".repeat(500_000), 0)));
+      cluster.millisUntil(() -> story.unsaved() == 0);
+    }
+    Route route =
+        new StoryRoutes(core, node, renderer, handler -> handler)
+            .routes().stream().filter(it -> it.pattern().endsWith("/headline")).findAny().get();
+    var from = new ClientAddress("", "");
+    var raw =
+        new RawRequest("GET", "", EmptyHttpHeaders.INSTANCE, new byte[0], from, 0, () -> true);
+    var request = new ApiRequest(Map.of("story", "long"), Map.of(), raw, null, () -> {});
+    var read = new FutureTask<>(() -> route.handler().answer(request));
+    try {
+      Thread.ofPlatform().daemon().start(read);
+      passUntilDone(read);
+    } finally {
+      core.stop();
+    }
+
+    assertThat(read.get().longBody())
+        .isNotNull()
+        .extracting(LongBody::length)
+        .isEqualTo(3_000_000L);
   }
 
   /// Makes a story of over 1/16 of the heap, and keeps it open.
