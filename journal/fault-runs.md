@@ -344,7 +344,7 @@ The other twelve matched within 4 s. The long misses came once the hot story was
 did not find out how much of them is the product's.
 
 **`cluster recover` took 485 s** in `two-disks-lost`, and the wire answered 503 for nearly all of that. The repair of the feed
-read one story at a time.
+read one story at a time. It now [reads many at once](bug-the-repair-kept-the-wire-closed-for-minutes.md), which has not been tried at this size.
 
 **The run's own laptops ran out of heap** in `keeper-cuts`, with a hot story of over a million pieces. Three of the twelve processes
 that host 350 laptops each logged `OutOfMemoryError`, and three laptops stopped answering. We killed all twelve to get a verdict. Its findings under SAME_TEXT,
@@ -356,6 +356,7 @@ We had just arranged to stop it between two rounds.
 
 **The hot story's last text could not be read**, which is the one finding under NOTHING_LOST. By then we had let other work onto the machine,
 and the last reads have two minutes between them. We do not know whether that was the cause. `inspect` gave the same 963,878 characters from
-all three homes' disks.
+all three homes' disks. With that text added to the record, NOTHING_LOST held in all 8.4 million cases. A slow load could
+[keep every retry at 503](bug-a-slow-load-was-dropped-before-each-retry.md), which is fixed since.
 
 The 19 rounds that were not played include `power-cut`, `dead-node`, `attack`, `long-merge`, `flood` and `saturation`.
