@@ -110,6 +110,39 @@ describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () =
     await expect.poll(() => savedText()).toBe("LONDON: The jury is out. It is back.");
   });
 
+  test("a write of which one request fails is not taken for stored", async () => {
+    const ana = await open();
+    await ana.type("He is ");
+    await ana.says(/^Saved/);
+    proxy.cut();
+    await ana.page.evaluate(() => {
+      const { put } = IDBObjectStore.prototype;
+      IDBObjectStore.prototype.put = function (this: IDBObjectStore, value, key) {
+        if (this.name !== "batches") return put.call(this, value, key);
+        // The second fails for its key, as a request does for which there is no room.
+        this.add(value, key);
+        return this.add(value, key);
+      };
+    });
+
+    await ana.type("not");
+
+    const state = () => ana.page.$eval(".save-state", (it) => it.textContent);
+    await ana.has("cannot store your edits");
+    await expect.poll(state).toBe("Not saved, 3 edits in this tab only");
+    const counts = await ana.page.evaluate(async (id) => {
+      const result = <T>(request: IDBRequest<T>) =>
+        new Promise<T>((resolve) =>
+          request.addEventListener("success", () => resolve(request.result)),
+        );
+      const database = await result(indexedDB.open("quillhouse/ana"));
+      const header = await result(database.transaction("covers").objectStore("covers").get(id));
+      database.close();
+      return Object.values<{ stored: number }>(header.tallies).map(({ stored }) => stored);
+    }, story);
+    expect(counts, "the steps that the header counts").toEqual(["He is ".length]);
+  });
+
   test("a half-typed embargo is kept, and blocks a colleague's sign-off", async () => {
     const [ana, ben] = await Promise.all([open(), arrive("ben", 1)]);
     await ana.type("Rates rise.");

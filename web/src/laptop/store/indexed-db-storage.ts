@@ -13,7 +13,7 @@ const GAVE_WAY = new Error("the write gave way to other tabs");
 const awaitingPage = new Set<() => void>();
 
 /**
- * Call this just before the page stops for a prompt. A write that has yet to hear what it read would
+ * Call this just before the page stops for a prompt. A write that has yet to hear of its requests would
  * keep all the user's tabs from storing. So it is abandoned, and made again when the page goes on.
  */
 export function letOtherTabsStore(): void {
@@ -61,10 +61,14 @@ export class IndexedDbStorage implements Storage {
     story: string,
     revise: (header: LogHeader | undefined) => Revision | undefined,
   ): Promise<void> {
+    let wasRevised = false;
     await this.#update(
       (store) => store("covers").get(story),
       (present: LogHeader | undefined, store) => {
         const revision = revise(present);
+        // The caller would take its earlier revision, which gave way, for written.
+        if (wasRevised && !revision) throw new Error("a write was abandoned");
+        wasRevised = !!revision;
         if (revision) put(story, revision, store);
       },
     );
@@ -125,7 +129,7 @@ export class IndexedDbStorage implements Storage {
     this.#disconnect();
   }
 
-  /** Makes all its requests at once. It is committed by hand, so it ends even if the page stops. */
+  /** For reads, or one write. It is committed by hand, so it ends even if the page stops. */
   #transact<T>(mode: IDBTransactionMode, request: (store: Stores) => T): Promise<T> {
     return this.#run(mode, (transaction) => {
       const requests = request((name) => transaction.objectStore(name));
@@ -134,7 +138,10 @@ export class IndexedDbStorage implements Storage {
     });
   }
 
-  /** Writes in one transaction with a read, and by what that found. */
+  /**
+   * Writes in one transaction with a read, and by what that found. It commits only once every write
+   * has worked: asked sooner, Firefox commits the rest without one that fails.
+   */
   async #update<T>(
     read: (store: Stores) => IDBRequest<T>,
     write: (found: T, store: Stores) => void,
@@ -146,13 +153,18 @@ export class IndexedDbStorage implements Storage {
           const reading = read(store);
           const giveWay = () => fail(GAVE_WAY);
           awaitingPage.add(giveWay);
-          reading.onerror = () => void awaitingPage.delete(giveWay);
+          const stopAwaiting = () => void awaitingPage.delete(giveWay);
+          for (const end of ["error", "abort"]) transaction.addEventListener(end, stopAwaiting);
           reading.onsuccess = () => {
-            awaitingPage.delete(giveWay);
             try {
               write(reading.result, store);
-              transaction.commit();
+              // Requests are answered in order, and one that fails ends the transaction.
+              store("notes").getKey("members").onsuccess = () => {
+                stopAwaiting();
+                transaction.commit();
+              };
             } catch (failure) {
+              stopAwaiting();
               fail(failure);
             }
           };
@@ -181,7 +193,12 @@ export class IndexedDbStorage implements Storage {
           transaction.abort();
         };
         const begun = begin(transaction, fail);
-        transaction.oncomplete = () => resolve(begun);
+        // One that was committed by hand can complete although a request has failed.
+        let failed: IDBRequest | undefined;
+        transaction.onerror = ({ target }) => {
+          failed ??= target as IDBRequest;
+        };
+        transaction.oncomplete = () => (failed ? reject(failed.error) : resolve(begun));
         transaction.onabort = () => reject(transaction.error ?? new Error("a write was abandoned"));
       });
       return await inTime(committed);
