@@ -18,6 +18,7 @@ A hand-in that had been taken back stood again.
 - Only hand-ins that stand are made again. Their copies are noted, and a lost taking-back names the copy.
 
 If two laptops bring such values back at the same moment, neither has the other's note. The values are then concurrent, and marked.
+In a story of very few edits, the last of several copies that should lose can still win by its Lamport time. That is marked too.
 
 **Tests.** `remade-fields.test.ts` and `RemadeFieldsTest`.
 

@@ -220,6 +220,7 @@ The README's known issues say which are still open.
 - [The TypeScript check for forks was quadratic](bug-fork-check-was-quadratic.md)
 - [A browser's transaction was none if it began with a field or an annotation](bug-a-transaction-that-began-with-a-field-was-split.md)
 - [After a restore, a lost value came back over a colleague's correction](bug-a-remade-field-undid-a-correction.md)
+- [After a restore, a hand-in that had been taken back stood again](bug-a-hand-in-came-back.md)
 - [Anybody could prove a delete of lost words that they had never seen](bug-a-guess-proved-a-delete.md)
 - [In a second tab, the npm client took edits that were neither stored nor sent](bug-npm-client-took-edits-into-a-dead-copy.md)
 - [The npm client called a story up to date that lacked saved edits](bug-up-to-date-with-old-text.md)
@@ -227,6 +228,7 @@ The README's known issues say which are still open.
 - [The npm client's `saved` rejected an edit that was then saved](bug-saved-rejected-after-renew.md)
 - [A tab did not notice that its storage was emptied](bug-emptied-storage-went-unnoticed.md)
 - [A tab that asked "Leave site?" kept the others from storing](bug-a-stopped-tab-kept-others-from-storing.md) (partly open)
+- [Firefox committed a write without the part that had failed](bug-firefox-committed-half-a-write.md)
 - [A browser clone's large paste was made again as two transactions](bug-clones-paste-was-split.md)
 - [A clone with two tabs was told "saved" of words that never were](bug-clones-other-tab-said-saved.md)
 - [Another tab's recovery stranded the keys of whoever was typing](bug-another-tabs-recovery-stranded-keys.md) (partly open)

@@ -1,5 +1,5 @@
 import type { Author, Field, History, Id, Replica } from "../text";
-import { STATE_FIELD, standingHandIns } from "./story-state";
+import { isHandIn, STATE_FIELD, standingHandIns } from "./story-state";
 
 /**
  * Which withdrawn changes to fields a rebase or a recovery makes again, and how: the twin of Java's
@@ -25,12 +25,14 @@ export class FieldRemake {
     const arrivals = new Map(history.nonTextEdits.map((edit, index) => [edit, index]));
     const arrivalOf = (change: Field) => arrivals.get(change) as number;
     for (const changes of history.changesByField()) {
-      const last = changes.findLast(isWithdrawn);
-      if (!last || !isOwn(last)) continue;
-      if (last.name === STATE_FIELD) {
-        if (last.value !== "ready") this.replacing.push(last);
+      if (changes[0]?.name === STATE_FIELD) {
+        // Each takes back only the hand-in that it names, so none replaces another.
+        for (const it of changes)
+          if (isWithdrawn(it) && isOwn(it) && !isHandIn(it)) this.replacing.push(it);
         continue;
       }
+      const last = changes.findLast(isWithdrawn);
+      if (!last || !isOwn(last)) continue;
       const seen = changes
         .slice(0, changes.indexOf(last))
         .filter((change) => arrivalOf(change) < arrivalOf(last));

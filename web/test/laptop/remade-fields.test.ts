@@ -112,6 +112,17 @@ test.each([
   expect(stateOf(cluster.history)).toBe("draft");
 });
 
+test("two hand-ins that were taken back together both stay so", () => {
+  const cluster = new Replica();
+  const handIns = [ANA, ROBOT].map((author) => cluster.setField(author, "state", "ready", 0));
+  const carls = copyOf(cluster);
+  for (const handIn of handIns) carls.setField(CARL, "state", takeBack(handIn), 0);
+
+  comeBack("carl", carls, cluster);
+
+  expect(stateOf(cluster.history)).toBe("draft");
+});
+
 test("somebody who never saw lost words or a lost value cannot have them dropped", () => {
   const [cluster, story] = backedUp();
   story.insert(ANA, 6, " not up!", 0);

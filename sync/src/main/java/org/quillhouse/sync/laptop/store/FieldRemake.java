@@ -47,6 +47,13 @@ final class FieldRemake {
         all.stream()
             .collect(Collectors.groupingBy(Edit.Field::name, TreeMap::new, Collectors.toList()));
     for (List<Edit.Field> changes : byName.values()) {
+      if (changes.getFirst().name().equals(StoryState.FIELD)) {
+        // Each takes back only the hand-in that it names, so none replaces another.
+        changes.stream()
+            .filter(isWithdrawn.and(isOwn).and(it -> !StoryState.isHandIn(it)))
+            .forEach(replacing::add);
+        continue;
+      }
       changes.reversed().stream()
           .filter(isWithdrawn)
           .findFirst()
@@ -71,12 +78,6 @@ final class FieldRemake {
 
   /// @param changes all of that field's, with the winner last
   private void plan(Edit.Field last, List<Edit.Field> changes) {
-    if (last.name().equals(StoryState.FIELD)) {
-      if (!StoryState.isHandIn(last)) {
-        replacing.add(last);
-      }
-      return;
-    }
     List<Edit.Field> seen =
         changes.subList(0, changes.indexOf(last)).stream()
             .filter(change -> arrivals.getOrDefault(change, 0) < arrivals.getOrDefault(last, 0))

@@ -81,6 +81,22 @@ class RemadeFieldsTest {
   }
 
   @Test
+  void twoHandInsThatWereTakenBackTogetherBothStaySo() {
+    List<String> users = List.of("ben", "dora");
+    users.forEach(user -> cluster.setField(new Author(user, 1), StoryState.FIELD, "ready", 0));
+    Replica carls = pull(new Replica(), cluster);
+    for (String user : users) {
+      carls.setField(CARL, StoryState.FIELD, "draft 0000000000000001:0:" + user, 0);
+    }
+
+    comeBack("carl", carls);
+
+    var state = new StoryState.Reader();
+    editsOf(cluster).forEach(state::add);
+    assertThat(state.state()).isEqualTo(StoryState.DRAFT);
+  }
+
+  @Test
   void somebodyWhoNeverSawLostWordsOrALostValueCannotHaveThemDropped() {
     anas.delete(ANA, 8, 9, 0);
     anas.setField(ANA, "embargo", "06:00", 0);
