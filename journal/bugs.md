@@ -130,7 +130,7 @@ The README's known issues say which are still open.
 - [A PUT of the headline, or one that got 412, changed the text](bug-refused-put-changed-the-text.md)
 - [A revoked admin read and archived stories through a node that was down](bug-revoked-admin-gave-orders.md)
 - [An empty disk vouched for a revoked admin](bug-an-empty-disk-vouched-for-a-revoked-admin.md)
-- [A node with a damaged `orders.json` forgot every revocation, and still vouched](bug-damaged-orders-were-forgotten.md)
+- [A node with a damaged `orders.json` forgot every revocation, and still vouched](bug-damaged-orders-were-forgotten.md) (open after `--trust-copy`)
 - [A node that is alone shows a revoked admin its own copies (open)](bug-revoked-admin-reads-local-copies.md)
 - [A revoked user's edits are saved through a node that has not heard](bug-revoked-users-edits-saved.md)
 - [A node that was cut off searched for revoked users](bug-a-cut-off-node-searched-for-revoked-users.md)

@@ -390,12 +390,12 @@ The reader wrote none of these, and went through each file of the simulator, the
 
 | Change | Verdict |
 | --- | --- |
-| The last test of `WholeSearchTest` asks for a node's part of a search with a token for one request, as nodes do, and demands the same answer. With an admin's own token it now [demands 503](bug-an-empty-disk-vouched-for-a-revoked-admin.md). | Not yet read by a second reader. |
-| `ListOrderTest` and one test of `StalledIndexerTest` take both ends of a change's span from the node, which [now stores them](bug-a-slow-clock-hid-the-newest-story.md). They used to read the clock for the later end. Their assertions are unchanged. | Not yet read by a second reader. |
-| `UpgradeTest`, its two patches and two tests of `RocksDiskTest` name data folder formats that are one higher, for the same fix. | Not yet read by a second reader. |
-| `GossipTest.anOrderThatHasChangedOnDisk…` damages both files, since there are [now two](bug-damaged-orders-were-forgotten.md). A new test damages one. | Not yet read by a second reader. |
-| `HeavyStoryPutTest` was expected to fail on the estimate for a laptop's copy, which such a PUT [no longer makes](bug-junk-stopped-every-put.md). It now takes every step of a PUT, with the same story and heap, and demands the text. | Not yet read by a second reader. |
-| `RareMovesTest.twoPlacementsWithOneNumberAndALostDisk…` now tells each node which rival it takes. It left that to the order of messages, which the two new ones changed. In some orders a newcomer gives way (R13), and the story is rightly read with no operator: so it was at 64dff860 with the seed 4. The seed and the assertions are unchanged. | Not yet read by a second reader. |
+| The last test of `WholeSearchTest` asks for a node's part of a search with a token for one request, as nodes do, and demands the same answer. With an admin's own token it now [demands 503](bug-an-empty-disk-vouched-for-a-revoked-admin.md). | Stricter, says a second reader. The part must still cover no shard, when asked as nodes ask, and the 503 is a new demand. |
+| `ListOrderTest` and one test of `StalledIndexerTest` take both ends of a change's span from the node, which [now stores them](bug-a-slow-clock-hid-the-newest-story.md). They used to read the clock for the later end. Their assertions are unchanged. | As strict together, says a second reader. `ListOrderTest` now judges the span that is really stored. The indexer's test is handed both ends, and `aHomesWrongClockIsOutvoted` shows where the later one comes from. |
+| `UpgradeTest`, its two patches and two tests of `RocksDiskTest` name data folder formats that are one higher, for the same fix. | As strict, says a second reader: only numbers changed. No test starts from a folder that a format 3 build wrote. By hand, three nodes of 64dff860 were upgraded one by one, and kept their texts and orders. |
+| `GossipTest.anOrderThatHasChangedOnDisk…` damages both files, since there are [now two](bug-damaged-orders-were-forgotten.md). A new test damages one. | Stricter, says a second reader. Both assertions stay, and the loss must now be noticed. With one good file it is right to obey that one, and the new test demands its very bytes. |
+| `HeavyStoryPutTest` was expected to fail on the estimate for a laptop's copy, which such a PUT [no longer makes](bug-junk-stopped-every-put.md). It now takes every step of a PUT, with the same story and heap, and demands the text. | Stricter, says a second reader: it used to ask only for the loan. But it takes the steps itself, so only `HttpPutTest.norDoesALongPast` shows that a node chooses this way, and no test has a colleague typing meanwhile. By hand, that lost no letter on real nodes that were killed and paused. |
+| `RareMovesTest.twoPlacementsWithOneNumberAndALostDisk…` now tells each node which rival it takes. It left that to the order of messages, which the two new ones changed. In some orders a newcomer gives way (R13), and the story is rightly read with no operator: so it was at 64dff860 with the seed 4. The seed and the assertions are unchanged. | As strict, and it hides no bug, says a second reader. The old scene read the story with 1 of 12 seeds, and the oracle accepted that answer. With giving way taken out it did so with none, so R13 is the cause, and the old demand was wrong for that order. The new scene, with an empty disk, needed the operator with all 12. It is narrower: no test now has the order in which this story is read unaided. |
 
 ## The wire after a disk's return, and cancelled attempts
 

@@ -193,14 +193,7 @@ class RevocationTest {
       Node damaged = cluster.node("n2");
       Node away = cluster.node("n3");
       String old = cluster.token("mallory", "admin");
-      cluster.kill(away);
-      Launcher.run("revoke", "mallory", "--dir", cluster.dir().toString()).orThrow();
-      cluster.kill(cluster.nodes().subList(0, 2));
-      Files.writeString(damaged.data().resolve("orders.json"), "{");
-      Files.writeString(damaged.data().resolve("orders-copy.json"), "{");
-      cluster.start(damaged);
-      cluster.start(away);
-      eventually(() -> assertThat(cluster.isReady(away) && cluster.isReady(damaged)).isTrue());
+      revokeMalloryAndDamageTheOnlyOrdersLeft(cluster);
 
       for (Node node : List.of(away, damaged)) {
         assertThat(List.of("/api/stories/none/text", "/api/stories", "/api/archive"))
@@ -211,6 +204,38 @@ class RevocationTest {
       assertThat(firstAnswer(cluster, damaged, "none", old)).isEqualTo(401);
       assertThat(firstAnswer(cluster, damaged, "none", cluster.adminToken())).isEqualTo(404);
     }
+  }
+
+  /// Nothing was put back from a backup, so the operator may give the word that `status` asks for.
+  @Test
+  @KnownBug("a revoked user's read after the operator's word")
+  void norDoesItOnceItsCopyIsTrusted() throws IOException {
+    try (LocalCluster cluster = LocalCluster.brief(3).start()) {
+      String old = cluster.token("mallory", "admin");
+      revokeMalloryAndDamageTheOnlyOrdersLeft(cluster);
+
+      Launcher.run("cluster", "recover", "--dir", cluster.dir().toString(), "--trust-copy", "n2")
+          .orThrow();
+
+      assertThat(firstAnswer(cluster, cluster.node("n2"), "none", old))
+          .as("a revoked user's read after the operator's word")
+          .isEqualTo(401);
+    }
+  }
+
+  /// Leaves n1 down, n2 with damaged orders, and n3, which has not heard of it.
+  private static void revokeMalloryAndDamageTheOnlyOrdersLeft(LocalCluster cluster)
+      throws IOException {
+    Node damaged = cluster.node("n2");
+    Node away = cluster.node("n3");
+    cluster.kill(away);
+    Launcher.run("revoke", "mallory", "--dir", cluster.dir().toString()).orThrow();
+    cluster.kill(cluster.nodes().subList(0, 2));
+    Files.writeString(damaged.data().resolve("orders.json"), "{");
+    Files.writeString(damaged.data().resolve("orders-copy.json"), "{");
+    cluster.start(damaged);
+    cluster.start(away);
+    eventually(() -> assertThat(cluster.isReady(away) && cluster.isReady(damaged)).isTrue());
   }
 
   /// Returns the node that has not heard of it.
