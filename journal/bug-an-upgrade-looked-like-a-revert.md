@@ -12,3 +12,6 @@ was over a second ahead, the node doubted itself once, and waited for both other
 **Test.** `DataFolderTest.anUpgradeWithoutAReboot…`. No test shows that `Server` makes the call.
 
 **Cost.** That one start opens the store twice. If it dies between the stamp and the change, the old false alarm can come.
+
+**With two real builds.** A tester upgraded three folders of dde8ae29, and every story was right. They have no count of writes, so
+each node doubts its disk at that start anyway, and nothing is served until all three homes run. So it was before this fix.

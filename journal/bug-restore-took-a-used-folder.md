@@ -17,3 +17,4 @@ saved correction until its story was opened.
 **Not taken.** A new secret at each restore would lock the operator out of a running cluster whose folder was named by mistake.
 
 **Limits.** Nothing shows that a cluster has run elsewhere if it was never restored, and the backup is another desk's or names none.
+With real nodes, such a folder took another desk's backup.

@@ -17,7 +17,7 @@ can be retired. A command that is killed at the wrong moment holds up the next f
 `/api/cluster/reserve-roster` replaces `/api/cluster/advance-roster`.
 
 **A restart forgot the reservation**, which was only in memory. It is now in `reserved-roster.json` too, and
-after a restart its minute begins when a command next asks. `aReservationOutlastsARestart` tests that. It costs
+after a restart its minute begins again. `aReservationOutlastsARestart` tests that. It costs
 one fsync on each node for each command.
 
 ## A command could outlast its reservation
@@ -42,6 +42,22 @@ is silent, the only other node of that rack cannot then be retired until one is 
 
 **Limits.** A reservation is lost with the disk of the only node that both commands reach. The first fix's fallback covers
 that: the shards stay where they are, and `status` asks for a node.
+
+## That fix made retirements wait after every restart
+
+**Found by** a tester of the fix, with five real nodes. One reservation was abandoned, and another took its place. All nodes
+restarted, and ran for a minute. `retire` was then still waiting after 75 s. Before the fix it took 10 s.
+
+**The cause.** A restarted node takes all that was ever reserved for its last reservation, so an abandoned one never went away.
+Its minute began only when a command asked, and a command asks one node after another. That is a minute for each node.
+
+**The fix.** The minute begins when the node starts, which is still after the reservation was granted.
+
+**The test.** `RetirementsAcrossACutTest.anAbandonedReservationHoldsNobodyUp…`. No test shows that `Membership` makes the call.
+
+**The cost.** None. Once a reservation has been abandoned, `retire` still waits for a node's first minute to end.
+
+## Not taken
 
 | Option, by reasoning | Why not |
 | --- | --- |

@@ -21,7 +21,7 @@ The README's known issues say which are still open.
 - [`cluster recover` ignored the former home, and saved a second content](bug-recover-ignored-the-former-home.md)
 - [`cluster recover` went on without a former home that was switched off](bug-recover-went-on-without-a-former-home.md)
 - [`cluster recover` forgot the home before last](bug-recover-forgot-the-home-before-last.md)
-- [A `cluster recover` or `retire` that had been given up was carried out later](bug-a-late-recovery-gave-up-disks.md)
+- [A `cluster recover` or `retire` that had been given up was carried out later](bug-a-late-recovery-gave-up-disks.md) (open once a node has accepted it)
 - [After `cluster recover`, a guest went on serving lost edits as saved](bug-a-guest-outlived-a-recovery.md)
 - [After `cluster recover`, words that were killed under embargo went out](bug-a-recovery-undid-a-kill.md)
 - [After `cluster recover`, new sign-offs never reached customers](bug-the-feed-split-after-a-recovery.md)
@@ -61,7 +61,7 @@ The README's known issues say which are still open.
 - [With host names, ZooKeeper never formed](bug-zookeeper-never-formed-with-host-names.md)
 - [`status` passed while no dead node could be replaced](bug-status-passed-without-zookeeper.md)
 - [Two retirements at once left ZooKeeper with two members](bug-two-retirements-left-zookeeper-two-members.md)
-- [Two retirements across a cut took a rack's last node](bug-two-retirements-across-a-cut.md)
+- [Two retirements across a cut took a rack's last node](bug-two-retirements-across-a-cut.md) (open if a disk is lost too)
 - [A retirement's reservation was granted although it could not be saved](bug-an-unsaved-reservation-was-granted.md)
 - [A damaged snapshot of ZooKeeper went unnoticed](bug-damaged-zookeeper-snapshot-unnoticed.md)
 - [One flipped bit in a roster spread to every node](bug-flipped-bit-in-the-roster-spread.md)
@@ -151,7 +151,7 @@ The README's known issues say which are still open.
 - [A kill from an earlier build withdrew a release that customers had](bug-an-old-kill-withdrew-what-had-gone-out.md)
 - [An interrupted `archive --again` sent people to a story that did not exist](bug-an-interrupted-archive-named-a-missing-story.md)
 - [`archive` chose an archived story as the successor](bug-an-archived-story-became-a-successor.md)
-- [`restore` took the folder of a cluster that had run](bug-restore-took-a-used-folder.md)
+- [`restore` took the folder of a cluster that had run](bug-restore-took-a-used-folder.md) (open for another desk's backup)
 - [`restore` and `up` in a copied cluster folder changed the original](bug-a-copied-folder-changed-the-original.md)
 - [With many delayed items, the feed withheld kills from healthy shards](bug-a-full-cursor-withheld-kills.md)
 - [The repair after `cluster recover` kept the wire closed for eight minutes](bug-the-repair-kept-the-wire-closed-for-minutes.md)

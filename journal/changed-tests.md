@@ -357,7 +357,7 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 
 | Change | Verdict |
 | --- | --- |
-| The expected failure `RetirementsAcrossACutTest.aCommandThatWasPaused…` demanded that a roster refuses a merge, which it must never do, since nodes pass rosters on by merging. [The fix](bug-two-retirements-across-a-cut.md) keeps the late change from being merged. `PausedCommandTest` and two cases of `LateCommandsTest` demand that, of real nodes. | Not yet judged by a second reader. |
+| The expected failure `RetirementsAcrossACutTest.aCommandThatWasPaused…` demanded that a roster refuses a merge, which it must never do, since nodes pass rosters on by merging. [The fix](bug-two-retirements-across-a-cut.md) keeps the late change from being merged. `PausedCommandTest` and two cases of `LateCommandsTest` demand that, of real nodes. | As strict, says a second reader. The old test could pass only if a merge was refused, since its neighbour demands the second reservation. With the command's look at its clock, the node's, and the count of reservations all taken out, the three new tests failed. None runs two whole commands across a pause, and none held a reservation to its minute, which `anAbandonedReservation…` now does. |
 
 ## Two gaps in the simulator's operator
 

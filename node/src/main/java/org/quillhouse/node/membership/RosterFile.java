@@ -29,7 +29,7 @@ final class RosterFile {
   private Roster reserved;
   private volatile Roster everReserved;
 
-  /// Empty for a reservation from before this start, whose time begins when a command next asks.
+  /// For reservations from before this start, it is empty until [#onStart].
   private OptionalLong reservedMillis = OptionalLong.empty();
 
   RosterFile(NodeConfig config) {
@@ -38,6 +38,12 @@ final class RosterFile {
     roster = Roster.of(config).merge(read(file));
     reserved = read(reservationFile);
     everReserved = reserved;
+  }
+
+  /// Dates the reservations on the disk, which are all older than this. A command asks one node
+  /// after another, so it would wait a minute for each if their time began only then.
+  synchronized void onStart(long nowMillis) {
+    reservedMillis = OptionalLong.of(nowMillis);
   }
 
   Roster get() {

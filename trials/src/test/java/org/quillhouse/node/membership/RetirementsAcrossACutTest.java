@@ -70,6 +70,23 @@ class RetirementsAcrossACutTest {
   }
 
   @Test
+  void anAbandonedReservationHoldsNobodyUpAMinuteAfterARestart(@TempDir Path dir)
+      throws IOException {
+    ClusterFolder folder = found(dir);
+    RosterFile common = rosterOf(folder, N2);
+    Roster second = common.get().with(N4, Standing.RETIRING);
+    assertThat(common.reserve(common.get().with(N1, Standing.RETIRING), 0)).isTrue();
+
+    RosterFile restarted = rosterOf(folder, N2);
+    restarted.onStart(1_000);
+
+    assertThat(restarted.reserve(second, 60_999)).as("within the minute").isFalse();
+    RosterFile unasked = rosterOf(folder, N2);
+    unasked.onStart(1_000);
+    assertThat(unasked.reserve(second, 61_000)).as("at the first asking").isTrue();
+  }
+
+  @Test
   void aReservationThatCannotBeSavedIsNotGranted(@TempDir Path dir) throws IOException {
     ClusterFolder folder = found(dir);
     RosterFile common = rosterOf(folder, N2);
