@@ -14,4 +14,5 @@ under 64 KB is not counted. The stories that stay decoded have the same bound, b
 
 **Test.** `HeavySignOffsTest`. The case with real nodes has not been run to its end since.
 
-**Cost.** Requests for full stories take turns, also for the same one, and kills too. One that has waited 2.5 s gets 503, or its item is `delayed`.
+**Cost.** Requests for full stories take turns, also for the same one. One that has waited 2.5 s gets 503, or its item is `delayed`.
+Kills [now have a room of their own](bug-a-kill-waited-behind-readers.md).

@@ -156,6 +156,7 @@ The README's known issues say which are still open.
 - [With many delayed items, the feed withheld kills from healthy shards](bug-a-full-cursor-withheld-kills.md)
 - [The repair after `cluster recover` kept the wire closed for eight minutes](bug-the-repair-kept-the-wire-closed-for-minutes.md)
 - [A few stories full of heavy sign-offs could take a node's whole heap](bug-heavy-sign-offs-ended-a-node.md)
+- [A kill in a heavy story waited behind its readers, and got 503](bug-a-kill-waited-behind-readers.md)
 - [After a wrong `--trust-copy`, a kill came back to its story and never reached customers](bug-a-wrong-trust-hid-a-kill.md)
 - [After a rebuild, one story that did not load kept the whole wire closed](bug-one-story-kept-the-wire-closed.md)
 - [A story that was archived twice lost its wire items](bug-a-successor-lost-its-wire-items.md)

@@ -404,4 +404,4 @@ The reader wrote none of these, and went through each file of the simulator, the
 | `FeedTest.whateverPartOfTheWireIsLost…` gives its repair a clock, which [it now takes](bug-lost-votes-withdraw-what-went-out.md). No assertion changed. | Awaits a second reader. |
 | `BackupRunTest`'s scripted cluster gives the number of its latest rebuild with each listing ([why](bug-a-backup-missed-the-repair.md)). No assertion changed. | Awaits a second reader. |
 | `FeedTest.whateverPartOfTheWireIsLost…` also tells its repair that no disk was trusted ([why](bug-a-wrong-trust-hid-a-kill.md)). No assertion changed. | Awaits a second reader. |
-| In `OvertakenSignOffTest`, a retry that overtakes an attempt before its second write got 503, and that attempt 200. It now [cancels it](bug-a-retried-kill-got-503-for-good.md), so they get 422 and 503. The test still asserts that nothing is both refused and published. It and `InterruptedSignOffTest` pass `SignOffAttempts` a feed. | Awaits a second reader. |
+| In `OvertakenSignOffTest`, a retry that overtakes an attempt before its second write got 503, and that attempt 200. It now [cancels it](bug-a-retried-kill-got-503-for-good.md), so they get 422 and 503. The test still asserts that nothing is both refused and published. It and `InterruptedSignOffTest` pass `SignOffAttempts` a feed. | As strict, says a second reader. The row still demands two exact answers, and now that nothing is in the story. The old pair was one of two outcomes that promise 18 allows. The first attempt's 503 is not final, but its retry gets 422. The cancelled entry is now in the feed log, which this test does not poll. `RacedAttemptsTest` does. |

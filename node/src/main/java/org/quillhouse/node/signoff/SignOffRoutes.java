@@ -116,9 +116,10 @@ public final class SignOffRoutes {
 
   private ApiResponse sign(ApiRequest request) throws InterruptedException, CoreBusyException {
     SignOffRequest signOffRequest = SignOffRequest.parse(request.body());
-    ConcurrencyLimit concurrencyLimit =
-        signOffRequest.wordsToProve() == null ? holdsAndKills : signingWords;
-    return concurrencyLimit.serve(request, () -> feed().serve(() -> sign(signOffRequest, request)));
+    boolean isHoldOrKill = signOffRequest.wordsToProve() == null;
+    ConcurrencyLimit concurrencyLimit = isHoldOrKill ? holdsAndKills : signingWords;
+    return concurrencyLimit.serve(
+        request, () -> feed().serve(isHoldOrKill, () -> sign(signOffRequest, request)));
   }
 
   private ApiResponse sign(SignOffRequest signOffRequest, ApiRequest request)
@@ -192,12 +193,13 @@ public final class SignOffRoutes {
   /// An editor looks at the list before every kill, so must not wait behind those who only watch.
   private ApiResponse list(ApiRequest request) throws InterruptedException, CoreBusyException {
     String after = request.query().getOrDefault("after", List.of("")).getFirst();
-    ConcurrencyLimit concurrencyLimit = request.hasRole(UserRole.EDITOR) ? editorsLists : lists;
+    boolean isEditor = request.hasRole(UserRole.EDITOR);
+    ConcurrencyLimit concurrencyLimit = isEditor ? editorsLists : lists;
     ConcurrencyLimit.Work<ApiResponse> listing =
         () ->
             ApiResponse.json(
                 SignOffListing.of(signOffsOf(request.name("story")), after, clock.instant()));
-    return concurrencyLimit.serve(request, () -> feed().serve(listing));
+    return concurrencyLimit.serve(request, () -> feed().serve(isEditor, listing));
   }
 
   private ApiResponse proof(ApiRequest request) throws InterruptedException, CoreBusyException {

@@ -198,7 +198,13 @@ public final class Feed {
   /// Runs a request that reads one story's sign-offs, within [SignOffMemory]'s bound.
   public <T> T serve(ConcurrencyLimit.Work<T> request)
       throws InterruptedException, CoreBusyException {
-    return memory.serve(request);
+    return serve(false, request);
+  }
+
+  /// @param isUrgent whether it is to wait only for others that are
+  public <T> T serve(boolean isUrgent, ConcurrencyLimit.Work<T> request)
+      throws InterruptedException, CoreBusyException {
+    return memory.serve(isUrgent, request);
   }
 
   Map<String, Set<String>> homesOf(Set<String> stories)

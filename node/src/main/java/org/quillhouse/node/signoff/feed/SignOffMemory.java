@@ -16,8 +16,9 @@ import org.quillhouse.text.edit.Edit;
 /// a unit of weight, and outlasts its story's stay in memory, so the node's own budget misses it.
 ///
 /// A request borrows room for a heavy story when it first reads that, and keeps the room until it
-/// ends. The last few stories stay decoded, since everybody in a live story asks for its sign-offs
-/// after each new one, and it may have thousands. For any thread.
+/// ends. Holds, kills and the lists that precede them have a room of their own, so that they never
+/// wait behind customers and readers. The last few stories stay decoded, since everybody in a live
+/// story asks for its sign-offs after each new one, and it may have thousands. For any thread.
 final class SignOffMemory {
   /// About a hundred ordinary sign-offs. Less than this needs no room.
   private static final int LIGHT_WEIGHT = 64 << 10;
@@ -33,8 +34,13 @@ final class SignOffMemory {
 
   /// The room of one request, for one story at a time.
   private final class Loan {
+    private final Semaphore room;
     private int weight;
     private int lacking;
+
+    Loan(Semaphore room) {
+      this.room = room;
+    }
 
     /// Returns false if the request has to [#await] the room. A quarter is left to lighter stories,
     /// however heavy this one is.
@@ -66,18 +72,21 @@ final class SignOffMemory {
 
   private final SignOffStore store;
   private final int roomWeight;
-  private final Semaphore room;
+  private final Semaphore commonRoom;
+  private final Semaphore urgentRoom;
   private final SequencedMap<String, Kept> kept = new LinkedHashMap<>();
 
   SignOffMemory(SignOffStore store, long heapBytes) {
     this.store = store;
     roomWeight = Math.clamp(heapBytes / 32, 0, Integer.MAX_VALUE);
-    room = new Semaphore(roomWeight, true);
+    commonRoom = new Semaphore(roomWeight, true);
+    urgentRoom = new Semaphore(roomWeight, true);
   }
 
   /// Runs a request, on this thread. It must not return the sign-offs that it reads.
-  <T> T serve(ConcurrencyLimit.Work<T> request) throws InterruptedException, CoreBusyException {
-    var loan = new Loan();
+  <T> T serve(boolean isUrgent, ConcurrencyLimit.Work<T> request)
+      throws InterruptedException, CoreBusyException {
+    var loan = new Loan(isUrgent ? urgentRoom : commonRoom);
     try {
       return ScopedValue.where(LOAN, loan).<T, Exception>call(request::run);
     } catch (InterruptedException | CoreBusyException | RuntimeException e) {

@@ -71,6 +71,17 @@ class HeavySignOffsTest {
   }
 
   @Test
+  void aKillDoesNotWaitForThoseWhoReadItsFullStory() throws Exception {
+    var kill = new FutureTask<>(() -> feed.serve(true, () -> feed.read("first").weight()));
+
+    feed.serve(() -> {
+      feed.read("first");
+      Thread.startVirtualThread(kill);
+      return assertThat(kill).succeedsWithin(Duration.ofMinutes(1));
+    });
+  }
+
+  @Test
   void onlyOneFullStoryStaysDecoded() throws InterruptedException, CoreBusyException {
     SignOffs first = feed.read("first");
     assertThat(feed.read("first")).isSameAs(first);
