@@ -7,9 +7,11 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.net.http.HttpRequest;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -17,6 +19,7 @@ import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.token.Tokens;
 import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -27,6 +30,7 @@ final class HoldingProxy implements AutoCloseable {
   private final LocalCluster cluster;
   private final String heldPath;
   private final Path dir;
+  private final Tokens tokens;
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<Supplier<Answer>> held = new CopyOnWriteArrayList<>();
 
@@ -35,6 +39,7 @@ final class HoldingProxy implements AutoCloseable {
     this.cluster = cluster;
     this.heldPath = heldPath;
     this.dir = Files.createDirectories(dir);
+    tokens = new Tokens(new ClusterFolder(cluster.dir()).secret(), InstantSource.system());
     var entries = new ArrayList<ClusterFile.Entry>();
     for (Node node : cluster.nodes()) {
       var server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -68,7 +73,9 @@ final class HoldingProxy implements AutoCloseable {
     String method = exchange.getRequestMethod();
     var body = HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes());
     var request = cluster.request(node, exchange.getRequestURI().toString()).method(method, body);
-    Supplier<Answer> send = () -> cluster.send(request, cluster.adminToken()).join();
+    // As the command's own token is, but for the node's real address.
+    URI url = request.build().uri();
+    Supplier<Answer> send = () -> cluster.send(request, tokens.issueFor(url, "operator")).join();
     if (method.equals("POST") && exchange.getRequestURI().getPath().equals(heldPath)) {
       held.add(send);
       return;
