@@ -13,5 +13,6 @@ within 0.33 s.
 
 **Cost.** Requests together may hold sign-offs that weigh 1/16 of the heap, and not 1/32. Only editors can use the second half.
 
-**Limits.** A kill in such a story still waits for other kills and for editors' lists. Customers' polls still take turns with readers, so
+**Still open.** A kill in such a story still waits for other kills and for editors' lists. Customers' polls still take turns with readers, so
 they can get its items, a kill too, as `delayed` while such a load lasts. All 48 polls of that last run did. Before the bound none did.
+`PollBehindReadersTest` shows it. Requests for one story could share a loan. That has not been tried.
