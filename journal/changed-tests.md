@@ -363,8 +363,8 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 
 | Change | Verdict |
 | --- | --- |
-| Founders without marks must settle with no operator if there has been no fault. Since the simulator gained an operator, their missing marks had counted as lost disks, so nodes that could never found a cluster passed. | The gap was a loosening, found by a reader who had not written it. The change only adds a demand. |
-| A run that ends as beyond repair still fails for any story of another shard. Those verdicts were dropped, in 4 of 2,000 seeds, where they hid no failure. | The same. |
+| Founders without marks must settle with no operator if there has been no fault. Since the simulator gained an operator, their missing marks had counted as lost disks, so nodes that could never found a cluster passed. | The gap was a loosening, found by a reader who had not written it. The change only adds a demand. A second reader found the mend (2f593ccc) stricter, by reading: the limit and the test of settling are the same, and no operator can help or extend it. |
+| A run that ends as beyond repair still fails for any story of another shard. Those verdicts were dropped, in 4 of 2,000 seeds, where they hid no failure. | The same. Stricter, says a second reader: it only throws failures that were dropped. A shard that awaits `cluster recover` in the same call is still excused, even if it could be repaired, and the run's later checks are still skipped. |
 
 ## The oracles, read again at 64dff860
 
@@ -401,9 +401,9 @@ The reader wrote none of these, and went through each file of the simulator, the
 
 | Change | Verdict |
 | --- | --- |
-| `FeedTest.whateverPartOfTheWireIsLost…` gives its repair a clock, which [it now takes](bug-lost-votes-withdraw-what-went-out.md). No assertion changed. | Awaits a second reader. |
-| `BackupRunTest`'s scripted cluster gives the number of its latest rebuild with each listing ([why](bug-a-backup-missed-the-repair.md)). No assertion changed. | Awaits a second reader. |
-| `FeedTest.whateverPartOfTheWireIsLost…` also tells its repair that no disk was trusted ([why](bug-a-wrong-trust-hid-a-kill.md)). No assertion changed. | Awaits a second reader. |
+| `FeedTest.whateverPartOfTheWireIsLost…` gives its repair a clock, which [it now takes](bug-lost-votes-withdraw-what-went-out.md). No assertion changed. | As strict, says a second reader. The clock stands at the time of the test's polls, and only decides which sign-offs are flagged. The killed release must still be withdrawn, so a flag that came too early would fail it. |
+| `BackupRunTest`'s scripted cluster gives the number of its latest rebuild with each listing ([why](bug-a-backup-missed-the-repair.md)). No assertion changed. | As strict, says a second reader. The number stays 0 in the old tests, as in a cluster with no rebuild, and a new test demands failure and no file when it changes. |
+| `FeedTest.whateverPartOfTheWireIsLost…` also tells its repair that no disk was trusted ([why](bug-a-wrong-trust-hid-a-kill.md)). No assertion changed. | As strict, says a second reader. `Instant.MAX` is what a node passes when no trust is in doubt, and it takes the cursor back least, so it cannot help the test to pass. |
 | In `OvertakenSignOffTest`, a retry that overtakes an attempt before its second write got 503, and that attempt 200. It now [cancels it](bug-a-retried-kill-got-503-for-good.md), so they get 422 and 503. The test still asserts that nothing is both refused and published. It and `InterruptedSignOffTest` pass `SignOffAttempts` a feed. | As strict, says a second reader. The row still demands two exact answers, and now that nothing is in the story. The old pair was one of two outcomes that promise 18 allows. The first attempt's 503 is not final, but its retry gets 422. The cancelled entry is now in the feed log, which this test does not poll. `RacedAttemptsTest` does. |
 | In `OvertakenSignOffTest`, a retry that overtakes an attempt before its second write got 503, and that attempt 200. It now [cancels it](bug-a-retried-kill-got-503-for-good.md), so they get 422 and 503. The test still asserts that nothing is both refused and published. It and `InterruptedSignOffTest` pass `SignOffAttempts` a feed. | Awaits a second reader. |
 
@@ -411,4 +411,4 @@ The reader wrote none of these, and went through each file of the simulator, the
 
 | Change | Verdict |
 | --- | --- |
-| `HoldingProxy` passed a command's requests on with an admin's own token. A copied folder [now answers those with 503](bug-an-empty-disk-vouched-for-a-revoked-admin.md), so one test of `LateCommandsTest` held no request, and failed. It now signs a token for each request, as the command does. No assertion changed. | Awaits a second reader. |
+| `HoldingProxy` passed a command's requests on with an admin's own token. A copied folder [now answers those with 503](bug-an-empty-disk-vouched-for-a-revoked-admin.md), so one test of `LateCommandsTest` held no request, and failed. It now signs a token for each request, as the command does. No assertion changed. | As strict, and it hides no bug, says a second reader. `AdminClient` signs in the same way, so the real command never met that 503. The token is made on delivery, so a late request must still be refused for its lateness, with exactly 409. |
