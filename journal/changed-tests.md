@@ -405,10 +405,10 @@ The reader wrote none of these, and went through each file of the simulator, the
 | `BackupRunTest`'s scripted cluster gives the number of its latest rebuild with each listing ([why](bug-a-backup-missed-the-repair.md)). No assertion changed. | As strict, says a second reader. The number stays 0 in the old tests, as in a cluster with no rebuild, and a new test demands failure and no file when it changes. |
 | `FeedTest.whateverPartOfTheWireIsLost…` also tells its repair that no disk was trusted ([why](bug-a-wrong-trust-hid-a-kill.md)). No assertion changed. | As strict, says a second reader. `Instant.MAX` is what a node passes when no trust is in doubt, and it takes the cursor back least, so it cannot help the test to pass. |
 | In `OvertakenSignOffTest`, a retry that overtakes an attempt before its second write got 503, and that attempt 200. It now [cancels it](bug-a-retried-kill-got-503-for-good.md), so they get 422 and 503. The test still asserts that nothing is both refused and published. It and `InterruptedSignOffTest` pass `SignOffAttempts` a feed. | As strict, says a second reader. The row still demands two exact answers, and now that nothing is in the story. The old pair was one of two outcomes that promise 18 allows. The first attempt's 503 is not final, but its retry gets 422. The cancelled entry is now in the feed log, which this test does not poll. `RacedAttemptsTest` does. |
-| In `OvertakenSignOffTest`, a retry that overtakes an attempt before its second write got 503, and that attempt 200. It now [cancels it](bug-a-retried-kill-got-503-for-good.md), so they get 422 and 503. The test still asserts that nothing is both refused and published. It and `InterruptedSignOffTest` pass `SignOffAttempts` a feed. | Awaits a second reader. |
 
 ## Orders that come late
 
 | Change | Verdict |
 | --- | --- |
 | `HoldingProxy` passed a command's requests on with an admin's own token. A copied folder [now answers those with 503](bug-an-empty-disk-vouched-for-a-revoked-admin.md), so one test of `LateCommandsTest` held no request, and failed. It now signs a token for each request, as the command does. No assertion changed. | As strict, and it hides no bug, says a second reader. `AdminClient` signs in the same way, so the real command never met that 503. The token is made on delivery, so a late request must still be refused for its lateness, with exactly 409. |
+| `ArchiveTest.anEmptiedHome…` asked with an admin's own token too, and so got its 503 for that earlier reason. It now signs a token for the request, as a backup does, and demands the same answer. | Awaits a second reader. |

@@ -3,8 +3,10 @@ package org.quillhouse.trials.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
 
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.node.archive.ArchiveRoutes;
 import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
@@ -113,9 +116,13 @@ class ArchiveTest {
       cluster.wipe(emptied);
       cluster.start(emptied);
       cluster.awaitStarted(emptied);
+      // A backup signs a token for each request. An admin's own is turned away sooner.
+      var tokens = new Tokens(new ClusterFolder(cluster.dir()).secret(), InstantSource.system());
+      URI url = cluster.request(emptied, edits).build().uri();
 
       eventually(() -> {
-        var answer = cluster.get(emptied, edits).join();
+        String token = tokens.issueFor(url, "operator");
+        var answer = cluster.send(cluster.request(emptied, edits), token).join();
         assertThat(answer.status()).isEqualTo(503);
         assertThat(answer.body()).contains("not in sync");
       });
