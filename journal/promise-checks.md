@@ -7,7 +7,7 @@ In four later runs **a refilling disk was too slow for promise 7**. The last, at
 After a second fix, one run at 29a80759 broke none, but a refill had only 0.3 s to spare.
 At b896882c **promises 7 and 25 were broken**, and new rounds and scripts broke 15, 19 and 22.
 At 34eb062b one full run broke none, but a refill had only 0.14 s to spare.
-At 64dff860 and eb054889 **promise 7 was broken**, on cores of which a hypervisor withheld up to 45%. All else held, by a stricter judge.
+At 64dff860, eb054889 and 18a56aa1 **promise 7 was broken**, on cores of which a hypervisor withheld up to 45%. All else held, by a stricter judge.
 
 The check is [`trials/promises`](../trials/promises/README.md), and shares no code with the product. It starts each node
 as a process in its own network namespace, with TLS and HAProxy. In each round it causes one fault,
@@ -42,6 +42,7 @@ cores to be 60% busy in the calm round, and every run so far was above that.
 | 34eb062b | 2311 | 6 | 48 | 381,213 | 81 | 4.9 | none |
 | 64dff860 | 2401 | 6 | 48 | 479,518 | 88 | 18.1 | 7 |
 | eb054889 | 2402, with `MACHINES` | 6 | 29 | 222,914 | 85 | 11.1 | 7 |
+| 18a56aa1 | 2403 | 6 | 34 | 268,308 | 82 | 18.8 | 7 |
 
 ## Seeds 1 to 5, at dde8ae29
 
@@ -522,6 +523,23 @@ The run was made once. While copies were compared, the hypervisor withheld 7 to 
 Two runs of four rounds, with seed 2404 at 99d215b1, then looked for the cause. Both broke promise 7 in `rolling-reboot` alone:
 7.25 s with 200 laptops, and 5.76 s with 24. So most of the time is not spent on the typing. But 26 and 38% of the cores were
 withheld, and a run of the tests shared them, so the round has still not been timed on idle cores.
+
+## Seed 2403, at 18a56aa1
+
+For want of time this run had 34 of the 48 rounds, and the restore. It took 963 s, and **broke promise 7 in 170 of 3,015 cases**.
+All else that it checks held, by the stricter judge. It was run once.
+
+| Round with a lost or old disk | Slowest match, s | Cores withheld, % | Stories seen to differ after 5 s |
+| --- | --: | --: | --: |
+| `browsers+upgrade` | **18.8** | 26 | 14 |
+| `forgery` | **11.3** | 29 | 10 |
+| `browsers+mixed` | **9.2** | 22 | 11 |
+| `mixed` | 4.4 | 1 | 0 |
+| The others | 1.1 to 2.7 | 0 to 8 | 0 |
+
+In 34 of those 35 stories the late copy was on the emptied node, so this is [the slow refill](bug-refilling-a-disk-takes-over-five-seconds.md) again.
+No round missed while less than a fifth of the cores was withheld. But most of those refills came earlier, with less to copy,
+and `browsers+upgrade` has missed in other runs. So the hypervisor is not shown to be the whole cause.
 
 ## What no run checked
 
