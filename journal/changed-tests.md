@@ -411,4 +411,4 @@ The reader wrote none of these, and went through each file of the simulator, the
 | Change | Verdict |
 | --- | --- |
 | `HoldingProxy` passed a command's requests on with an admin's own token. A copied folder [now answers those with 503](bug-an-empty-disk-vouched-for-a-revoked-admin.md), so one test of `LateCommandsTest` held no request, and failed. It now signs a token for each request, as the command does. No assertion changed. | As strict, and it hides no bug, says a second reader. `AdminClient` signs in the same way, so the real command never met that 503. The token is made on delivery, so a late request must still be refused for its lateness, with exactly 409. |
-| `ArchiveTest.anEmptiedHome…` asked with an admin's own token too, and so got its 503 for that earlier reason. It now signs a token for the request, as a backup does, and demands the same answer. | Awaits a second reader. |
+| `ArchiveTest.anEmptiedHome…` asked with an admin's own token too, and so got its 503 for that earlier reason. It now signs a token for the request, as a backup does, and demands the same answer. | As strict, and it hides no bug, says a second reader: `backup` signs each request in the same way, so the test meets the check that a backup meets and still demands 503 with "not in sync", while an admin's own token is refused sooner and gets no copy either. |
