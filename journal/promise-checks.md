@@ -43,6 +43,7 @@ cores to be 60% busy in the calm round, and every run so far was above that.
 | 64dff860 | 2401 | 6 | 48 | 479,518 | 88 | 18.1 | 7 |
 | eb054889 | 2402, with `MACHINES` | 6 | 29 | 222,914 | 85 | 11.1 | 7 |
 | 18a56aa1 | 2403 | 6 | 34 | 268,308 | 82 | 18.8 | 7 |
+| 18a56aa1 | 2405 | 6 | 8 | 64,651 | | 2.0 | none |
 
 ## Seeds 1 to 5, at dde8ae29
 
@@ -522,7 +523,8 @@ The run was made once. While copies were compared, the hypervisor withheld 7 to 
 
 Two runs of four rounds, with seed 2404 at 99d215b1, then looked for the cause. Both broke promise 7 in `rolling-reboot` alone:
 7.25 s with 200 laptops, and 5.76 s with 24. So most of the time is not spent on the typing. But 26 and 38% of the cores were
-withheld, and a run of the tests shared them, so the round has still not been timed on idle cores.
+withheld, and a run of the tests shared them. As a control, the first was repeated at 18a56aa1 when nothing was withheld.
+The round then matched in 2.32 s, and all held. That points to the processors, and does not undo the misses.
 
 ## Seed 2403, at 18a56aa1
 
@@ -540,6 +542,10 @@ All else that it checks held, by the stricter judge. It was run once.
 In 34 of those 35 stories the late copy was on the emptied node, so this is [the slow refill](bug-refilling-a-disk-takes-over-five-seconds.md) again.
 No round missed while less than a fifth of the cores was withheld. But most of those refills came earlier, with less to copy,
 and `browsers+upgrade` has missed in other runs. So the hypervisor is not shown to be the whole cause.
+
+Seed 2405 then had seven of the rounds that were left out, with nothing withheld, and broke no promise: `abandoned-puts`,
+`states-and-comments`, `flipped-bit`, `lone-witness`, `clock-hours-off`, `overload` and `hostile-callers`. These did not run at 18a56aa1:
+`slow-line`, `laptops-restored`, `kill`, `pause`, `one-way-cut`, `three-way-cut` and `browsers+lone-witness`.
 
 ## What no run checked
 
