@@ -1,6 +1,6 @@
 # What the fixes cost the main job
 
-Typing and saving take about 1 ms longer at p99 after the latest fixes, apart from one far slower run on a disturbed machine. They
+Typing and saving take up to 1 ms longer at p99 after the latest fixes, apart from one far slower run on a disturbed machine. They
 may have cost some processor time, and did cost availability in rare faults, which
 [each bug's file](bugs.md) describes.
 
@@ -57,3 +57,17 @@ show that. The whole run took 3% more processor time: a median of 701 s (694 to 
 | 34eb062b | 275 | 29.5 | 615 | 798 | 5.1 | 305 |
 | dde8ae29 | 7.9 | 5.0 | 12.6 | 22 | 4.4 | 309 |
 | 34eb062b | 8.0 | 5.3 | 13.2 | 23 | 4.5 | 405 |
+
+## dde8ae29 and ceb7156a
+
+The later commit saved about 0.5 ms later at p99. The whole run took 5% more processor time: a median of 687 s (682 to 703) against
+653 s (625 to 691). This time the slow run was dde8ae29's, in which the machine's processors waited 53 s for their host.
+
+| Commit | Other stories: saved p99, ms | Hot story: seen p50, ms | Hot story: seen p99, ms | Slowest key seen, ms | Nodes' CPU, cores | Largest node, MB |
+| --- | --: | --: | --: | --: | --: | --: |
+| dde8ae29 | 7.4 | 5.0 | 12.1 | 23 | 4.4 | 311 |
+| ceb7156a | 7.9 | 5.1 | 12.7 | 23 | 4.4 | 411 |
+| dde8ae29 | 56.5 | 5.3 | 87.6 | 180 | 4.4 | 316 |
+| ceb7156a | 8.0 | 5.1 | 12.0 | 21 | 4.4 | 387 |
+| dde8ae29 | 7.2 | 4.9 | 11.7 | 17 | 4.3 | 390 |
+| ceb7156a | 7.6 | 5.1 | 11.6 | 26 | 4.4 | 375 |
