@@ -412,3 +412,27 @@ The reader wrote none of these, and went through each file of the simulator, the
 | --- | --- |
 | `HoldingProxy` passed a command's requests on with an admin's own token. A copied folder [now answers those with 503](bug-an-empty-disk-vouched-for-a-revoked-admin.md), so one test of `LateCommandsTest` held no request, and failed. It now signs a token for each request, as the command does. No assertion changed. | As strict, and it hides no bug, says a second reader. `AdminClient` signs in the same way, so the real command never met that 503. The token is made on delivery, so a late request must still be refused for its lateness, with exactly 409. |
 | `ArchiveTest.anEmptiedHome…` asked with an admin's own token too, and so got its 503 for that earlier reason. It now signs a token for the request, as a backup does, and demands the same answer. | As strict, and it hides no bug, says a second reader: `backup` signs each request in the same way, so the test meets the check that a backup meets and still demands 503 with "not in sync", while an admin's own token is refused sooner and gets no copy either. |
+
+## Six files of the oracles, and the check's judge, read at 1a964505
+
+The reader wrote none of these, and read every line of the six that was removed or changed since dde8ae29. Nothing was run for these six verdicts.
+
+| File | Verdict |
+| --- | --- |
+| `ModelState.java` | As strict. Its placements have two bits where they had one, and `homesAt` gives the same homes for 0 and 1. No state that was told apart is now merged, except as in the next row. `packRest` can now fill all 64 bits and `packNodes` 63, and `BitPacker` does not notice an overflow, so one more field would merge states silently. |
+| `ModelNode.java` | As strict. `complete` and `copied` share one number, which loses only `copied` without `complete`, and no step of dde8ae29 made that. The original disk no longer packs the three fields of a running node, which `restart` had always cleared. |
+| `SimulateCommand.java` | As strict. The exit status has the same two conditions, and `--with` picks the same seeds for each old name. With the new `--disputes` it is ignored without a word. The command still has no cap on the operator's calls, which is **looser** than having no operator, as recorded above. That is not in this file's lines. |
+| `SimCluster.java` | As strict. `unsettledReason` has the same three conditions, and now names the shard. The token check and the heap are the same. Two additions feed loosenings that are recorded above: `lacksFirstMark` lets the operator help founders after a fault, and a lone node takes edits for only 2 s. Every node now has its `RevertDetector` on, even in runs that stand for `restoresSnapshots` at `never`. It hides nothing, since only `OldDisksTest` and `FalseRevertsTest` stop a machine's clock, but no node of `SimCluster` runs with it off. |
+| `FaultInjector.java` | No check was removed, but `LOSS_DURING_MOVE` is **narrower in what it used to try**. It moves the story that people are typing in only if none is closed, and then one time in three. A quarter of its scenes have the long steps, and a quarter leave the lost home's connections open. So at most one in 48 is the scene of dde8ae29, and that has one more read. The change was made to catch a planted bug more often, and not to pass a failure. `LONE_WITNESS` has the same times as before. The three new faults add cases, but `TWO_DISKS_LOST` can end a run before its last checks, as recorded above. |
+| `Fault.java` | **Looser with under six nodes**: `flood` is then skipped, where it used to run, and the run says so. No test or script ran it with so few, and with six or more nothing is skipped. Removing `longestSeconds` is stricter: the hot story is no longer replaced before it is full. |
+
+The same reader went through what has changed in `trials/promises` since 64dff860.
+
+| Change | Verdict |
+| --- | --- |
+| Promise 21: `mayReplace`, and reads that go back | Stricter, and right. Whatever it excuses, the old rule excused too. It may blame a node wrongly if a cut or a pause holds up the handshake, since it counts from the sending. That errs on the strict side. |
+| Promises 22 and 26: nodes that did not confirm | Stricter, and right: each old condition implies the new one. An order that is acknowledged between two rounds is excused for one round more than the README says. |
+| Promises 12, 24 and 28: `checkShown` | Only new demands, and sound. It knows that a laptop was shown a delete only if its previous view had the key. |
+| Promises 14 and 17: `checkOutage` | Stricter for 14, and the same keys for 17. The driver's wait only lengthens an outage, and a key that it waits for in vain fails. Keys that are typed during that wait are not timed. |
+| Promises 19 and 25 in the calm round | Only new demands. They miss a search that got no answer, and `delayed` on a page that is not a poll's last. |
+| Stolen time | It is only printed, and no verdict reads it. *Busy* is computed as before. |
