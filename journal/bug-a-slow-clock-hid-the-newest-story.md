@@ -20,15 +20,17 @@ again, and so still went by the author's stamp. Now each write of new edits stor
 Homes tell each other the span and the digest that it belongs to, ahead of any edits that they copy (`ChangeDating`).
 The digest decides, and not the way in which the edits came, since after a crash old edits come again as unsaved ones.
 
-**Still open.** A backup has no spans. So after a restore a story goes by its author's stamp until it next changes, as
-does one that an earlier build wrote. Putting them in the backup's format has not been tried.
+**Third fix.** A backup had no spans, so after a restore a story went by its author's stamp again. Each story in a backup now has
+the span of the home that gave it, and `restore` stores that. A story has none if an earlier build last wrote it or backed it up.
+Nor has one that `backup` had to read from two disks, because no node would load it. Those go by their stamps until they next change.
 
 **Limits.** Most nodes' clocks must be right. A story that is stamped by a fast clock, on a home that is fast too,
 stays near the top until that time.
 
-**Tests.** `ListOrderTest`, whose `norDoesARestoredOne` is expected to fail, and
+**Tests.** `ListOrderTest`, `RestoredListTest` on real nodes, and
 `StalledIndexerTest.aNewStoryIsDatedByTheDeskAndNotByItsAuthorOrThisMachine`.
 
 **Cost.** A sort of one number for each node ten times a second, and a hash table's update for each write. Each write of a story
 has one more small entry, and each subscription between nodes one or two more messages. That was not timed. The data folder is
 now in format 4, which earlier builds refuse, and the protocol has `Dated` and `TellDated`.
+A backup is now in format 3, with 17 more bytes for each story. Earlier builds refuse it, and this one reads both.

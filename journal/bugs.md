@@ -304,7 +304,8 @@ The README's known issues say which are still open.
 - [Archived stories used up the limit of a list](bug-archived-stories-used-up-the-limit.md)
 - [After a restore with more shards, the desk forgot that a story was on the wire](bug-successor-lost-its-wire-state.md)
 - [A clock that was set back froze a search](bug-clock-set-back-froze-search.md)
-- [A slow clock hid the newest story from the desk's list](bug-a-slow-clock-hid-the-newest-story.md) (open after a restore)
+- [A slow clock hid the newest story from the desk's list](bug-a-slow-clock-hid-the-newest-story.md)
+- [A slow clock still hid a story that was saved just after a blackout](bug-a-slow-clock-hid-a-story-after-a-blackout.md)
 - [A flipped bit in the search index hid a story](bug-flipped-bit-hid-a-story.md)
 - [Search missed words beside invisible marks, and called its answer whole](bug-search-missed-words-beside-invisible-marks.md)
 - [Search missed "UN's" and "AT&T's", and called its answer whole](bug-search-missed-a-name-with-a-possessive.md)

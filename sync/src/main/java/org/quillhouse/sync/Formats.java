@@ -15,7 +15,7 @@ public final class Formats {
   public static final FormatRange LAPTOP_FOLDER = new FormatRange(1, 1);
 
   /// A backup file. It is written in the newest version.
-  public static final FormatRange BACKUP = new FormatRange(2, 2);
+  public static final FormatRange BACKUP = new FormatRange(2, 3);
 
   /// ZooKeeper's entries. An empty ZooKeeper is stamped with the oldest version, since nodes of the
   /// release before may share it.

@@ -62,13 +62,13 @@ final class BackupFile implements AutoCloseable {
     try (InputStream file = Files.newInputStream(path);
         var in =
             new DataInputStream(new BufferedInputStream(new GZIPInputStream(file, BUFFER_BYTES)))) {
-      readHeading(in);
+      int format = formatIn(in);
       for (int left = in.readInt(); left > 0; left--) {
         archived.accept(new Succession(in.readUTF(), in.readUTF(), in.readUTF(), in.readLong()));
       }
       long stories = 0;
       for (; in.readBoolean(); stories++) {
-        each.accept(BackupEntry.read(in));
+        each.accept(BackupEntry.read(in, format));
       }
       byte[] rest = in.readNBytes(Long.BYTES + 1);
       if (rest.length != 0 && rest.length != Long.BYTES) {
@@ -84,7 +84,7 @@ final class BackupFile implements AutoCloseable {
     }
   }
 
-  private static void readHeading(DataInputStream in) throws IOException {
+  private static int formatIn(DataInputStream in) throws IOException {
     var line = new StringBuilder();
     for (int next; line.length() < MAX_HEADING_BYTES && (next = in.read()) != '\n'; ) {
       line.append((char) next);
@@ -96,11 +96,12 @@ final class BackupFile implements AutoCloseable {
     if (!Formats.BACKUP.contains(format)) {
       throw new IOException(Formats.BACKUP.whyUnreadable("it", format));
     }
+    return format;
   }
 
   synchronized void add(BackupEntry entry) throws IOException {
     out.writeBoolean(true);
-    entry.write(out);
+    entry.write(out, Formats.BACKUP.newest());
     stories++;
   }
 

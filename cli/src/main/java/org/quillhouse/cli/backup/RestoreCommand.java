@@ -122,7 +122,11 @@ public final class RestoreCommand implements Runnable {
             _ -> {},
             entry -> {
               List<Disk.Change> entries =
-                  Backups.entriesOf(anyNode.shards(), entry.story(), entry.batches(), checksumKey);
+                  Backups.entriesOf(
+                      anyNode.shards(),
+                      entry.story(),
+                      new Backups.Copy(entry.batches(), entry.time()),
+                      checksumKey);
               for (String home : placements.get(anyNode.shards().of(entry.story())).names()) {
                 Objects.requireNonNull(disks.get(home), home).add(entries);
               }

@@ -113,16 +113,22 @@ final class ShardSources implements BackupSource {
   @Override
   public List<BackupEntry> fetch(String url, List<Wanted> wanted) throws IOException {
     var body = BodyPublishers.ofString(Json.MAPPER.writeValueAsString(wanted));
-    var request = admin.request(url + BackupRoutes.STORIES).timeout(TIMEOUT).POST(body).build();
+    var request =
+        admin
+            .request(url + BackupRoutes.STORIES + "?dated=true")
+            .timeout(TIMEOUT)
+            .POST(body)
+            .build();
     var in =
         new DataInputStream(
             new ByteArrayInputStream(admin.bytes(request).join().orElse(new byte[0])));
-    if (in.available() > 0) {
-      checkFormat(url, in.readInt());
-    }
     var entries = new ArrayList<BackupEntry>();
-    while (in.available() > 0) {
-      entries.add(BackupEntry.read(in));
+    if (in.available() > 0) {
+      int format = in.readInt();
+      checkFormat(url, format);
+      while (in.available() > 0) {
+        entries.add(BackupEntry.read(in, format));
+      }
     }
     if (entries.isEmpty()) {
       countFailure(url);
@@ -162,9 +168,9 @@ final class ShardSources implements BackupSource {
         .toList();
   }
 
-  /// Entries are copied unread, so in a file of another format they would fail only at a restore.
+  /// Edits are copied unread, so those of an unknown format would fail only at a restore.
   private static void checkFormat(String url, int format) throws IOException {
-    if (format != Formats.BACKUP.newest()) {
+    if (!Formats.BACKUP.contains(format)) {
       throw new IOException(
           "%s sends stories in backup format %d, and this build writes format %d: use the nodes' release"
               .formatted(url, format, Formats.BACKUP.newest()));

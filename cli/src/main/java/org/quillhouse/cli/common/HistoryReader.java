@@ -22,7 +22,6 @@ import org.quillhouse.node.backup.BackupRoutes;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.SetupException;
-import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.codec.Batch;
@@ -163,7 +162,7 @@ public record HistoryReader(AdminClient admin, ClusterFile cluster) {
   /// A saved read's answer begins with the number of its format.
   private static byte[] afterFormat(String url, byte[] answer) {
     int format = ByteBuffer.wrap(answer).getInt();
-    if (format != Formats.BACKUP.newest()) {
+    if (format != BackupEntry.UNDATED) {
       throw new SetupException(
           "%s sends stories in backup format %d: use the nodes' release".formatted(url, format));
     }
@@ -172,7 +171,8 @@ public record HistoryReader(AdminClient admin, ClusterFile cluster) {
 
   private static BackupEntry entryIn(byte[] bytes) {
     try {
-      return BackupEntry.read(new DataInputStream(new ByteArrayInputStream(bytes)));
+      return BackupEntry.read(
+          new DataInputStream(new ByteArrayInputStream(bytes)), BackupEntry.UNDATED);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

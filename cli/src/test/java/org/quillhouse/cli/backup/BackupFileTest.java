@@ -7,14 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.sync.ChangeTime;
 
 final class BackupFileTest {
   private final Path path;
@@ -23,6 +26,7 @@ final class BackupFileTest {
     path = dir.resolve("backup");
     try (var file = new BackupFile(path, List.of(new Succession("old", "new", "first", 7)))) {
       file.add(new BackupEntry("story", List.of("batch".getBytes(ISO_8859_1))));
+      file.add(new BackupEntry("dated", List.of(), Optional.of(new ChangeTime(5, 6))));
       file.finish(7);
     }
   }
@@ -33,9 +37,10 @@ final class BackupFileTest {
       assertThat(new String(in.readAllBytes(), ISO_8859_1))
           .as("a change to a released format needs a new number: see docs/formats.md")
           .isEqualTo(
-              "quillhouse backup 2\n"
+              "quillhouse backup 3\n"
                   + "\0\0\0\1\0\3old\0\3new\0\5first\0\0\0\0\0\0\0\7"
-                  + "\1\0\5story\0\0\0\1\0\0\0\5batch"
+                  + "\1\0\5story\0\0\0\1\0\0\0\5batch\0"
+                  + "\1\0\5dated\0\0\0\0\1\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6"
                   + "\0"
                   + "\0\0\0\0\0\0\0\7");
     }
@@ -50,6 +55,28 @@ final class BackupFileTest {
     }
 
     assertThat(BackupFile.read(path, _ -> {}, _ -> {}).deskId()).isEmpty();
+  }
+
+  @Test
+  void aStoryKeepsItsTimeAndThoseOfTheFormatWithoutTimesAreStillRead() throws IOException {
+    var entries = new ArrayList<BackupEntry>();
+    BackupFile.read(path, _ -> {}, entries::add);
+    try (var out = new GZIPOutputStream(Files.newOutputStream(path))) {
+      String older =
+          "quillhouse backup 2\n"
+              + "\0\0\0\1\0\3old\0\3new\0\5first\0\0\0\0\0\0\0\7"
+              + "\1\0\5story\0\0\0\1\0\0\0\5batch"
+              + "\0"
+              + "\0\0\0\0\0\0\0\7";
+      out.write(older.getBytes(ISO_8859_1));
+    }
+
+    assertThat(BackupFile.read(path, _ -> {}, entries::add).deskId()).hasValue(7);
+
+    assertThat(entries)
+        .extracting(BackupEntry::time)
+        .containsExactly(Optional.empty(), Optional.of(new ChangeTime(5, 6)), Optional.empty());
+    assertThat(entries.getLast().batches()).containsExactly("batch".getBytes(ISO_8859_1));
   }
 
   @Test

@@ -74,7 +74,7 @@ class EmptiedHomeTest {
           isEmptied.set(losesIt);
           boolean hasPage = !losesIt && call.getRequestURI().getQuery().startsWith("from=0&");
           var page = new BackupEntry(STORY, hasPage ? List.of(typed(text)) : List.of());
-          answer(call, BackupEntry.join(new byte[0], List.of(page)));
+          answer(call, BackupEntry.join(new byte[0], List.of(page), BackupEntry.UNDATED));
         });
     server.start();
     servers.add(server);

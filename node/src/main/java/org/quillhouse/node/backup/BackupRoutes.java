@@ -36,7 +36,7 @@ public final class BackupRoutes {
   public static final String SHARDS = "/api/backup/shards/";
 
   /// Takes a list of [Wanted]. Gives the backup format in four bytes, and then a [BackupEntry] in
-  /// that format for each of the first few.
+  /// that format for each of the first few. Only `?dated=true` gets a format that has times.
   public static final String STORIES = "/api/backup/stories";
 
   private static final String CONTENT_TYPE = "application/octet-stream";
@@ -141,6 +141,8 @@ public final class BackupRoutes {
   }
 
   private ApiResponse entries(ApiRequest request) throws InterruptedException, CoreBusyException {
+    boolean isDated = request.query().getOrDefault("dated", List.of()).contains("true");
+    int format = isDated ? Formats.BACKUP.newest() : BackupEntry.UNDATED;
     var entries = new ArrayList<BackupEntry>();
     long bytes = 0;
     long startNanos = System.nanoTime();
@@ -154,7 +156,7 @@ public final class BackupRoutes {
         // It will be the first of the next request, and so the caller learns which story it is.
         break;
       }
-      bytes += entries.getLast().sizeBytes();
+      bytes += entries.getLast().sizeBytes(format);
       if (bytes >= FULL_BYTES || System.nanoTime() - startNanos >= FULL_NANOS) {
         break;
       }
@@ -164,8 +166,8 @@ public final class BackupRoutes {
       throw HttpProblem.notNow("This node is short of memory.");
     }
     try {
-      byte[] format = ByteBuffer.allocate(Integer.BYTES).putInt(Formats.BACKUP.newest()).array();
-      byte[] body = BackupEntry.join(format, entries);
+      byte[] heading = ByteBuffer.allocate(Integer.BYTES).putInt(format).array();
+      byte[] body = BackupEntry.join(heading, entries, format);
       return body.length <= LongBody.MAX_WHOLE_BYTES
           ? ApiResponse.of(CONTENT_TYPE, body)
           : ApiResponse.of(CONTENT_TYPE, longBodyOf(body));
@@ -198,14 +200,15 @@ public final class BackupRoutes {
     }
     String story = wanted.story();
     Long digest = wanted.digest();
-    ReadResult<List<byte[]>> result =
+    ReadResult<Backups.Copy> result =
         digest == null
-            ? core.await(asker -> node.read(story, asker))
+            ? core.await(asker -> backups.readSaved(story, asker))
             : core.await(asker -> backups.read(new StoryDigest(story, digest), asker));
     return switch (result) {
-      case ReadResult.Found<List<byte[]>> found -> new BackupEntry(story, found.content());
-      case ReadResult.NoSuchStory<List<byte[]>> _ -> new BackupEntry(story, List.of());
-      case ReadResult.NotNow<List<byte[]>> _ ->
+      case ReadResult.Found<Backups.Copy> found ->
+          new BackupEntry(story, found.content().batches(), found.content().time());
+      case ReadResult.NoSuchStory<Backups.Copy> _ -> new BackupEntry(story, List.of());
+      case ReadResult.NotNow<Backups.Copy> _ ->
           throw HttpProblem.notNow("This node cannot be sure of " + story + ".");
     };
   }

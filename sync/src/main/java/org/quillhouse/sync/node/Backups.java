@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.cluster.Shard;
 import org.quillhouse.sync.node.cluster.ShardTable;
@@ -18,7 +19,7 @@ import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.node.replica.UnreadableStoryException;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.ShardDigests;
-import org.quillhouse.sync.node.story.HostedStory;
+import org.quillhouse.sync.protocol.DatedReplica;
 import org.quillhouse.sync.protocol.Reply.StoryDigest;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.codec.Batch;
@@ -34,6 +35,9 @@ import org.quillhouse.text.edit.Edit;
 public final class Backups {
   /// A shard's stories on the disk of a home that was in sync throughout the listing.
   public record Inventory(long placement, List<StoryDigest> stories) {}
+
+  /// A story's saved edits, and when they last changed if the node knows that.
+  public record Copy(List<byte[]> batches, Optional<ChangeTime> time) {}
 
   private final NodeContext context;
   private final ShardTable shards;
@@ -64,31 +68,38 @@ public final class Backups {
   }
 
   /// Gives the content that two homes agreed on or, if it has changed since, the saved story.
-  public void read(StoryDigest agreed, Consumer<ReadResult<List<byte[]>>> asker) {
+  public void read(StoryDigest agreed, Consumer<ReadResult<Copy>> asker) {
     String story = agreed.story();
     if (!context.isReady() || !shards.get(context.shards().of(story)).isStored()) {
-      reads.saved(story, HostedStory::savedBatches, asker);
+      readSaved(story, asker);
       return;
     }
     context.read(
         DiskLayout.storyPrefix(story),
-        entries -> batchesIf(agreed.digest(), entries),
-        batches -> {
-          if (batches.isEmpty()) {
-            reads.saved(story, HostedStory::savedBatches, asker);
-          } else {
-            asker.accept(new ReadResult.Found<>(batches));
-          }
-        });
+        entries -> copyIf(agreed.digest(), entries),
+        copy ->
+            copy.ifPresentOrElse(
+                it -> asker.accept(new ReadResult.Found<>(it)), () -> readSaved(story, asker)));
+  }
+
+  public void readSaved(String story, Consumer<ReadResult<Copy>> asker) {
+    reads.saved(
+        story, it -> new Copy(it.savedBatches(), it.dated().map(DatedReplica::time)), asker);
+  }
+
+  /// The disk entries of a story whose time only its authors' stamps tell.
+  public static List<Disk.Change> entriesOf(
+      Shards shards, String story, List<byte[]> batches, long checksumKey) {
+    return entriesOf(shards, story, new Copy(batches, Optional.empty()), checksumKey);
   }
 
   /// What a home's disk holds of a story with these saved edits. Any thread may call it.
   ///
   /// @throws MalformedException if the edits are not a story
   public static List<Disk.Change> entriesOf(
-      Shards shards, String story, List<byte[]> batches, long checksumKey) {
+      Shards shards, String story, Copy copy, long checksumKey) {
     var replica = new StoryReplica(new Checksum(checksumKey));
-    for (byte[] batch : batches) {
+    for (byte[] batch : copy.batches()) {
       for (Edit edit : Batch.decode(batch, Integer.MAX_VALUE)) {
         if (!replica.addSaved(edit)) {
           throw new MalformedException("an edit of " + story + " does not apply");
@@ -106,41 +117,43 @@ public final class Backups {
     entries.add(
         new Disk.Put(
             DiskLayout.batch(story, DiskLayout.Section.TAIL, 0), Batch.encode(pages.tail())));
+    copy.time().ifPresent(time -> entries.add(DiskLayout.changeTime(story, time)));
     entries.add(DiskLayout.digest(shards, story, replica.digest()));
     return entries;
   }
 
-  private List<byte[]> batchesIf(long digest, Iterator<Disk.Entry> cursor) {
+  private Optional<Copy> copyIf(long digest, Iterator<Disk.Entry> cursor) {
     var entries = new ArrayList<Disk.Entry>();
     long borrowedBytes = 0;
     try {
       while (cursor.hasNext()) {
         Disk.Entry entry = cursor.next();
         if (!heapBudget.tryBorrow(entry.value().length)) {
-          return List.of();
+          return Optional.empty();
         }
         borrowedBytes += entry.value().length;
         entries.add(entry);
       }
-      return batchesIf(digest, entries);
+      return copyIf(digest, entries);
     } finally {
       heapBudget.giveBack(borrowedBytes);
     }
   }
 
-  private List<byte[]> batchesIf(long digest, List<Disk.Entry> entries) {
+  private Optional<Copy> copyIf(long digest, List<Disk.Entry> entries) {
     var reservation = new HeapReservation(heapBudget);
     Optional<LoadedReplica> loaded;
     try {
       loaded = LoadedReplica.read(entries.iterator(), context.checksum(), reservation, 0);
     } catch (UnreadableStoryException _) {
       // The read that follows has the story copied again.
-      return List.of();
+      return Optional.empty();
     } finally {
       reservation.release();
     }
-    return loaded.isPresent() && loaded.get().replica().digest() == digest
-        ? DiskLayout.batches(entries.iterator())
-        : List.of();
+    return loaded
+        .filter(it -> it.replica().digest() == digest)
+        .map(it -> new Copy(DiskLayout.batches(entries.iterator()), it.changeTime()))
+        .filter(it -> !it.batches().isEmpty());
   }
 }

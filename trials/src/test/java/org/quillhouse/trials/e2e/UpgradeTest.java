@@ -162,7 +162,7 @@ final class UpgradeTest {
       // An operator's machine that runs another release than the nodes.
       assertFails(
           distant.run("backup", backup, "--dir", desk),
-          "sends stories in backup format 2, and this build writes format 9");
+          "sends stories in backup format 3, and this build writes format 9");
       assertThat(distant.firstComplaintOf("tail", STORY, "--dir", desk))
           .endsWith("speaks protocol 1: upgrade the node");
       eventually(() -> assertThat(cluster.metric(odd, "quillhouse_joined")).isEqualTo(1));
@@ -173,7 +173,7 @@ final class UpgradeTest {
       assertFails(distant.run("node", odd.config().toString()), tooOld.formatted(4));
       assertFails(
           distant.run("inspect", odd.data().toString(), "--story", STORY), tooOld.formatted(4));
-      assertFails(distant.run("restore", backup, "--dir", desk), tooOld.formatted(2));
+      assertFails(distant.run("restore", backup, "--dir", desk), tooOld.formatted(3));
       assertThat(filesIn(odd.data())).isEqualTo(before);
 
       // With an empty disk it starts, and meets the other nodes, ZooKeeper and a laptop.

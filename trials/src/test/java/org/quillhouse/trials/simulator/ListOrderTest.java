@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.sync.ChangeTime;
@@ -19,7 +20,6 @@ import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.DiskLayout.Section;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 
@@ -101,11 +101,12 @@ class ListOrderTest {
 
   /// These are the entries that `restore` makes of what `backup` reads.
   @Test
-  @KnownBug("the time of a restored story")
   void norDoesARestoredOne() {
     file(-HOUR_MILLIS);
-    var backedUp = new ArrayList<List<byte[]>>();
-    home.node.read("flash", it -> TextRenderer.contentOf(it).ifPresent(backedUp::add));
+    var backedUp = new ArrayList<Backups.Copy>();
+    home.node
+        .backups()
+        .readSaved("flash", it -> TextRenderer.contentOf(it).ifPresent(backedUp::add));
     cluster.millisUntil(() -> !backedUp.isEmpty());
 
     assertThat(Backups.entriesOf(home.node.sharding(), "flash", backedUp.getFirst(), 1))
@@ -113,6 +114,8 @@ class ListOrderTest {
         .anyMatch(it ->
             it instanceof Disk.Put put
                 && Arrays.equals(put.key(), DiskLayout.batch("flash", Section.CHANGED, 0)));
+    times.put("flash", backedUp.getFirst().time().orElseThrow());
+    assertIsDatedWithin(30_000);
   }
 
   @ParameterizedTest
@@ -143,6 +146,24 @@ class ListOrderTest {
       assertIsDatedWithin(1_000);
       cluster.pass(60_000);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 1", "200, 0", "200, 1", "1000, 0", "1000, 1"})
+  void aStoryThatWaitedForTheEndOfABlackoutIsDatedByTheDesk(int millis, int watched) {
+    cluster.pass(2_000);
+    List.copyOf(cluster.servers).forEach(cluster::restart);
+    watch(cluster.servers.get(watched));
+    cluster.pass(millis);
+    Laptop ana = cluster.laptop("ana", cluster.servers.get(1), true);
+    ana.host.clockErrorMillis = -HOUR_MILLIS;
+    OpenStory story = ana.open("flash");
+    story.insert(0, "Earthquake");
+    cluster.millisUntil(() -> story.unsaved() == 0);
+    savedAtMillis = cluster.servers.get(1).process().epochMillis();
+    typedAtMillis = savedAtMillis - HOUR_MILLIS;
+
+    assertIsDatedWithin(30_000);
   }
 
   private void watch(Server server) {

@@ -46,7 +46,13 @@ public final class ChangeDating {
     floorMillis = epochMillis;
   }
 
-  /// Empty if there is no story, or it has not changed since a restore or an earlier build.
+  /// The replica has just taken an edit that its sender does not know to be saved.
+  public void onNewEdit(long epochMillis) {
+    floorMillis = epochMillis;
+  }
+
+  /// Empty if there is no story, or it has not changed since an earlier build wrote it or its
+  /// backup.
   public Optional<DatedReplica> current() {
     if (digest != replica.digest()) {
       digest = replica.digest();

@@ -325,6 +325,9 @@ final class EditAdmission {
     if (result instanceof ApplyResult.Applied(Edit fresh)) {
       // The last part may have been here in part.
       subscriber.chargeWritten(whole.weight() - parts.getLast().weight() + fresh.weight());
+      if (!subscriber.mayOfferOldEdits) {
+        story.onNewEdit();
+      }
     }
     return switch (result) {
       case ApplyResult.Applied _, ApplyResult.Duplicate _ -> {
