@@ -19,6 +19,7 @@ and needs a check of its own. These are left out:
 - A colleague's whole new sentence, which is still there.
 - What the user goes on to write: sentences that are begun over a minute from the cut, and also over 400 keys and four for each
   old character. So is all that is over an hour from it, or over 20,000 characters and twice the old length away.
+  The user's first keys in the place [now count at any time](bug-a-late-retyping-had-no-mark.md).
 
 The mark goes with a sentence that is moved, and a passage that was moved and then retyped has the changes from its old place.
 Neither is so once a user has cut [more than 256 contested sentences](sentence-marks.md#too-many-moves).
@@ -57,5 +58,5 @@ failures at the end of `retyped-passages.test.ts`, each beside a case just withi
 | Limit | Example | Tried |
 | --- | --- | --- |
 | A cut of under 12 characters | Three sentences over "Not guilty.", while a colleague deletes "Not". Only the last is marked. | With no least size this is marked, but three tests fail for needless marks: 302 more in one. Undone. |
-| Typing that is begun long after the cut | Ben cuts three lines, writes 720 characters elsewhere, and after two minutes retypes them. Nothing is marked. | Nothing yet. Counting only the keys in the passage's place should mend this case, though not a pause of an hour. |
+| Typing that is begun long after the cut | Ben cuts three lines, writes 720 characters elsewhere, and after two minutes retypes them. Nothing is marked. | [Since fixed](bug-a-late-retyping-had-no-mark.md), by counting the keys in the passage's place. |
 | Over 256 contested sentences | A retyped sentence is moved, and begins and ends unlike the old one. | Nothing yet. |

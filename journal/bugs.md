@@ -202,6 +202,7 @@ The README's known issues say which are still open.
 - [A move that left the headline empty lost a colleague's correction](bug-move-that-emptied-a-text-had-no-mark.md)
 - [A kill that was left in doubt could not be sent from its dialog](bug-a-kill-in-doubt-was-refused-for-ever.md)
 - [A correction in the middle of a retyped passage marked the wrong sentence](bug-retyped-passage-is-marked-at-its-end.md) (partly open)
+- [A passage that was retyped long after its cut lost a correction without a mark](bug-a-late-retyping-had-no-mark.md) (partly open)
 - [A PUT that reworded several sentences had the wrong one marked](bug-a-reworded-put-marked-the-wrong-sentence.md) (partly open)
 - [A cut copied the words that it kept, so a paste doubled them](bug-cut-copied-the-words-that-it-kept.md)
 - [Select all takes words that arrived just before it](bug-select-all-takes-fresh-words.md) (open)

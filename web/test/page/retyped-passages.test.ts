@@ -267,6 +267,31 @@ describe("a retyped passage has no mark", () => {
     expect(marked).not.toContain(more[25]);
   });
 
+  test("on what its writer goes on to write the next day", () => {
+    const [ana, ben] = desk();
+    ana.rewrite("[not |]");
+    ben.rewrite(`[${OLD_TEXT}|]`).seconds += 86_400;
+    const more = lines(40, (ward) => `Ward ${ward} has voted for Lee.`);
+    for (const line of [...NEW, ...more]) {
+      type(ben, `${line}\n`);
+      ana.receive(ben).marked();
+    }
+
+    const marked = agreed(ana, ben);
+
+    expect(marked.slice(0, 3)).toEqual(NEW);
+    expect(marked).not.toContain(more[25]);
+  });
+
+  test("on a colleague's new sentence, which its writer edits the next day", () => {
+    const [ana, ben] = desk();
+    ana.rewrite(`[${OLD_TEXT}|${NEW_TEXT}]`);
+    ben.rewrite(`[${OLD_TEXT}|]`).receive(ana).check(true).seconds += 86_400;
+    ben.rewrite("a [|prime ]");
+
+    expect(agreed(ana, ben)).toEqual([]);
+  });
+
   test("on what its writer adds beyond the next old sentence", () => {
     const [ana, ben] = desk();
     ana.rewrite("[not |]");
@@ -307,12 +332,52 @@ describe("the sentence that lost a colleague's correction is marked", () => {
   }
 
   test("if it is typed within an hour and a few sentences", () => retypeLater(3_500, 10));
-  knownBug("if it is typed over an hour after the cut", /without a mark/, () =>
-    retypeLater(3_700, 1),
-  );
-  knownBug("if its writer first wrote much elsewhere", /without a mark/, () =>
-    retypeLater(120, 30),
-  );
+  test("if it is typed over an hour after the cut", () => retypeLater(3_700, 1));
+  test("if its writer first wrote much elsewhere", () => retypeLater(120, 30));
+
+  test("if it is typed the next day, key by key, over a placeholder, in a new tab", () => {
+    const [ana, ben] = desk();
+    ben.rewrite(`[${OLD_TEXT}|TK]`).receive(ana.rewrite("[not |]"));
+    const tab = new Reviewer("ben", 400, "0000000000000002").receive(ben);
+    tab.seconds += 86_400;
+    tab.rewrite("[TK|]");
+    for (const key of anew) {
+      type(tab, key);
+      ana.receive(tab).marked();
+    }
+    expectMark(DENIAL, ana, ben, tab);
+  });
+
+  test("if its writer first wrote much in the next paragraph, which was new", () => {
+    const [ana, ben] = desk();
+    ana.rewrite("[not |]");
+    ben.rewrite("details.[|\nMore:]", `[${OLD_TEXT}|]`);
+    type(ben, " More of it follows here.".repeat(40));
+    expectMark(DENIAL, ana, ben.rewrite(`begins.\n[|${anew}]`));
+  });
+
+  test("if it is typed late and then moved", () => {
+    const [ana, ben] = desk();
+    ana.rewrite("[not |]");
+    ben.rewrite(`[${OLD_TEXT}|]`).seconds += 3_700;
+    ana.receive(ben.rewrite("begins.\n[|Now: ]")).marked();
+    ben.rewrite(`Now: [|${anew}]`, `[${anew}|]`, `ends.[|\n${anew}]`);
+    expectMark(DENIAL, ana, ben);
+  });
+
+  test("if it is typed over an hour before the cut", () => {
+    const [ana, ben] = desk();
+    ana.rewrite("[not |]");
+    ben.rewrite(`details.[|\n${anew}]`).seconds += 3_700;
+    expectMark(DENIAL, ana, ben.rewrite(`[${OLD_TEXT}\n|]`));
+  });
+
+  knownBug("if its writer first wrote much in that very place", /without a mark/, () => {
+    const [ana, ben] = desk();
+    ana.rewrite("[not |]");
+    type(ben.rewrite(`[${OLD_TEXT}|]`), `${"More of it follows here. ".repeat(30)}${anew}`);
+    expectMark(DENIAL, ana, ben);
+  });
 
   function retypeAndMoveAfterCutting(contested: number): void {
     const tally = lines(contested, (ward) => `Ward ${ward} has not voted for Lee.`).join("\n");

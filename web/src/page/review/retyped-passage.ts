@@ -2,16 +2,18 @@ import type { AttributedText, Caret, Deed, Story } from "../../laptop";
 import type { Clash } from "./clashes";
 import type { CutEnds } from "./cuts";
 import { type Effect, groupBy, had, isOneCut } from "./edit-effects";
+import { FirstKeys } from "./first-keys";
 import type { Range, Sentence } from "./sentences";
 
-/** The new words are typed no longer than this before or after the old ones are deleted. */
-const MAX_MILLIS = 3_600_000;
 /**
- * Unless they come within a minute, they are begun within this many keys for each old character, and
- * `EXTRA_STEPS`. One of those keys deletes it. Whoever writes on after that is writing something new.
+ * Unless the new words come within a minute of the cut, they are begun within this many keys for each
+ * old character, and `EXTRA_STEPS`: either any keys, or those in the cut's place. Whoever writes on
+ * after that is writing something new.
  */
 const STEPS_FOR_EACH = 4;
 const EXTRA_STEPS = 400;
+/** Over this long after the cut, only the keys in its place are counted. */
+const MAX_MILLIS = 3_600_000;
 /** They are looked for this far from the old ones, and twice the length of those: an hour's typing. */
 const REACH = 20_000;
 
@@ -19,6 +21,9 @@ export type Retypable = Pick<
   Story,
   "length" | "stretches" | "stretchAt" | "concurrent" | "caretAt" | "positionOf"
 >;
+
+/** Gives the stretches of a range. Passages that share a place can share one reading of it. */
+export type Reader = (from: number, to: number) => readonly AttributedText[];
 
 /** A passage that somebody deleted without having seen a colleague's changes to it. */
 export interface OldPassage extends CutEnds {
@@ -54,8 +59,11 @@ export class RetypedPassage implements Range {
   /** The characters that end the place. They only ever move outwards, unless they are out of reach. */
   #before: Caret;
   #after: Caret;
+  #read: Reader;
+  /** They are counted only once a sentence needs them. From then on they are kept up to date. */
+  #firstKeys: FirstKeys | undefined;
 
-  constructor(text: Retypable, old: OldPassage) {
+  constructor(text: Retypable, old: OldPassage, read: Reader) {
     this.old = old;
     this.#text = text;
     this.#lastMissed = [...groupBy(old.missed, ({ author }) => author).values()]
@@ -63,7 +71,8 @@ export class RetypedPassage implements Range {
       .map((last) => ({ ...last, first: last.step }));
     this.#before = old.start;
     this.#after = old.end;
-    this.findEnds();
+    this.#read = read;
+    this.#findEnds();
   }
 
   get from(): number {
@@ -79,13 +88,31 @@ export class RetypedPassage implements Range {
     const [mine, its] = [this.old.untouched, other.old.untouched];
     return (
       this.#summary() === other.#summary() &&
+      this.#countsAsDid(other.#firstKeys) &&
       mine.size === its.size &&
       (mine === its || [...mine].every((sentence) => its.has(sentence)))
     );
   }
 
-  /** Call this after a change in or beside the place. O(log n) unless an end has moved. */
-  findEnds(): void {
+  /**
+   * Call this after a change in or beside the place, before any sentence is judged.
+   *
+   * @returns whether sentences that did not change may now be judged otherwise
+   */
+  update(read: Reader): boolean {
+    const earlier = this.#firstKeys;
+    this.#read = read;
+    this.#firstKeys = undefined;
+    this.#findEnds();
+    return !this.#countsAsDid(earlier);
+  }
+
+  #countsAsDid(earlier: FirstKeys | undefined): boolean {
+    return !earlier || earlier.summary === this.#countKeys().summary;
+  }
+
+  /** O(log n) unless an end has moved. */
+  #findEnds(): void {
     const text = this.#text;
     const reach = REACH + 2 * this.old.size;
     const start = text.positionOf(this.old.start) ?? 0;
@@ -95,6 +122,19 @@ export class RetypedPassage implements Range {
     const right = this.#oldWordFrom(Math.max(end, this.to - 1), 1, most);
     this.#before = text.caretAt(left + 1);
     this.#after = text.caretAt(Math.min(right + 1, most));
+  }
+
+  #countKeys(): FirstKeys {
+    this.#firstKeys ??= new FirstKeys(this.#text, this.old.cut, this.#mostKeys, {
+      stretches: this.#read(this.from, this.to),
+      isStart: this.from === 0,
+      isEnd: this.to === this.#text.length,
+    });
+    return this.#firstKeys;
+  }
+
+  get #mostKeys(): number {
+    return STEPS_FOR_EACH * this.old.size + EXTRA_STEPS;
   }
 
   /** @param own the effects on the sentence */
@@ -123,12 +163,30 @@ export class RetypedPassage implements Range {
   }
 
   #earliestNew(typings: readonly Effect[]): Effect | undefined {
+    const { cut } = this.old;
+    let mayBeLate: boolean | undefined;
+    const isLate = (effect: Effect) => {
+      if (effect.author.user !== cut.author.user || !had(this.#text, effect, cut)) return false;
+      mayBeLate ??= !this.#areAColleagues(typings);
+      return mayBeLate && this.#countKeys().include(effect);
+    };
     let earliest: Effect | undefined;
     for (const effect of typings) {
-      if (this.#isNew(effect, effect.first) && (!earliest || isBefore(effect, earliest)))
-        earliest = effect;
+      const isNew = this.#isNew(effect, effect.first) || isLate(effect);
+      if (isNew && (!earliest || isBefore(effect, earliest))) earliest = effect;
     }
     return earliest;
+  }
+
+  /** Whether most of these are colleagues' newer words. To edit those later is to take turns. */
+  #areAColleagues(typings: readonly Effect[]): boolean {
+    const { cut } = this.old;
+    let lead = 0;
+    for (const effect of typings) {
+      const isTheirs = effect.author.user !== cut.author.user && !had(this.#text, cut, effect);
+      lead += (isTheirs ? 1 : -1) * (effect.step + 1 - effect.first);
+    }
+    return lead > 0;
   }
 
   /** One key stands for the sentence. So it needs a check of its own, which outlasts later keys. */
@@ -149,16 +207,16 @@ export class RetypedPassage implements Range {
     return this.old.untouched.has(pasted.join("").trim());
   }
 
-  /** Whether typing from the step `first` up to this one may stand for the old passage. */
+  /** Whether typing from the step `first` up to this one was near enough to the cut to count. */
   #isNew(typed: Deed, first: number): boolean {
-    const { cut, size } = this.old;
+    const { cut } = this.old;
     if (typed.author.user !== cut.author.user) return false;
-    if (Math.abs(typed.timeMillis - cut.timeMillis) > MAX_MILLIS) return false;
     // A page that is loaded again has a new author, whose steps start at zero.
     const origin = typed.author === cut.author ? cut.step : 0;
     const steps = Math.max(first - origin, origin - typed.step);
-    if (!isOneCut(typed, cut) && steps > STEPS_FOR_EACH * size + EXTRA_STEPS) return false;
-    if (had(this.#text, typed, cut)) return true;
+    if (!isOneCut(typed, cut) && steps > this.#mostKeys) return false;
+    if (had(this.#text, typed, cut))
+      return Math.abs(typed.timeMillis - cut.timeMillis) <= MAX_MILLIS;
     // Words that came before the cut count only if the colleague did not see them beside the old.
     return this.#lastMissed.some((missed) => !had(this.#text, missed, typed));
   }

@@ -1,9 +1,18 @@
 import type { AttributedText, Deed } from "../../laptop";
 import type { ClashScan } from "./clash-scan";
 import { type Cut, Cuts, endsOfCut } from "./cuts";
-import { deleting, type Effect, firstWhere, groupBy, had, isOneCut, typing } from "./edit-effects";
+import {
+  deleting,
+  type Effect,
+  firstReaching,
+  firstWhere,
+  groupBy,
+  had,
+  isOneCut,
+  typing,
+} from "./edit-effects";
 import type { MovedText } from "./moved-text";
-import { type OldPassage, type Retypable, RetypedPassage } from "./retyped-passage";
+import { type OldPassage, type Reader, type Retypable, RetypedPassage } from "./retyped-passage";
 import type { ReviewAnnotations } from "./review-annotations";
 import { hasStop, LINE_BREAK, type Range, sentencesOf } from "./sentences";
 
@@ -24,7 +33,8 @@ interface Missed {
  * can be any distance away.
  *
  * Each such passage is remembered, and whatever alters it has its whole place scanned again. A scan's
- * step costs O(log n) for each, and they are rare.
+ * step costs O(log n) for each, and they are rare. If it meets words that were typed in one long after
+ * the cut, it also reads that whole place.
  */
 export class RetypedPassages {
   readonly #text: Retypable;
@@ -54,16 +64,20 @@ export class RetypedPassages {
     // After a restart the bursts may have other numbers, and the whole text is scanned again.
     if (this.#restarts !== this.#annotations.restarts) this.#passages.clear();
     this.#restarts = this.#annotations.restarts;
-    const near = new Set(this.between(range.from, range.to));
+    const near = new Set(this.#between(range.from, range.to));
     const cuts = this.#cuts.touching(
       stretches,
       range,
       [...near].map(({ old }) => old),
     );
+    const read = sharedReader(this.#text);
     const found = new Map(
       cuts
         .flatMap((cut) => this.#oldPassages(cut))
-        .map((old) => [`${old.cut.burst} ${old.cut.step}`, new RetypedPassage(this.#text, old)]),
+        .map((old) => [
+          `${old.cut.burst} ${old.cut.step}`,
+          new RetypedPassage(this.#text, old, read),
+        ]),
     );
     const stale: Range[] = [];
     const kept: RetypedPassage[] = [];
@@ -79,8 +93,7 @@ export class RetypedPassages {
         this.#passages.delete(key);
         stale.push({ from, to });
       } else {
-        known.findEnds();
-        stale.push(...differences({ from, to }, known));
+        stale.push(...update(known, read));
         kept.push(known);
       }
     }
@@ -92,8 +105,16 @@ export class RetypedPassages {
     return [...kept, ...found.values()];
   }
 
-  /** Those that are known, and touch a range. */
+  /** Those that are known, and touch a range, with their places as they are now. */
   between(from: number, to: number): RetypedPassage[] {
+    const passages = this.#between(from, to);
+    const read = sharedReader(this.#text);
+    for (const stale of passages.flatMap((each) => update(each, read)))
+      this.#scan.changed(stale.from, stale.to);
+    return passages;
+  }
+
+  #between(from: number, to: number): RetypedPassage[] {
     return [...this.#passages.values()].filter((each) => each.from <= to && each.to >= from);
   }
 
@@ -216,6 +237,31 @@ export class RetypedPassages {
         author === effect.author && from <= effect.step && effect.first < to,
     );
   }
+}
+
+/** Returns what must be scanned again. */
+function update(passage: RetypedPassage, read: Reader): Range[] {
+  const before = { from: passage.from, to: passage.to };
+  return passage.update(read) ? [before, passage] : differences(before, passage);
+}
+
+/** Reads ever more of the text at once, so that overlapping places cost one reading. A change ends its use. */
+function sharedReader(text: Retypable): Reader {
+  let [read, all] = [{ from: Infinity, to: -Infinity }, [] as readonly AttributedText[]];
+  return (from, to) => {
+    if (from < read.from || to > read.to) {
+      const margin = Math.max(0, read.to - read.from);
+      read = {
+        from: from < read.from ? Math.max(0, from - margin) : read.from,
+        to: to > read.to ? to + margin : read.to,
+      };
+      all = text.stretches(read.from, read.to);
+    }
+    return all.slice(
+      firstReaching(all, from),
+      firstWhere(all, ({ at }) => at > to),
+    );
+  };
 }
 
 /** What lies in only one of two ranges that overlap. */
