@@ -16,5 +16,19 @@ saved correction until its story was opened.
 
 **Not taken.** A new secret at each restore would lock the operator out of a running cluster whose folder was named by mistake.
 
-**Limits.** Nothing shows that a cluster has run elsewhere if it was never restored, and the backup is another desk's or names none.
-With real nodes, such a folder took another desk's backup.
+## It still took another desk's backup
+
+**How it showed.** With real nodes, a folder whose cluster had run elsewhere took another desk's backup, and kept its secret.
+
+**Fix.** The first command that a node answers, such as `status`, `revoke` or `backup`, leaves the file `has-run` in the cluster's
+folder. A node answers only a token that is signed with its own secret, so a new folder with the old addresses gets none.
+`restore` refuses a folder that has the file.
+
+**Test.** `BackupTest.norDoesItTakeAnotherDesksBackup`.
+
+**Cost.** One empty file. A folder that cannot be written goes without.
+
+**Still open.** A copy of the folder from which no command ever reached the nodes looks exactly like a new one.
+`BackupTest.notEvenIfNoCommand…` is expected to fail. Only a new secret at each restore would cure that, and the old one could be
+kept beside it. But that voids the tokens that are issued between `init` and `restore`, as the check of the promises and several
+tests do, and as an operator's script may. So it was not made.

@@ -50,7 +50,7 @@ public final class RestoreCommand implements Runnable {
     var folder = new ClusterFolder(dir);
     List<ClusterFile.Entry> nodes = folder.clusterFile().nodes();
     try {
-      claimAll(nodes);
+      claimAll(folder, nodes);
       List<ClusterFile.Entry> startable =
           nodes.stream().filter(it -> Files.exists(Path.of(it.config()))).toList();
       if (folder.isRestored() && nodes.stream().noneMatch(it -> Files.exists(hidden(it)))) {
@@ -94,9 +94,13 @@ public final class RestoreCommand implements Runnable {
     }
   }
 
-  private void claimAll(List<ClusterFile.Entry> nodes) throws IOException {
+  private void claimAll(ClusterFolder folder, List<ClusterFile.Entry> nodes) throws IOException {
     try {
       nodes.forEach(this::claim);
+      if (folder.hasRun()) {
+        throw new SetupException(
+            "the cluster in " + folder.path() + " has run before" + USE_A_FRESH_FOLDER);
+      }
     } catch (SetupException e) {
       // Nobody should set up a new cluster, only to hear then that the file will not do.
       BackupFile.read(path, _ -> {}, _ -> {});

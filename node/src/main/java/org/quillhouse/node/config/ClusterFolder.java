@@ -1,9 +1,11 @@
 package org.quillhouse.node.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,7 +26,8 @@ import org.quillhouse.sync.Triples;
 /// cluster.json      where everything is
 /// cluster.key       the secret, from which tokens are made
 /// desk.id           the desk's id, which a restore takes from its backup
-/// unfinished        only until cluster.json is first written, and locked by its writer
+/// unfinished        locked by the command that makes the cluster, and then renamed to cluster.json
+/// has-run           once a node has answered a command from this folder
 /// users             who was given a token
 /// ca.pem, ca.key    with TLS: the authority that signs nodes' certificates
 /// nodes/NAME/       all that one node needs, to be copied to its machine:
@@ -33,10 +36,15 @@ import org.quillhouse.sync.Triples;
 public final class ClusterFolder {
   private static final String SECRET = "cluster.key";
   private static final String UNFINISHED = "unfinished";
+  private static final String HAS_RUN = "has-run";
+  private static final String NODES = "nodes";
   private static final String CA = "ca.pem";
   private static final String CA_KEY = "ca.key";
   private static final ConfigFile.Tls TLS_FILES = new ConfigFile.Tls("node.pem", "node.key", CA);
   private static final int ZOOKEEPER_HOSTS = 3;
+
+  /// What a new cluster in the same folder would overwrite.
+  private static final List<String> PARTS = List.of(NODES, SECRET, DeskIdFile.NAME, CA, CA_KEY);
 
   private final Path dir;
   private final Duration certificateLifetime;
@@ -87,6 +95,20 @@ public final class ClusterFolder {
     return secret().isRestored();
   }
 
+  /// Whether the cluster is known to have run. Its nodes usually run from copies of their folders,
+  /// which leaves no sign in the ones here.
+  public boolean hasRun() {
+    return Files.exists(dir.resolve(HAS_RUN));
+  }
+
+  public void noteHasRun() {
+    try {
+      DurableFiles.createEmpty(dir.resolve(HAS_RUN));
+    } catch (IOException _) {
+      // It is there already, or the folder cannot be written, which must stop no command.
+    }
+  }
+
   public long deskId() {
     return DeskIdFile.read(dir, secret());
   }
@@ -114,34 +136,52 @@ public final class ClusterFolder {
       SnapshotRestores restoresSnapshots,
       Consumer<NodeConfig> prepareData) {
     Path unfinished = dir.resolve(UNFINISHED);
-    Path nodes = dir.resolve("nodes");
-    requireNoCluster(Files.exists(nodes) && !Files.exists(unfinished));
+    if (isFounded() || hasRun() || (!parts().isEmpty() && !Files.exists(unfinished))) {
+      throw holdsACluster();
+    }
     try {
       DurableFiles.createFolder(dir);
       try (var lock = FileChannel.open(unfinished, CREATE, WRITE)) {
         if (lock.tryLock() == null) {
           throw new SetupException("another command is making a cluster in " + dir);
         }
-        requireNoCluster(false);
-        if (Files.exists(nodes)) {
-          // Not deleted, in case somebody has started a node from it by hand.
-          DurableFiles.move(nodes, Files.createTempDirectory(dir, "abandoned-").resolve("nodes"));
+        if (isFounded()) {
+          // Another command has just finished, so this one may have made the file anew.
+          Files.deleteIfExists(unfinished);
+          throw holdsACluster();
         }
-        writeAll(founders, shards, replaceAfter, restoresSnapshots, prepareData);
-        Files.delete(unfinished);
+        abandon(parts());
+        ClusterFile file = writeAll(founders, shards, replaceAfter, restoresSnapshots, prepareData);
+        // One rename does both, so that no crash leaves a whole cluster marked as unfinished.
+        lock.truncate(0);
+        Channels.newOutputStream(lock).write(Json.pretty(file).getBytes(UTF_8));
+        lock.force(true);
+        DurableFiles.move(unfinished, dir.resolve(ClusterFile.NAME));
       }
     } catch (IOException e) {
       throw new SetupException("cannot write to " + dir, e);
     }
   }
 
-  private void requireNoCluster(boolean hasUnknownNodes) {
-    if (isFounded() || hasUnknownNodes) {
-      throw new SetupException(dir + " already holds a cluster, or part of one; use a new folder");
+  private List<String> parts() {
+    return PARTS.stream().filter(name -> Files.exists(dir.resolve(name))).toList();
+  }
+
+  /// They are not deleted, in case somebody has started a node from them by hand.
+  private void abandon(List<String> parts) throws IOException {
+    if (!parts.isEmpty()) {
+      Path kept = Files.createTempDirectory(dir, "abandoned-");
+      for (String name : parts) {
+        DurableFiles.move(dir.resolve(name), kept.resolve(name));
+      }
     }
   }
 
-  private void writeAll(
+  private SetupException holdsACluster() {
+    return new SetupException(dir + " already holds a cluster, or part of one; use a new folder");
+  }
+
+  private ClusterFile writeAll(
       List<Member> founders,
       Shards shards,
       Duration replaceAfter,
@@ -150,7 +190,7 @@ public final class ClusterFolder {
       throws IOException {
     boolean tls = founders.getFirst().url().startsWith("https:");
     String id = UUID.randomUUID().toString();
-    DurableFiles.createFolder(dir.resolve("nodes"));
+    DurableFiles.createFolder(dir.resolve(NODES));
     DurableFiles.writeSecret(dir.resolve(SECRET), ClusterSecret.generate().fileText());
     DeskIdFile.write(dir, secret().issuer());
     if (tls) {
@@ -188,12 +228,12 @@ public final class ClusterFolder {
               return entry;
             })
             .toList();
-    write(new ClusterFile(entries, tls ? dir.resolve(CA).toString() : null));
+    return new ClusterFile(entries, tls ? dir.resolve(CA).toString() : null);
   }
 
   /// Writes one node's folder, with a new certificate if `file` asks for TLS.
   public ClusterFile.Entry writeNode(Member member, ConfigFile file) {
-    Path folder = dir.resolve("nodes").resolve(member.name());
+    Path folder = dir.resolve(NODES).resolve(member.name());
     Path config = folder.resolve("node.json");
     try {
       DurableFiles.createFolder(folder);

@@ -10,7 +10,7 @@ import java.util.HexFormat;
 /// cluster, so a folder without the file has the id that `init` would have written, unless its
 /// cluster was restored.
 final class DeskIdFile {
-  private static final String NAME = "desk.id";
+  static final String NAME = "desk.id";
 
   private DeskIdFile() {}
 

@@ -15,6 +15,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.Launcher.Result;
@@ -109,6 +111,44 @@ class BackupTest {
       assertThat(run("restore", fresh, file).stderr()).contains("has had its restore");
       assertThat(fresh.nodes()).allMatch(node -> Files.exists(node.config()));
     }
+  }
+
+  @Test
+  void norDoesItTakeAnotherDesksBackup() throws Exception {
+    assertThat(restoreIntoAnotherDesksFolder(/* isUsedToRevoke= */ true).stderr())
+        .contains("has run before");
+    assertThat(scratch.resolve("kept/nodes/n1/node.json")).exists();
+  }
+
+  @Test
+  @KnownBug("a restore that keeps the secret of a cluster that has run")
+  void notEvenIfNoCommandFromThatFolderEverReachedItsNodes() throws Exception {
+    Result restore = restoreIntoAnotherDesksFolder(/* isUsedToRevoke= */ false);
+
+    long before = new ClusterFolder(scratch.resolve("used")).secret().issuer();
+    long after = new ClusterFolder(scratch.resolve("kept")).secret().issuer();
+    assertThat(restore.status() == 0 && after == before)
+        .as("a restore that keeps the secret of a cluster that has run")
+        .isFalse();
+  }
+
+  /// The operator keeps the folder `kept`, and its nodes run from the copy `used`.
+  private Result restoreIntoAnotherDesksFolder(boolean isUsedToRevoke) {
+    Path file = scratch.resolve("desk.backup");
+    String kept = scratch.resolve("kept").toString();
+    try (LocalCluster desk = LocalCluster.brief(3).initOptions("--shards", "16").start()) {
+      run("backup", desk, file).orThrow();
+    }
+    try (LocalCluster other =
+        LocalCluster.brief(3).in(scratch.resolve("used")).initOptions("--shards", "16").init()) {
+      other.token("mallory", "editor");
+      Launcher.run(new ProcessBuilder("cp", "-a", other.dir().toString(), kept)).orThrow();
+      other.nodes().forEach(other::start);
+      other.awaitReady();
+      Launcher.run("revoke", "mallory", "--dir", isUsedToRevoke ? kept : other.dir().toString())
+          .orThrow();
+    }
+    return Launcher.run("restore", file.toString(), "--dir", kept);
   }
 
   @Test
