@@ -26,6 +26,28 @@ it could then never finish while a node was down, since announcing a rebuild tak
 **Cost.** One more request for each POST. A node that is too slow to begin within 5 s now does nothing, and `recover` and
 `retire` ask it again. A request by hand that has no `at` is dated when it arrives.
 
-**Limits.** Stopping a command takes back nothing that a node took in time. So a home that has begun a rebuild finishes it
-when its sources answer, unless it is restarted. A machine whose time of day stood still while it was suspended has only
-the hanging up to go by.
+**Limits.** A machine whose time of day stood still while it was suspended has only the hanging up to go by.
+
+## A rebuild went on after its command was stopped
+
+**How it showed.** By reading, and then staged with real nodes. Two empty homes accepted the order while the third was down.
+The operator stopped the command. When the third came back, they were rebuilt from it, and the old disks were given up.
+
+**Cause.** A home kept the order until it was complete or restarted.
+
+**Fix.** A command that gets Ctrl-C or SIGTERM, or fails, tells the nodes to stop (`/api/cluster/stop-recovery`). They then also
+refuse its requests that are still under way. For one that is killed or cut off, an order is a lease of 30 s, which the command
+renews in each round (`RecoveryLeases`). A home takes the order back as a restart would: it forgets its proofs, and keeps what
+it has copied.
+
+The command now asks all nodes at once. One after another, at 5 s each while a node is silent, the first lease could have run
+out before its renewal. A node takes one such request at a time, so that a repeat does not announce a second rebuild.
+
+**Tests.** `StoppedRecoveryTest` with real nodes, `RecoveryLeasesTest` for the lease,
+`RecoverDuringMoveTest.aRebuildThatWasStopped…` and `OldDisksTest.twoRestoredHomesWaitAgain…`.
+
+**Cost.** The command must run until the rebuild is over. If its terminal is closed, the unfinished shards answer 503 until it
+is run again. A request by hand must be repeated too.
+
+**Limits.** What was done before the stop stays done: a shard that is rebuilt, and a story that did not load and was moved aside.
+After `kill -9`, a node goes on for 30 s from the last order that it carried out, which may itself have taken 20 s.

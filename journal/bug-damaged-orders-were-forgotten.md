@@ -20,9 +20,12 @@ would then need `cluster recover`.
 **Cost.** Each order is written twice, and so is each request with an admin's own token. A node that has lost both files
 saves nothing until both other homes have answered.
 
-**Still open.** A tester of this fix found that `status` shows such a node as a copied folder, and offers `--trust-copy` if
-it was not put back from a backup. That is true of it, and it then vouches with no orders. Only its log tells the two cases
-apart. `RevocationTest.norDoesItOnceItsCopyIsTrusted` is expected to fail. A fix needs a mark of its own that outlasts
-restarts until two racks have been heard. That has not been tried.
+**`--trust-copy` undid that.** A tester of this fix found that `status` shows such a node as a copied folder, and offers
+`--trust-copy` if it was not put back from a backup. That is true of it, and it then vouched with no orders.
+
+The node now writes the file `orders-lost`, and refuses `--trust-copy` while that is there. It deletes the file once it has
+heard from two racks, as an empty disk must. The file outlasts restarts, since the damaged files are soon replaced.
+`RevocationTest.norDoesItOnceItsCopyIsTrusted` tests that. The cost is that its shards wait for the home that is down. The refusal
+tells an operator who cannot wait to delete the file, and to repeat each revocation and archiving.
 
 **Limits.** If somebody deletes both files and leaves the store, the node takes itself for one that never had an order.

@@ -41,7 +41,8 @@ is silent, the only other node of that rack cannot then be retired until one is 
 `/api/cluster/report` has one more field, so a command needs nodes of its own build or later.
 
 **Limits.** A reservation is lost with the disk of the only node that both commands reach. The first fix's fallback covers
-that: the shards stay where they are, and `status` asks for a node.
+that: the shards stay where they are, and `status` asks for a node. `LostReservationTest` shows it with five real nodes, and is
+expected to fail.
 
 ## That fix made retirements wait after every restart
 
@@ -62,5 +63,6 @@ Its minute began only when a command asked, and a command asks one node after an
 | Option, by reasoning | Why not |
 | --- | --- |
 | Nodes refuse a roster whose reservation has been replaced | Those on its own side of the cut have seen no other, take it, and pass it on. |
+| Any two commands must have two nodes in common, so that one may lose its disk | Five nodes of which two are dead could then retire neither. That is far likelier than this bug, and has the same remedy. |
 | Reservations never end | A killed command blocks all others, and two can block each other. |
 | Ballots in two rounds, as in Paxos | The next command would finish a retirement that its operator had given up. |

@@ -21,7 +21,7 @@ The README's known issues say which are still open.
 - [`cluster recover` ignored the former home, and saved a second content](bug-recover-ignored-the-former-home.md)
 - [`cluster recover` went on without a former home that was switched off](bug-recover-went-on-without-a-former-home.md)
 - [`cluster recover` forgot the home before last](bug-recover-forgot-the-home-before-last.md)
-- [A `cluster recover` or `retire` that had been given up was carried out later](bug-a-late-recovery-gave-up-disks.md) (open once a node has accepted it)
+- [A `cluster recover` or `retire` that had been given up was carried out later](bug-a-late-recovery-gave-up-disks.md)
 - [After `cluster recover`, a guest went on serving lost edits as saved](bug-a-guest-outlived-a-recovery.md)
 - [After `cluster recover`, words that were killed under embargo went out](bug-a-recovery-undid-a-kill.md)
 - [After `cluster recover`, new sign-offs never reached customers](bug-the-feed-split-after-a-recovery.md)
@@ -66,6 +66,8 @@ The README's known issues say which are still open.
 - [A damaged snapshot of ZooKeeper went unnoticed](bug-damaged-zookeeper-snapshot-unnoticed.md)
 - [One flipped bit in a roster spread to every node](bug-flipped-bit-in-the-roster-spread.md)
 - [A first set-up that was stopped left a folder that `up` refused](bug-a-stopped-set-up-spoiled-its-folder.md)
+- [`init` and `up` overwrote the keys of a cluster that had lost its `cluster.json`](bug-a-new-cluster-overwrote-old-keys.md)
+- [`archive` and `revoke` hid a node's reason for refusing](bug-commands-hid-a-refusal.md)
 - [A new node at a retired node's address could not be reached](bug-reused-address-could-not-be-reached.md)
 - [A taken ZooKeeper port leaked files and threads](bug-zookeeper-retries-leaked-files.md)
 - [A wiped member of ZooKeeper was slow to rejoin](bug-wiped-zookeeper-member-slow-to-rejoin.md) (open if a second host dies first)
@@ -130,7 +132,7 @@ The README's known issues say which are still open.
 - [A PUT of the headline, or one that got 412, changed the text](bug-refused-put-changed-the-text.md)
 - [A revoked admin read and archived stories through a node that was down](bug-revoked-admin-gave-orders.md)
 - [An empty disk vouched for a revoked admin](bug-an-empty-disk-vouched-for-a-revoked-admin.md)
-- [A node with a damaged `orders.json` forgot every revocation, and still vouched](bug-damaged-orders-were-forgotten.md) (open after `--trust-copy`)
+- [A node with a damaged `orders.json` forgot every revocation, and still vouched](bug-damaged-orders-were-forgotten.md)
 - [A node that is alone shows a revoked admin its own copies (open)](bug-revoked-admin-reads-local-copies.md)
 - [A revoked user's edits are saved through a node that has not heard](bug-revoked-users-edits-saved.md)
 - [A node that was cut off searched for revoked users](bug-a-cut-off-node-searched-for-revoked-users.md)
@@ -151,7 +153,7 @@ The README's known issues say which are still open.
 - [A kill from an earlier build withdrew a release that customers had](bug-an-old-kill-withdrew-what-had-gone-out.md)
 - [An interrupted `archive --again` sent people to a story that did not exist](bug-an-interrupted-archive-named-a-missing-story.md)
 - [`archive` chose an archived story as the successor](bug-an-archived-story-became-a-successor.md)
-- [`restore` took the folder of a cluster that had run](bug-restore-took-a-used-folder.md) (open for another desk's backup)
+- [`restore` took the folder of a cluster that had run](bug-restore-took-a-used-folder.md) (open if no command from that folder reached the cluster)
 - [`restore` and `up` in a copied cluster folder changed the original](bug-a-copied-folder-changed-the-original.md)
 - [With many delayed items, the feed withheld kills from healthy shards](bug-a-full-cursor-withheld-kills.md)
 - [The repair after `cluster recover` kept the wire closed for eight minutes](bug-the-repair-kept-the-wire-closed-for-minutes.md)

@@ -436,3 +436,10 @@ The same reader went through what has changed in `trials/promises` since 64dff86
 | Promises 14 and 17: `checkOutage` | Stricter for 14, and the same keys for 17. The driver's wait only lengthens an outage, and a key that it waits for in vain fails. Keys that are typed during that wait are not timed. |
 | Promises 19 and 25 in the calm round | Only new demands. They miss a search that got no answer, and `delayed` on a page that is not a poll's last. |
 | Stolen time | It is only printed, and no verdict reads it. *Busy* is computed as before. |
+
+## Tests of the operator's commands
+
+| Change | Verdict |
+| --- | --- |
+| The expected failure `RevocationTest.norDoesItOnceItsCopyIsTrusted` demanded that `--trust-copy` succeeds, and that the revoked user then gets 401. No running node knew of the revocation, so no fix could pass. It now demands that [the command is refused](bug-damaged-orders-were-forgotten.md), also after a restart, that neither node serves the user on three routes, and 401 once the third node is back. | Without the fix it fails, with 404, 200 and 200. It awaits a second reader. |
+| `HoldingProxy` can let requests through, and `OpenApiTest` calls the new `/api/cluster/stop-recovery`. | No assertion changed. |

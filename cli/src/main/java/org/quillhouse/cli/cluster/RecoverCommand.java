@@ -2,11 +2,14 @@ package org.quillhouse.cli.cluster;
 
 import static java.util.stream.Collectors.groupingBy;
 
+import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.cli.common.Plurals;
@@ -78,9 +81,10 @@ final class RecoverCommand implements Callable<Integer> {
     try (var nodes = new RunningNodes(dir.folder())) {
       ClusterSnapshot snapshot = nodes.snapshot();
       for (String node : trusted) {
-        if (!snapshot.answers(node) || !nodes.trustCopy(node)) {
+        if (!snapshot.answers(node)) {
           throw new SetupException(node + " does not answer");
         }
+        nodes.trustCopy(node);
         spec.commandLine()
             .getOut()
             .printf(
@@ -108,7 +112,7 @@ final class RecoverCommand implements Callable<Integer> {
       // A node that is only switched off still has its disk, so nothing is decided without it.
       List<Placement> lost =
           stranded.stream().filter(it -> silentSources(first, List.of(it)).isEmpty()).toList();
-      rebuild(lost, nodes, progress);
+      rebuildUnlessStopped(lost, nodes, progress);
       if (!lost.isEmpty()) {
         spec.commandLine().getOut().println("Rebuilt " + Plurals.shards(lost.size()) + ".");
         awaitWire(nodes, progress);
@@ -181,6 +185,35 @@ final class RecoverCommand implements Callable<Integer> {
     return String.join(", and ", parts);
   }
 
+  /// If the command is killed and cannot tell the nodes, they stop when their leases run out.
+  private void rebuildUnlessStopped(
+      List<Placement> lost, RunningNodes nodes, ProgressPrinter progress)
+      throws InterruptedException {
+    var isFinished = new AtomicBoolean();
+    Runnable stop =
+        () -> {
+          if (!isFinished.getAndSet(true)) {
+            sayStopped(nodes.stopRecovery());
+          }
+        };
+    Runtime.getRuntime().addShutdownHook(new Thread(stop, "stop-recovery"));
+    try {
+      rebuild(lost, nodes, progress);
+      isFinished.set(true);
+    } finally {
+      stop.run();
+    }
+  }
+
+  private void sayStopped(List<String> unconfirmed) {
+    PrintWriter err = spec.commandLine().getErr();
+    err.println("Stopped. Shards that are rebuilt stay so, and the others wait.");
+    if (!unconfirmed.isEmpty()) {
+      err.println("May go on rebuilding for up to a minute: " + String.join(", ", unconfirmed));
+    }
+    err.flush();
+  }
+
   private void rebuild(List<Placement> lost, RunningNodes nodes, ProgressPrinter progress)
       throws InterruptedException {
     while (true) {
@@ -194,9 +227,10 @@ final class RecoverCommand implements Callable<Integer> {
       if (left.isEmpty()) {
         return;
       }
-      // Sent again in each round, since a node that restarts forgets the request.
+      // Sent again in each round, since a node forgets the request after 30 s, or if it restarts.
+      var recoveries = new TreeMap<String, List<ClusterRoutes.Recovery>>();
       for (String node : snapshot.reports().keySet()) {
-        nodes.recover(
+        recoveries.put(
             node,
             left.stream()
                 .filter(it -> snapshot.partialHomes(it).contains(node))
@@ -205,9 +239,10 @@ final class RecoverCommand implements Callable<Integer> {
                 .entrySet()
                 .stream()
                 .map(group -> new ClusterRoutes.Recovery(group.getValue(), group.getKey()))
-                .toList(),
-            givenUp);
+                .toList());
       }
+      recoveries.values().removeIf(List::isEmpty);
+      nodes.recover(recoveries, givenUp);
       List<String> silent = silentSources(snapshot, left);
       progress.sayAndPause(
           "%d of %d shards rebuilt%s"

@@ -14,6 +14,8 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.function.Supplier;
@@ -33,6 +35,8 @@ final class HoldingProxy implements AutoCloseable {
   private final Tokens tokens;
   private final List<HttpServer> servers = new ArrayList<>();
   private final List<Supplier<Answer>> held = new CopyOnWriteArrayList<>();
+  private final Set<String> takers = ConcurrentHashMap.newKeySet();
+  private volatile boolean holds = true;
 
   /// @param dir becomes the cluster's folder for commands that are to go through this
   HoldingProxy(LocalCluster cluster, String heldPath, Path dir) throws IOException {
@@ -69,6 +73,16 @@ final class HoldingProxy implements AutoCloseable {
     return held.stream().map(request -> request.get().status()).toList();
   }
 
+  /// Lets later requests through. Those that are held stay so.
+  void open() {
+    holds = false;
+  }
+
+  /// The nodes that have answered 200 to a request which was let through.
+  Set<String> takers() {
+    return Set.copyOf(takers);
+  }
+
   private void handle(Node node, HttpExchange exchange) throws IOException {
     String method = exchange.getRequestMethod();
     var body = HttpRequest.BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes());
@@ -76,11 +90,16 @@ final class HoldingProxy implements AutoCloseable {
     // As the command's own token is, but for the node's real address.
     URI url = request.build().uri();
     Supplier<Answer> send = () -> cluster.send(request, tokens.issueFor(url, "operator")).join();
-    if (method.equals("POST") && exchange.getRequestURI().getPath().equals(heldPath)) {
+    boolean isWatched =
+        method.equals("POST") && exchange.getRequestURI().getPath().equals(heldPath);
+    if (isWatched && holds) {
       held.add(send);
       return;
     }
     Answer answer = send.get();
+    if (isWatched && answer.status() == 200) {
+      takers.add(node.name());
+    }
     byte[] bytes = answer.body().getBytes(UTF_8);
     try (exchange) {
       exchange.sendResponseHeaders(answer.status() == 0 ? 502 : answer.status(), bytes.length);

@@ -75,6 +75,7 @@ class OpenApiTest {
     call("post /api/cluster/roster", call("get /api/cluster/roster", "", 200), 200);
     call("post /api/cluster/reserve-roster", call("get /api/cluster/roster", "", 200), 200);
     call("post /api/cluster/recover", List.of(), 200);
+    call("post /api/cluster/stop-recovery", Map.of(), 200);
     call("post /api/cluster/trust-copy", Map.of(), 200);
     call("post /api/backup/stories", List.of(), 200);
     call("post /api/desk/part", Map.of(), 400);

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.ClusterSecret;
+import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.UserRole;
@@ -207,19 +208,34 @@ class RevocationTest {
   }
 
   /// Nothing was put back from a backup, so the operator may give the word that `status` asks for.
+  /// No running node knows of the revocation, so none can answer 401 until n1 is back.
   @Test
-  @KnownBug("a revoked user's read after the operator's word")
   void norDoesItOnceItsCopyIsTrusted() throws IOException {
     try (LocalCluster cluster = LocalCluster.brief(3).start()) {
+      Node damaged = cluster.node("n2");
       String old = cluster.token("mallory", "admin");
+      String[] trust = {"cluster", "recover", "--dir=" + cluster.dir(), "--trust-copy", "n2"};
       revokeMalloryAndDamageTheOnlyOrdersLeft(cluster);
 
-      Launcher.run("cluster", "recover", "--dir", cluster.dir().toString(), "--trust-copy", "n2")
-          .orThrow();
+      Launcher.Result first = Launcher.run(trust);
+      cluster.kill(damaged);
+      // As if it had written whole files again, from what n3 knows.
+      GossipMap.write(damaged.data(), Map.of());
+      cluster.restart(damaged);
+      Launcher.Result afterRestart = Launcher.run(trust);
 
-      assertThat(firstAnswer(cluster, cluster.node("n2"), "none", old))
-          .as("a revoked user's read after the operator's word")
-          .isEqualTo(401);
+      for (Node node : List.of(damaged, cluster.node("n3"))) {
+        assertThat(List.of("/api/stories/none/text", "/api/stories", "/api/archive"))
+            .as("a revoked user's read after the operator's word")
+            .map(path -> cluster.send(cluster.request(node, path), old).join().status())
+            .isSubsetOf(0, 503);
+      }
+      assertThat(List.of(first, afterRestart))
+          .allSatisfy(it -> assertThat(it.stderr()).contains("has lost its revocations"));
+      cluster.start(cluster.node("n1"));
+      assertThat(firstAnswer(cluster, damaged, "none", old)).isEqualTo(401);
+      eventually(() -> assertThat(damaged.data().resolve("orders-lost")).doesNotExist());
+      Launcher.run(trust).orThrow();
     }
   }
 

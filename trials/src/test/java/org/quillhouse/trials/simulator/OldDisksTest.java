@@ -112,6 +112,25 @@ class OldDisksTest {
     assertThat(scene.awaitInSync(c, 5_000)).isTrue();
   }
 
+  @Test
+  void twoRestoredHomesWaitAgainIfTheOperatorTakesThatBack() {
+    saveOnTwoHomesAndStopThem();
+    scene.restartWith(a, earlierA.markedAsCopied());
+    scene.restartWith(c, earlierC.markedAsCopied());
+    scene.partition(List.of(b));
+    scene.pass(5_000);
+    List.of(a, c).forEach(home -> nodeOf(home).recover(SHARD, List.of()));
+    scene.pass(5_000);
+
+    List.of(a, c).forEach(home -> nodeOf(home).stopRecovery(SHARD));
+    scene.partition();
+    scene.pass(5_000);
+
+    assertThat(scene.read(b)).isEqualTo(NOT_NOW);
+    List.of(a, c).forEach(home -> nodeOf(home).recover(SHARD, List.of()));
+    assertThat(List.of(a, c)).allMatch(home -> scene.awaitInSync(home, 5_000));
+  }
+
   /// `c` has a rival, and has been replaced without knowing it. The snapshot of `a` does not know
   /// either. If it took the rival, the two good disks would drop what three votes have saved.
   @ParameterizedTest(name = "the snapshot has the steps, and `c` objects: {0}")

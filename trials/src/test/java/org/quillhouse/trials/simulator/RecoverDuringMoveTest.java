@@ -7,6 +7,8 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.protocol.NewcomerStage;
 import org.quillhouse.text.edit.Author;
@@ -75,6 +77,23 @@ class RecoverDuringMoveTest {
     assertThat(scene.read(a)).isIn(NOT_NOW, "guilty");
     scene.partition();
     scene.pass(5_000);
+    assertThat(scene.read(a)).isEqualTo("guilty");
+  }
+
+  /// The rebuild is stopped at each of its stages in turn, and must then be finished or wait.
+  @ParameterizedTest(name = "after {0} ms")
+  @ValueSource(ints = {0, 2, 5, 10, 20, 50, 100, 150, 200, 300, 500, 1_000})
+  void aRebuildThatWasStoppedCanBeOrderedAgain(int millis) {
+    loseTwoDisks();
+    recover();
+    scene.pass(millis);
+
+    List.of(a, b, d).forEach(home -> nodeOf(home).stopRecovery(ScriptedWorld.SHARDS.of(STORY)));
+    scene.pass(5_000);
+
+    assertThat(scene.read(a)).isIn(millis == 0 ? List.of(NOT_NOW) : List.of(NOT_NOW, "guilty"));
+    recover();
+    assertThat(List.of(b, d)).allMatch(home -> scene.awaitInSync(home, 5_000));
     assertThat(scene.read(a)).isEqualTo("guilty");
   }
 

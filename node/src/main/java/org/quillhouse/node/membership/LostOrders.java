@@ -1,0 +1,76 @@
+package org.quillhouse.node.membership;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.quillhouse.node.config.DurableFiles;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.node.net.peer.GossipMap;
+import org.quillhouse.sync.node.Node;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Remembers, in the file `orders-lost`, that this node could read neither of its files of orders.
+/// It soon writes whole ones again from any peer's, which may lack a revocation. So until it has
+/// heard from two racks (R9), no operator can vouch for its folder. Any thread but the core's may
+/// call it.
+public final class LostOrders {
+  private static final Logger LOG = LoggerFactory.getLogger(LostOrders.class);
+  private static final Duration CHECK_TIME = Duration.ofSeconds(1);
+
+  private final Path file;
+
+  public LostOrders(Path data) {
+    file = data.resolve("orders-lost");
+  }
+
+  /// Call it before the damaged files can be overwritten.
+  public void note() {
+    try {
+      DurableFiles.write(file, "");
+    } catch (IOException e) {
+      throw new SetupException("cannot write " + file, e);
+    }
+  }
+
+  /// Deletes the file once the news of two racks is on this disk.
+  public void forgetOnceHeard(String self, CoreLoop core, Node node, GossipMap orders) {
+    if (Files.exists(file)) {
+      Thread.ofVirtual().name("lost-orders").start(() -> awaitNews(self, core, node, orders));
+    }
+  }
+
+  void refuseTrust() {
+    if (Files.exists(file)) {
+      throw new HttpProblem(
+          409,
+          "This node has lost its revocations and archivings, and must first hear from nodes in two"
+              + " racks. To go on without, delete "
+              + file
+              + ", run this again, and then repeat each revocation and archiving.");
+    }
+  }
+
+  private void awaitNews(String self, CoreLoop core, Node node, GossipMap orders) {
+    try {
+      while (Files.exists(file)) {
+        Thread.sleep(CHECK_TIME);
+        try {
+          if (core.ask(node::hasHadNewsFromTwoRacks)
+              && orders.put(Map.of(), it -> it.contains(self), CHECK_TIME).contains(self)) {
+            Files.deleteIfExists(file);
+          }
+        } catch (CoreBusyException | IOException e) {
+          LOG.debug("{} stays for now: {}", file, e.toString());
+        }
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+  }
+}
