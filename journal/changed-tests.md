@@ -443,3 +443,9 @@ The same reader went through what has changed in `trials/promises` since 64dff86
 | --- | --- |
 | The expected failure `RevocationTest.norDoesItOnceItsCopyIsTrusted` demanded that `--trust-copy` succeeds, and that the revoked user then gets 401. No running node knew of the revocation, so no fix could pass. It now demands that [the command is refused](bug-damaged-orders-were-forgotten.md), also after a restart, that neither node serves the user on three routes, and 401 once the third node is back. | Without the fix it fails, with 404, 200 and 200. It awaits a second reader. |
 | `HoldingProxy` can let requests through, and `OpenApiTest` calls the new `/api/cluster/stop-recovery`. | No assertion changed. |
+
+## Keys that another tab's recovery stranded
+
+| Change | Verdict |
+| --- | --- |
+| In `storage.test.ts`, the stand-in for a rebase now returns what it withdrew, which is nothing, since [the header records that](bug-another-tabs-recovery-stranded-keys.md). The test that was expected to fail also demands the text after a reload. | No assertion was removed. A second reader has yet to judge it. |

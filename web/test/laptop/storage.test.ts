@@ -273,7 +273,7 @@ test("a key that is too late for the file stays in its tab, which says so", asyn
 });
 
 /** Ana types in one tab. The other wants to replace the log, as after a restore, during a key's write. */
-async function rebaseDuringAKey(pauseMillis: number) {
+async function rebaseDuringAKey(pauseMillis: number, times = 1) {
   const machine = new Machine();
   const tab = await machine.offlineTab();
   const typist = await tab.open("budget");
@@ -295,8 +295,10 @@ async function rebaseDuringAKey(pauseMillis: number) {
   const writing = vi.spyOn(other.storage, "write");
   tab.storage.beforeWrite = async () => {
     tab.storage.beforeWrite = async () => {};
-    idleLog.rebase(() => {});
-    await until(() => expect(writing.mock.settledResults[0]?.type).toBe("fulfilled"));
+    for (let time = 0; time < times; time++) {
+      idleLog.rebase(() => ({ withdrawn: [] }));
+      await until(() => expect(writing.mock.settledResults[time]?.type).toBe("fulfilled"));
+    }
   };
   typist.type("not");
   await until(() => expect(typist.story.unstored === 0 || typist.story.isSetAside).toBe(true));
@@ -315,8 +317,15 @@ test("a tab does not replace the log while somebody is typing in another", async
   expect((await afterReload(machine)).shown).toBe("He is not");
 });
 
-knownBug("nor during the first key after a pause", /stranded keys/, async () => {
-  const { typist } = await rebaseDuringAKey(60_000);
+test("the first key after a pause is stored, though another tab replaces the log just then", async () => {
+  const { machine, typist } = await rebaseDuringAKey(60_000);
+
+  expect(typist.story.unstored, "stranded keys").toBe(0);
+  expect((await afterReload(machine)).shown).toBe("He is not");
+});
+
+knownBug("and so it is if the log is replaced twice", /stranded keys/, async () => {
+  const { typist } = await rebaseDuringAKey(60_000, 2);
 
   expect(typist.story.unstored, "stranded keys").toBe(0);
 });

@@ -41,6 +41,16 @@ export interface LogHeader extends StorySummary {
   leftOut?: LeftOut;
   /** A tab that finds this raised has edits that the user has given up, and must not store them. */
   timesSetAside?: number;
+  /** Why it was last raised, unless the user gave the edits up. The next compaction drops it. */
+  replacement?: Replacement;
+}
+
+/** How a tab has rewritten a log. Another tab needs this to keep the keys that it had yet to store. */
+export interface Replacement {
+  /** The steps that were taken out. */
+  withdrawn: { user: string; nonce: string; from: number; to: number }[];
+  /** For a clone's rebase: the step that it began at, and the author and the steps that it made. */
+  rebase?: { fork: { nonce: string; number: number }; successor: string; steps: number };
 }
 
 /** Whether the story has steps of the user's that only another cluster is known to have saved. */

@@ -111,6 +111,16 @@ class FallibleStorage extends IndexedDbStorage {
   }
 }
 
+/** Holds up a tab's reads or writes. Returns what lets them go on. */
+export function pause({ storage }: Tab, what: "beforeRead" | "beforeWrite"): () => void {
+  let resume = () => {};
+  const paused = new Promise<void>((resolve) => {
+    resume = resolve;
+  });
+  storage[what] = () => paused;
+  return resume;
+}
+
 const OPEN = 3;
 
 /** A tab's network path to the cluster, which a test can cut, silence or reroute. */

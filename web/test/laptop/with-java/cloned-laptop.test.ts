@@ -2,7 +2,7 @@ import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import { beforeEach, expect, inject, test, vi } from "vitest";
 import { Cluster } from "../../browser/support/cluster";
-import { type Editor, Line, Machine, type Tab } from "../support/machine";
+import { type Editor, Line, Machine, pause, type Tab } from "../support/machine";
 
 const { dir, tokens } = inject("cluster");
 const cluster = new Cluster(dir);
@@ -93,16 +93,6 @@ test("a clone that only watched goes on under an author of its own", async () =>
   expect(new Set(clone.story.stretches(0, 11).map(({ typed }) => typed.author)).size).toBe(2);
 });
 
-/** Holds up a tab's reads or writes. Returns what lets them go on. */
-function pause({ storage }: Tab, what: "beforeRead" | "beforeWrite"): () => void {
-  let resume = () => {};
-  const paused = new Promise<void>((resolve) => {
-    resume = resolve;
-  });
-  storage[what] = () => paused;
-  return resume;
-}
-
 test("a clone is not told by its other tab that its twin's words are its own", async () => {
   const laptop = machine();
   const [typing, beside] = [await laptop.offlineTab(), await laptop.tab()];
@@ -175,4 +165,38 @@ test("the words of a closed tab, and a later tab's among them, are saved once", 
   expect(["guilty as charged[not exempt]", "[not exempt]guilty as charged"]).toContain(text);
   const reopened = await (await laptop.offlineTab()).open(id);
   await until(() => expect(reopened.shown).toContain("[not exempt]"));
+});
+
+test("keys that a clone has yet to store when its other tab rebases are saved once, in their place", async () => {
+  const laptop = machine();
+  const [typing, beside] = [await laptop.offlineTab(), await laptop.offlineTab()];
+  const clone = await openAsClone(typing);
+  clone.type("[he is very exempt]");
+  await until(() => expect(clone.story.unstored).toBe(0));
+  const other = await beside.open(id);
+  await twinSaves("guilty as charged");
+  const resume = pause(typing, "beforeWrite");
+  const resumeReading = pause(typing, "beforeRead");
+  clone.delete(7, 12);
+  clone.type("not ", 7);
+  clone.story.setField("slug", "VERDICT");
+  const caret = clone.story.caretAt(11);
+
+  beside.line.mend();
+  await saved(other);
+  resume();
+  resumeReading();
+  await until(() => expect(clone.story.unstored === 0 || clone.story.isSetAside).toBe(true));
+  expect(clone.story.unstored, "stranded keys").toBe(0);
+  clone.type("at all ", clone.story.positionOf(caret));
+  await saved(other);
+
+  const mine = "[he is not at all exempt]";
+  await until(async () =>
+    expect([`guilty as charged${mine}`, `${mine}guilty as charged`]).toContain(await savedText()),
+  );
+  typing.line.mend();
+  await saved(clone);
+  const text = await savedText();
+  expect([clone.shown, other.shown, other.story.field("slug")]).toEqual([text, text, "VERDICT"]);
 });

@@ -5,7 +5,7 @@ import { Remakes, spellNotes } from "../../../src/laptop/recovery/remakes";
 import type { LogHeader } from "../../../src/laptop/store/storage";
 import { issuerOf } from "../../../src/laptop/token";
 import { Cluster } from "../../browser/support/cluster";
-import { type Editor, Line, Machine, type Tab } from "../support/machine";
+import { type Editor, Line, Machine, pause, type Tab } from "../support/machine";
 
 const { dir, tokens } = inject("cluster");
 const { url } = new Cluster(dir).node(0);
@@ -355,4 +355,29 @@ test("a colleague's notes are not all read again whenever he adds one", async ()
 
   // She reads them after each reconnection, which a busy machine may cause.
   expect(anas.length).toBeLessThan(20);
+});
+
+test("keys that are not yet stored when another tab recovers are saved once, in their place", async () => {
+  const ana = await arrive("ana");
+  await putAsScript("Tally. Verdict: .");
+  await typeAfter(ana, "Tally. Verdict: ", "he is very guilty");
+  const beside = await arrive("ana", ana.machine);
+  await restore();
+  const resume = pause(ana.tab, "beforeWrite");
+  const resumeReading = pause(ana.tab, "beforeRead");
+  const at = ana.shown.indexOf("very ");
+  ana.delete(at, at + 5);
+  ana.type("not ", at);
+  const caret = ana.story.caretAt(at + 4);
+
+  await expectAgreement("Verdict: he is very guilty.", beside);
+  resume();
+  resumeReading();
+  await until(() => expect(ana.story.unstored === 0 || ana.story.isSetAside).toBe(true));
+
+  expect(ana.story.unstored, "stranded keys").toBe(0);
+  const { story } = await (await ana.machine.offlineTab()).open(id);
+  expect([story.text(), story.leftOut?.words]).toEqual(["Verdict: he is not guilty.", "Tally. "]);
+  expect(ana.story.positionOf(caret)).toBe("Verdict: he is not ".length);
+  await expectAgreement("Verdict: he is not guilty.", ana, beside);
 });
