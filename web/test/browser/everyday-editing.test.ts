@@ -112,6 +112,54 @@ test("pasted copy has no stray control characters, keeps its links, and may be H
     .toBe("One\ntwo\nthree\nSee the ruling (https://court.example/7).\nOnly HTML\nA & B\nC");
 });
 
+test("a paste with a link keeps the lines and columns of what was copied", async () => {
+  const ana = await arrive("ana");
+  const link = '<a href="https://police.example/a">police</a>';
+  const cited = "police (https://police.example/a)";
+  const table = `<table><tr><td>Ayr<td><td>12<tr><td>Oban<td>12<td>${link}</table>`;
+  const pastes = [
+    {
+      html: `<section>Dead: 12</section><section>5 hurt, ${link} say</section>`,
+      plain: "Dead: 12\n5 hurt, police say",
+      saved: `Dead: 12\n5 hurt, ${cited} say`,
+    },
+    {
+      html: `<span class="row">Lee 12</span><span class="row">5 seats 😀 ${link}</span>`,
+      plain: "Lee 12\n\n5 seats 😀 police",
+      saved: `Lee 12\n\n5 seats 😀 ${cited}`,
+    },
+    { html: table, plain: "Ayr\t\t12\nOban\t12\tpolice", saved: `Ayr\t\t12\nOban\t12\t${cited}` },
+    // The plain text has bullets that the page lacks.
+    {
+      html: `<ul><li>The police<li>Other ${link}<li>More police</ul>`,
+      plain: "* The police\n* Other police\n* More police",
+      saved: `* The police\n* Other ${cited}\n* More police`,
+    },
+    // The page has words that were not shown, so the link could be either.
+    { html: `<i class="unseen">police</i> ${link}`, plain: "police", saved: "police" },
+    { html: table, saved: `Ayr\t\t12\nOban\t12\t${cited}` },
+    {
+      html: `<header>12</header>5<hr>6<pre>7<br>8\n9</pre><b>1</b>0 ${link}`,
+      saved: `12\n5\n6\n7\n8\n9\n10 ${cited}`,
+    },
+  ];
+
+  for (const { html, plain = "" } of pastes) {
+    await ana.editor.evaluate(
+      (editor, { html, plain }) => {
+        const clipboardData = new DataTransfer();
+        clipboardData.setData("text/html", html);
+        clipboardData.setData("text/plain", plain);
+        editor.dispatchEvent(new ClipboardEvent("paste", { clipboardData, cancelable: true }));
+      },
+      { html, plain },
+    );
+    await ana.type("|");
+  }
+
+  await expect.poll(() => savedText()).toBe(pastes.map(({ saved }) => `${saved}|`).join(""));
+});
+
 test("find counts its matches and takes any quote for another, and Chinese is counted in characters", async () => {
   const ana = await arrive("ana");
   const footer = () => ana.page.getByRole("contentinfo").textContent();
