@@ -1,5 +1,5 @@
 import type { ClusterIdentity, Member } from "../laptop/protocol/reply";
-import type { LogHeader, Revision, Storage } from "../laptop/store/storage";
+import type { LogHeader, Revision, SpareWrite, Storage } from "../laptop/store/storage";
 
 /** Storage that lasts as long as the process. Edits outlive an outage, but not a crash. */
 export class MemoryStorage implements Storage {
@@ -33,6 +33,15 @@ export class MemoryStorage implements Storage {
     const headers = Array.from(this.#logs.values(), ({ header }) => header);
     return headers.filter(({ unsaved }) => which === "all" || unsaved > 0);
   }
+
+  /** Nothing locks these logs, and they die with their only writer. */
+  async keepSpareWrite(): Promise<void> {}
+
+  async spareWrites(): Promise<SpareWrite[]> {
+    return [];
+  }
+
+  async dropSpareWrites(): Promise<void> {}
 
   watch(): void {}
 

@@ -14,6 +14,7 @@ import type { ClusterIdentity, Member, Role } from "./protocol/reply";
 import { Desks, storyOf } from "./store/desks";
 import { IndexedDbStorage } from "./store/indexed-db-storage";
 import { describeFailure } from "./store/persistent-replica";
+import { restoreSpareWrites } from "./store/spare-writes";
 import {
   isFromAnotherCluster,
   type LogHeader,
@@ -26,6 +27,8 @@ import { claimsOf, issuerOf } from "./token";
 const STORY_ID = /^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$/;
 /** How often storage is searched for edits that another tab left, and how old they must be. */
 const SWEEP_MILLIS = 2_000;
+/** A sweep leaves younger spare writes to their own tab. */
+const SPARE_WRITE_MILLIS = 10_000;
 /** How many stories that nobody has open are in memory at once, to be sent. */
 const MAX_BACKGROUND_STORIES = 16;
 /** The subject of a storage failure that belongs to no story. */
@@ -71,6 +74,7 @@ export class Laptop {
   #rejection: string | undefined;
   #deferral: string | undefined;
   #rememberedMembers = "";
+  #isRestoring = false;
   #isStopped = false;
 
   private constructor({ token, servers, storage, network, clock = systemClock }: LaptopOptions) {
@@ -116,6 +120,7 @@ export class Laptop {
     laptop.#failover.connect();
     laptop.#context.storage.watch((story) => laptop.#onWrittenElsewhere(story));
     void laptop.#recallMembers();
+    void laptop.#restoreSpareWrites(0);
     return laptop;
   }
 
@@ -329,9 +334,23 @@ export class Laptop {
     this.#listeners.tell();
   }
 
+  async #restoreSpareWrites(minAgeMillis: number): Promise<void> {
+    if (this.#isRestoring) return;
+    this.#isRestoring = true;
+    const { storage, clock } = this.#context;
+    // After a failure they are still there for the next sweep.
+    await restoreSpareWrites(
+      storage,
+      (epochMillis) => Math.abs(clock.epochMillis() - epochMillis) >= minAgeMillis,
+      (copy) => this.#onWrittenElsewhere(copy),
+    ).catch(() => {});
+    this.#isRestoring = false;
+  }
+
   /** Loads and sends stories whose unsaved edits are so old that their tab has probably closed. */
   async #sweep(minAgeMillis: number): Promise<void> {
     const { clock } = this.#context;
+    void this.#restoreSpareWrites(SPARE_WRITE_MILLIS);
     // A failure here is reported by whoever next has something to write.
     const headers = await this.#headers("unsaved").catch(() => []);
     const issuer = this.#issuer;

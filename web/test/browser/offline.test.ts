@@ -1,7 +1,6 @@
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { expect, test } from "vitest";
-import { knownBug } from "../known-bug";
 import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/fixtures";
 
 /** A `Rejected` reply that may not be retried. */
@@ -187,9 +186,41 @@ async function typeBesideAStoppedTab(dialog: "leave" | "alert"): Promise<void> {
 test("a tab that asks whether to leave does not keep another from storing", () =>
   typeBesideAStoppedTab("leave"));
 
-knownBug("nor does one that stops without warning", /where her keys are/, () =>
-  typeBesideAStoppedTab("alert"),
-);
+test("nor does one that stops without warning", () => typeBesideAStoppedTab("alert"));
+
+test("keys that are typed offline beside a tab that has stopped mid-write outlive a crash", async () => {
+  const profile = join(cluster.dir, "..", story);
+  const doomed = await Machine.start({}, profile);
+  const before = await doomed.open(tokenOf("ana"));
+  await before.type("He is ");
+  await before.says("Saved");
+  const other = await doomed.visit(`${cluster.node(0).url}/icon.svg`);
+  doomed.proxy.cut();
+  // It holds the lock on storage for good, as a frozen tab does.
+  await other.page.evaluate(async () => {
+    const opening = indexedDB.open("quillhouse/ana");
+    await new Promise((resolve) => opening.addEventListener("success", resolve));
+    const notes = opening.result.transaction("notes", "readwrite").objectStore("notes");
+    await new Promise<void>((resolve) => {
+      const ask = () => {
+        notes.get("").onsuccess = () => {
+          resolve();
+          ask();
+        };
+      };
+      ask();
+    });
+  });
+  await before.page.bringToFront();
+  await before.type("not guilty");
+  await before.says("Offline, 10 edits on this laptop");
+
+  await doomed.crash();
+
+  const after = await (await Machine.start({}, profile)).open(tokenOf("ana"));
+  await after.shows("He is not guilty");
+  await expect.poll(() => savedText()).toBe("He is not guilty");
+});
 
 test("with no storage at all the page says so, and edits still reach the desk", async () => {
   const machine = await Machine.start();

@@ -1,10 +1,10 @@
-import { setImmediate as turn } from "node:timers/promises";
+import { setTimeout as sleep, setImmediate as turn } from "node:timers/promises";
 import fc from "fast-check";
 import { expect, test, vi } from "vitest";
 import { systemClock } from "../../src/laptop/clock";
 import { PersistentReplica } from "../../src/laptop/store/persistent-replica";
 import { knownBug } from "../known-bug";
-import { type Editor, Line, Machine, type Tab, unsignedToken } from "./support/machine";
+import { type Editor, Line, Machine, pause, type Tab, unsignedToken } from "./support/machine";
 
 const until = (check: () => unknown) => vi.waitFor(check, { timeout: 20_000, interval: 1 });
 const stored = ({ story }: Editor) => until(() => expect(story.unstored).toBe(0));
@@ -126,6 +126,30 @@ test("storage that never answers is reported, and does not keep a story from ope
 
   opening.mockRestore();
   expect(laptop.storageFailure).toBe("its storage does not answer");
+});
+
+knownBug("while storage lags, a tab soon takes no more keys", /keys that were lost/, async () => {
+  const machine = new Machine();
+  const tab = await machine.offlineTab();
+  const editor = await tab.open("budget");
+  const resume = pause(tab, "beforeWrite");
+  vi.spyOn(tab.storage, "keepSpareWrite").mockImplementation(() => tab.storage.beforeWrite());
+
+  for (let key = 0; key < 100; key++) {
+    try {
+      editor.type("x");
+    } catch {
+      // A key that is refused is not on the screen, and so is not lost.
+    }
+    await sleep(20);
+  }
+  await sleep(250);
+  const crashing = tab.crash();
+  resume();
+  await crashing;
+
+  const { shown } = await afterReload(machine);
+  expect(editor.shown.length - shown.length, "keys that were lost").toBeLessThan(50);
 });
 
 test("storage that is emptied under an open tab gets the whole story back", async () => {

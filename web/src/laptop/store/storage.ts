@@ -73,6 +73,18 @@ export interface Revision {
   entries: { number: number; batches: readonly Uint8Array[] }[];
 }
 
+/** Edits that a tab could not write to a log, because that was locked: see `SpareWriter`. */
+export interface SpareWrite {
+  /** Names the tab and the story. Each of its writes builds on those with lower numbers. */
+  writer: string;
+  number: number;
+  /** As it would be if the log had been empty. */
+  header: LogHeader;
+  /** That of the log which the edits belong to. */
+  timesSetAside: number;
+  batches: Uint8Array[];
+}
+
 /**
  * Where one user's stories are kept on a laptop, shared by all of that user's tabs. Each story is a
  * header and a log of numbered entries. A failure rejects the promise, and the next call tries
@@ -90,6 +102,11 @@ export interface Storage {
     revise: (header: LogHeader | undefined) => Revision | undefined,
   ): Promise<void>;
   headers(which: "all" | "unsaved"): Promise<LogHeader[]>;
+  /** Resolves once that is durable. It does not wait for any write to a log. */
+  keepSpareWrite(write: SpareWrite): Promise<void>;
+  /** By writer, and then by number. */
+  spareWrites(): Promise<SpareWrite[]>;
+  dropSpareWrites(writer: string, below: number): Promise<void>;
   /**
    * Has `listener` told of the stories that other tabs write to. A tab that crashes may not tell.
    * With no story, any may have changed, as when the browser empties the storage.

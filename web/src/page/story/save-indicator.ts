@@ -57,11 +57,11 @@ export class SaveIndicator {
     const { node, rejection, storageFailure } = this.#laptop;
     const state = saveState({
       unsaved: this.#story.unsaved,
-      unstored: this.#story.unstored,
+      unstored: this.#story.unkept,
       allAcknowledged: this.#story.isAcknowledged,
       connected: node !== undefined || now - this.#startedAt < FIRST_CONNECT_MILLIS,
       signedOut: rejection !== undefined,
-      storageFailed: storageFailure !== undefined,
+      storageFailed: storageFailure !== undefined && !this.#story.usesSpareWrites,
       live: this.#story.live,
       isBlank: this.#story.isBlank,
       refusal: this.#story.refusal,
