@@ -1,5 +1,5 @@
 import fc from "fast-check";
-import { expect, test } from "vitest";
+import { expect, test, vi } from "vitest";
 import {
   Author,
   ByteWriter,
@@ -107,4 +107,14 @@ test("a part of a long version keeps the user's own authors and the busiest othe
   expect(writeVersion(new ByteWriter(), part).toBytes().length).toBeLessThanOrEqual(2_000);
   expect([part.get(author("zoë", 1)), part.get(author("ben", 1))]).toEqual([1, 500]);
   expect(versionWithin(version, 1 << 20, "zoë")).toEqual(version);
+});
+
+test("an insert among its author's own pieces describes none of them", () => {
+  const replica = new Replica(400);
+  for (let piece = 0; piece < 300; piece++) replica.insert(MALLORY, 0, "y", 0);
+  const described = vi.spyOn(replica.history.causalIndex, "isFull");
+
+  replica.insert(MALLORY, 150, "z", 0);
+
+  expect(described).not.toHaveBeenCalled();
 });
