@@ -449,3 +449,9 @@ The same reader went through what has changed in `trials/promises` since 64dff86
 | Change | Verdict |
 | --- | --- |
 | In `storage.test.ts`, the stand-in for a rebase now returns what it withdrew, which is nothing, since [the header records that](bug-another-tabs-recovery-stranded-keys.md). The test that was expected to fail also demands the text after a reload. | No assertion was removed. A second reader has yet to judge it. |
+
+## A paste with a link
+
+| Change | Verdict |
+| --- | --- |
+| In `everyday-editing.test.ts`, "pasted copy has no stray…" demanded that a paste with a link lose the space at the end of its plain text. It now demands that space, since [the plain text is kept exactly](bug-a-paste-with-a-link-joined-figures.md). | It still demands one exact text. Without the space, "12 " pasted before "5" would read 125. A second reader has yet to judge it. |

@@ -109,7 +109,7 @@ test("pasted copy has no stray control characters, keeps its links, and may be H
 
   await expect
     .poll(() => savedText())
-    .toBe("One\ntwo\nthree\nSee the ruling (https://court.example/7).\nOnly HTML\nA & B\nC");
+    .toBe("One\ntwo\nthree\nSee the ruling (https://court.example/7). \nOnly HTML\nA & B\nC");
 });
 
 test("a paste with a link keeps the lines and columns of what was copied", async () => {
