@@ -15,3 +15,4 @@ equally often in both. A clipboard with HTML alone is broken at every element th
 
 **Cost.** A link with no words, or whose words cannot be found for certain, loses its address. With HTML alone, a `span` that only a
 style sheet makes a block still cannot be told from an inline one. Browsers always copy plain text too.
+Where Firefox's own plain text joins two lines, as at an `<hr>`, the editor gets them joined, as any program does.

@@ -28,4 +28,4 @@ field until the log's next compaction. A tab of an older build ignores it, and d
 **Still open.** A tab merges only if it is sure where its keys belong. Otherwise it says that it can no longer save, and offers a download.
 That is so if the log was replaced twice before the tab could read it (`storage.test.ts`, "replaced twice", which is expected to fail).
 On a cloned laptop it is also so if both tabs had unstored keys, if the twin has used the ids of these keys too, or if the
-keys include a comment and so did the rebase.
+keys include a comment or a change of state, and so did the rebase.

@@ -4,6 +4,7 @@ import { Rebase } from "../../src/laptop/rebase";
 import { Recovery } from "../../src/laptop/recovery/recovery";
 import { ReplacementMerge, withdrawnRanges } from "../../src/laptop/replacement-merge";
 import type { Replacement } from "../../src/laptop/store/storage";
+import { takeBack } from "../../src/laptop/story-state";
 import { Author, covers, Replica } from "../../src/text";
 
 const author = (user: string, digit: string) => Author.of(user, digit.repeat(16));
@@ -121,4 +122,13 @@ test("nor is a log merged that has a twin's steps under the ids of those keys", 
   expect(merge(tab, log, { withdrawn: [] })).toBe(false);
 
   expect(tab.text()).toBe("exempt");
+});
+
+test("nor is a hand-in taken back by an id that a rebase has replaced", () => {
+  const tab = new Replica();
+  const handIn = tab.setField(ANA, "state", "ready", 0);
+  const log = copyOf(tab);
+  tab.setField(ANA, "state", takeBack(handIn), 0);
+
+  expect(merge(tab, log, rebase(log, 0))).toBe(false);
 });
