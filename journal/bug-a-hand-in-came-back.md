@@ -10,3 +10,7 @@ replicas in one process. Two people handed a story in, an editor took both back,
 **Tests.** "two hand-ins" in `remade-fields.test.ts`, and its twin in `RemadeFieldsTest`.
 
 **Cost.** A step for each.
+
+**A second way**, found by a tester of the clients on real nodes. A script's hand-in was in the backup, and the script had then set `state`
+again. That ends its own author's hand-in, but a copy has a new author. Both clients now also take that hand-in back by name, which costs one
+step. The tests are "its own author" in the same two files.

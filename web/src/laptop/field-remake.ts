@@ -1,5 +1,5 @@
 import type { Author, Field, History, Id, Replica } from "../text";
-import { isHandIn, STATE_FIELD, standingHandIns } from "./story-state";
+import { isHandIn, STATE_FIELD, standingHandIns, takeBack } from "./story-state";
 
 /**
  * Which withdrawn changes to fields a rebase or a recovery makes again, and how: the twin of Java's
@@ -29,6 +29,14 @@ export class FieldRemake {
         // Each takes back only the hand-in that it names, so none replaces another.
         for (const it of changes)
           if (isWithdrawn(it) && isOwn(it) && !isHandIn(it)) this.replacing.push(it);
+        // But any change ends its own author's last hand-in, and a copy has another author.
+        const before = new Map<Author, Field>();
+        for (const it of changes) {
+          const last = before.get(it.author);
+          if (last && isHandIn(last) && !isWithdrawn(last) && isWithdrawn(it) && isOwn(it))
+            this.replacing.push({ ...it, value: takeBack(last) });
+          before.set(it.author, it);
+        }
         continue;
       }
       const last = changes.findLast(isWithdrawn);

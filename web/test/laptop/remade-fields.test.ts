@@ -123,6 +123,17 @@ test("two hand-ins that were taken back together both stay so", () => {
   expect(stateOf(cluster.history)).toBe("draft");
 });
 
+test.each(["draft", "ready"])("a hand-in that its own author set to %s stays replaced", (value) => {
+  const [cluster, story] = backedUp();
+  cluster.setField(ANA, "state", "ready", 0);
+  const second = pull(story, cluster).setField(ANA, "state", value, 0);
+  if (value === "ready") story.setField(authorOf("ana", 7), "state", takeBack(second), 0);
+
+  comeBack("ana", story, cluster);
+
+  expect(stateOf(cluster.history)).toBe("draft");
+});
+
 test("somebody who never saw lost words or a lost value cannot have them dropped", () => {
   const [cluster, story] = backedUp();
   story.insert(ANA, 6, " not up!", 0);

@@ -12,6 +12,7 @@ import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
 
@@ -52,6 +53,7 @@ final class FieldRemake {
         changes.stream()
             .filter(isWithdrawn.and(isOwn).and(it -> !StoryState.isHandIn(it)))
             .forEach(replacing::add);
+        takeBackReplaced(changes, isOwn);
         continue;
       }
       changes.reversed().stream()
@@ -73,6 +75,22 @@ final class FieldRemake {
     for (Edit.Field change : losing) {
       int step = into.history().count(author);
       into.apply(new Edit.Field(author, step, unaware, change.name(), change.value()));
+    }
+  }
+
+  /// Any change of state ends its own author's last hand-in, and a copy has another author.
+  private void takeBackReplaced(List<Edit.Field> changes, Predicate<Edit.Field> isOwn) {
+    var before = new HashMap<Author, Edit.Field>();
+    for (Edit.Field change : changes) {
+      Edit.Field last = before.put(change.author(), change);
+      if (last == null || !StoryState.isHandIn(last) || isWithdrawn.test(last)) {
+        continue;
+      }
+      if (isWithdrawn.test(change) && isOwn.test(change)) {
+        String value = StoryState.takeBack(new Id(last.author(), last.number()));
+        replacing.add(
+            new Edit.Field(change.author(), change.number(), change.stamp(), change.name(), value));
+      }
     }
   }
 

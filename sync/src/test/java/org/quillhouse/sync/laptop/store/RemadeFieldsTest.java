@@ -96,6 +96,23 @@ class RemadeFieldsTest {
     assertThat(state.state()).isEqualTo(StoryState.DRAFT);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aHandInThatItsOwnAuthorReplacedStaysReplaced(boolean isHandedInAgain) {
+    var script = new Author("ana", 7);
+    cluster.setField(script, StoryState.FIELD, "ready", 0);
+    pull(anas, cluster).setField(script, StoryState.FIELD, isHandedInAgain ? "ready" : "draft", 0);
+    if (isHandedInAgain) {
+      anas.setField(ANA, StoryState.FIELD, "draft 0000000000000007:1:ana", 0);
+    }
+
+    comeBack("ana", anas);
+
+    var state = new StoryState.Reader();
+    editsOf(cluster).forEach(state::add);
+    assertThat(state.state()).isEqualTo(StoryState.DRAFT);
+  }
+
   @Test
   void somebodyWhoNeverSawLostWordsOrALostValueCannotHaveThemDropped() {
     anas.delete(ANA, 8, 9, 0);
