@@ -207,6 +207,7 @@ The README's known issues say which are still open.
 - [A passage that was retyped long after its cut lost a correction without a mark](bug-a-late-retyping-had-no-mark.md) (partly open)
 - [A PUT that reworded several sentences had the wrong one marked](bug-a-reworded-put-marked-the-wrong-sentence.md) (partly open)
 - [A paste with a link joined two lines' figures](bug-a-paste-with-a-link-joined-figures.md)
+- [A copy from History took the struck-out words too](bug-a-copy-from-history-took-struck-out-words.md)
 - [A cut copied the words that it kept, so a paste doubled them](bug-cut-copied-the-words-that-it-kept.md)
 - [Select all takes words that arrived just before it](bug-select-all-takes-fresh-words.md) (open)
 - [On Android, Enter gave two line breaks after a stall](bug-android-enter-gave-two-lines.md)

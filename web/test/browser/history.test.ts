@@ -107,3 +107,41 @@ test("each change of a revision can be brought into view in a long story", async
   await ben.button("Next change").click();
   await expect.poll(() => added.allTextContents()).toContain("Tail");
 });
+
+test("a copy from the history leaves out the struck-out words, unless it has no others", async () => {
+  const permissions = ["clipboard-read", "clipboard-write"];
+  const [ana, ben] = await Promise.all([arrive("ana", 0, { permissions }), arrive("ben", 1)]);
+  await ana.paste("12 died. He was not guilty.");
+  await ana.headline.fill("Toll 12");
+  await ben.shows("12 died. He was not guilty.");
+  await ben.shows("Toll 12", ben.headline);
+  await ben.read();
+  await ben.select("12");
+  await ben.type("15");
+  await ben.select("not ");
+  await ben.press("Delete");
+  await ben.headline.focus();
+  await ben.press("End");
+  await ben.press("Backspace");
+  await ben.type("5");
+  await ana.shows("15 died. He was guilty.");
+  await ana.shows("Toll 15", ana.headline);
+  await ana.button("History").click();
+  const past = ana.page.getByRole("textbox", { name: "The story as it was" });
+  const copies = async (text: string) => {
+    await ana.press("ControlOrMeta+c");
+    await expect.poll(() => ana.page.evaluate(() => navigator.clipboard.readText())).toBe(text);
+  };
+
+  await past.focus();
+  await ana.press("ControlOrMeta+a");
+  await copies("15 died. He was guilty.");
+
+  await ana.press("ControlOrMeta+End");
+  await ana.press("ArrowLeft", "guilty.".length);
+  await ana.press("Shift+ArrowLeft", "not ".length);
+  await copies("not ");
+
+  await ana.page.locator(".field-changes bdi").selectText();
+  await copies("Toll 15");
+});
