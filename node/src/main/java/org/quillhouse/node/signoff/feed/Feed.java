@@ -204,7 +204,12 @@ public final class Feed {
   /// @param isUrgent whether it is to wait only for others that are
   public <T> T serve(boolean isUrgent, ConcurrencyLimit.Work<T> request)
       throws InterruptedException, CoreBusyException {
-    return memory.serve(isUrgent, request);
+    return memory.serve(isUrgent ? SignOffMemory.Room.URGENT : SignOffMemory.Room.COMMON, request);
+  }
+
+  /// The same for a page's look at one story, which waits only for other pages.
+  <T> T servePoll(ConcurrencyLimit.Work<T> lookUp) throws InterruptedException, CoreBusyException {
+    return memory.serve(SignOffMemory.Room.POLLS, lookUp);
   }
 
   Map<String, Set<String>> homesOf(Set<String> stories)

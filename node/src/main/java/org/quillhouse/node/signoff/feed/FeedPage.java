@@ -40,7 +40,7 @@ final class FeedPage {
     entries.stream()
         .collect(groupingBy(FeedCursor.Entry::story))
         .forEach((story, its) -> {
-          var reading = new FutureTask<>(() -> feed.serve(() -> lookUp(story, its)));
+          var reading = new FutureTask<>(() -> feed.servePoll(() -> lookUp(story, its)));
           stories.put(story, reading);
           Thread.startVirtualThread(reading);
         });

@@ -1,8 +1,11 @@
 package org.quillhouse.node.signoff.feed;
 
 import java.lang.ref.SoftReference;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.Semaphore;
@@ -17,7 +20,7 @@ import org.quillhouse.text.edit.Edit;
 ///
 /// A request borrows room for a heavy story when it first reads that, and keeps the room until it
 /// ends. Holds, kills and the lists that precede them have a room of their own, so that they never
-/// wait behind customers and readers. The last few stories stay decoded, since everybody in a live
+/// wait behind customers and readers. Polls have a third, since they bring customers the kills. The last few stories stay decoded, since everybody in a live
 /// story asks for its sign-offs after each new one, and it may have thousands. For any thread.
 final class SignOffMemory {
   /// About a hundred ordinary sign-offs. Less than this needs no room.
@@ -27,6 +30,13 @@ final class SignOffMemory {
   private static final int MANY_SIGN_OFFS = 32;
   private static final int MAX_KEPT = 8;
   private static final ScopedValue<Loan> LOAN = ScopedValue.newInstance();
+
+  /// Who waits for whom.
+  enum Room {
+    COMMON,
+    URGENT,
+    POLLS
+  }
 
   private record Decoded(List<Edit.SignOff> edits, SignOffs signOffs) {}
 
@@ -72,21 +82,21 @@ final class SignOffMemory {
 
   private final SignOffStore store;
   private final int roomWeight;
-  private final Semaphore commonRoom;
-  private final Semaphore urgentRoom;
+  private final Map<Room, Semaphore> rooms = new EnumMap<>(Room.class);
   private final SequencedMap<String, Kept> kept = new LinkedHashMap<>();
 
   SignOffMemory(SignOffStore store, long heapBytes) {
     this.store = store;
     roomWeight = Math.clamp(heapBytes / 32, 0, Integer.MAX_VALUE);
-    commonRoom = new Semaphore(roomWeight, true);
-    urgentRoom = new Semaphore(roomWeight, true);
+    for (Room room : Room.values()) {
+      rooms.put(room, new Semaphore(roomWeight, true));
+    }
   }
 
   /// Runs a request, on this thread. It must not return the sign-offs that it reads.
-  <T> T serve(boolean isUrgent, ConcurrencyLimit.Work<T> request)
+  <T> T serve(Room room, ConcurrencyLimit.Work<T> request)
       throws InterruptedException, CoreBusyException {
-    var loan = new Loan(isUrgent ? urgentRoom : commonRoom);
+    var loan = new Loan(Objects.requireNonNull(rooms.get(room)));
     try {
       return ScopedValue.where(LOAN, loan).<T, Exception>call(request::run);
     } catch (InterruptedException | CoreBusyException | RuntimeException e) {

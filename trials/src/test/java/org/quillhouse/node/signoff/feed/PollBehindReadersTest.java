@@ -13,7 +13,7 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.trials.KnownBug;
 
-/// One story has as many sign-offs as a heap of 64 MB allows, and a reader is being served.
+/// Two stories have as many sign-offs as a heap of 64 MB allows, and somebody is being served.
 class PollBehindReadersTest {
   private static final Instant NOON = Instant.parse("2031-05-01T12:00:00Z");
   private static final String RELEASE =
@@ -37,7 +37,7 @@ class PollBehindReadersTest {
     @Override
     public List<Edit.SignOff> read(String story) {
       int count =
-          Map.of(SignOffs.storedAs("live"), 40, FeedLog.PREFIX + 0, 1).getOrDefault(story, 0);
+          Map.of(SignOffs.storedAs("live"), 40, SignOffs.storedAs("other"), 40, FeedLog.PREFIX + 0, 1).getOrDefault(story, 0);
       return IntStream.range(0, count)
           .mapToObj(i -> new Edit.SignOff(new Author("(sign-off)", 1), i, null, RELEASE))
           .toList();
@@ -53,13 +53,24 @@ class PollBehindReadersTest {
   private final Feed feed = new Feed(new Store(), 64 << 20);
 
   @Test
-  @KnownBug("delayed items")
   void aPollDoesNotWaitForThoseWhoReadAFullStory() throws InterruptedException, CoreBusyException {
     assertThat(feed.after(Feed.beginning(NOON), NOON).items()).hasSize(1);
 
     Feed.Page page =
         feed.serve(() -> {
           feed.read("live");
+          return feed.after(Feed.beginning(NOON), NOON);
+        });
+
+    assertThat(page.delayed()).as("delayed items").isZero();
+  }
+
+  @Test
+  @KnownBug("delayed items")
+  void norForAPollOfAnotherFullStory() throws InterruptedException, CoreBusyException {
+    Feed.Page page =
+        feed.servePoll(() -> {
+          feed.read("other");
           return feed.after(Feed.beginning(NOON), NOON);
         });
 
