@@ -33,5 +33,5 @@ poll, and the retry finishes it with 200. Otherwise the answer is the refusal, a
 own retry.
 
 **Limits.** An attempt of an earlier build cannot be cancelled, so its body still gets 503. An entry that a paused node files after it was
-cancelled is kept back only by the votes. So it goes out if a node of an earlier build reads it, or if two lost disks or a restore take those votes
-and leave the entry.
+cancelled is kept back only by the votes. So it goes out if a node of an earlier build reads it, or if two lost disks take those votes
+and leave the entry. A restore [cancels it again](bug-a-restore-lost-the-votes.md).

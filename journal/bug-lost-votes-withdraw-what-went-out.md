@@ -21,5 +21,5 @@ A flagged sign-off is never called `withdrawn`. One that nobody stops goes out a
 **Cost.** An editor can be warned of words that no customer got. `tooLate` no longer always means that every customer gets them.
 The repair reads each story that has had an embargo once more. An earlier build ignores the flag.
 
-**Not covered.** A restored backup lacks the votes since it began, and is not repaired. If the lost disks had the only copies of a kill,
-the words that it had withdrawn go out, as the guide warns.
+**Not covered.** If the lost disks had the only copies of a kill, the words that it had withdrawn go out, as the guide warns.
+A restored backup [had the same bug](bug-a-restore-lost-the-votes.md).

@@ -3,12 +3,16 @@ package org.quillhouse.cli.backup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import org.quillhouse.cli.common.Plurals;
+import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.DurableFiles;
@@ -16,6 +20,7 @@ import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.disk.BulkLoader;
 import org.quillhouse.node.net.peer.GossipMap;
+import org.quillhouse.node.signoff.RestoredWire;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.env.Disk;
@@ -120,21 +125,23 @@ public final class RestoreCommand implements Runnable {
     List<Placement> placements = Placement.first(anyNode.shards(), anyNode.founders());
     long checksumKey = anyNode.secret().checksumKey();
     disks.values().forEach(disk -> disk.add(DiskLayout.noStories()));
+    Consumer<BackupEntry> write =
+        entry -> {
+          var copy = new Backups.Copy(entry.batches(), entry.time());
+          List<Disk.Change> entries =
+              Backups.entriesOf(anyNode.shards(), entry.story(), copy, checksumKey);
+          for (String home : placements.get(anyNode.shards().of(entry.story())).names()) {
+            Objects.requireNonNull(disks.get(home), home).add(entries);
+          }
+        };
+    var wire =
+        new RestoredWire(
+            each -> BackupFile.read(path, _ -> {}, each),
+            Instant.now(),
+            new SecureRandom().nextLong());
     BackupFile.Summary backup =
-        BackupFile.read(
-            path,
-            _ -> {},
-            entry -> {
-              List<Disk.Change> entries =
-                  Backups.entriesOf(
-                      anyNode.shards(),
-                      entry.story(),
-                      new Backups.Copy(entry.batches(), entry.time()),
-                      checksumKey);
-              for (String home : placements.get(anyNode.shards().of(entry.story())).names()) {
-                Objects.requireNonNull(disks.get(home), home).add(entries);
-              }
-            });
+        BackupFile.read(path, _ -> {}, entry -> write.accept(wire.amend(entry)));
+    wire.newStories().forEach(write);
     disks.values().forEach(BulkLoader::flush);
     return backup;
   }

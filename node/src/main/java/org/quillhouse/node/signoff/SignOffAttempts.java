@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.BiConsumer;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.HttpProblem;
@@ -33,6 +34,11 @@ import org.quillhouse.text.edit.Edit;
 ///
 /// It costs a sign-off one write and three reads. For any thread.
 final class SignOffAttempts {
+  private static final String NAME = "attempts.";
+
+  /// Starts the id of every internal story that holds a request's attempts.
+  static final String PREFIX = Names.INTERNAL + NAME;
+
   private static final String PASSED = "passed ";
   private static final String GAVE_UP = "gave-up ";
   private static final String REFUSED = "refused ";
@@ -70,7 +76,7 @@ final class SignOffAttempts {
     this.user = user;
     this.request = request;
     String hash = SignedText.sha256Of(Json.MAPPER.writeValueAsString(List.of(user, request)));
-    this.id = Names.attachedTo(story, "attempts." + hash);
+    this.id = Names.attachedTo(story, NAME + hash);
   }
 
   /// Returns what `checks` makes, or what an earlier attempt has filed. It may then be published.
@@ -124,8 +130,7 @@ final class SignOffAttempts {
     List<Edit.SignOff> attempts = store.read(id);
     Refusal refusal =
         refusalIn(attempts).orElseThrow(() -> HttpProblem.notNow("Send the same request again."));
-    var underWay = new ArrayList<>(withPrefix(PASSED, attempts));
-    underWay.removeAll(withPrefix(GAVE_UP, attempts));
+    List<String> underWay = underWayIn(attempts);
     List<Attempt> known =
         underWay.stream()
             .flatMap(it -> Attempt.parse(it).stream())
@@ -145,6 +150,22 @@ final class SignOffAttempts {
     throw HttpProblem.notNow(
         "Another attempt at this sign-off may still go out. This one was refused: "
             + refusal.detail());
+  }
+
+  /// If the request is refused, gives the story and the sign-off's id of each attempt that had
+  /// passed and not given up.
+  static void forEachRefused(List<Edit.SignOff> attempts, BiConsumer<String, String> each) {
+    if (refusalIn(attempts).isPresent()) {
+      underWayIn(attempts).stream()
+          .flatMap(it -> Attempt.parse(it).stream())
+          .forEach(it -> each.accept(it.story(), it.signOffId()));
+    }
+  }
+
+  private static List<String> underWayIn(List<Edit.SignOff> attempts) {
+    var underWay = new ArrayList<>(withPrefix(PASSED, attempts));
+    underWay.removeAll(withPrefix(GAVE_UP, attempts));
+    return underWay;
   }
 
   private static Optional<Refusal> refusalIn(List<Edit.SignOff> attempts) {

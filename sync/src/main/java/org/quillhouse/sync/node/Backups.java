@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.cluster.Shard;
@@ -24,6 +25,7 @@ import org.quillhouse.sync.protocol.Reply.StoryDigest;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 
 /// Lists and reads a node's stories for a backup, and builds the disk entries for a restore.
@@ -120,6 +122,26 @@ public final class Backups {
     copy.time().ifPresent(time -> entries.add(DiskLayout.changeTime(story, time)));
     entries.add(DiskLayout.digest(shards, story, replica.digest()));
     return entries;
+  }
+
+  /// The sign-offs that nodes have made, among a story's saved edits. Any thread may call it.
+  public static List<Edit.SignOff> signOffsIn(List<byte[]> batches) {
+    return batches.stream()
+        .flatMap(batch -> Batch.decode(batch, Integer.MAX_VALUE).stream())
+        .filter(edit -> edit.author().user().equals(SignOffWriter.USER))
+        .map(Edit.SignOff.class::cast)
+        .toList();
+  }
+
+  /// What to add to a story's saved edits so that it has these statements too, as if a node had
+  /// entered them. Any thread may call it.
+  ///
+  /// @param nonce of an author that the story does not have
+  public static List<byte[]> batchesOf(List<String> statements, long nonce) {
+    var author = new Author(SignOffWriter.USER, nonce);
+    return IntStream.range(0, statements.size())
+        .mapToObj(i -> Batch.encode(List.of(new Edit.SignOff(author, i, null, statements.get(i)))))
+        .toList();
   }
 
   private Optional<Copy> copyIf(long digest, Iterator<Disk.Entry> cursor) {

@@ -2,6 +2,7 @@ package org.quillhouse.node.signoff.feed;
 
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -84,6 +85,11 @@ final class Ballot {
 
   boolean isFlagged() {
     return rounds.containsKey(FLAG_ROUND);
+  }
+
+  /// Votes that choose `outcome` whatever has been cast. Only for when nobody else can vote.
+  List<Vote> overrule(Outcome outcome) {
+    return List.of(new Vote(id, lastRound + 1, outcome), new Vote(id, lastRound + 2, outcome));
   }
 
   /// @param ifFirst counts only if nobody has voted
