@@ -75,15 +75,25 @@ public record SignOffRequest(
     return words;
   }
 
-  /// Whether this same request, from `user`, made `signOff`. All else in that follows from these.
-  boolean made(SignOffRecord signOff, String user) {
+  /// Whether this same request, from `user`, made `signOff`, which is one of `signOffs`. All else in
+  /// that follows from these.
+  boolean made(SignOffRecord signOff, String user, SignOffs signOffs) {
     return signOff.signedAt().equals(signedAt)
         && signOff.by().equals(user)
         && signOff.kind() == kind
         && Objects.equals(signOff.follows(), follows)
-        && (revision == null || follows == null || signOff.revision() == revision)
+        && asksFor(signOff.revision(), signOffs)
         && signOff.reason().equals(Objects.requireNonNullElse(reason, ""))
         && Objects.equals(signOff.words(), words == null ? null : words.shortened());
+  }
+
+  private boolean asksFor(int number, SignOffs signOffs) {
+    if (follows == null) {
+      return true;
+    }
+    return revision != null
+        ? revision == number
+        : signOffs.find(follows).map(it -> it.revision() + 1 == number).orElse(true);
   }
 
   void checkTime(Instant now) {

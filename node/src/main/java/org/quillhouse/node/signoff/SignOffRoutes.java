@@ -130,7 +130,7 @@ public final class SignOffRoutes {
     String story = archived.originOf(draft);
     request.checkTokenAgain().run();
     Optional<SignOffRecord> earlierAttempt =
-        signOffs.findFirst(it -> signOffRequest.made(it, user));
+        signOffs.findFirst(it -> signOffRequest.made(it, user, signOffs));
     if (earlierAttempt.isPresent()) {
       // Its node may have died before it could tell anybody.
       store.announce(archived.latestOf(story));
