@@ -16,3 +16,8 @@ signing words off too.
 
 **Limits.** A refusal still leaves its small story for good, up to about 250,000 a day for a user at one node. Valid holds
 and kills are not counted, so that none ever waits. Only each story's room bounds them.
+
+## The fields and the reason were not counted
+
+A reviewer found by reading that a sign-off of one letter counted for 4 KB, and could write 64 KB of fields and reason twice: in its story and in
+the feed log. Both copies now count (`UserLimitsTest.soDoTheFieldsAndTheReasonOfASignOff`). An ordinary sign-off counts for about 1 KB more.

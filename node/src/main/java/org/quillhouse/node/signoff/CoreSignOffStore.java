@@ -18,7 +18,7 @@ import org.quillhouse.text.edit.Edit;
 
 /// The stories as this node's core has them. For any thread but the core's.
 record CoreSignOffStore(CoreLoop core, Node node) implements SignOffStore {
-  /// For a story's place in inventories and backups, and for a sign-off's records.
+  /// For a story's place in inventories and backups, and for a sign-off's attempts.
   private static final long STORY_BYTES = 4 << 10;
 
   @Override

@@ -174,7 +174,8 @@ public final class SignOffRoutes {
     feed().checkRoom(signOff);
     if (words != null && proof != null) {
       // A valid hold or kill is never held up by this limit.
-      store.chargeStory(user, proof.text().length());
+      // The record, with its fields and reason, is kept in its story and in the feed log.
+      store.chargeStory(user, proof.text().length() + 2 * signOff.encode().length());
       textStore.put(story, words, proof.text());
       request.checkTokenAgain().run();
     }

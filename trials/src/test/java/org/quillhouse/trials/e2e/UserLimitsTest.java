@@ -23,6 +23,7 @@ import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterAll;
@@ -144,6 +145,24 @@ final class UserLimitsTest {
     ObjectNode release = releaseOfLetters("speech", 20_000);
 
     assertReachesADaysWriting(200, i -> signOff(token, "speech", release.put("reason", "" + i)));
+  }
+
+  /// It takes 13 sign-offs to reach the limit if only their one letter and their 4 KB count.
+  @Test
+  void soDoTheFieldsAndTheReasonOfASignOff() {
+    String token = cluster.token("annotator", "editor");
+    ObjectNode release = releaseOfLetters("letter", 1);
+    String long12Kb = "\1".repeat(1_998);
+    var taken = new AtomicInteger();
+
+    assertReachesADaysWriting(
+        200,
+        i -> {
+          taken.set(i);
+          return signOff(token, "letter", release.put("reason", long12Kb + i));
+        });
+
+    assertThat(taken).as("sign-offs of 12 KB that were taken").hasValueLessThan(6);
   }
 
   /// Writes such a story, through the node that has no limits set.
