@@ -96,6 +96,7 @@ The README's known issues say which are still open.
 - [A story within its limit could not be downloaded](bug-a-full-story-could-not-be-downloaded.md)
 - [A story within its limit could not be read](bug-a-full-story-could-not-be-read.md)
 - [A slow reader kept everybody else from long texts](bug-a-slow-reader-kept-others-from-long-texts.md)
+- [A waiting read kept a story's fields in memory, uncounted](bug-a-read-kept-uncounted-fields.md)
 - [Waiting reads of huge stories ended a node](bug-waiting-reads-of-huge-stories-ended-a-node.md)
 - [Reads with `?copy=local` kept uncounted copies of a story](bug-local-copies-were-not-counted.md)
 - [A big story that loaded slowly answered 503 to every retry](bug-a-slow-load-was-dropped-before-each-retry.md)

@@ -45,6 +45,7 @@ public final class TextSnapshot {
   private final AuthorLogs logs;
   private final Version version;
   private final Supplier<List<Edit.Field>> fieldChanges;
+  private final long nonTextBytes;
   private final IntUnaryOperator transactionSteps;
   private final LongConsumer loan;
 
@@ -57,6 +58,7 @@ public final class TextSnapshot {
       AuthorLogs frozenLogs,
       Version version,
       Supplier<List<Edit.Field>> fieldChanges,
+      long nonTextBytes,
       IntUnaryOperator transactionSteps,
       LongConsumer loan) {
     this.loan = loan;
@@ -64,6 +66,7 @@ public final class TextSnapshot {
     logs = frozenLogs;
     this.version = version;
     this.fieldChanges = fieldChanges;
+    this.nonTextBytes = nonTextBytes;
   }
 
   /// The story as it stands, for any thread to read. O(authors and non-text edits).
@@ -72,6 +75,7 @@ public final class TextSnapshot {
         history.logs.frozenAt(AuthorLog::count),
         history.version(),
         history.nonTextEdits.fieldChangesNow(),
+        history.nonTextEdits.sizeBytes(),
         history.causalIndex.transactionSteps(),
         _ -> {});
   }
@@ -81,7 +85,7 @@ public final class TextSnapshot {
   ///
   /// @param loan is told how many bytes are needed in all, and throws if there is no such room
   public TextSnapshot borrowingFrom(LongConsumer loan) {
-    return new TextSnapshot(logs, version, fieldChanges, transactionSteps, loan);
+    return new TextSnapshot(logs, version, fieldChanges, nonTextBytes, transactionSteps, loan);
   }
 
   public Version version() {
@@ -107,7 +111,7 @@ public final class TextSnapshot {
   public Optional<TextSnapshot> at(Version earlier) {
     Preconditions.checkArgument(version.covers(earlier), "that version has not arrived");
     AuthorLogs cut = logs.frozenAt(log -> earlier.count(log.author));
-    return Optional.of(new TextSnapshot(cut, earlier, fieldChanges, transactionSteps, loan))
+    return Optional.of(new TextSnapshot(cut, earlier, fieldChanges, nonTextBytes, transactionSteps, loan))
         .filter(TextSnapshot::isSelfContained);
   }
 
@@ -123,7 +127,7 @@ public final class TextSnapshot {
 
   /// The memory that this keeps alive, if its story has left memory. O(authors).
   public long keptBytes() {
-    return logs.sizeBytes();
+    return logs.sizeBytes() + nonTextBytes;
   }
 
   /// The body.

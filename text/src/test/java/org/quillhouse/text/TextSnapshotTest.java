@@ -84,6 +84,16 @@ class TextSnapshotTest {
     assertReadWithinItsEstimate(snapshot, "😀".repeat(10_000));
   }
 
+  @Test
+  void theFieldChangesThatItKeepsAliveAreCounted() {
+    var history = new History();
+    for (int i = 0; i < 100; i++) {
+      history.apply(history.nextField(ANA, "byline", "x".repeat(10_000), 0));
+    }
+
+    assertThat(TextSnapshot.of(history).keptBytes()).isBetween(1_000_000L, history.sizeBytes());
+  }
+
   private static void assertReadWithinItsEstimate(IntFunction<Edit> afterTheFirst) {
     int spans = 200_000;
     var history = new History();

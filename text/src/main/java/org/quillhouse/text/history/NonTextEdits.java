@@ -35,6 +35,7 @@ public final class NonTextEdits {
   private final List<TimedEdit> all = new ArrayList<>();
   private final Map<String, TimedEdit> winners = new TreeMap<>();
   private final Map<String, Set<Author>> writersOfNotes = new TreeMap<>();
+  private long sizeBytes;
 
   /// About the memory that keeping `edit` takes. It may be all that keeps the names in it alive.
   static int bytesToKeep(Edit edit) {
@@ -49,6 +50,7 @@ public final class NonTextEdits {
   NonTextEdits copy() {
     var copy = new NonTextEdits();
     copy.all.addAll(all);
+    copy.sizeBytes = sizeBytes;
     copy.winners.putAll(winners);
     writersOfNotes.forEach(
         (user, writers) -> copy.writersOfNotes.put(user, new TreeSet<>(writers)));
@@ -59,6 +61,11 @@ public final class NonTextEdits {
     return all.size();
   }
 
+  /// About the memory that they all take. [#fieldChangesNow] keeps that alive.
+  public long sizeBytes() {
+    return sizeBytes;
+  }
+
   Edit get(int index) {
     return all.get(index).edit();
   }
@@ -66,6 +73,7 @@ public final class NonTextEdits {
   void add(Edit edit, int lamport) {
     var timed = new TimedEdit(edit, lamport);
     all.add(timed);
+    sizeBytes += bytesToKeep(edit);
     if (edit instanceof Edit.Annotation note && note.body().startsWith(REMAKE_PREFIX)) {
       writersOfNotes.computeIfAbsent(note.author().user(), _ -> new TreeSet<>()).add(note.author());
     }
