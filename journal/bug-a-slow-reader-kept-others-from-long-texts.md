@@ -14,3 +14,14 @@
 
 **Left.** The second text still needs room: its story twice, beside the slow reader's. So with the default heap, one who slowly reads
 a full story can still have others refused for stories of over about 100 MB. `LongReadsTest.aSlowReader…` is expected to fail.
+
+## A dead reader kept its place for two minutes
+
+**How it showed.** A reviewer found it by reading, and a test on real sockets then showed it. A reader that vanished without closing its
+connection kept its place for 120 s. Meanwhile its user got 503 for every long text on that node, and with two such readers everybody did.
+
+**Fix.** Once anybody has been refused a long answer, a reader of one that takes nothing for 15 s is dropped.
+
+**Test.** `PortLimitsTest.aDeadReaderGivesUpItsLongAnswerOnceSomebodyIsRefusedOne`.
+
+**Cost.** A live reader that pauses for that long is dropped too. Its answer is then shorter than its `Content-Length`.

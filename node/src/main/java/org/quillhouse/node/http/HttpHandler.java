@@ -210,9 +210,12 @@ final class HttpHandler extends SimpleChannelInboundHandler<BodyAggregator.Event
       ChannelHandlerContext context, ApiResponse response, LongBody body, Delivery delivery) {
     Runnable release = body.tryHold().get().orElse(null);
     if (release == null) {
+      router.longAnswersRefused.incrementAndGet();
       send(context, tooManyAnswers(), delivery);
       return;
     }
+    long refusedBefore = router.longAnswersRefused.get();
+    client.onLongAnswer(() -> router.longAnswersRefused.get() > refusedBefore);
     ChannelPromise ended = context.newPromise().addListener(_ -> release.run());
     ChannelFutureListener onClose = _ -> ended.trySuccess();
     context.channel().closeFuture().addListener(onClose);

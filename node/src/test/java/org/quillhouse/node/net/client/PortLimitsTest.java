@@ -228,14 +228,34 @@ final class PortLimitsTest {
     await(() -> port.connections() + port.unauthenticated() == 0 && longAnswers.get() == 0);
   }
 
+  @Test
+  @Timeout(60) // Half of the time after which a silent reader is dropped in any case.
+  void aDeadReaderGivesUpItsLongAnswerOnceSomebodyIsRefusedOne() throws Exception {
+    unsentLimitBytes = 128 << 20;
+    listen(NO_HURRY_MILLIS);
+    assertThat(ask(open("127.0.0.1"), "GET /long HTTP/1.1\r\n\r\n")).contains(" 200 ");
+
+    while (true) {
+      try (Socket next = open("127.0.0.1")) {
+        if (ask(next, "GET /long HTTP/1.1\r\n\r\n").contains(" 200 ")) {
+          break;
+        }
+      }
+      Thread.sleep(1_000);
+    }
+
+    assertThat(drops.count(DropReason.NOT_READING)).isOne();
+  }
+
+  /// There is room for one at a time.
   private LongBody longBody() {
     return new LongBody(
         LONG_BYTES,
         Collections.nCopies(LONG_BYTES >> 16, new byte[1 << 16]),
-        () -> {
-          longAnswers.incrementAndGet();
-          return Optional.of(longAnswers::decrementAndGet);
-        });
+        () ->
+            longAnswers.compareAndSet(0, 1)
+                ? Optional.of(longAnswers::decrementAndGet)
+                : Optional.empty());
   }
 
   private void listen(int timeoutMillis) {
