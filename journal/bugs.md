@@ -159,6 +159,7 @@ The README's known issues say which are still open.
 - [`restore` took the folder of a cluster that had run](bug-restore-took-a-used-folder.md) (open if no command from that folder reached the cluster)
 - [`restore` and `up` in a copied cluster folder changed the original](bug-a-copied-folder-changed-the-original.md)
 - [With many delayed items, the feed withheld kills from healthy shards](bug-a-full-cursor-withheld-kills.md)
+- [One poll at a node with a slow clock made the feed miss an item for good](bug-a-slow-clock-lost-a-delayed-item.md)
 - [The repair after `cluster recover` kept the wire closed for eight minutes](bug-the-repair-kept-the-wire-closed-for-minutes.md)
 - [A few stories full of heavy sign-offs could take a node's whole heap](bug-heavy-sign-offs-ended-a-node.md)
 - [A kill in a heavy story waited behind its readers, and got 503](bug-a-kill-waited-behind-readers.md)

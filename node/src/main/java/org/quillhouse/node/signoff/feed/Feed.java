@@ -254,7 +254,8 @@ public final class Feed {
         new FeedPage(
             this, now, Stream.of(cursor.delayed(), filed, noted).flatMap(List::stream).toList());
     page.addNamed(cursor.delayed());
-    FeedCursor.Overflow earlier = cursor.overflow();
+    // No later than `from`: a named entry that is under embargo by this clock has been dropped.
+    FeedCursor.Overflow earlier = cursor.overflowWith(0, from);
     if (earlier != null && page.delayed().size() < cursor.delayed().size()) {
       // A shard is back, so some of the overflow may be too.
       var back =

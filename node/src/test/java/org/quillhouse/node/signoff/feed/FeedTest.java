@@ -377,6 +377,25 @@ class FeedTest {
     assertThat(poll(now)).isEmpty();
   }
 
+  @Test
+  void aNodeWithASlowClockLosesNoDelayedItemWhenItGoesBackForTheOverflow() throws Exception {
+    publish(release("rates", EMBARGO));
+    fillAVolume();
+    for (int i = 0; i < Feed.PAGE_ITEMS; i++) {
+      publish(release("late-" + i, EMBARGO.plusSeconds(10)));
+    }
+    poll(NOON);
+    stories.keySet().stream().filter(it -> it.startsWith(SignOffs.PREFIX)).forEach(unreadable::add);
+    assertThat(poll(EMBARGO)).isEmpty();
+    assertThat(poll(EMBARGO.plusSeconds(10))).isEmpty();
+    assertThat(cursor.overflow()).isNotNull();
+    unreadable.clear();
+
+    assertThat(pollIds(EMBARGO.minusSeconds(10))).isEmpty();
+
+    assertThat(poll(EMBARGO.plusSeconds(20))).contains("rates");
+  }
+
   /// The cursor is full of many stories with other homes, or of one story with the same.
   @ParameterizedTest
   @ValueSource(strings = {"down-%d", "broken"})
