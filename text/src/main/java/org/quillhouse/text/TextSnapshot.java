@@ -111,7 +111,8 @@ public final class TextSnapshot {
   public Optional<TextSnapshot> at(Version earlier) {
     Preconditions.checkArgument(version.covers(earlier), "that version has not arrived");
     AuthorLogs cut = logs.frozenAt(log -> earlier.count(log.author));
-    return Optional.of(new TextSnapshot(cut, earlier, fieldChanges, nonTextBytes, transactionSteps, loan))
+    return Optional.of(
+            new TextSnapshot(cut, earlier, fieldChanges, nonTextBytes, transactionSteps, loan))
         .filter(TextSnapshot::isSelfContained);
   }
 

@@ -75,8 +75,8 @@ public record SignOffRequest(
     return words;
   }
 
-  /// Whether this same request, from `user`, made `signOff`, which is one of `signOffs`. All else in
-  /// that follows from these.
+  /// Whether this same request, from `user`, made `signOff`, which is one of `signOffs`. All else
+  /// in that follows from these.
   boolean made(SignOffRecord signOff, String user, SignOffs signOffs) {
     return signOff.signedAt().equals(signedAt)
         && signOff.by().equals(user)

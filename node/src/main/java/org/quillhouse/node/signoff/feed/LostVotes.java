@@ -70,8 +70,7 @@ public final class LostVotes {
     var all = new ArrayList<>(edits);
     all.addAll(onlyInFeedLog.getOrDefault(stored, List.of()));
     var statements =
-        new ArrayList<>(
-            new SignOffs(all).flagsForLostVotes(now.plus(ClockSkew.DIFFER_BY_AT_MOST)));
+        new ArrayList<>(new SignOffs(all).flagsForLostVotes(now.plus(ClockSkew.DIFFER_BY_AT_MOST)));
     if (refused.containsKey(stored)) {
       var copied = new SignOffs(edits);
       for (String id : refused.get(stored)) {

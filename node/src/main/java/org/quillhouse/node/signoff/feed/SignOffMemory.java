@@ -20,8 +20,9 @@ import org.quillhouse.text.edit.Edit;
 ///
 /// A request borrows room for a heavy story when it first reads that, and keeps the room until it
 /// ends. Holds, kills and the lists that precede them have a room of their own, so that they never
-/// wait behind customers and readers. Polls have a third, since they bring customers the kills. The last few stories stay decoded, since everybody in a live
-/// story asks for its sign-offs after each new one, and it may have thousands. For any thread.
+/// wait behind customers and readers. Polls have a third, since they bring customers the kills. The
+/// last few stories stay decoded, since everybody in a live story asks for its sign-offs after each
+/// new one, and it may have thousands. For any thread.
 final class SignOffMemory {
   /// About a hundred ordinary sign-offs. Less than this needs no room.
   private static final int LIGHT_WEIGHT = 64 << 10;

@@ -37,7 +37,14 @@ class PollBehindReadersTest {
     @Override
     public List<Edit.SignOff> read(String story) {
       int count =
-          Map.of(SignOffs.storedAs("live"), 40, SignOffs.storedAs("other"), 40, FeedLog.PREFIX + 0, 1).getOrDefault(story, 0);
+          Map.of(
+                  SignOffs.storedAs("live"),
+                  40,
+                  SignOffs.storedAs("other"),
+                  40,
+                  FeedLog.PREFIX + 0,
+                  1)
+              .getOrDefault(story, 0);
       return IntStream.range(0, count)
           .mapToObj(i -> new Edit.SignOff(new Author("(sign-off)", 1), i, null, RELEASE))
           .toList();
