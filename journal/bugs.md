@@ -36,6 +36,7 @@ The README's known issues say which are still open.
 
 ## Damaged and old disks
 
+- [Three damaged stores made an empty desk that called itself whole](bug-three-damaged-stores-made-an-empty-desk.md)
 - [A store with a hole stopped its node at every start](bug-a-store-with-a-hole-stopped-its-node.md)
 - [One flipped bit in the log gave old text](bug-a-damaged-log-gave-old-text.md)
 - [A bad sector stopped its node again and again](bug-a-bad-sector-stopped-its-node.md)
@@ -107,6 +108,7 @@ The README's known issues say which are still open.
 
 ## The wire, scripts and backups
 
+- [A backup had a successor, and not its archiving](bug-a-backup-spanned-an-archiving.md)
 - [An item that was killed under embargo went out](bug-killed-item-went-out.md)
 - [An item that went out was called "withdrawn before it went out"](bug-item-that-went-out-called-withdrawn.md)
 - [An item that was killed as its embargo ended reached only some customers](bug-late-kill-reaches-only-some.md) (open for a kill that is saved too late)

@@ -22,9 +22,9 @@ import org.quillhouse.node.config.DurableFiles;
 import org.quillhouse.sync.Formats;
 
 /// A backup, written and read as a stream. Inside gzip, whose checksum covers it all, are a line
-/// with the format, the archived stories, each [BackupEntry] after a byte 1, a byte 0, and the
-/// desk's id, which older backups lack. It has its name only once it is complete and fsynced. Any
-/// thread may add to it.
+/// with the format, the archived stories, each [BackupEntry] after a byte 1, a byte 0, the stories
+/// that were archived meanwhile (from format 3), and the desk's id, which older backups lack. It
+/// has its name only once it is complete and fsynced. Any thread may add to it.
 final class BackupFile implements AutoCloseable {
   record Summary(long stories, OptionalLong deskId) {}
 
@@ -47,6 +47,10 @@ final class BackupFile implements AutoCloseable {
     zip = new GZIPOutputStream(file, BUFFER_BYTES);
     out = new DataOutputStream(new BufferedOutputStream(zip, BUFFER_BYTES));
     out.writeBytes(HEADING + Formats.BACKUP.newest() + "\n");
+    write(archived);
+  }
+
+  private void write(List<Succession> archived) throws IOException {
     out.writeInt(archived.size());
     for (Succession succession : archived) {
       out.writeUTF(succession.story());
@@ -63,12 +67,13 @@ final class BackupFile implements AutoCloseable {
         var in =
             new DataInputStream(new BufferedInputStream(new GZIPInputStream(file, BUFFER_BYTES)))) {
       int format = formatIn(in);
-      for (int left = in.readInt(); left > 0; left--) {
-        archived.accept(new Succession(in.readUTF(), in.readUTF(), in.readUTF(), in.readLong()));
-      }
+      readArchived(in, archived);
       long stories = 0;
       for (; in.readBoolean(); stories++) {
         each.accept(BackupEntry.read(in, format));
+      }
+      if (format > BackupEntry.UNDATED) {
+        readArchived(in, archived);
       }
       byte[] rest = in.readNBytes(Long.BYTES + 1);
       if (rest.length != 0 && rest.length != Long.BYTES) {
@@ -81,6 +86,13 @@ final class BackupFile implements AutoCloseable {
               : OptionalLong.of(ByteBuffer.wrap(rest).getLong()));
     } catch (EOFException e) {
       throw new IOException("it ends too soon, so it is not a complete backup", e);
+    }
+  }
+
+  private static void readArchived(DataInputStream in, Consumer<Succession> archived)
+      throws IOException {
+    for (int left = in.readInt(); left > 0; left--) {
+      archived.accept(new Succession(in.readUTF(), in.readUTF(), in.readUTF(), in.readLong()));
     }
   }
 
@@ -106,8 +118,9 @@ final class BackupFile implements AutoCloseable {
   }
 
   /// Returns how many stories it has.
-  synchronized long finish(long deskId) throws IOException {
+  synchronized long finish(List<Succession> archivedMeanwhile, long deskId) throws IOException {
     out.writeBoolean(false);
+    write(archivedMeanwhile);
     out.writeLong(deskId);
     out.flush();
     zip.finish();

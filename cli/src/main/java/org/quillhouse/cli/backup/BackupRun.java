@@ -15,6 +15,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
@@ -27,6 +28,8 @@ final class BackupRun {
 
   /// So many failures in a row, and the story may be too large for any node.
   private static final int TRIES_BEFORE_DISKS = 3;
+
+  private static final Pattern SUCCESSOR = Pattern.compile(".*\\.[0-9]+");
 
   private static final int GROUPS_AT_ONCE = 4;
   private static final int STORIES_A_REQUEST = 256;
@@ -46,6 +49,9 @@ final class BackupRun {
   private final ExecutorService workers = Executors.newFixedThreadPool(GROUPS_AT_ONCE);
   private final Set<Long> rebuilds = ConcurrentHashMap.newKeySet();
 
+  /// The copied stories whose ids are like those that `archive` gives.
+  private final Set<String> possibleSuccessors = ConcurrentHashMap.newKeySet();
+
   BackupRun(BackupSource source, Duration timeout) {
     this.source = source;
     this.timeout = timeout;
@@ -63,13 +69,18 @@ final class BackupRun {
       }
       // The first to answer may have had empty disks. By now two homes of every shard have caught
       // up.
-      for (Succession it : awaitArchived()) {
-        if (!archived.contains(it) && it.epochSeconds() <= began.getEpochSecond()) {
+      List<Succession> later =
+          awaitArchived().stream().filter(it -> !archived.contains(it)).toList();
+      for (Succession it : later) {
+        if (it.epochSeconds() <= began.getEpochSecond()) {
           throw new SetupException(
               "the nodes told too late that " + it.story() + " is archived; run it again");
         }
       }
-      return file.finish(deskId);
+      // A successor that the file has must be tied to its story, and so to its sign-offs.
+      return file.finish(
+          later.stream().filter(it -> possibleSuccessors.contains(it.successor())).toList(),
+          deskId);
     } finally {
       workers.shutdownNow();
     }
@@ -172,6 +183,9 @@ final class BackupRun {
       for (BackupEntry entry : entries) {
         if (!entry.batches().isEmpty()) {
           file.add(entry);
+          if (SUCCESSOR.matcher(entry.story()).matches()) {
+            possibleSuccessors.add(entry.story());
+          }
         }
       }
       done += entries.size();

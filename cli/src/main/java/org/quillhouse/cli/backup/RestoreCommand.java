@@ -5,11 +5,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import org.quillhouse.cli.common.Plurals;
 import org.quillhouse.node.backup.BackupEntry;
@@ -42,6 +44,9 @@ public final class RestoreCommand implements Runnable {
   /// Only a new secret tells laptops of the restore, and voids the tokens that had been revoked.
   private static final String USE_A_FRESH_FOLDER = "; restore into a folder fresh from init";
 
+  private static final BinaryOperator<GossipMap.Entry> LATER =
+      BinaryOperator.maxBy(Comparator.comparingLong(GossipMap.Entry::epochSeconds));
+
   @Option(names = "--dir", required = true, paramLabel = "DIR", description = "From init.")
   Path dir;
 
@@ -68,7 +73,10 @@ public final class RestoreCommand implements Runnable {
       var orders = new HashMap<String, GossipMap.Entry>();
       try {
         BackupFile.Summary found =
-            BackupFile.read(path, it -> it.asOrder().forEach(orders::putIfAbsent), _ -> {});
+            BackupFile.read(
+                path,
+                it -> it.asOrder().forEach((key, entry) -> orders.merge(key, entry, LATER)),
+                _ -> {});
         // Nodes usually run from copies of their folders, which leaves no sign of life in these.
         if (found.deskId().equals(OptionalLong.of(folder.secret().issuer()))) {
           throw new SetupException(

@@ -27,7 +27,7 @@ final class BackupFileTest {
     try (var file = new BackupFile(path, List.of(new Succession("old", "new", "first", 7)))) {
       file.add(new BackupEntry("story", List.of("batch".getBytes(ISO_8859_1))));
       file.add(new BackupEntry("dated", List.of(), Optional.of(new ChangeTime(5, 6))));
-      file.finish(7);
+      file.finish(List.of(new Succession("new", "next", "first", 8)), 7);
     }
   }
 
@@ -42,6 +42,7 @@ final class BackupFileTest {
                   + "\1\0\5story\0\0\0\1\0\0\0\5batch\0"
                   + "\1\0\5dated\0\0\0\0\1\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6"
                   + "\0"
+                  + "\0\0\0\1\0\3new\0\4next\0\5first\0\0\0\0\0\0\0\10"
                   + "\0\0\0\0\0\0\0\7");
     }
   }

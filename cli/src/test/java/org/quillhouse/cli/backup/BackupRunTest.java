@@ -102,6 +102,20 @@ final class BackupRunTest {
   }
 
   @Test
+  void aStoryThatIsArchivedMeanwhileIsSoInTheFileIfItsSuccessorIsThere() throws Exception {
+    var desk = new Desk();
+    long later = Instant.now().getEpochSecond() + 60;
+    var budget = new Succession("budget", "budget.2", "budget", later);
+    var tooLate = new Succession("vote", "vote.2", "vote", later);
+    desk.stories.addAll(List.of("budget", "budget.2", "vote"));
+    desk.archived.add(Optional.of(List.of(TRIAL, budget, tooLate)));
+
+    backUp(desk);
+
+    assertThat(archived).containsExactly(TRIAL, budget);
+  }
+
+  @Test
   void aVolumeThatIsBegunAfterTheOneBeforeWasCopiedIsLeftOut() throws Exception {
     var firstIsCopied = new CountDownLatch(1);
     var listings = new AtomicInteger();

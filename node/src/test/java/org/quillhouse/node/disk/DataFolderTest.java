@@ -42,6 +42,8 @@ final class DataFolderTest {
     CURRENT,
     MAY_BE_OLD,
     LOST_WRITES,
+
+    /// It has nothing, but for the fact that it replaces a store that was set aside.
     EMPTY
   }
 
@@ -118,6 +120,25 @@ final class DataFolderTest {
     assertThat(start()).isEqualTo(Found.EMPTY);
     assertThat(files)
         .allMatch(file -> Files.exists(config.data().resolve("damaged-1").resolve(file)));
+  }
+
+  @Test
+  void anotherClustersFolderThatIsCopiedOverThisOneIsRefused() throws IOException {
+    run("guilty");
+    NodeConfig other = TestConfigs.found(dir.resolve("other"), false).getFirst();
+    DataFolder.prepare(other, List.of(DiskLayout.markComplete(SHARD, 0)));
+    try (var files = Files.walk(other.data())) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Path copy = config.data().resolve(other.data().relativize(file));
+        Files.createDirectories(copy.getParent());
+        Files.copy(file, copy, REPLACE_EXISTING);
+      }
+    }
+    Files.move(other.data(), dir.resolve("copied"));
+    Files.move(config.data(), other.data());
+    config = other;
+
+    assertThatThrownBy(this::start).hasMessageContaining("also has the files of another cluster");
   }
 
   @Test
@@ -362,13 +383,23 @@ final class DataFolderTest {
     try (DataFolder folder = DataFolder.claim(config, othersCanRefill);
         RocksStore open = folder.openStore()) {
       NodeMetadata facts = open.read(DiskLayout.factsPrefix(), NodeMetadata::read);
-      if (!open.read(new byte[0], Iterator::hasNext)) {
+      boolean hasSetAside = Files.exists(config.data().resolve("damaged-1"));
+      if (open.read(new byte[0], DataFolderTest::count) == (hasSetAside ? 1 : 0)
+          && facts.lostDisk() == hasSetAside) {
         return Found.EMPTY;
       } else if (facts.lostDisk() && !facts.isComplete(SHARD)) {
         return Found.LOST_WRITES;
       }
       return facts.unverifiedFolder() || facts.copiedFolder() ? Found.MAY_BE_OLD : Found.CURRENT;
     }
+  }
+
+  private static int count(Iterator<Disk.Entry> entries) {
+    int count = 0;
+    for (; entries.hasNext(); entries.next()) {
+      count++;
+    }
+    return count;
   }
 
   private Path newest(String ending) throws IOException {

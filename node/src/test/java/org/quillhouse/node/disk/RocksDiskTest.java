@@ -18,6 +18,7 @@ import org.quillhouse.node.TestConfigs;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.storage.DiskLayout;
 
 final class RocksDiskTest {
   private final NodeConfig config;
@@ -116,13 +117,14 @@ final class RocksDiskTest {
 
   @Test
   void aStoreWithAFileMissingIsSetAsideAndNotDeleted() throws IOException {
+    String lostDisk = new String(DiskLayout.lostDisk().key(), ISO_8859_1);
     int round = 0;
     for (String missing : List.of("CURRENT", ".sst", "stamp.json")) {
       write(put("a"));
-      assertThat(read("")).containsExactly("a");
+      assertThat(read("")).isEqualTo(round == 0 ? List.of("a") : List.of("a", lostDisk));
       Files.delete(file(missing));
 
-      assertThat(read("")).as("without %s", missing).isEmpty();
+      assertThat(read("")).as("without %s", missing).containsExactly(lostDisk);
       assertThat(config.data().resolve("damaged-" + ++round)).isNotEmptyDirectory();
     }
   }

@@ -153,6 +153,24 @@ final class CopiedFolderTest {
     }
   }
 
+  /// No peer then remembers that any of them has run before.
+  @Test
+  void threeHomesThatAllSetTheirStoresAsideDoNotSayThatThereIsNoSuchStory() throws Exception {
+    try (var cluster = LocalCluster.brief(3).start()) {
+      file(cluster, cluster.node("n1"), "ana", "Guilty.");
+      awaitThreeCopies(cluster);
+      cluster.kill(cluster.nodes());
+      for (Node node : cluster.nodes()) {
+        Files.delete(node.data().resolve("store/CURRENT"));
+      }
+
+      Node[] all = cluster.nodes().toArray(Node[]::new);
+      start(cluster, all);
+
+      assertNotNow(cluster, all);
+    }
+  }
+
   private void file(LocalCluster cluster, Node node, String user, String words) throws Exception {
     LaptopUsers.firstAnswer(cluster, node, STORY);
     try (var users = new LaptopUsers(cluster, dir.resolve(user))) {
