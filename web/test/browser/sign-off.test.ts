@@ -3,7 +3,15 @@ import { expect, test } from "vitest";
 import { Machine } from "../laptop/support/machine";
 import { expectNothingFromAxe } from "./support/accessibility";
 import { onTheWire } from "./support/feed-client";
-import { arrive, cluster, expectRefusal, forgive, story, tokenOf } from "./support/fixtures";
+import {
+  arrive,
+  cluster,
+  expectRefusal,
+  forgive,
+  savedText,
+  story,
+  tokenOf,
+} from "./support/fixtures";
 import type { Tab } from "./support/tab";
 
 const dialogOf = (tab: Tab) => tab.page.getByRole("dialog");
@@ -77,6 +85,22 @@ test("invisible characters are shown, in fields too, and must be confirmed or re
     },
     { text: `Jones bribed Smi\u00adth.\n${honest}` },
   ]);
+});
+
+test("removing invisible characters keeps a script's lines apart", async () => {
+  const lines = ["Dead: 12", "5", "6", "7", "8", "9", "1 injured."];
+  const breaks = "\r\v\f\u0085\u2028\u2029";
+  const body = lines.map((line, index) => line + breaks.charAt(index)).join("");
+  const headers = { Authorization: `Bearer ${tokenOf("ben")}`, "Content-Type": "text/plain" };
+  await fetch(`${cluster.node(0).url}/api/stories/${story}/text`, { method: "PUT", headers, body });
+  const ana = await editorWith("");
+  await ana.page.getByLabel("Byline").fill("Room 1\u20282");
+  await ana.button("Sign off…").click();
+
+  await ana.button("Remove them").click();
+
+  await expect.poll(() => savedText()).toBe(lines.join("\n"));
+  expect(await ana.page.locator("input[name=byline]").inputValue()).toBe("Room 1 2");
 });
 
 test("removing invisible characters between two nodes is not taken for a colleague's change", async () => {
