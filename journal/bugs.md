@@ -188,6 +188,8 @@ The README's known issues say which are still open.
 - [A word that was being composed got doubled letters](bug-composition-guard-missed-an-edit.md)
 - [Choosing among emoji in an input method saved a wrong one too](bug-input-method-saved-two-emoji.md)
 - [A change that came in a catch-up left a merged sentence unmarked](bug-catch-up-left-a-clash-unmarked.md)
+- [A word that was put back, or typed, where a colleague had cut others had no mark](bug-a-word-among-cut-words-had-no-mark.md)
+- [Removing invisible characters joined two lines' figures](bug-removing-invisibles-joined-lines.md)
 - ["Checked" cleared a mark that nobody had read](bug-check-cleared-an-unread-mark.md)
 - [A cloned browser hung for good at Sign off](bug-clone-hung-at-sign-off.md)
 - [A cloned browser's edits lost their marks](bug-clone-lost-its-marks.md)

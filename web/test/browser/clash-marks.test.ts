@@ -392,6 +392,57 @@ test("an undo over a colleague's rewrite is marked, however much later", async (
   await ana.shows(DRAFT.replace("gilty", "innocent"));
 });
 
+const VERDICT = "Smith was found not guilty of murder but guilty of fraud.";
+
+async function twoWith(text: string) {
+  const ana = await arrive("ana");
+  await ana.paste(text);
+  await ana.says("Saved");
+  return [ana, await arrive("ben", 1)] as const;
+}
+
+test("an undo that puts a word back where a colleague has since cut others is marked", async () => {
+  const [ana, ben] = await twoWith(VERDICT);
+  await replace(ana, "not ", "");
+  await ben.shows("Smith was found guilty of murder but guilty of fraud.");
+  await ben.page.waitForTimeout(3_100);
+  await replace(ben, "guilty of murder but ", "");
+  await ana.shows("Smith was found guilty of fraud.");
+  await ana.marks([]);
+
+  await ana.press("ControlOrMeta+z");
+
+  for (const tab of [ana, ben]) await tab.marks(["Smith was found not guilty of fraud."]);
+});
+
+test("so is one that takes a word away from one that a colleague has since changed", async () => {
+  const [ana, ben] = await twoWith("Twelve people died.");
+  await ana.caretAfter("people");
+  await ana.paste(" never");
+  await ben.shows("Twelve people never died.");
+  await ben.page.waitForTimeout(3_100);
+  await replace(ben, "died", "survived");
+  await ana.shows("Twelve people never survived.");
+  await ana.marks([]);
+
+  await ana.press("ControlOrMeta+z");
+
+  for (const tab of [ana, ben]) await tab.marks(["Twelve people survived."]);
+});
+
+test("a word that is typed just as a colleague cuts those around the caret is marked", async () => {
+  const [ana, ben] = await twoWith("Smith was found guilty of murder but guilty of fraud.");
+  await ana.caretAfter("found");
+  await ana.paste(" today");
+  await ben.shows("Smith was found today guilty of murder but guilty of fraud.");
+  await ben.page.waitForTimeout(3_100);
+  await ana.onShowing("was guilty of fraud", " not");
+
+  await replace(ben, " found today guilty of murder but", "");
+
+  for (const tab of [ana, ben]) await tab.marks(["Smith was not guilty of fraud."]);
+});
+
 test("the headline and the note are marked, and a sign-off of an excerpt warns of them but goes", async () => {
   const write = (words: string) => async (tab: Tab) => {
     await tab.headline.fill(words);
