@@ -36,6 +36,7 @@ The README's known issues say which are still open.
 
 ## Damaged and old disks
 
+- [A story that no node can load keeps its shard from being refilled](bug-an-unloadable-story-stops-a-refill.md) (open)
 - [Three damaged stores made an empty desk that called itself whole](bug-three-damaged-stores-made-an-empty-desk.md)
 - [A store with a hole stopped its node at every start](bug-a-store-with-a-hole-stopped-its-node.md)
 - [One flipped bit in the log gave old text](bug-a-damaged-log-gave-old-text.md)
@@ -59,6 +60,7 @@ The README's known issues say which are still open.
 
 ## ZooKeeper and membership
 
+- [Adding nodes at once left one out of `cluster.json`](bug-two-additions-lost-a-node.md)
 - [With host names, ZooKeeper never formed](bug-zookeeper-never-formed-with-host-names.md)
 - [`status` passed while no dead node could be replaced](bug-status-passed-without-zookeeper.md)
 - [Two retirements at once left ZooKeeper with two members](bug-two-retirements-left-zookeeper-two-members.md)
@@ -108,6 +110,7 @@ The README's known issues say which are still open.
 
 ## The wire, scripts and backups
 
+- [An older backup replaced a newer one](bug-an-older-backup-replaced-a-newer.md)
 - [A backup had a successor, and not its archiving](bug-a-backup-spanned-an-archiving.md)
 - [An item that was killed under embargo went out](bug-killed-item-went-out.md)
 - [An item that went out was called "withdrawn before it went out"](bug-item-that-went-out-called-withdrawn.md)

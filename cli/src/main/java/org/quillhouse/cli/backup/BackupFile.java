@@ -11,7 +11,10 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
@@ -37,10 +40,13 @@ final class BackupFile implements AutoCloseable {
   private final FileOutputStream file;
   private final GZIPOutputStream zip;
   private final DataOutputStream out;
+  private final FileTime began = FileTime.from(Instant.now());
+  private final Optional<FileTime> previous;
   private long stories;
 
   BackupFile(Path path, List<Succession> archived) throws IOException {
     this.path = path.toAbsolutePath();
+    previous = timeOf(this.path);
     // A temporary file is for its owner's eyes only, as embargoed stories should be.
     draft = Files.createTempFile(this.path.getParent(), path.getFileName() + ".", ".part");
     file = new FileOutputStream(draft.toFile());
@@ -125,8 +131,18 @@ final class BackupFile implements AutoCloseable {
     out.flush();
     zip.finish();
     file.getFD().sync();
+    // A file is dated by its beginning, since that says what it must have.
+    Files.setLastModifiedTime(draft, began);
+    Optional<FileTime> present = timeOf(path);
+    if (!present.equals(previous) && present.filter(it -> it.compareTo(began) > 0).isPresent()) {
+      throw new IOException("a backup that began later has been put there meanwhile");
+    }
     DurableFiles.move(draft, path);
     return stories;
+  }
+
+  private static Optional<FileTime> timeOf(Path file) throws IOException {
+    return Files.exists(file) ? Optional.of(Files.getLastModifiedTime(file)) : Optional.empty();
   }
 
   @Override

@@ -59,7 +59,8 @@ final class AddCommand implements Callable<Integer> {
     Member member = node.member(folder.clusterFile().ca() != null);
     var progress = new ProgressPrinter(spec.commandLine().getErr());
     try (var nodes = new RunningNodes(folder)) {
-      String config = enrol(folder, member, nodes.snapshot().roster()).config();
+      Roster roster = nodes.snapshot().roster();
+      String config = folder.exclusively(() -> enrol(folder, member, roster)).config();
       spec.commandLine().getOut().println(config);
       spec.commandLine().getOut().flush();
       progress.say("Start it on its machine with: quillhouse node " + config);

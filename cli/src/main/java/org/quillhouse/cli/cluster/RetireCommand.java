@@ -56,9 +56,12 @@ final class RetireCommand implements Callable<Integer> {
         progress.sayAndPause("Telling the others that " + name + " has left");
       }
     }
-    ClusterFile cluster = folder.clusterFile();
-    var others = cluster.nodes().stream().filter(entry -> !entry.name().equals(name)).toList();
-    folder.write(new ClusterFile(others, cluster.ca()));
+    folder.exclusively(() -> {
+      ClusterFile cluster = folder.clusterFile();
+      var others = cluster.nodes().stream().filter(entry -> !entry.name().equals(name)).toList();
+      folder.write(new ClusterFile(others, cluster.ca()));
+      return others;
+    });
     spec.commandLine().getOut().println(name + " is retired. Its folder may be deleted.");
     return 0;
   }

@@ -81,6 +81,25 @@ final class BackupFileTest {
   }
 
   @Test
+  void ofTwoAtOnceTheOneThatBeganLaterIsKept() throws Exception {
+    try (var first = new BackupFile(path, List.of());
+        var second = later();
+        var third = later()) {
+      second.finish(List.of(), 2);
+      third.finish(List.of(), 3);
+
+      assertThatThrownBy(() -> first.finish(List.of(), 1)).hasMessageContaining("began later");
+    }
+
+    assertThat(BackupFile.read(path, _ -> {}, _ -> {}).deskId()).hasValue(3);
+  }
+
+  private BackupFile later() throws IOException, InterruptedException {
+    Thread.sleep(20);
+    return new BackupFile(path, List.of());
+  }
+
+  @Test
   void oneThatWasCutShortSaysSo() throws IOException {
     byte[] whole = Files.readAllBytes(path);
     for (int length = 0; length < whole.length; length++) {

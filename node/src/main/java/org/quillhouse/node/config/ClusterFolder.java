@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.Triples;
@@ -24,6 +25,7 @@ import org.quillhouse.sync.Triples;
 ///
 /// ```
 /// cluster.json      where everything is
+/// cluster.lock      held by a command while it changes cluster.json
 /// cluster.key       the secret, from which tokens are made
 /// desk.id           the desk's id, which a restore takes from its backup
 /// unfinished        locked by the command that makes the cluster, and then renamed to cluster.json
@@ -258,6 +260,16 @@ public final class ClusterFolder {
         member.url(),
         config.toString(),
         folder.resolve(file.data()).toString());
+  }
+
+  /// Keeps other processes from changing `cluster.json` while `change` reads and writes it.
+  public <T> T exclusively(Supplier<T> change) {
+    try (var channel = FileChannel.open(dir.resolve("cluster.lock"), CREATE, WRITE);
+        var _ = channel.lock()) {
+      return change.get();
+    } catch (IOException e) {
+      throw new SetupException("cannot write to " + dir, e);
+    }
   }
 
   public void write(ClusterFile file) {

@@ -254,6 +254,52 @@ class BigStoriesTest {
         .isInstanceOf(ReadResult.Found.class);
   }
 
+  @Test
+  @KnownBug("beside one that is too large")
+  void aStoryThatNoNodeCanLoadKeepsNoDiskFromBeingRefilled() {
+    assertThat(readBesideABigStoryAfterARefill(4 << 20))
+        .as("a read of a story beside one that is too large")
+        .isInstanceOf(ReadResult.Found.class);
+  }
+
+  @Test
+  void norDoesOneThatTheyCan() {
+    assertThat(readBesideABigStoryAfterARefill(64 << 20)).isInstanceOf(ReadResult.Found.class);
+  }
+
+  private static ReadResult<TextSnapshot> readBesideABigStoryAfterARefill(long heapBytes) {
+    var cluster = new UncheckedCluster(3, 64 << 20);
+    Laptop ana = cluster.laptop("ana", cluster.servers.getFirst(), true);
+    OpenStory big = ana.open("live");
+    for (int paste = 0; paste < 8; paste++) {
+      big.insert(0, TEXT);
+      cluster.millisUntil(() -> big.unsaved() == 0);
+    }
+    var shards = cluster.servers.getFirst().node.sharding();
+    String beside =
+        IntStream.range(0, 1_000)
+            .mapToObj(i -> "s" + i)
+            .filter(id -> shards.of(id) == shards.of("live"))
+            .findFirst()
+            .orElseThrow();
+    ana.open(beside).insert(0, "Not guilty.");
+    cluster.pass(10_000);
+    ana.machine.offline();
+    cluster.heapBytes = heapBytes;
+    List.copyOf(cluster.servers).forEach(cluster::restart);
+    cluster.pass(10_000);
+
+    cluster.wipe(cluster.servers.get(2));
+    cluster.pass(120_000);
+    cluster.cutOff(cluster.servers.get(1));
+    cluster.pass(5_000);
+
+    var answers = new ArrayList<ReadResult<TextSnapshot>>();
+    cluster.servers.getFirst().node.readTextFor("ben", beside, answers::add);
+    cluster.millisUntil(() -> !answers.isEmpty());
+    return answers.getFirst();
+  }
+
   private static ReadResult<List<byte[]>> readAfterCrashingWithADeleteOf(int ranges) {
     var cluster = new UncheckedCluster(3, 8 << 20);
     Laptop ana = cluster.laptop("ana", cluster.servers.getFirst(), true);

@@ -105,6 +105,24 @@ class SlowProcessorsTest {
         .isLessThan(5_000);
   }
 
+  /// The fault run's `long-merge` took 1.8 s for 40,000 edits, and the cost here is set to match.
+  @Test
+  void aLongMergeIsSavedWithinFiveSecondsByNodesWithProcessorsToThemselves() {
+    writeOffline(1, 1_000, 500);
+
+    assertThat(returnWhileTyping(1)).isLessThan(5_000);
+  }
+
+  @Test
+  @KnownBug("until the long merge is saved")
+  void soItIsByNodesWithAQuarterOfAProcessor() {
+    writeOffline(1, 1_000, 4 * 500);
+
+    assertThat(returnWhileTyping(1))
+        .as("the milliseconds until the long merge is saved")
+        .isLessThan(5_000);
+  }
+
   /// The fault run's `flood` once it has healed: ten feeds bring one node 18 pastes for each of 320
   /// stories. Here a paste is one letter, and costs what 15,000 do.
   private int millisToSaveAFlood(int microsAPaste) {

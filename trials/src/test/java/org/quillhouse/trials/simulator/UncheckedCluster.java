@@ -50,13 +50,15 @@ final class UncheckedCluster {
   /// How long each read or write of a node's disk takes.
   int diskMillis = 2;
 
+  /// For each server that starts from now on.
+  long heapBytes;
+
   final Set<String> revoked = new HashSet<>();
 
   private final EventQueue time = new EventQueue(null);
   private final SeededRandom random = new SeededRandom(1);
   private final SimNetwork network = new SimNetwork(time, random.fork());
   private final List<Member> members;
-  private final long heapBytes;
 
   UncheckedCluster(int nodes, long heapBytes) {
     Simulation.silenceLogs();
