@@ -430,7 +430,7 @@ The same reader went through what has changed in `trials/promises` since 64dff86
 
 | Change | Verdict |
 | --- | --- |
-| Promise 21: `mayReplace`, and reads that go back | Stricter, and right. Whatever it excuses, the old rule excused too. It may blame a node wrongly if a cut or a pause holds up the handshake, since it counts from the sending. That errs on the strict side. |
+| Promise 21: `mayReplace`, and reads that go back | Stricter. Whatever it excuses, the old rule excused too. It counts the 250 ms from the sending, and the documents from when the node had the request, so it also blames a node for a slow handshake. [Seed 2505](promise-checks.md#seeds-2502-to-2505) met that, and a newer text was really undone. |
 | Promises 22 and 26: nodes that did not confirm | Stricter, and right: each old condition implies the new one. An order that is acknowledged between two rounds is excused for one round more than the README says. |
 | Promises 12, 24 and 28: `checkShown` | Only new demands, and sound. It knows that a laptop was shown a delete only if its previous view had the key. |
 | Promises 14 and 17: `checkOutage` | Stricter for 14, and the same keys for 17. The driver's wait only lengthens an outage, and a key that it waits for in vain fails. Keys that are typed during that wait are not timed. |

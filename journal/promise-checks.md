@@ -8,6 +8,8 @@ After a second fix, one run at 29a80759 broke none, but a refill had only 0.3 s 
 At b896882c **promises 7 and 25 were broken**, and new rounds and scripts broke 15, 19 and 22.
 At 34eb062b one full run broke none, but a refill had only 0.14 s to spare.
 At 64dff860, eb054889 and 18a56aa1 **promise 7 was broken**, on cores of which a hypervisor withheld up to 45%. All else held, by a stricter judge.
+At 1a964505 **promise 7 was broken with little withheld**, and other runs and scripts broke 15, 25 and D15.
+At d836722a a short run **broke 21**: a late PUT undid a newer one, just after a restart.
 
 The check is [`trials/promises`](../trials/promises/README.md), and shares no code with the product. It starts each node
 as a process in its own network namespace, with TLS and HAProxy. In each round it causes one fault,
@@ -19,7 +21,7 @@ it pass. [An earlier check](independent-check.md) used other drivers.
 ## Runs
 
 Add a row for each run. All had 8 cores, or for seeds 2102 to 2203 and from 2311 on 10, of a machine whose other cores were busy. The aim is for those
-cores to be 60% busy in the calm round, and every run so far was above that.
+cores to be 60% busy in the calm round, and every run but seed 2501 was above that.
 
 | Commit | Seed | Nodes | Rounds | Edits | Busy in calm, % | Slowest match, s | Promises broken |
 | --- | --: | --: | --: | --: | --: | --: | --- |
@@ -44,6 +46,11 @@ cores to be 60% busy in the calm round, and every run so far was above that.
 | eb054889 | 2402, with `MACHINES` | 6 | 29 | 222,914 | 85 | 11.1 | 7 |
 | 18a56aa1 | 2403 | 6 | 34 | 268,308 | 82 | 18.8 | 7 |
 | 18a56aa1 | 2405 | 6 | 8 | 64,651 | | 2.0 | none |
+| 1a964505 | 2501 | 6 | 48 | 378,703 | 58 | 20.8 | 7 |
+| 1a964505 | 2502, with `MACHINES` | 6 | 29 | 186,034 | 97 | 8.7 | 7, 25 |
+| 1a964505 | 2503, with `MACHINES` | 9 | 3 | 22,830 | | 3.0 | 15 |
+| 1a964505 | 2504, Firefox | 6 | 5 | 15,822 | | 1.6 | none |
+| d836722a | 2505 | 6 | 8 | 31,763 | 61 | 1.4 | 21 |
 
 ## Seeds 1 to 5, at dde8ae29
 
@@ -546,6 +553,82 @@ and `browsers+upgrade` has missed in other runs. So the hypervisor is not shown 
 Seed 2405 then had seven of the rounds that were left out, with nothing withheld, and broke no promise: `abandoned-puts`,
 `states-and-comments`, `flipped-bit`, `lone-witness`, `clock-hours-off`, `overload` and `hostile-callers`. These did not run at 18a56aa1:
 `slow-line`, `laptops-restored`, `kill`, `pause`, `one-way-cut`, `three-way-cut` and `browsers+lone-witness`.
+
+## Seed 2501, at 1a964505
+
+All 48 rounds and the restore took 1,243 s, and **broke promise 7 in 131 of 5,312 cases**. The judge passed all else that it checks.
+It was run once, by a seventh reviewer, who also [read the stricter judge](changed-tests.md#six-files-of-the-oracles-and-the-checks-judge-read-at-1a964505).
+The hypervisor withheld 3% of the cores over the run. Laptops typed 408 keys a second in the calm round.
+
+| Round, each with an emptied disk | Slowest match, s | Cores busy, % | Cores withheld, % | Stories seen to differ after 5 s |
+| --- | --: | --: | --: | --: |
+| 27, `forgery` | 6.3 | 84 | 5 | 5 |
+| 40, `mixed` | 8.0 | 77 | 6 | 13 |
+| 44, `mixed` | 20.8 | 92 | 17 | 31 |
+
+- **This is [the slow refill](bug-refilling-a-disk-takes-over-five-seconds.md), and the hypervisor is not its whole cause.** In 48 of those 49 stories
+  the emptied node had no text yet. All were under 5,000 characters. The desk had over 1,200 stories in round 27 and over 2,200 in round 44.
+  In round 44 three nodes restarted while 400 shards had yet to go back to the node of `dead-node`, and the last key was saved after 8.5 s.
+- A refill was then staged on three idle nodes, with 1,000 one-line stories and 2,000 sign-offs. It took 3.2 to 3.4 s on ten free cores,
+  and 3.8 to 5.1 s on overloaded ones. The new process used 9 s of processor time: 4.1 s to compile, and 2.7 s on its one core thread.
+  So that thread, running cold code, seems to set the pace even when cores are free.
+- **15 of 4,280 sign-offs were named in `tooLate`.** The judge allows that, and the README lists it as a bug. In all, 78 items were listed although
+  a follower had been sent under their embargo. Most were sent in its last 60 ms. But with nodes down or paused, a hold that was first sent
+  5.7 s before the end, and a kill 5.3 s before, were acknowledged only after it. One kill was acknowledged before it, while clocks jumped by up to 3 s.
+
+A second checker, which shares no code with the judge, read the record without the judge's allowances. All 16,189 reads of typed stories had every saved
+key and delete, and nothing else that was not typed. None of 14,969 reads of a PUT went back. None of 120 revoked users read or saved anything, though
+16 revocations had unconfirmed nodes. None of 64 archived stories was served or found. Every sign-off was either listed or withdrawn, and none was both.
+
+`--doctor` **caught 92 of 93** spoilings. The other empties a restored story. Before the backup began, that story had saved only one key and one delete,
+so the empty text was a right answer. That is a flaw in how the doctor picks its story, and it has not been mended.
+
+## Seeds 2502 to 2505
+
+Each was run once. The hypervisor withheld 5%, 7% and 3% of the cores over the first three.
+
+**Seed 2502 had the 29 rounds of `MACHINES`, and broke promises 7 and 25.** The second checker found nothing more. Six of 1,826 sign-offs were in `tooLate`.
+
+- **7, in 93 of 2,120 cases**, all in `rolling-reboot`. It matched after 8.65 s, with the cores 98% busy and 12% withheld, and the last key was saved after 7.1 s.
+  Nodes needed up to 9.7 s to catch up. That is [a known bug](bug-catching-up-on-full-processors.md).
+- **25, in 26 of 974 cases.** Every search said `partial` for over 23 s after `full-disks` had stopped all three homes of half the shards, and so throughout the calm round.
+  No answer was wrong. The cores were 97% busy, and up to 30% were withheld, but it needs neither. The index is committed only once a minute, and
+  a restarted node reads the rest again. On three idle nodes with 1,500 new stories of 200 words, searches were `partial` for 17.7, 14.8 and 10.6 s after all three had
+  restarted and caught up. If the restart came after the commit, it was 0.7 s.
+
+**Seed 2503 broke promise 15**, with nine nodes and 60 laptops, in `power+dead-node`. A home rebooted while a dead node was being replaced, and keys waited up to 127 s,
+until that node returned. The README lists this stall as a choice. `late-items` held, but no poll had more than three delayed items, so no cursor was full.
+
+**Seed 2504 broke nothing**, with Firefox and 100 laptops, during `mixed`, `lone-witness`, `rack-cut` and `kill`.
+
+**Seed 2505 broke promise 21**, at d836722a, in 2 of 2,837 cases, by one PUT. It had eight rounds and the restore, with nothing withheld, and all else held.
+
+- A script with no `If-Match` sent a text to two nodes, of which one had listened for 180 ms. The other saved it. The script's next text, sent 605 ms after the first, was saved and read.
+  Then the new node answered 200, and **the story went back to the older text**. There was no balancer, proxy or pause.
+- A node dates a PUT when it decodes its head, which is after the TLS handshake, and a node that has just started is slow at those. Staged with 100 other clients
+  reconnecting, handshakes took 289 to 352 ms, and the newer text was undone in five restarts of five. With `X-Request-Start` it was in none.
+- The request leaves the script only after the handshake, so the frozen list's limit covers this, and the judge is stricter than the documents' letter. It is the README's
+  late PUT. But it takes only a restart, and the node could tell, since it knows when it accepted the connection.
+
+## Promises that the check leaves out, at 1a964505
+
+A script tried these on three nodes without TLS, with no other load.
+
+| Promise | What was tried | Result |
+| --- | --- | --- |
+| B11 | 150 laptops typed 100 keys each at one spot of 2 million characters, while a node was killed and restarted. | Held. All 150 runs were whole, and 99% of keys were taken within 60 ms. |
+| D9 | All nodes restarted with ZooKeeper's ports blocked. | Held |
+| D11 | Four bad edits got errors. | Held |
+| D12 | Two of three disks were emptied. | Held: 503 until `cluster recover`, and then all 150 texts and the feed. |
+| D15 | `restore` was killed at several moments. | **Broken** at its start. Held at three later moments. |
+| D18 | `tail` followed 90 PUTs while each node was killed in turn. Also `cat`, and empty input. | Held |
+| D19 | `/metrics`, the folder's mode, and a second process on one folder | Held |
+
+**`restore` opens every node's store before it keeps the nodes from starting.** That takes 0.2 s for three nodes, and 0.6 to 1.5 s for 30. Killed then,
+it left a cluster that started as an empty desk, answered 404 for a story in the backup, and refused another restore. That happened in four tries of four, the last at d836722a.
+The backup is unharmed, and can go into another folder.
+
+B13, B14, D14, D16 and D20 to D26 were not checked, beyond what the rounds with browsers show.
 
 ## What no run checked
 
