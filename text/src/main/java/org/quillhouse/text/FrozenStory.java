@@ -49,6 +49,18 @@ public final class FrozenStory implements StoryView {
   }
 
   @Override
+  public long utf16Length(Section section) {
+    VisiblePieces visible = piecesOf(section);
+    long units = 0;
+    for (int index = 1; index <= visible.last; index++) {
+      long piece = visible.pieces[index];
+      int slot = Piece.slot(Piece.first(piece));
+      units += logOf(Piece.first(piece)).characters.utf16Length(slot, slot + Piece.length(piece));
+    }
+    return units;
+  }
+
+  @Override
   public String text(Section section) {
     var text = new TextBuilder(length(section));
     VisiblePieces visible = piecesOf(section);

@@ -246,6 +246,17 @@ public final class Replica implements StoryView {
   }
 
   @Override
+  public long utf16Length(Section section) {
+    var units = new long[1];
+    forEachVisible(
+        section,
+        0,
+        length(section),
+        (log, start, end) -> units[0] += log.characters.utf16Length(start, end));
+    return units[0];
+  }
+
+  @Override
   public String text(Section section) {
     return text(section, 0, length(section));
   }

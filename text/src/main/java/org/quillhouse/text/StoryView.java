@@ -15,6 +15,9 @@ public interface StoryView {
 
   int length(Section section);
 
+  /// The length that [#text] would have, found without making it. O(section).
+  long utf16Length(Section section);
+
   String text(Section section);
 
   /// The identities of the characters from `from` up to `to`, in the order of the text.

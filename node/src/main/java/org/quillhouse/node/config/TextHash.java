@@ -9,6 +9,9 @@ import java.util.stream.Stream;
 
 /// The SHA-256 of a text's UTF-8, in lower-case hex, as sign-offs and commands show it.
 public final class TextHash {
+  /// A text is encoded so many UTF-16 units at a time. All at once would take five times its size.
+  private static final int SLICE_UNITS = 16 << 10;
+
   private TextHash() {}
 
   public static String sha256(String text) {
@@ -18,7 +21,7 @@ public final class TextHash {
   /// Hashes the parts as one text. No part may end in half of a surrogate pair.
   public static String sha256(Stream<String> parts) {
     MessageDigest hash = newHash();
-    parts.forEachOrdered(part -> hash.update(part.getBytes(UTF_8)));
+    parts.forEachOrdered(part -> update(hash, part));
     return HexFormat.of().formatHex(hash.digest());
   }
 
@@ -30,6 +33,16 @@ public final class TextHash {
     MessageDigest hash = newHash();
     utf8.forEach(hash::update);
     return HexFormat.of().formatHex(hash.digest());
+  }
+
+  private static void update(MessageDigest hash, String text) {
+    for (int from = 0, to; from < text.length(); from = to) {
+      to = from + Math.min(SLICE_UNITS, text.length() - from);
+      if (to < text.length() && Character.isHighSurrogate(text.charAt(to - 1))) {
+        to--;
+      }
+      hash.update(text.substring(from, to).getBytes(UTF_8));
+    }
   }
 
   private static MessageDigest newHash() {

@@ -1,7 +1,5 @@
 package org.quillhouse.node.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.List;
 import java.util.stream.Stream;
 import org.quillhouse.node.config.TextHash;
@@ -37,6 +35,6 @@ public record EntityTags(List<String> tags) {
   }
 
   public boolean lists(String text) {
-    return !isAbsent() && tags.contains(of(text.getBytes(UTF_8)));
+    return !isAbsent() && tags.contains('"' + TextHash.sha256(text) + '"');
   }
 }

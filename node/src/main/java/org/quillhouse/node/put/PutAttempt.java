@@ -156,7 +156,7 @@ public final class PutAttempt {
         && history.count(proposal.author()) >= proposal.steps()) {
       return new Done(true);
     }
-    var putLog = new PutLog(history, user, section);
+    var putLog = new PutLog(history, user, section, memory);
     // A read is not atomic. Two reads that agree show the votes as they were at a moment between
     // them.
     if (!putLog.votes().equals(seen)) {
@@ -173,8 +173,7 @@ public final class PutAttempt {
     if (chosen.isEmpty()) {
       return vote(putLog, story);
     }
-    List<Edit> edits =
-        putLog.isApplied(chosen.get()) ? List.of() : putLog.editsOf(chosen.get(), memory);
+    List<Edit> edits = putLog.isApplied(chosen.get()) ? List.of() : putLog.editsOf(chosen.get());
     boolean isPending = !isIn(history, edits);
     if (isPending && isOwn(chosen.get())) {
       owesItsEdits = true;
@@ -213,7 +212,7 @@ public final class PutAttempt {
         boolean isUndecided = proposal != null && proposal.turn() == putLog.turn();
         return isUndecided ? new Overtaken() : refusal();
       } else if (isInTheWay(favourite, putLog, text)) {
-        return mayBeRunning(putLog.editsOf(favourite, memory))
+        return mayBeRunning(putLog.editsOf(favourite))
             ? new Wait()
             : write(List.of(putLog.voteToCancel()));
       }
@@ -265,14 +264,14 @@ public final class PutAttempt {
       return new Overtaken();
     }
     List<Splice> splices = TextDiff.between(text, wanted);
-    memory.reserveForComparing(story.length(section), splices.size());
+    memory.reserveForComparing(text.length(), splices.size());
     var planner = new Author(user, random.nextLong());
     List<Edit> plan =
         new PlanBuilder(story, section, planner, memory)
             .build(splices, clock.instant().getEpochSecond());
     proposal = new Proposal(putLog.turn() + 1, planner, plan.getLast().end());
     byte[] packed = Batch.pack(plan);
-    memory.reserveForProposing(packed);
+    memory.reserveForProposing(packed, plan.stream().mapToLong(PutLog::seenIdsOf).sum());
     var change = new PutLog.Change(proposal.steps(), changeFrom(text));
     return write(putLog.proposalOf(proposal.name(), packed, change, arrivedMillis()));
   }
@@ -288,7 +287,7 @@ public final class PutAttempt {
   }
 
   private String textOf(StoryView story) {
-    memory.reserveForComparing(story.length(section), 0);
+    memory.reserveForComparing(story.utf16Length(section), 0);
     return story.text(section);
   }
 

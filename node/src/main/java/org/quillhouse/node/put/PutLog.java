@@ -1,7 +1,9 @@
 package org.quillhouse.node.put;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Collections.emptySortedSet;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
@@ -16,9 +18,11 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.quillhouse.text.codec.AuthorTable;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
@@ -47,6 +51,15 @@ final class PutLog {
 
   /// More than the largest transaction weighs. Its user may have written anything in the field.
   private static final int MAX_PLAN_WEIGHT = 32 << 20;
+
+  /// More than the base64 of the largest transaction.
+  private static final int MAX_PLAN_DIGITS = 48 << 20;
+
+  /// A vote that opens a turn, with its maps, and its twin in the log of the read before.
+  private static final int BYTES_PER_VOTE = 560;
+
+  private static final int BYTES_PER_OTHER_VALUE = 200;
+  private static final int VALUES_BETWEEN_LOANS = 1024;
 
   private static final int PART_LENGTH = Edit.Field.MAX_VALUE_BYTES - 48;
   private static final Pattern PART = Pattern.compile("part (\\p{XDigit}{1,16}) ");
@@ -89,17 +102,25 @@ final class PutLog {
 
   private final History history;
   private final String user;
+  private final PutMemory memory;
   private int turn;
 
-  PutLog(History history, String user, Section section) {
+  PutLog(History history, String user, Section section, PutMemory memory) {
+    this.memory = memory;
     this.history = history;
     this.user = user;
     prefix = section == Section.BODY ? "" : section.name().toLowerCase(Locale.ROOT) + " ";
+    long values = 0;
     for (Edit.Field change : history.fieldChanges()) {
       if (change.name().equals(PutAttempt.FIELD)
           && change.author().user().equals(user)
           && change.value().startsWith(prefix)) {
         note(change.value());
+        if (++values % VALUES_BETWEEN_LOANS == 0) {
+          long others = values - votes.size();
+          memory.reserveForLog(
+              (long) BYTES_PER_VOTE * votes.size() + BYTES_PER_OTHER_VALUE * others);
+        }
       }
     }
     // No put skips a turn or a round. A forged vote that did could leave no number for the next.
@@ -149,21 +170,56 @@ final class PutLog {
 
   /// There are none in a plan that no put can have written, so that a damaged field does not stop
   /// all later puts.
-  List<Edit> editsOf(String plan, PutMemory memory) {
+  List<Edit> editsOf(String plan) {
     if (!hasEdits(plan)) {
       return List.of();
     }
     try {
-      var base64 = new StringBuilder();
-      parts
-          .getOrDefault(plan, List.of())
-          .forEach(it -> base64.append(it.value(), it.from(), it.value().length()));
-      byte[] packed = Base64.getDecoder().decode(base64.toString());
-      memory.reserveForPlan(packed);
-      return Batch.decode(packed, MAX_PLAN_WEIGHT);
+      return decode(joined(parts.getOrDefault(plan, List.of())));
     } catch (MalformedException | IllegalArgumentException _) {
       return List.of();
     }
+  }
+
+  static int seenIdsOf(Edit edit) {
+    CausalStamp stamp = edit.stamp();
+    return stamp == null ? 0 : stamp.saw().size();
+  }
+
+  private byte[] joined(List<Part> plan) {
+    long digits = plan.stream().mapToLong(it -> it.value().length() - it.from()).sum();
+    if (digits > MAX_PLAN_DIGITS) {
+      throw new MalformedException("no plan is this long");
+    }
+    memory.reserveForJoining(digits);
+    var base64 = ByteBuffer.allocate((int) digits);
+    for (Part part : plan) {
+      // What is not ASCII becomes a question mark, which is not base64 either.
+      base64.put(part.value().substring(part.from()).getBytes(US_ASCII));
+    }
+    return Base64.getDecoder().decode(base64.array());
+  }
+
+  /// A stamp's id can take two bytes here and far more in memory, so those are counted as they
+  /// come.
+  private List<Edit> decode(byte[] packed) {
+    memory.reserveForPlan(packed, 0);
+    var edits = new ArrayList<Edit>();
+    var seenIds = new long[1];
+    Batch.decode(
+        packed,
+        new AuthorTable(),
+        MAX_PLAN_WEIGHT,
+        in -> {
+          Edit edit = in.edit();
+          edits.add(edit);
+          if (edit.stamp() != null) {
+            seenIds[0] += seenIdsOf(edit);
+            memory.reserveForPlan(packed, seenIds[0]);
+          }
+          return edit.weight();
+        });
+    return edits;
   }
 
   boolean hasEdits(String plan) {

@@ -117,6 +117,7 @@ public final class PutRoutes {
       throws InterruptedException, CoreBusyException {
     String story = request.name("story");
     archived.refuseIfArchived(story);
+    loan.growTo(PutMemory.bytesToDecode(request.body()));
     String wanted = inputOf(request, section);
     EntityTags expected = EntityTags.in(request, "If-Match");
     EntityTags unwanted = EntityTags.in(request, "If-None-Match");

@@ -133,10 +133,11 @@ class AbandonedPutTest {
   @Test
   void aPutIsNotRefusedWhileAnotherNodeMayStillChooseItsPlan() {
     var other = new Author("robot", 1);
-    var emptyLog = new PutLog(story.history(), "robot", Section.BODY);
+    var emptyLog = new PutLog(story.history(), "robot", Section.BODY, new PutMemory("", _ -> {}));
     PutAttempt guilty = abandonGuiltyAfter(2);
     // Two more PUTs of this user: one has seen that plan alone, and one has not seen it.
-    String slowVote = new PutLog(story.history(), "robot", Section.BODY).nextVote();
+    String slowVote =
+        new PutLog(story.history(), "robot", Section.BODY, new PutMemory("", _ -> {})).nextVote();
     emptyLog
         .proposalOfNoChange("1", false, now.toEpochMilli())
         .forEach(it -> story.setField(other, PutAttempt.FIELD, it, 0));

@@ -138,7 +138,7 @@ public final class Characters {
   }
 
   /// How many UTF-16 units the slots from `from` up to `to` take, within one chunk.
-  int utf16Length(int from, int to) {
+  public int utf16Length(int from, int to) {
     int units = to - from;
     if (width(from) == 3) {
       byte[] bytes = chunk(from);
