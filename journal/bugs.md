@@ -71,6 +71,11 @@ The README's known issues say which are still open.
 - [A first set-up that was stopped left a folder that `up` refused](bug-a-stopped-set-up-spoiled-its-folder.md)
 - [`init` and `up` overwrote the keys of a cluster that had lost its `cluster.json`](bug-a-new-cluster-overwrote-old-keys.md)
 - [`archive` and `revoke` hid a node's reason for refusing](bug-commands-hid-a-refusal.md)
+- [Two `archive` commands at once wrote both of their texts](bug-two-archivings-wrote-both-texts.md)
+- [After a restore, a repeated `archive` misplaced corrections](bug-a-repeated-archiving-misplaced-corrections.md) (open if the story had changed)
+- [Open: `archive` carried on only the start of a story that was nearly full](bug-a-full-story-was-carried-on-in-part.md)
+- [`cluster recover` kept an archiving and lost its successor](bug-recover-lost-a-successor.md)
+- [Nodes could start after `restore` was killed while it opened their disks](bug-nodes-could-start-while-restore-opened-their-disks.md)
 - [A new node at a retired node's address could not be reached](bug-reused-address-could-not-be-reached.md)
 - [A taken ZooKeeper port leaked files and threads](bug-zookeeper-retries-leaked-files.md)
 - [A wiped member of ZooKeeper was slow to rejoin](bug-wiped-zookeeper-member-slow-to-rejoin.md) (open if a second host dies first)

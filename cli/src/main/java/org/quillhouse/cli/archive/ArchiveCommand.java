@@ -19,6 +19,7 @@ import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -93,7 +94,9 @@ public final class ArchiveCommand implements Callable<Integer> {
       }
       ArchiveRoutes.Outcome outcome = archive(admin, reader);
       Succession succession = outcome.succession();
-      write(carry(reader.read(story), kept), succession, reader.read(succession.successor()));
+      History closed = reader.read(story);
+      long epochSeconds = SuccessorText.dateOf(closed, succession.epochSeconds());
+      write(carry(closed, kept), epochSeconds, succession.successor(), reader);
       System.err.println(story + " is archived, for admins only. It carries on as:");
       System.out.println(succession.successor());
       if (!outcome.unconfirmed().isEmpty()) {
@@ -177,29 +180,63 @@ public final class ArchiveCommand implements Callable<Integer> {
         .filter(id -> known.stream().noneMatch(it -> it.successor().equals(id)))
         // One that was replaced before anything was written in it is archived, and empty.
         .filter(id -> find(id, known).isEmpty())
-        .filter(id -> reader.read(id).version().isEmpty())
+        .filter(id -> isUnwritten(id, reader))
         .findFirst()
         .orElseThrow();
   }
 
-  private void write(SuccessorText text, Succession succession, History written)
-      throws InterruptedException, IOException {
-    Author author = text.author(succession.epochSeconds());
-    if (!written.authorsOf(SuccessorText.USER).stream().allMatch(author::equals)) {
-      throw new SetupException(
-          story
-              + " already carries on as "
-              + succession.successor()
-              + ", with other text; see --again");
+  private static boolean isUnwritten(String id, HistoryReader reader) {
+    boolean isUnwritten = reader.read(id).version().isEmpty();
+    if (!isUnwritten) {
+      System.err.println(
+          id
+              + " has words already, so it is passed over. After a restore, those may be"
+              + " corrections to this story, which an editor must make again.");
     }
-    try (var laptop =
-        ScriptLaptop.asAdmin(dir.folder(), succession.successor(), SuccessorText.USER, TIMEOUT)) {
-      for (Edit edit : text.edits(succession.epochSeconds())) {
+    return isUnwritten;
+  }
+
+  /// A command saves its claim, and then looks for another's. So of two with different texts, at
+  /// most one gets any further.
+  private void write(SuccessorText text, long epochSeconds, String successor, HistoryReader reader)
+      throws InterruptedException, IOException {
+    Author author = text.author(epochSeconds);
+    List<Edit> edits = text.edits(epochSeconds);
+    Edit claim = edits.getFirst();
+    History written = reader.read(successor);
+    requireNoRival(claim, successor, written);
+    try (var laptop = ScriptLaptop.asAdmin(dir.folder(), successor, SuccessorText.USER, TIMEOUT)) {
+      for (Edit edit : edits) {
         if (edit.end() > written.count(author)) {
           laptop.story().take(List.of(edit));
-          laptop.awaitSettled();
+          awaitSaved(laptop, successor);
+        }
+        if (edit.equals(claim) && written.count(author) <= claim.end()) {
+          requireNoRival(claim, successor, reader.read(successor));
         }
       }
+    }
+  }
+
+  /// A claim that came after this author had gone on is no rival, since its command has stopped.
+  private void requireNoRival(Edit claim, String successor, History written) {
+    if (written.count(claim.author()) <= claim.end()
+        && !written.authorsOf(SuccessorText.USER).stream().allMatch(claim.author()::equals)) {
+      throw new SetupException(
+          story + " already carries on as " + successor + ", with other text; see --again");
+    }
+  }
+
+  private void awaitSaved(ScriptLaptop laptop, String successor) throws InterruptedException {
+    try {
+      laptop.awaitSettled();
+    } catch (SetupException e) {
+      if (!Limit.BYTES_PER_STORY.refusal().equals(e.getMessage())) {
+        throw e;
+      }
+      throw new SetupException(
+          "%s is archived, but only the start of its text fits in %s; raise bytes_per_story on every node, and run this again"
+              .formatted(story, successor));
     }
   }
 }

@@ -60,18 +60,22 @@ public final class RestoreCommand implements Runnable {
     var folder = new ClusterFolder(dir);
     List<ClusterFile.Entry> nodes = folder.clusterFile().nodes();
     try {
-      claimAll(folder, nodes);
       List<ClusterFile.Entry> startable =
           nodes.stream().filter(it -> Files.exists(Path.of(it.config()))).toList();
-      if (folder.isRestored() && nodes.stream().noneMatch(it -> Files.exists(hidden(it)))) {
+      boolean isRestored =
+          folder.isRestored() && nodes.stream().noneMatch(it -> Files.exists(hidden(it)));
+      if (folder.hasRun() || isRestored) {
+        // Its nodes may be needed at any moment, so they stay startable while this finds out more.
+        claimAll(folder, nodes);
         throw new SetupException(folder.path() + " has had its restore" + USE_A_FRESH_FOLDER);
       }
       for (ClusterFile.Entry node : startable) {
         DurableFiles.move(Path.of(node.config()), hidden(node));
       }
-      // Read through once, so that a damaged file leaves the cluster as it was.
       var orders = new HashMap<String, GossipMap.Entry>();
       try {
+        claimAll(folder, nodes);
+        // Read through once, so that a damaged file leaves the cluster as it was.
         BackupFile.Summary found =
             BackupFile.read(
                 path,
@@ -82,7 +86,7 @@ public final class RestoreCommand implements Runnable {
           throw new SetupException(
               "the cluster in " + folder.path() + " has run this desk before" + USE_A_FRESH_FOLDER);
         }
-      } catch (IOException | SetupException e) {
+      } catch (IOException | RuntimeException e) {
         for (ClusterFile.Entry node : startable) {
           DurableFiles.move(hidden(node), Path.of(node.config()));
         }

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.cli.common.Plurals;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.membership.ClusterRoutes;
 import org.quillhouse.sync.Placement;
@@ -116,6 +117,7 @@ final class RecoverCommand implements Callable<Integer> {
       if (!lost.isEmpty()) {
         spec.commandLine().getOut().println("Rebuilt " + Plurals.shards(lost.size()) + ".");
         awaitWire(nodes, progress);
+        nameLostSuccessors(lost, nodes, progress);
         progress.say("Repeat any revocation or archiving that only the lost disks may have had.");
       }
       if (lost.size() < stranded.size()) {
@@ -127,6 +129,19 @@ final class RecoverCommand implements Callable<Integer> {
       if (stranded.isEmpty()) {
         spec.commandLine().getOut().println("No shard has lost two disks.");
       }
+    }
+  }
+
+  /// Every node hears that a story is archived, but only its homes have the new one's text.
+  private static void nameLostSuccessors(
+      List<Placement> rebuilt, RunningNodes nodes, ProgressPrinter progress) {
+    ClusterSnapshot snapshot = nodes.snapshot();
+    String node = snapshot.reports().keySet().iterator().next();
+    List<Integer> shards = rebuilt.stream().map(Placement::shard).toList();
+    for (Succession lost : nodes.lostSuccessors(node, snapshot.shards(), shards)) {
+      progress.say(
+          "%s is gone. Repeat `quillhouse archive %s`, with the options that it had."
+              .formatted(lost.successor(), lost.story()));
     }
   }
 

@@ -167,6 +167,26 @@ class BackupTest {
     }
   }
 
+  @Test
+  void norWhileItOpensTheNodesDisks() throws Exception {
+    try (LocalCluster fresh = LocalCluster.brief(3).initOptions("--shards", "16").init()) {
+      Path stamp = fresh.node("n1").data().resolve("stamp.json");
+      byte[] content = Files.readAllBytes(stamp);
+      Files.delete(stamp);
+      assertThat(new ProcessBuilder("mkfifo", stamp.toString()).start().waitFor()).isZero();
+      var restoring =
+          CompletableFuture.supplyAsync(() -> run("restore", fresh, scratch.resolve("missing")));
+
+      try (var pipe = Files.newOutputStream(stamp)) {
+        assertThat(fresh.nodes()).noneMatch(node -> Files.exists(node.config()));
+        pipe.write(content);
+      }
+
+      assertThat(restoring.join().status()).isEqualTo(1);
+      assertThat(fresh.nodes()).allMatch(node -> Files.exists(node.config()));
+    }
+  }
+
   private void readAndKillWithoutLoadingTheDraft(LocalCluster cluster, Node node, String signOff) {
     try (var wire = new SignOffFixture(cluster, scratch.resolve("wire"))) {
       assertThat(SignOffFixture.ids(wire.poll(node))).containsExactly(signOff);
