@@ -57,6 +57,6 @@ failures at the end of `retyped-passages.test.ts`, each beside a case just withi
 
 | Limit | Example | Tried |
 | --- | --- | --- |
-| A cut of under 12 characters | Three sentences over "Not guilty.", while a colleague deletes "Not". Only the last is marked. | With no least size this is marked, but three tests fail for needless marks: 302 more in one. Undone. |
+| A cut of under 12 characters | Three sentences over "Not guilty.", while a colleague deletes "Not". Only the last is marked. | With no least size this is marked, but three tests fail for needless marks: 302 more in one. Undone, and [since fixed](bug-a-short-cut-hid-a-lost-correction.md). |
 | Typing that is begun long after the cut | Ben cuts three lines, writes 720 characters elsewhere, and after two minutes retypes them. Nothing is marked. | [Since fixed](bug-a-late-retyping-had-no-mark.md), by counting the keys in the passage's place. |
 | Over 256 contested sentences | A retyped sentence is moved, and begins and ends unlike the old one. | Nothing yet. |

@@ -159,25 +159,27 @@ function tookAClashsPlace(edge: Character | undefined, beyond: Character[]): boo
 }
 
 /**
- * The characters that somebody typed where they cut twelve or more, unaware of a colleague's key
- * there. Such a place lies between two letters of the draft that are still in the text.
+ * The characters that somebody typed where they cut `least` or more, unaware of a colleague's key
+ * there. Such a place lies between two letters of the draft that `endsPlace`.
  */
-function typedOverAClash(characters: Character[]): Set<Character> {
+function typedOverAClash(
+  characters: Character[],
+  least: number,
+  endsPlace: (each: Character) => boolean,
+): Character[] {
   const places: Character[][] = [[]];
   for (const each of characters) {
-    if (!each.deleted[0] && !each.typed.had.size && each.text.trim() !== "") places.push([]);
+    if (endsPlace(each) && !each.typed.had.size && each.text.trim() !== "") places.push([]);
     else places.at(-1)?.push(each);
   }
-  return new Set(
-    places.flatMap((place) => {
-      const keys = place.flatMap(({ typed, deleted }) => [typed, ...deleted]);
-      return place.filter(({ typed, deleted }) => {
-        const cuts = place.flatMap((each) => each.deleted.filter(({ who }) => who === typed.who));
-        const isContested = cuts.some((cut) => keys.some((key) => unaware(cut, key)));
-        return !deleted[0] && typed.had.size > 0 && cuts.length >= 12 && isContested;
-      });
-    }),
-  );
+  return places.flatMap((place) => {
+    const keys = place.flatMap(({ typed, deleted }) => [typed, ...deleted]);
+    return place.filter(({ typed, deleted }) => {
+      const cuts = place.flatMap((each) => each.deleted.filter(({ who }) => who === typed.who));
+      const isContested = cuts.some((cut) => keys.some((key) => unaware(cut, key)));
+      return !deleted[0] && typed.had.size > 0 && cuts.length >= least && isContested;
+    });
+  });
 }
 
 const EDITS = ["type", "type", "delete", "hear", "look"];
@@ -187,7 +189,15 @@ test("a sentence is marked if there is a clash inside it, and only if one at lea
     fc.property(scripts(...EDITS), (script) => {
       const { late, characters } = play(script, 400);
       const statuses = late.statuses();
-      const typedOver = typedOverAClash(characters);
+      const typedOver = new Set([
+        ...typedOverAClash(characters, 12, ({ deleted }) => !deleted[0]),
+        // A shorter cut's place ends at any letter of the draft that the typist did not delete.
+        ...[0, 1, 2].flatMap((who) =>
+          typedOverAClash(characters, 1, ({ deleted }) =>
+            deleted.every((key) => key.who !== who),
+          ).filter(({ typed }) => typed.who === who),
+        ),
+      ]);
 
       for (const { from, text, inside, bordering, before, after } of sentencesIn(characters)) {
         if (haveClash(inside)) expect(statuses[from], `missed: ${text}`).toBe("unchecked");

@@ -292,6 +292,21 @@ describe("a retyped passage has no mark", () => {
     expect(agreed(ana, ben)).toEqual([]);
   });
 
+  test("on a figure that was checked, and is then replaced in turn", () => {
+    const [ana, ben] = desk("At least 12 died.");
+    ana.rewrite("[12|13]");
+    ben.rewrite("[12|14]").receive(ana).rewrite("[13|]").check(true);
+    for (const edit of ["[14|15]", "[15|16]"]) expect(agreed(ana, ben.rewrite(edit))).toEqual([]);
+  });
+
+  test("on what follows a slip that was mended beside a colleague's word", () => {
+    const [ana, ben] = desk("He left");
+    ana.rewrite("left[| early]");
+    ben.rewrite("left[|,]", "[,|]", "left[|. It rained. Nobody came. So it goes]");
+
+    expect(agreed(ana, ben)).not.toContain("Nobody came.");
+  });
+
   test("on what its writer adds beyond the next old sentence", () => {
     const [ana, ben] = desk();
     ana.rewrite("[not |]");
@@ -317,7 +332,24 @@ describe("the sentence that lost a colleague's correction is marked", () => {
   }
 
   test("if the old words had 12 characters", () => retypeVerdict("Not guilty!!"));
-  knownBug("if they had 11", /without a mark/, () => retypeVerdict("Not guilty."));
+  test("if they had 11", () => retypeVerdict("Not guilty."));
+
+  test("if they were one digit, and its writer typed on", () => {
+    const [ana, ben] = desk("The toll is 5");
+    ana.rewrite("[5|6]");
+    type(ben.rewrite("[5|]"), "5 so far. Police are there. More follows");
+    expectMark("5 so far.", ana, ben);
+  });
+
+  test.each([
+    ["the next day", ["[Not guilty.|]", "begins.\n[|It is over. He is not guilty. He left.]"]],
+    ["first", ["guilty.[| It is over. He is not guilty. He left.]", "[Not guilty.|]"]],
+  ])("if they were short, and it was typed %s", (_, edits) => {
+    const [ana, ben] = desk("Not guilty.");
+    ana.rewrite("[Not |]");
+    for (const edit of edits) ben.rewrite(edit).seconds += 86_400;
+    expectMark("He is not guilty.", ana, ben);
+  });
 
   function retypeLater(seconds: number, sentencesElsewhere: number): void {
     const [ana, ben] = desk();

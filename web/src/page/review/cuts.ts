@@ -22,11 +22,14 @@ export interface CutEnds {
   readonly end: Caret;
 }
 
+export function caretAfter({ author, step }: Deed): Caret {
+  return { left: { author, number: step } };
+}
+
 export function endsOfCut(among: readonly AttributedText[]): CutEnds {
-  const caretOf = ({ author, step }: Deed) => ({ left: { author, number: step } });
   return {
-    start: caretOf((among[0] as AttributedText).typed),
-    end: caretOf((among.at(-1) as AttributedText).typedLast),
+    start: caretAfter((among[0] as AttributedText).typed),
+    end: caretAfter((among.at(-1) as AttributedText).typedLast),
   };
 }
 

@@ -1,7 +1,7 @@
 import type { AttributedText, Caret, Deed, Story } from "../../laptop";
 import type { Clash } from "./clashes";
-import type { CutEnds } from "./cuts";
-import { type Effect, groupBy, had, isOneCut } from "./edit-effects";
+import { type CutEnds, caretAfter } from "./cuts";
+import { type Effect, groupBy, had, isOneCut, stoodAt, typing } from "./edit-effects";
 import { FirstKeys } from "./first-keys";
 import type { Range, Sentence } from "./sentences";
 
@@ -16,6 +16,10 @@ const EXTRA_STEPS = 400;
 const MAX_MILLIS = 3_600_000;
 /** They are looked for this far from the old ones, and twice the length of those: an hour's typing. */
 const REACH = 20_000;
+/** A cut of fewer characters is of a word or two. */
+export const SHORT_SIZE = 12;
+/** The ends of a short cut's place are looked for this near first. */
+const NEAR = 256;
 
 export type Retypable = Pick<
   Story,
@@ -43,7 +47,9 @@ export interface Retyping {
 
 /**
  * The place of an old passage, and what its deleter typed there. The place reaches, on each side, to
- * the nearest word that was there before and still is.
+ * the nearest word that was there before and still is. A short cut's place also ends at a word that has
+ * been deleted since. Or one word that was cut from a page which a colleague retyped would have that
+ * whole page as its place.
  *
  * Nothing tells which new sentence stands for the one that was changed, so all of them clash with
  * the change, except those that repeat an untouched sentence.
@@ -56,7 +62,7 @@ export class RetypedPassage implements Range {
    * it is the same on every replica, however the pieces are cut there.
    */
   readonly #lastMissed: Effect[];
-  /** The characters that end the place. They only ever move outwards, unless they are out of reach. */
+  /** The characters that end the place. A long cut's only move outwards, unless they are out of reach. */
   #before: Caret;
   #after: Caret;
   #read: Reader;
@@ -111,17 +117,62 @@ export class RetypedPassage implements Range {
     return !earlier || earlier.summary === this.#countKeys().summary;
   }
 
-  /** O(log n) unless an end has moved. */
+  get #isShort(): boolean {
+    return this.old.size < SHORT_SIZE;
+  }
+
+  /** For a long cut, O(log n) unless an end has moved. For a short one, it reads the place. */
   #findEnds(): void {
     const text = this.#text;
     const reach = REACH + 2 * this.old.size;
     const start = text.positionOf(this.old.start) ?? 0;
     const end = text.positionOf(this.old.end) ?? 0;
     const [least, most] = [Math.max(0, start - reach), Math.min(text.length, end + reach)];
+    if (this.#isShort) {
+      const near = this.#wordsBeside(Math.max(0, start - NEAR), end + NEAR);
+      const [before, after] = near.every(Boolean) ? near : this.#wordsBeside(least, most);
+      this.#before = before ?? text.caretAt(least);
+      this.#after = after ?? text.caretAt(most);
+      return;
+    }
     const left = this.#oldWordFrom(this.from - 1, -1, least - 1);
     const right = this.#oldWordFrom(Math.max(end, this.to - 1), 1, most);
     this.#before = text.caretAt(left + 1);
     this.#after = text.caretAt(Math.min(right + 1, most));
+  }
+
+  /** The nearest old words on each side of the cut, as its author had them, if they touch a range. */
+  #wordsBeside(from: number, to: number): [Caret | undefined, Caret | undefined] {
+    const { cut, start, end } = this.old;
+    const stretches = this.#read(from, to);
+    const nearest = ({ left }: Caret, way: 1 | -1) => {
+      const own = stretches.findLastIndex(
+        (each) =>
+          each.typed.author === left?.author &&
+          each.typed.step <= left.number &&
+          left.number <= each.typedLast.step,
+      );
+      for (
+        let index = own + way, each = stretches[index];
+        each;
+        index += way, each = stretches[index]
+      ) {
+        const { typed } = each;
+        if (
+          stoodAt(this.#text, cut, each) &&
+          !this.#isNew(typed, typed.step) &&
+          /\S/.test(each.text)
+        )
+          return each;
+      }
+      return undefined;
+    };
+    const [before, after] = [nearest(start, -1), nearest(end, 1)];
+    const endsOld = before && !this.#isNew(before.typedLast, before.typedLast.step);
+    return [
+      before && caretAfter(endsOld ? before.typedLast : before.typed),
+      after && caretAfter(after.typed),
+    ];
   }
 
   #countKeys(): FirstKeys {
@@ -143,39 +194,47 @@ export class RetypedPassage implements Range {
     if (from >= to) return undefined;
     if (this.old.untouched.has(sentence.excerpt.slice(sentence.from, sentence.to)))
       return undefined;
-    const earliest = this.#earliestNew(
-      own.filter(
-        ({ kind, stretch: { at, length } }) => kind === "typed" && at < to && at + length > from,
+    const typings = own.filter(({ kind }) => kind === "typed");
+    const isNew = this.#testOfNewness(typings);
+    const earliest = earliestOf(
+      typings.filter(
+        (it) => it.stretch.at < to && it.stretch.at + it.stretch.length > from && isNew(it),
       ),
+      isBefore,
     );
     if (!earliest || this.#beganUntouched(sentence, own, earliest)) return undefined;
-    return this.#retypingBy(earliest);
+    if (!this.#isShort) return this.#retypingBy(earliest);
+    // A figure is replaced again and again. Its first key stands for it, so that a check lasts.
+    const { user } = this.old.cut.author;
+    const dropped = own
+      .filter(({ kind, stretch }) => kind === "deleted" && stretch.typed.author.user === user)
+      .map(({ stretch }) => typing(stretch));
+    const first = earliestOf(dropped.filter(isNew), isOlder);
+    return this.#retypingBy(first && isOlder(first, earliest) ? first : earliest);
   }
 
   /** The same for a sentence that has been cut since, and may have been pasted elsewhere. */
   retypingOfCut(words: string, typings: readonly Effect[]): Retyping | undefined {
     if (this.old.untouched.has(words)) return undefined;
     const { from, to } = this;
-    const earliest = this.#earliestNew(
-      typings.filter(({ stretch: { at } }) => from <= at && at <= to),
+    const isNew = this.#testOfNewness(typings);
+    const earliest = earliestOf(
+      typings.filter((it) => from <= it.stretch.at && it.stretch.at <= to && isNew(it)),
+      isBefore,
     );
     return earliest && this.#retypingBy(earliest);
   }
 
-  #earliestNew(typings: readonly Effect[]): Effect | undefined {
+  /** Tells whether some typing may stand for the old passage, in a sentence made of `typings`. */
+  #testOfNewness(typings: readonly Effect[]): (effect: Effect) => boolean {
     const { cut } = this.old;
     let mayBeLate: boolean | undefined;
-    const isLate = (effect: Effect) => {
+    return (effect) => {
+      if (this.#isNew(effect, effect.first)) return true;
       if (effect.author.user !== cut.author.user || !had(this.#text, effect, cut)) return false;
       mayBeLate ??= !this.#areAColleagues(typings);
       return mayBeLate && this.#countKeys().include(effect);
     };
-    let earliest: Effect | undefined;
-    for (const effect of typings) {
-      const isNew = this.#isNew(effect, effect.first) || isLate(effect);
-      if (isNew && (!earliest || isBefore(effect, earliest))) earliest = effect;
-    }
-    return earliest;
   }
 
   /** Whether most of these are colleagues' newer words. To edit those later is to take turns. */
@@ -244,6 +303,14 @@ export class RetypedPassage implements Range {
     const steps = this.#lastMissed.map(({ author, step }) => `${author.key} ${step}`);
     return [this.old.cut.step, this.old.size, ...steps.sort()].join();
   }
+}
+
+function earliestOf(effects: readonly Effect[], order: typeof isBefore): Effect | undefined {
+  return effects.length === 0 ? undefined : effects.reduce((a, b) => (order(b, a) ? b : a));
+}
+
+function isOlder(a: Effect, b: Effect): boolean {
+  return a.timeMillis === b.timeMillis ? isBefore(a, b) : a.timeMillis < b.timeMillis;
 }
 
 /** An order that is the same on every replica. */

@@ -12,12 +12,16 @@ import {
   typing,
 } from "./edit-effects";
 import type { MovedText } from "./moved-text";
-import { type OldPassage, type Reader, type Retypable, RetypedPassage } from "./retyped-passage";
+import {
+  type OldPassage,
+  type Reader,
+  type Retypable,
+  RetypedPassage,
+  SHORT_SIZE,
+} from "./retyped-passage";
 import type { ReviewAnnotations } from "./review-annotations";
 import { hasStop, LINE_BREAK, type Range, sentencesOf } from "./sentences";
 
-/** A shorter cut is of a word or two, and what replaces those stays in their sentence. */
-const MIN_SIZE = 12;
 /** A passage that was deleted in several goes is measured over this many stretches each way. */
 const MAX_MEASURED = 256;
 
@@ -120,7 +124,6 @@ export class RetypedPassages {
 
   /** One for each burst of a cut that missed a change. */
   #oldPassages({ cut: { author }, among, before }: Cut): OldPassage[] {
-    if (among.reduce((sum, stretch) => sum + sizeOf(stretch), 0) < MIN_SIZE) return [];
     const hits = among.map(({ deleted }) => deleted.find((deed) => deed.author === author));
     const changes = this.#changesTo(among, hits);
     // Words that were put in front of its first word belong to its first sentence.
@@ -177,7 +180,8 @@ export class RetypedPassages {
       // A change to a sentence that has an exact copy is marked there.
       const carried = new Set(this.#movedText.carriedFrom(cut).map(stepOf));
       const effects = ofBurst.map(({ effect }) => effect).filter((it) => !carried.has(stepOf(it)));
-      if (size < MIN_SIZE || effects.length === 0) return [];
+      // A slip that is mended, or a space or stop that is moved, takes no old words with it.
+      if (effects.length === 0 || (size < SHORT_SIZE && !/[\p{L}\p{N}]/u.test(text))) return [];
       return {
         cut,
         missed: effects,
