@@ -14,6 +14,9 @@ retyped a whole page, one word that was cut from it had that page as its place, 
 a letter or digit that the colleague had, so a mended slip does not. The first key of a new sentence stands for it even after that key is
 deleted, so a check outlasts later changes to a figure.
 
+**What was wrong with the fix at first.** The model test found screens that disagreed. Which cut words the colleague had was asked of one
+colleague, the last in a list whose order differs between replicas. Now it is asked of each ("on every screen").
+
 **Tests.** In `retyped-passages.test.ts`, "if they had 11" was expected to fail. Three more short cuts follow it, and a checked figure and
 a mended slip must stay unmarked. The model test's allowance [had to grow](changed-tests.md#marks).
 

@@ -22,7 +22,7 @@ and needs a check of its own. These are left out:
   The user's first keys in the place [now count at any time](bug-a-late-retyping-had-no-mark.md).
 
 The mark goes with a sentence that is moved, and a passage that was moved and then retyped has the changes from its old place.
-Neither is so once a user has cut [more than 256 contested sentences](sentence-marks.md#too-many-moves).
+The second is not so once a user has cut [more than 256 contested sentences](sentence-marks.md#too-many-moves).
 
 **What was wrong with the fix at first.** Its writer found these, by reading and with random histories. Each has a test.
 
@@ -59,4 +59,4 @@ failures at the end of `retyped-passages.test.ts`, each beside a case just withi
 | --- | --- | --- |
 | A cut of under 12 characters | Three sentences over "Not guilty.", while a colleague deletes "Not". Only the last is marked. | With no least size this is marked, but three tests fail for needless marks: 302 more in one. Undone, and [since fixed](bug-a-short-cut-hid-a-lost-correction.md). |
 | Typing that is begun long after the cut | Ben cuts three lines, writes 720 characters elsewhere, and after two minutes retypes them. Nothing is marked. | [Since fixed](bug-a-late-retyping-had-no-mark.md), by counting the keys in the passage's place. |
-| Over 256 contested sentences | A retyped sentence is moved, and begins and ends unlike the old one. | Nothing yet. |
+| Over 256 contested sentences | A retyped sentence is moved, and begins and ends unlike the old one. | [Since fixed](bug-a-retyped-sentence-lost-its-mark-in-a-move.md), but not for a passage that is moved first. |

@@ -337,8 +337,17 @@ describe("the sentence that lost a colleague's correction is marked", () => {
   test("if they were one digit, and its writer typed on", () => {
     const [ana, ben] = desk("The toll is 5");
     ana.rewrite("[5|6]");
-    type(ben.rewrite("[5|]"), "5 so far. Police are there. More follows");
-    expectMark("5 so far.", ana, ben);
+    type(ben.rewrite("[5|]"), "rising. Police count 5 dead. More follows");
+    expectMark("Police count 5 dead.", ana, ben);
+  });
+
+  test("on every screen, if two colleagues cut a stop and only one had the word before it", () => {
+    const [ana, ben] = desk("It is 9.");
+    const dan = new Reviewer("dan").receive(ben);
+    ana.receive(ben.rewrite("9[| now]")).rewrite("[ now.|]");
+    dan.rewrite("9[.|]");
+    ben.rewrite("[ now.|, they say. It is late now. So it goes.]");
+    expectMark("It is late now.", ana, ben, dan.receive(ben));
   });
 
   test.each([
@@ -411,23 +420,27 @@ describe("the sentence that lost a colleague's correction is marked", () => {
     expectMark(DENIAL, ana, ben);
   });
 
-  function retypeAndMoveAfterCutting(contested: number): void {
+  const RETYPE_AND_MOVE = [`[${OLD_TEXT}|${anew}]`, `[${anew}\n|]`, `ends.[|\n${anew}]`];
+  const MOVE_AND_RETYPE = [`[${OLD_TEXT}\n|]`, `ends.[|\n${OLD_TEXT}]`, `[${OLD_TEXT}|${anew}]`];
+
+  function editAfterCutting(contested: number, edits: string[]): void {
     const tally = lines(contested, (ward) => `Ward ${ward} has not voted for Lee.`).join("\n");
     const [ana, ben] = desk(`${OLD_TEXT}\nThe results:\n${tally}`);
     ana.rewrite("is [not |]", ...lines(contested, (ward) => `Ward ${ward} has [not |]`));
-    ben.rewrite(`[${tally}\n|]`, `[${OLD_TEXT}|${anew}]`, `[${anew}\n|]`, `ends.[|\n${anew}]`);
+    ben.rewrite(`[${tally}\n|]`, ...edits);
     expectMark(DENIAL, ana, ben);
   }
 
   test(
     "if it is moved after 200 contested sentences were cut",
-    () => retypeAndMoveAfterCutting(200),
+    () => editAfterCutting(200, RETYPE_AND_MOVE),
     60_000,
   );
+  test("if it is moved after 260 were", () => editAfterCutting(260, RETYPE_AND_MOVE), 60_000);
   knownBug(
-    "if it is moved after 260 were",
+    "if the old passage was moved after 260 were, and then retyped",
     /without a mark/,
-    () => retypeAndMoveAfterCutting(260),
+    () => editAfterCutting(260, MOVE_AND_RETYPE),
     60_000,
   );
 });

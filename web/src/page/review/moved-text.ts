@@ -134,9 +134,23 @@ export class MovedText {
       cuts.reduce((least, cut) => Math.min(least, placeOf(cut).from), Infinity),
       cuts.reduce((most, cut) => Math.max(most, placeOf(cut).to), 0),
     ];
-    // With too many cuts to follow there can be as many passages, which would cost their product.
-    const passages = this.#cutWords ? [] : this.#retypedBetween(from, to);
-    for (const cut of cuts) this.#follow(cut, this.#cutWords ? [] : passages);
+    const places = this.#retypedBetween(from, to).map((passage) => ({
+      passage,
+      from: passage.from,
+      to: passage.to,
+    }));
+    for (const found of cuts) {
+      const own = placeOf(found);
+      let passages: RetypedPassage[] | undefined;
+      // There can be as many passages as cuts, so they are searched only when a cut needs them.
+      this.#follow(found, () => {
+        passages ??= places
+          .filter((each) => each.from <= own.to && each.to >= own.from)
+          .map(({ passage }) => passage)
+          .filter(({ old }) => old.cut.burst !== found.cut.burst);
+        return passages;
+      });
+    }
   }
 
   hasCopiesBy(author: Author): boolean {
@@ -167,20 +181,14 @@ export class MovedText {
     }
   }
 
-  #follow(found: Cut, passages: readonly RetypedPassage[]): void {
+  #follow(found: Cut, passages: () => readonly RetypedPassage[]): void {
     const { cut, among } = found;
     const { from, to } = placeOf(found);
     const { user } = cut.author;
     // A cut's first step stays the same as the cut grows in either direction, so it is a stable
     // key.
     const key = `${cut.burst} ${firstHit(cut, among).first}`;
-    const sentences = this.#contested(
-      cut,
-      among,
-      passages.filter(
-        (each) => each.old.cut.burst !== cut.burst && each.from <= to && each.to >= from,
-      ),
-    );
+    const sentences = this.#contested(cut, among, passages);
     if (this.#cutWords) {
       const words = sentences.map(({ text }) => text);
       if (this.#cutWords.set(key, words)) this.#sweepAll();
@@ -244,7 +252,7 @@ export class MovedText {
   #contested(
     cut: Deed,
     among: readonly AttributedText[],
-    passages: readonly RetypedPassage[],
+    passages: () => readonly RetypedPassage[],
   ): CutSentence[] {
     const isCut = ({ burst }: Deed) => burst === cut.burst;
     const size = among.reduce(
@@ -277,7 +285,11 @@ export class MovedText {
     const wasRetyped = (stretch: AttributedText) =>
       this.hasCopiesBy(stretch.typed.author) &&
       movesTo(typing(stretch)).some(({ retypings }) => retypings.length > 0);
-    if (passages.length === 0 && !isContested(among.flatMap(effectsOf)) && !among.some(wasRetyped))
+    if (
+      !isContested(among.flatMap(effectsOf)) &&
+      !among.some(wasRetyped) &&
+      passages().length === 0
+    )
       return [];
 
     const { first: step, ...hit } = firstHit(cut, among);
@@ -315,11 +327,15 @@ export class MovedText {
           first: stepAt(part, from),
           step: stepAt(part, to) - 1,
         }));
+      // With too many cuts only a sentence's words are kept, so one reason to keep them is enough.
+      const isKept = this.#cutWords !== undefined && isContested(effects);
       const retypings = [
-        ...passages.flatMap((each) => each.retypingOfCut(text.slice(from, to), typings) ?? []),
+        ...(isKept ? [] : passages()).flatMap(
+          (each) => each.retypingOfCut(text.slice(from, to), typings) ?? [],
+        ),
         ...new Set(typings.flatMap(movesTo).flatMap((move) => move.retypings)),
       ];
-      if (retypings.length === 0 && !isContested(effects)) return [];
+      if (!isKept && retypings.length === 0 && !isContested(effects)) return [];
       const uncut = own.map((part) => {
         if (part.stretch.length > 0) return part.stretch.text;
         if (!part.stretch.deleted.every(isCut)) return "";

@@ -72,9 +72,7 @@ export class RetypedPassage implements Range {
   constructor(text: Retypable, old: OldPassage, read: Reader) {
     this.old = old;
     this.#text = text;
-    this.#lastMissed = [...groupBy(old.missed, ({ author }) => author).values()]
-      .map((same) => same.reduce((a, b) => (b.step > a.step ? b : a)))
-      .map((last) => ({ ...last, first: last.step }));
+    this.#lastMissed = lastOfEach(old.missed).map((last) => ({ ...last, first: last.step }));
     this.#before = old.start;
     this.#after = old.end;
     this.#read = read;
@@ -303,6 +301,13 @@ export class RetypedPassage implements Range {
     const steps = this.#lastMissed.map(({ author, step }) => `${author.key} ${step}`);
     return [this.old.cut.step, this.old.size, ...steps.sort()].join();
   }
+}
+
+/** Each author's last. */
+export function lastOfEach(effects: readonly Effect[]): Effect[] {
+  return [...groupBy(effects, ({ author }) => author).values()].map((same) =>
+    same.reduce((a, b) => (b.step > a.step ? b : a)),
+  );
 }
 
 function earliestOf(effects: readonly Effect[], order: typeof isBefore): Effect | undefined {

@@ -13,6 +13,7 @@ import {
 } from "./edit-effects";
 import type { MovedText } from "./moved-text";
 import {
+  lastOfEach,
   type OldPassage,
   type Reader,
   type Retypable,
@@ -136,9 +137,9 @@ export class RetypedPassages {
 
     const offsets = [0];
     // New words that were deleted in their turn lie here too, and are no part of the old passage.
-    const witness = changes.flatMap(({ effects }) => effects).at(-1) as Effect;
+    const witnesses = lastOfEach(changes.flatMap(({ effects }) => effects));
     const isOld = ({ typed }: AttributedText) =>
-      typed.author.user !== author.user || had(this.#text, witness, typed);
+      typed.author.user !== author.user || witnesses.some((each) => had(this.#text, each, typed));
     const texts = among.map((stretch, index) =>
       hits[index] && isOld(stretch) ? stretch.text : "",
     );
