@@ -21,6 +21,21 @@ merged in place. It stays at the end of the passage, and every reworded sentence
 "Utah: Lee 129188, Kim 120904" replaced its whole table. A tester's offline "(recount)" after "Utah" landed in Maine's row, and every
 row was marked. Now only new letters count (`TextDiffTest.norRowsThatAreMostlyFigures`). The count of 19 was not taken again.
 
-**Still open.** A new sentence that shares most of its words with the wrong old one is still paired with it
-(`RewordedPutTest`, expected to fail). Replacing every row of differing sentences whole would end that, but a script's
-tally would then be marked whole for one correction, so it was not built.
+**A second fix.** "Smith was not at the bank on Monday." became "Jones was at the bank on Monday. Smith says that he stayed away." The
+old sentence was paired with the one about Jones, and only that was marked. Now a sentence that mostly stays is joined to a reworded neighbour
+if it has lost a name of four letters, or any word of five, to it. The first two tests of `RewordedPutTest` fail without that.
+It costs what the first fix does, in a few more PUTs. Each row is 5,000 PUTs, made of sentences of these documents:
+
+| The PUT | Splices differ from before | Missed, before | Missed, after |
+| --- | --: | --: | --: |
+| Adds a sentence | 0 | | |
+| Changes a word, and adds a sentence beside it | 170 | | |
+| Changes a word, and replaces the next sentence | 262 | | |
+| Takes a longer word out, and puts it in a new neighbour | 4,092 | 4,168 | 76 |
+
+"Missed" means that the word's delete is in another splice than the middle of the new sentence.
+
+**Still open.** If the new form has none of those words ("The accused says that he stayed away"), or is not next to the sentence that shares
+more, only that one is marked (`RewordedPutTest`, expected to fail). That looks exactly like a corrected name and an added sentence. Replacing every
+row of differing sentences whole would end it, but a colleague's correction to any of them would then be marked and no longer merged, and a
+script's tally would be marked whole. So it was not built.

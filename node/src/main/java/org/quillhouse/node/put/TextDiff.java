@@ -4,9 +4,13 @@ import com.github.difflib.algorithm.Change;
 import com.github.difflib.algorithm.myers.MyersDiffWithLinearSpace;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /// The few splices that turn one text into another, so that what stays keeps its author, and what
 /// others are typing there keeps its place.
@@ -21,6 +25,10 @@ final class TextDiff {
 
   /// A shorter sentence, such as a row of a table, never counts as reworded.
   private static final int MIN_REWORDED_WORDS = 4;
+
+  /// A name or a longer word, which says what a sentence is about. "The" and "with" do not.
+  private static final Pattern KEY_WORD =
+      Pattern.compile("(?<!\\p{L})(?:\\p{Lu}\\p{L}{3,}+|\\p{L}{5,}+)");
 
   private enum Granularity {
     SENTENCES(100_000),
@@ -64,6 +72,17 @@ final class TextDiff {
 
     Range through(Range later) {
       return new Range(text, from, later.to);
+    }
+
+    /// Those of its first 4,096 units, which bounds their memory.
+    Stream<MatchResult> keyWords() {
+      return KEY_WORD.matcher(text).region(from, Math.min(to, from + 4096)).results();
+    }
+
+    /// Whether it neither holds nor touches the end of a sentence.
+    boolean isInsideASentence() {
+      return IntStream.rangeClosed(from, to)
+          .noneMatch(at -> Granularity.SENTENCES.isBoundary(text, at));
     }
 
     boolean isOneSentence() {
@@ -135,6 +154,7 @@ final class TextDiff {
     var added = new BitSet();
     words.forEach(it -> added.set(it.next().from() - next.from(), it.next().to() - next.from()));
     BitSet settled = outsideRewordedSentences(next, added);
+    settled.andNot(inDoubtfulSentences(next, words, added, settled));
     var joined = new ArrayList<Stretch>();
     for (Stretch stretch : words) {
       if (joined.isEmpty()
@@ -149,6 +169,44 @@ final class TextDiff {
       }
     }
     return joined;
+  }
+
+  /// The sentences that mostly stay, but have lost a key word to a reworded neighbour: it was cut
+  /// here and typed there, or it was left there when one old sentence was split in two. Either of
+  /// the two may be what the old sentence has become. All sets hold offsets in `next`.
+  private static BitSet inDoubtfulSentences(
+      Range next, List<Stretch> words, BitSet added, BitSet settled) {
+    var splitting = new BitSet();
+    for (Stretch stretch : words) {
+      if (stretch.old().isInsideASentence()) {
+        splitting.set(stretch.next().from() - next.from(), stretch.next().to() - next.from() + 1);
+      }
+    }
+    var doubtful = new BitSet();
+    List<Integer> ends =
+        next.boundaries(Granularity.SENTENCES, Granularity.WORDS.maxPieces).orElse(List.of());
+    int change = 0;
+    for (int index = 1; index < ends.size(); index++) {
+      var sentence = new Range(next.text(), ends.get(index - 1), ends.get(index));
+      var cut = new HashSet<String>();
+      for (; change < words.size() && words.get(change).next().from() < sentence.to(); change++) {
+        words.get(change).old().keyWords().forEach(it -> cut.add(it.group()));
+      }
+      sentence.keyWords().forEach(it -> cut.remove(it.group()));
+      for (int other : new int[] {index - 1, index + 1}) {
+        if (other == 0 || other == ends.size() || settled.get(ends.get(other - 1) - next.from())) {
+          continue;
+        }
+        boolean isSplit = splitting.get(ends.get(Math.min(index, other)) - next.from());
+        if (new Range(next.text(), ends.get(other - 1), ends.get(other))
+            .keyWords()
+            .anyMatch(
+                it -> added.get(it.start() - next.from()) ? cut.contains(it.group()) : isSplit)) {
+          doubtful.set(sentence.from() - next.from(), sentence.to() - next.from());
+        }
+      }
+    }
+    return doubtful;
   }
 
   /// New figures reword nothing, so a tally keeps its rows. Both sets hold offsets in `next`.

@@ -54,6 +54,16 @@ class TextDiffTest {
   }
 
   @Test
+  void norASentenceThatIsCorrectedAsAnotherIsAdded() {
+    assertThat(
+            TextDiff.between(
+                "Smith was at the bank on Monday.\nEnds",
+                "Smith was at the bank on Friday.\nSmith says that he stayed away.\nEnds"))
+        .extracting(Splice::deleted)
+        .allMatch(deleted -> deleted <= "Monday".length());
+  }
+
+  @Test
   void anEqualTextNeedsNoEdit() {
     assertThat(TextDiff.between("Guilty. ", "Guilty. ")).isEmpty();
     assertThat(TextDiff.between("", "")).isEmpty();

@@ -7,12 +7,29 @@ import org.quillhouse.trials.KnownBug;
 
 /// The review marks the sentences that a PUT typed where a colleague's change lands.
 class RewordedPutTest {
-  /// The old sentence is taken to have become the one about Jones, since they share most words.
+  /// The old sentence shares most words with the one about Jones.
+  @Test
+  void aChangeLandsInTheSentenceThatMeansTheSame() {
+    expectStayedAwayInPlaceOfNot(
+        "Jones was at the bank on Monday. Smith says that he stayed away. Ends");
+  }
+
+  @Test
+  void soItDoesIfThatComesFirst() {
+    expectStayedAwayInPlaceOfNot(
+        "Later Smith said that he stayed away. Jones was at the bank on Monday. Ends");
+  }
+
+  /// This looks exactly like a corrected name and a sentence that was added.
   @Test
   @KnownBug("what replaces the changed word")
-  void aChangeLandsInTheSentenceThatMeansTheSame() {
+  void andIfThatHasNoneOfTheWordsThatWereTakenOut() {
+    expectStayedAwayInPlaceOfNot(
+        "Jones was at the bank on Monday. The accused says that he stayed away. Ends");
+  }
+
+  private static void expectStayedAwayInPlaceOfNot(String wanted) {
     String old = "Smith was not at the bank on Monday. Ends";
-    String wanted = "Jones was at the bank on Monday. Smith says that he stayed away. Ends";
     int word = old.indexOf("not");
 
     assertThat(TextDiff.between(old, wanted))
