@@ -182,6 +182,15 @@ function typedOverAClash(
   });
 }
 
+/** A shorter cut's place ends at any letter of the draft that its typist still had at every cut. */
+function typedOverAShortClash(characters: Character[], who: number): Character[] {
+  const cuts = characters.flatMap(({ deleted }) => deleted.filter((key) => key.who === who));
+  const knewOf = (key: Key) => key.who === who || cuts.some(({ had }) => had.has(key));
+  return typedOverAClash(characters, 1, ({ deleted }) => !deleted.some(knewOf)).filter(
+    ({ typed }) => typed.who === who,
+  );
+}
+
 const EDITS = ["type", "type", "delete", "hear", "look"];
 
 test("a sentence is marked if there is a clash inside it, and only if one at least borders on it", () => {
@@ -191,12 +200,7 @@ test("a sentence is marked if there is a clash inside it, and only if one at lea
       const statuses = late.statuses();
       const typedOver = new Set([
         ...typedOverAClash(characters, 12, ({ deleted }) => !deleted[0]),
-        // A shorter cut's place ends at any letter of the draft that the typist did not delete.
-        ...[0, 1, 2].flatMap((who) =>
-          typedOverAClash(characters, 1, ({ deleted }) =>
-            deleted.every((key) => key.who !== who),
-          ).filter(({ typed }) => typed.who === who),
-        ),
+        ...[0, 1, 2].flatMap((who) => typedOverAShortClash(characters, who)),
       ]);
 
       for (const { from, text, inside, bordering, before, after } of sentencesIn(characters)) {
