@@ -223,7 +223,8 @@ public final class ArchiveCommand implements Callable<Integer> {
     if (written.count(claim.author()) <= claim.end()
         && !written.authorsOf(SuccessorText.USER).stream().allMatch(claim.author()::equals)) {
       throw new SetupException(
-          story + " already carries on as " + successor + ", with other text; see --again");
+          "another command has begun to carry %s on as %s, with other text; read that, and if it is wrong or empty, see --again"
+              .formatted(story, successor));
     }
   }
 
