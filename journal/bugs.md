@@ -115,6 +115,7 @@ The README's known issues say which are still open.
 
 ## The wire, scripts and backups
 
+- [A slow handshake made an old PUT look new](bug-a-slow-handshake-made-an-old-put-new.md)
 - [An older backup replaced a newer one](bug-an-older-backup-replaced-a-newer.md)
 - [A backup had a successor, and not its archiving](bug-a-backup-spanned-an-archiving.md)
 - [An item that was killed under embargo went out](bug-killed-item-went-out.md)
@@ -317,6 +318,7 @@ The README's known issues say which are still open.
 
 ## Search
 
+- [Search says `partial` for a while after a blackout](bug-search-is-partial-after-a-blackout.md) (open)
 - [A story of different words killed all its homes](bug-indexer-ran-out-of-memory.md)
 - [Search missed words after 450,000 different ones](bug-search-missed-late-words.md)
 - [Search cut a large story short, and said that it was whole](bug-search-cut-large-stories-short.md)

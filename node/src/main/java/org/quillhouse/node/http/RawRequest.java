@@ -8,7 +8,8 @@ import org.quillhouse.node.net.ClientAddress;
 
 /// A request as it arrived, before the [Router] has judged it.
 ///
-/// @param headMillis the time of day at which this node read its headers
+/// @param headMillis the time of day at which this node read its headers or, for a connection's
+///   first request, accepted that
 /// @param isConnected whether the caller is still there, as far as this node knows
 public record RawRequest(
     String method,

@@ -296,6 +296,31 @@ class HttpPutTest {
     assertThat(get("slow/text").body()).isEqualTo("Toll: 12.");
   }
 
+  /// As when a node that has just started is slow over its TLS handshake.
+  @Test
+  void norDoesOneWhoseConnectionWasSlowToBegin() throws IOException, InterruptedException {
+    put(n2, "handshake/text", "Toll: 10.");
+    try (var socket =
+        new Socket(InetAddress.getLoopbackAddress(), URI.create(n1.url()).getPort())) {
+      // Connections are accepted in turn, so this one has been once a later one is answered.
+      try (var later = new RawSocket(n1, 0)) {
+        later.write("GET /nothing HTTP/1.1\r\nHost: desk\r\nConnection: close\r\n\r\n");
+        later.readToEnd();
+      }
+      Thread.sleep(500);
+      put(n2, "handshake/text", "Toll: 12.");
+
+      String request =
+          "PUT /api/stories/handshake/text HTTP/1.1\r\nHost: desk\r\nAuthorization: Bearer %s\r\nContent-Length: 9\r\n\r\nToll: 11."
+              .formatted(robot);
+      socket.getOutputStream().write(request.getBytes(UTF_8));
+
+      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
+          .isIn("HTTP/1.1 503", "");
+    }
+    assertThat(get("handshake/text").body()).isEqualTo("Toll: 12.");
+  }
+
   @Test
   void aTextThatIsRepeatedAgainAndAgainCanStillBeChanged() {
     for (int repeats = 0; repeats < 5; repeats++) {

@@ -27,8 +27,7 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.trials.KnownBug;
 
-/// A real disk with one long story, an indexer that has not got to it, and a clock that stands
-/// still.
+/// A real disk with one story, an indexer that has not got to it, and a clock that stands still.
 final class NeedlessPartialTest implements Clock {
   private static final String WHOLE = "the answer is whole";
   private static final Shards SHARDS = new Shards(16);
@@ -37,14 +36,32 @@ final class NeedlessPartialTest implements Clock {
   @Test
   @KnownBug(WHOLE)
   void aLongStoryIsListedThoughTheIndexerIsBehind(@TempDir Path dir) throws IOException {
+    assertIsListedWhole(dir, 200_000, true);
+  }
+
+  @Test
+  void aShortOneIs(@TempDir Path dir) throws IOException {
+    assertIsListedWhole(dir, 1, true);
+  }
+
+  /// After a start, until the indexer has made up for what it had not committed.
+  @Test
+  @KnownBug(WHOLE)
+  void alsoBeforeTheIndexHasBeenComparedWithTheDisk(@TempDir Path dir) throws IOException {
+    assertIsListedWhole(dir, 1, false);
+  }
+
+  private void assertIsListedWhole(Path dir, int words, boolean isCompared) throws IOException {
     try (DataFolder folder = DataFolder.claim(found(dir));
         var disk = new RocksDisk(folder, Runnable::run, _ -> {}, _ -> {});
         StoryIndex index = StoryIndex.inMemory(SHARDS)) {
       var watched = new WatchedDisk(SHARDS, disk, this);
       PendingChanges changes = watched.changes();
       int shard = SHARDS.of(STORY);
-      changes.onCompared(shard, changes.doubtsAbout(shard));
-      write(watched, new Replica().insert(new Author("ana", 1), 0, "Order. ".repeat(200_000), 0));
+      if (isCompared) {
+        changes.onCompared(shard, changes.doubtsAbout(shard));
+      }
+      write(watched, new Replica().insert(new Author("ana", 1), 0, "Order. ".repeat(words), 0));
       var list = new SearchQuery("", "", null, 0, 10);
       var heap = new HeapBudget(1 << 30);
 
