@@ -69,6 +69,8 @@ final class SignOffAttempts {
   private final SignOffRequest request;
   private final String id;
 
+  /// @param story the one under whose id the sign-offs are kept. A request is the same whichever
+  ///   story of an archived one's line it is sent to.
   SignOffAttempts(
       SignOffStore store, Feed feed, String story, String user, SignOffRequest request) {
     this.feed = feed;

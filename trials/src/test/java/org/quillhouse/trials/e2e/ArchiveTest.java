@@ -88,6 +88,27 @@ class ArchiveTest {
   }
 
   @Test
+  void aKillThatWasRefusedUnderOneIdOfAStoryDoesNotGoOutUnderTheOther() {
+    try (var cluster = LocalCluster.brief(3).start();
+        var desk = new SignOffFixture(cluster, dir)) {
+      Node n1 = cluster.node("n1");
+      Story story = desk.write("toll", "Three dead.", Map.of());
+      String release = desk.sign(n1, "toll", SignOffFixture.release(story));
+      String next = run(cluster, "archive toll").orThrow().strip();
+      JsonNode kill = SignOffFixture.request("kill").put("follows", release).put("revision", 3);
+      var first = SignOffFixture.firstAnswer(() -> desk.post(n1, desk.editorToken, "toll", kill));
+      assertThat(first.status()).isEqualTo(422);
+      // Revision 3 is now the right one.
+      String hold = desk.sign(n1, next, SignOffFixture.request("hold").put("follows", release));
+
+      var second = SignOffFixture.firstAnswer(() -> desk.post(n1, desk.editorToken, next, kill));
+
+      assertThat(second.status()).as("the same body, sent to the successor").isEqualTo(422);
+      assertThat(SignOffFixture.ids(desk.poll(n1))).containsExactlyInAnyOrder(release, hold);
+    }
+  }
+
+  @Test
   void aSuccessorThatWasReplacedWhileEmptyIsNotChosenAgain() {
     try (var cluster = LocalCluster.brief(3).initOptions("--shards", "16").start();
         var desk = new SignOffFixture(cluster, dir);
