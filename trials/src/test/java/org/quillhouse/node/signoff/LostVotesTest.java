@@ -207,6 +207,7 @@ class LostVotesTest {
             .write(out, Formats.BACKUP.newest());
       }
       out.writeBoolean(false);
+      out.writeInt(0); // No story was archived meanwhile.
       out.writeLong(1);
     }
     LocalCluster cluster = LocalCluster.brief(3).initOptions("--shards", "16").init();
