@@ -12,5 +12,19 @@ after a 422. The words, the fields and the reason were the same.
 
 **Cost.** None known.
 
-**Limits.** Two spellings of one sign-off, such as with an empty reason and with none, are still one sign-off. So if one is refused and the other
-goes out later, the first then gets 200. An id is a hash of all that customers get, so two that differ never share one.
+## Still open: two spellings of one sign-off
+
+An empty `reason` and none make one sign-off, as do the usual `revision` and none. But each body has its own record of attempts. So if one is
+refused before it has passed its checks, and the other is sent once it has become valid, that one goes out. The first then gets 200 too.
+
+That 200 is true: the sign-off is on the wire, and its editor asked for exactly that. An id is a hash of all that customers get, so two that differ
+never share one. It needs a client that keeps its `signedAt` after a 422, which [the guide](../docs/wire.md#signing-off) tells it not to.
+
+**Test.** `SignOffTest.norIsItAnsweredWithAnotherSpellingsSignOff` shows it on real nodes, and is expected to fail.
+
+**Not taken.** These were thought through, and none was built.
+
+- One record for all spellings. Its id would change for some bodies, so across an upgrade the very same body could get 422 and go out.
+  And the usual revision is unknown while the sign-off that it follows is.
+- Answering 422 again, though the sign-off is in its story. That would tell an editor that words which customers have never went out.
+- Saving each refusal under every spelling. That is the likeliest fix, but a first release may name any revision, so it has spellings without end.

@@ -129,7 +129,7 @@ The README's known issues say which are still open.
 - [After an outage, a kill that was sent again got 503 for good](bug-a-retried-kill-got-503-for-good.md)
 - [After a restore, a refused sign-off went out, and one that had gone out was called withdrawn](bug-a-restore-lost-the-votes.md) (open after two lost disks)
 - [An overdue retry sent stale words after a newer correction or a kill](bug-an-overdue-retry-sent-stale-words.md)
-- [A request got 200 for a sign-off with another revision](bug-a-body-got-another-revisions-answer.md)
+- [A request got 200 for a sign-off with another revision](bug-a-body-got-another-revisions-answer.md) (open for two spellings of one sign-off)
 - [Sign-offs, even refused ones, could fill the disks past every quota](bug-sign-offs-passed-the-daily-limit.md)
 - [One editor could fill a story's sign-offs, and keep colleagues from correcting it](bug-one-editor-filled-a-storys-sign-offs.md)
 - [A hold that was sent twice let withdrawn words out](bug-late-attempt-undid-a-withdrawal.md)

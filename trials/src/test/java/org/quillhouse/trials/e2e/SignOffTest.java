@@ -32,6 +32,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -127,6 +128,21 @@ final class SignOffTest {
 
     assertThat(late.status()).isEqualTo(422);
     assertThat(ids(desk.poll(other))).containsExactlyInAnyOrder(first, update);
+  }
+
+  /// An empty reason and none make one sign-off, but each has its own record of attempts.
+  @Test
+  @KnownBug("the refused body's second answer")
+  void norIsItAnsweredWithAnotherSpellingsSignOff() {
+    Story story = desk.write("flood", "Three dead.", FIELDS);
+    String first = desk.sign(one, "flood", release(story));
+    ObjectNode kill = request("kill").put("follows", first).put("revision", 3);
+    assertThat(status("flood", kill)).isEqualTo(422);
+    desk.sign(one, "flood", approval("update", story, 0, 5).put("follows", first));
+
+    assertThat(status("flood", kill.deepCopy().put("reason", ""))).isIn(200, 422);
+
+    assertThat(status("flood", kill)).as("the refused body's second answer").isEqualTo(422);
   }
 
   @Test
