@@ -22,7 +22,8 @@ Older backups have that evidence as well, and no format changes.
 
 **Test.** `LostVotesTest.aRestoredDeskSendsNothingThatWasRefusedAndWithdrawsNothingThatWentOut`.
 
-**Cost.** `restore` reads its file three times and not twice, and decodes every sign-off. Not timed. An editor can be warned of words that no
+**Cost.** `restore` reads its file three times and not twice, and decodes every sign-off. A backup of 310,000 sign-offs and nothing else
+took 25 s and not 11 s, in one run each on a busy machine, with a heap of 192 MB. An editor can be warned of words that no
 customer got. A sign-off that got 200 during the backup, after one of its attempts had failed a check, is now gone, as any from that time may be.
 
 **Limits.** What is still under embargo when `restore` runs is not flagged, so the old desk must not serve customers after that.

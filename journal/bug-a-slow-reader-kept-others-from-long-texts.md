@@ -25,3 +25,5 @@ connection kept its place for 120 s. Meanwhile its user got 503 for every long t
 **Test.** `PortLimitsTest.aDeadReaderGivesUpItsLongAnswerOnceSomebodyIsRefusedOne`.
 
 **Cost.** A live reader that pauses for that long is dropped too. Its answer is then shorter than its `Content-Length`.
+TCP reports progress in large steps, so a very slow reader looks paused. On loopback, one that took a steady 16 KB a second was dropped, and one
+that took 64 KB a second was not.

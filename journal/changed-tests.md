@@ -456,3 +456,16 @@ The same reader went through what has changed in `trials/promises` since 64dff86
 | Change | Verdict |
 | --- | --- |
 | In `everyday-editing.test.ts`, "pasted copy has no stray…" demanded that a paste with a link lose the space at the end of its plain text. It now demands that space, since [the plain text is kept exactly](bug-a-paste-with-a-link-joined-figures.md). | It still demands one exact text. Without the space, "12 " pasted before "5" would read 125. A second reader has yet to judge it. |
+
+## Tests of the wire and of long answers
+
+Read by somebody who did not write the changes.
+
+| Change | Verdict |
+| --- | --- |
+| `PollBehindReadersTest.aPollDoesNotWaitForThoseWhoReadAFullStory` is no longer expected to fail, and its store has a second full story, which it does not read. | Stricter. Its assertions are the same, and must now hold. |
+| `PortLimitsTest.aLongAnswerGivesItsRoomBackOnceWhetherItIsReadOrNot` now has room for one long answer, and not for any number. | As strict. Its assertions are the same, and room that is kept or given back twice still fails them. |
+| `FeedTest`, `TextSnapshotTest` and `UserLimitsTest` each have one more test. | No existing test changed. |
+
+The same reader added four bytes to the backup that `LostVotesTest` writes by hand, since format 3 now ends with a second list of archived stories.
+Without them `restore` refused the file. No assertion changed.
