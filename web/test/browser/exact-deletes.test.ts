@@ -712,6 +712,98 @@ test("an undo does not leave a colleague's word selected for the next key", asyn
   expect((await savedText()).replace("!", "")).toBe(ACQUITTED);
 });
 
+describe("an undo is refused if it would take back a colleague's change to a passage", () => {
+  const TRIAL = "The trial lasted 125 days.\n";
+  const MOVED = DRAFT.replace(TRIAL, "") + TRIAL;
+  const move = async (ana: Tab) => {
+    await ana.select(TRIAL.trim());
+    await ana.press("Shift+ArrowRight");
+    await ana.press("ControlOrMeta+x");
+    await ana.press("ControlOrMeta+End");
+    await ana.paste(TRIAL);
+  };
+  const pasteOverAll = async (ana: Tab) => {
+    await ana.press("ControlOrMeta+a");
+    await ana.paste(MOVED);
+  };
+
+  test.each<[string, (ana: Tab) => Promise<void>, string, string]>([
+    ["that was moved, and lost a word", move, "125 ", ""],
+    ["that was moved, and then deleted", move, TRIAL, ""],
+    ["that was moved, and gained a word", move, "", "only "],
+    ["that was pasted over the text", pasteOverAll, "125 ", ""],
+  ])("%s", async (_, act, deleted, typed) => {
+    const [ana, ben] = await twoWith(DRAFT);
+    await act(ana);
+    await ben.shows(MOVED);
+    await letTimePass(ben, 3_100);
+    if (typed) {
+      await ben.caretAfter("lasted ");
+      await ben.paste(typed);
+    } else {
+      await ben.select(deleted.replace("\n", ""));
+      if (deleted === TRIAL) await ben.press("Shift+ArrowRight");
+      await ben.press("Delete");
+    }
+    const revised = MOVED.replace(deleted, "").replace("lasted ", `lasted ${typed}`);
+    await ana.shows(revised);
+
+    await ana.press("ControlOrMeta+z", 2);
+
+    await ana.page.getByText("their change would be lost").first().waitFor();
+    await agreeOn(revised, ana, ben);
+  });
+
+  test("but not if they only wrote beside it", async () => {
+    const [ana, ben] = await twoWith(DRAFT);
+    await move(ana);
+    await ben.shows(MOVED);
+    await addNot(ben);
+    await ana.shows(MOVED.replace("guilty", "not guilty"));
+
+    await ana.press("ControlOrMeta+z", 2);
+    await agreeOn(ACQUITTED, ana, ben);
+
+    await ana.button("Redo").click();
+    await ana.button("Redo").click();
+    await agreeOn(MOVED.replace("guilty", "not guilty"), ana, ben);
+  });
+});
+
+describe("a restore does not bring back a sentence that was deleted after History was opened", () => {
+  async function restoreAfterDelete(slip: string) {
+    const [ana, ben] = await twoWith(DRAFT);
+    await ana.select(slip);
+    await ana.press("Delete");
+    const shown = DRAFT.replace(slip, "");
+    await ben.shows(shown);
+    await letTimePass(ben, 3_100);
+    await ana.button("History").click();
+    await ana.button("Earlier").click();
+    await ben.select(shown.split("\n")[1] as string);
+    await ben.press("Delete");
+    await expect
+      .poll(() => ana.page.locator(".sheet .cm-line").allTextContents())
+      .not.toContain(shown.split("\n")[1]);
+    await letTimePass(ana, 3_100);
+    await ana.button("Restore this version").click();
+    return [ana, ben] as const;
+  }
+
+  test("while it mends another", async () => {
+    const tabs = await restoreAfterDelete(" of murder");
+
+    await agreeOn(DRAFT.replace("The trial lasted 125 days.", ""), ...tabs);
+  });
+
+  test("and a word that it puts back there is marked", async () => {
+    const [ana, ben] = await restoreAfterDelete("125");
+
+    await agreeOn(DRAFT.replace("The trial lasted 125 days.", "125"), ana, ben);
+    await ben.marks(["125"]);
+  });
+});
+
 test.each(["Restore this version", "Restore selection"])(
   "%s leaves what was written after History was opened, and marks the merged sentence",
   async (action) => {

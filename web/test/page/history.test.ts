@@ -140,6 +140,22 @@ test("restoring a figure takes out the one that replaced it, and nothing else", 
   expect(changed(drafts[2] as string, restored)).toBe("Dead: 12. More to come.");
 });
 
+test("words that were replaced together are restored only together", () => {
+  const { story, drafts, timeline } = written([
+    { at: 0, cut: 0, text: "Dead: about 12." },
+    { at: 6, cut: 8, text: "exactly 15" },
+  ]);
+  const restored = (start: number, end: number) =>
+    restoration(story, EVERYTHING, timeline.runsAt(0), start, end);
+
+  // These would give "Dead: exactly 1512." and "Dead: about."
+  expect(restored(12, 14).splitsRewrite).toBe(true);
+  expect(restored(6, 11).splitsRewrite).toBe(true);
+  expect(restored(6, 14).splitsRewrite).toBe(false);
+  expect(changed(drafts[1] as string, restored(6, 14))).toBe("Dead: about 12.");
+  expect(changed(drafts[1] as string, restored(12, 14))).toBe("Dead: exactly 1512.");
+});
+
 test("an edit of several bursts is one revision, where it was made and where it arrived", () => {
   const [ana, ben] = AUTHORS as [Author, Author];
   const [maker, reader] = [new Replica(), new Replica()];

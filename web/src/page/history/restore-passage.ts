@@ -6,6 +6,11 @@ export interface Restoration {
   readonly changes: { from: number; to: number; insert: string }[];
   readonly from: number;
   readonly to: number;
+  /**
+   * Whether the passage was replaced together with its neighbours, so that it would run into their
+   * new words ("15" and "12" make "1512") or delete them.
+   */
+  readonly splitsRewrite?: boolean;
 }
 
 type Source = Pick<Story, "length" | "stretches" | "positionOf">;
@@ -24,8 +29,9 @@ interface Passage {
  * still there are left alone, so they keep their author, and others' edits to them still apply.
  * Words that the version itself deleted appear in `runs`, but are not restored.
  *
- * With all of the version selected, the result is exactly that version, but for the characters that
- * `listed` lacks. Those came after the user opened the history, and are never deleted.
+ * With all of the version selected, the result is exactly that version, but for the steps that
+ * `listed` lacks. Those came after the user opened the history, so what they typed is never deleted,
+ * and what they deleted is never typed again.
  */
 export function restoration(
   story: Source,
@@ -54,7 +60,28 @@ export function restoration(
   let { to } = placeOf(story, last);
   if (reaches(first, before)) from = before ? placeOf(story, before).to : 0;
   if (reaches(last, after)) to = after ? placeOf(story, after).from : story.length;
-  return { changes: changesBetween(story, listed, from, to, wanted), from, to };
+  const changes = changesBetween(story, listed, from, to, wanted);
+  const opening = changes[0]?.from === from ? changes[0].insert.charAt(0) : "";
+  const closing = changes.findLast((change) => change.to === to)?.insert.slice(-1) ?? "";
+  const joins = (neighbour: Character | undefined, own: string, position: number) =>
+    neighbour !== undefined &&
+    isDeleted(story, neighbour) &&
+    /^[\p{L}\p{N}]{2}$/u.test(own + unitAt(story, position));
+  const joinsWords = joins(before, opening, from - 1) || joins(after, closing, to);
+  const wentWithNeighbour =
+    placeOf(story, first).from === placeOf(story, last).to &&
+    [before, after].some((neighbour) => neighbour && isDeleted(story, neighbour));
+  const deletes = changes.some((change) => change.from < change.to);
+  return { changes, from, to, splitsRewrite: joinsWords || (wentWithNeighbour && deletes) };
+}
+
+/** Empty outside the text. */
+function unitAt(story: Source, position: number): string {
+  if (position < 0 || position >= story.length) return "";
+  const stretch = story
+    .stretches(position, position + 1)
+    .find(({ at, length }) => at <= position && position < at + length);
+  return stretch?.text.charAt(position - stretch.at) ?? "";
 }
 
 /** The changes that leave exactly the `wanted` of the `listed` characters between two positions. */
@@ -81,7 +108,8 @@ function changesBetween(
       const width = stretch.length > 0 ? character.length : 0;
       if (next?.author === stretch.typed.author && next.step === step) {
         met++;
-        if (width === 0) change(at, at, character);
+        if (width === 0 && stretch.deleted.some((deed) => listed.has(deed)))
+          change(at, at, character);
       } else if (
         width > 0 &&
         from <= at &&
