@@ -258,6 +258,7 @@ The README's known issues say which are still open.
 - [A tab did not notice that its storage was emptied](bug-emptied-storage-went-unnoticed.md)
 - [A tab that stopped in the middle of a write kept the others from storing](bug-a-stopped-tab-kept-others-from-storing.md) (partly open)
 - [An edit of many pieces was slow, because each described its author's own neighbours](bug-a-stamp-described-its-authors-own-pieces.md)
+- [Spare writes were missed offline, or dropped](bug-spare-writes-were-missed-or-dropped.md) (partly open)
 - [The editor keeps taking keys while its storage lags](bug-the-editor-takes-keys-while-storage-lags.md) (open)
 - [Firefox committed a write without the part that had failed](bug-firefox-committed-half-a-write.md)
 - [A browser clone's large paste was made again as two transactions](bug-clones-paste-was-split.md)

@@ -449,7 +449,9 @@ The same reader went through what has changed in `trials/promises` since 64dff86
 
 | Change | Verdict |
 | --- | --- |
-| In `storage.test.ts`, the stand-in for a rebase now returns what it withdrew, which is nothing, since [the header records that](bug-another-tabs-recovery-stranded-keys.md). The test that was expected to fail also demands the text after a reload. | No assertion was removed. A second reader has yet to judge it. |
+| In `storage.test.ts`, the stand-in for a rebase now returns what it withdrew, which is nothing, since [the header records that](bug-another-tabs-recovery-stranded-keys.md). The test that was expected to fail also demands the text after a reload. | Stricter, says a second reader. "The first key after a pause…" keeps its assertion and adds one. "A tab does not replace the log while somebody is typing in another" is as strict: it has the same assertions, and still one rebase. |
+| `pause` has moved from `cloned-laptop.test.ts` to `support/machine.ts`. | As strict, says the same reader. Its body is unchanged. |
+| In `offline.test.ts`, "nor does one that stops without warning" is no longer expected to fail. | Stricter, says the same reader, who saw it fail without spare writes. Its body is unchanged. "On this laptop" now counts spare writes too, and the next test there checks by a crash that this is true. |
 
 ## A paste with a link
 

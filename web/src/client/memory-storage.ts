@@ -3,6 +3,7 @@ import type { LogHeader, Revision, SpareWrite, Storage } from "../laptop/store/s
 
 /** Storage that lasts as long as the process. Edits outlive an outage, but not a crash. */
 export class MemoryStorage implements Storage {
+  readonly isShared = false;
   readonly #logs = new Map<string, Pick<Revision, "header" | "entries">>();
 
   async read(story: string, from: number): ReturnType<Storage["read"]> {

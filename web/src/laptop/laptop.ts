@@ -27,7 +27,7 @@ import { claimsOf, issuerOf } from "./token";
 const STORY_ID = /^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$/;
 /** How often storage is searched for edits that another tab left, and how old they must be. */
 const SWEEP_MILLIS = 2_000;
-/** A sweep leaves younger spare writes to their own tab. */
+/** Younger spare writes are left to their own tab, except at a start. */
 const SPARE_WRITE_MILLIS = 10_000;
 /** How many stories that nobody has open are in memory at once, to be sent. */
 const MAX_BACKGROUND_STORIES = 16;
@@ -58,6 +58,7 @@ export class Laptop {
   readonly #context: LaptopContext;
   readonly #failover: Failover;
   readonly #sweeping: CoalescingTimer;
+  readonly #restoring: CoalescingTimer;
   readonly #listeners = new Listeners();
   readonly #localStories = new Map<string, LocalStory>();
   readonly #open = new Map<string, Promise<Story>>();
@@ -74,7 +75,6 @@ export class Laptop {
   #rejection: string | undefined;
   #deferral: string | undefined;
   #rememberedMembers = "";
-  #isRestoring = false;
   #isStopped = false;
 
   private constructor({ token, servers, storage, network, clock = systemClock }: LaptopOptions) {
@@ -95,6 +95,9 @@ export class Laptop {
       random: Math.random,
     };
     this.#sweeping = new CoalescingTimer(this.#context.clock, () => this.#sweep(SWEEP_MILLIS));
+    this.#restoring = new CoalescingTimer(this.#context.clock, () =>
+      this.#restoreSpareWrites(SPARE_WRITE_MILLIS),
+    );
     this.#failover = new Failover(this.#context, servers, token, {
       onConnection: () => this.#onConnection(),
       onWelcome: ({ role, cluster }) => {
@@ -120,7 +123,7 @@ export class Laptop {
     laptop.#failover.connect();
     laptop.#context.storage.watch((story) => laptop.#onWrittenElsewhere(story));
     void laptop.#recallMembers();
-    void laptop.#restoreSpareWrites(0);
+    if (laptop.#context.storage.isShared) void laptop.#restoreSpareWrites(0);
     return laptop;
   }
 
@@ -236,6 +239,7 @@ export class Laptop {
   async stop(): Promise<void> {
     this.#isStopped = true;
     this.#sweeping.cancel();
+    this.#restoring.cancel();
     for (const story of await Promise.all(this.#open.values())) story.close();
     for (const localStory of this.#localStories.values()) this.#release(localStory);
     this.#failover.disconnect();
@@ -334,23 +338,21 @@ export class Laptop {
     this.#listeners.tell();
   }
 
+  /** It goes on offline too, or the user would miss those words and type them again. */
   async #restoreSpareWrites(minAgeMillis: number): Promise<void> {
-    if (this.#isRestoring) return;
-    this.#isRestoring = true;
     const { storage, clock } = this.#context;
-    // After a failure they are still there for the next sweep.
+    // After a failure they are still there for the next time.
     await restoreSpareWrites(
       storage,
       (epochMillis) => Math.abs(clock.epochMillis() - epochMillis) >= minAgeMillis,
       (copy) => this.#onWrittenElsewhere(copy),
     ).catch(() => {});
-    this.#isRestoring = false;
+    if (!this.#isStopped) this.#restoring.runWithin(SWEEP_MILLIS);
   }
 
   /** Loads and sends stories whose unsaved edits are so old that their tab has probably closed. */
   async #sweep(minAgeMillis: number): Promise<void> {
     const { clock } = this.#context;
-    void this.#restoreSpareWrites(SPARE_WRITE_MILLIS);
     // A failure here is reported by whoever next has something to write.
     const headers = await this.#headers("unsaved").catch(() => []);
     const issuer = this.#issuer;

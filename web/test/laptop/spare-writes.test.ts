@@ -1,7 +1,9 @@
-import { expect, test, vi } from "vitest";
-import { restoreSpareWrites } from "../../src/laptop";
+import { expect, onTestFinished, test, vi } from "vitest";
+import { IndexedDbStorage, restoreSpareWrites } from "../../src/laptop";
+import { systemClock } from "../../src/laptop/clock";
+import { issuerOf } from "../../src/laptop/token";
 import { knownBug } from "../known-bug";
-import { type Editor, Machine, pause, type Tab } from "./support/machine";
+import { type Editor, Line, Machine, pause, type Tab } from "./support/machine";
 
 const until = (check: () => unknown) => vi.waitFor(check, { timeout: 20_000, interval: 1 });
 const stored = ({ story }: Editor) => until(() => expect(story.unstored).toBe(0));
@@ -81,6 +83,37 @@ test("spare writes that are restored while their tab is alive are there once", a
   expect([story.text(), story.unsaved]).toEqual(["He is not guilty..", 18]);
 });
 
+test("a tab that stays offline shows the keys that a closed tab left in spare writes", async () => {
+  const machine = new Machine();
+  let skippedMillis = 0;
+  const clock = { ...systemClock, epochMillis: () => Date.now() + skippedMillis };
+  const other = await machine.tab(new Line(() => "refused"), { clock });
+  await noSpareWrites(other);
+  const editor = await other.open("budget");
+  await (await lockedOut(machine, "He is ")).crash();
+
+  skippedMillis = 60_000;
+
+  await until(() => expect(editor.shown).toBe("He is not guilty"));
+});
+
+test("a sign-out that could not restore spare writes keeps the story that they build on", async () => {
+  const machine = new Machine();
+  const storage = new IndexedDbStorage(machine.storageName);
+  onTestFinished(() => storage.close());
+  const { crash } = await lockedOut(machine, "He is ");
+  await crash();
+  // As if a node had acknowledged all that the log has.
+  await storage.write("budget", (header) => {
+    return header && { header: { ...header, unsaved: 0 }, removeBelow: 0, entries: [] };
+  });
+
+  await storage.eraseSaved(issuerOf(machine.token));
+
+  await restoreSpareWrites(storage);
+  expect((await (await machine.offlineTab()).open("budget")).shown).toBe("He is not guilty");
+});
+
 test("spare writes do not bring back edits that were set aside", async () => {
   const machine = new Machine();
   const other = await machine.offlineTab();
@@ -126,3 +159,20 @@ knownBug(
       .finally(resume);
   },
 );
+
+knownBug("spare writes outlive another tab's recovery of the story", /lost keys/, async () => {
+  const machine = new Machine();
+  const storage = new IndexedDbStorage(machine.storageName);
+  onTestFinished(() => storage.close());
+  await (await lockedOut(machine, "He is ")).crash();
+  // What a recovery leaves if it withdraws nothing.
+  await storage.write("budget", (header) => {
+    const replaced = header && { ...header, timesSetAside: 1, replacement: { withdrawn: [] } };
+    return replaced && { header: replaced, removeBelow: 0, entries: [] };
+  });
+
+  await restoreSpareWrites(storage);
+
+  const { shown } = await (await machine.offlineTab()).open("budget");
+  expect(shown, "lost keys").toBe("He is not guilty");
+});

@@ -30,6 +30,7 @@ const SPARE_WRITES: Schema = {
  * "notes" has the cluster's members. Spare writes are in a database of their own, which has its own lock.
  */
 export class IndexedDbStorage implements Storage {
+  readonly isShared = true;
   readonly #logs: Database;
   readonly #spares: Database;
   readonly #channel: BroadcastChannel;
@@ -98,11 +99,14 @@ export class IndexedDbStorage implements Storage {
 
   /** Removes every story whose edits are all saved in the cluster that is named `issuer`. */
   async eraseSaved(issuer: string): Promise<void> {
+    // A spare write is of no use without the log that it continues.
+    const spares = await this.spareWrites().catch(() => []);
+    const continued = new Set(spares.map(({ header }) => header.id));
     await this.#logs.update(
       (store) => store("covers").index("unsaved").getAll(0),
       (saved: LogHeader[], store) => {
         for (const header of saved) {
-          if (isFromAnotherCluster(header, issuer)) continue;
+          if (continued.has(header.id) || isFromAnotherCluster(header, issuer)) continue;
           store("batches").delete(entries(header.id, 0, Infinity));
           store("covers").delete(header.id);
         }

@@ -91,6 +91,8 @@ export interface SpareWrite {
  * again.
  */
 export interface Storage {
+  /** Whether other tabs may leave spare writes in it. */
+  readonly isShared: boolean;
   /** The header and the batches of the entries from `from` on, in order, from one transaction. */
   read(
     story: string,
