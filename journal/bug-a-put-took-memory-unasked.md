@@ -11,7 +11,7 @@ where an emoji took 10 to build and 14 to hash. The estimate for a PUT's own rep
 **Fix.** Parts that are longer than any plan count as no plan, and memory is asked for before shorter ones are joined.
 A text is counted in UTF-16 units before it is built, and hashed in slices. Reading the rest of the path found three more
 things that are now asked for: the decoded body of the request, the votes of the `PutLog`, and the ids in a plan's stamps.
-Lists of references to a story's fields and authors, a few megabytes at most, are still not counted.
+Lists of references to a story's fields and authors, and the tables of `TextDiff`, are still not counted. They are about 20 MB at most.
 
 **Test.** `PutMemoryTest`.
 

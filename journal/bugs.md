@@ -162,6 +162,7 @@ The README's known issues say which are still open.
 - [A story's first PUT showed as an empty story](bug-a-first-put-showed-as-an-empty-story.md)
 - [Junk in a story's history stops every PUT to it (partly open)](bug-junk-stopped-every-put.md)
 - [A PUT of a few words could end a node](bug-a-put-took-memory-unasked.md)
+- [A PUT of new figures moved a colleague's note to another row (partly open)](bug-a-put-moved-a-note-to-another-row.md)
 - [A kill that got 422 went out through an archived story's successor](bug-a-refused-kill-went-out-through-a-successor.md)
 - [A long headline was cut when it was read](bug-a-long-headline-was-cut-when-read.md)
 - [Three things that the operations guide said were not so](bug-operations-guide-was-untrue.md)

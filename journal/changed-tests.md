@@ -471,3 +471,9 @@ Read by somebody who did not write the changes.
 
 The same reader added four bytes to the backup that `LostVotesTest` writes by hand, since format 3 now ends with a second list of archived stories.
 Without them `restore` refused the file. No assertion changed.
+
+## A PUT of a long table
+
+| Change | Verdict |
+| --- | --- |
+| In `TextDiffTest.whatWouldTakeBillionsOfComparisonsIsReplacedWhole`, every ninth line was in both texts once. Such texts are now [cut at those lines](bug-a-put-moved-a-note-to-another-row.md), so each of them is now there twice. | The size and both assertions are the same. The old texts give 40,000 changes in under a second. A second reader has yet to judge it. |

@@ -49,7 +49,8 @@ refused. It cannot be lost, because the edit deletes only characters of the text
   newer text. So a try stops as soon as its connection has closed. If the network hides the close,
   [its time of arrival](bug-late-put-still-replaces.md) protects the newer text.
 - **The comparison now runs on a server.** Two texts of 45,000 lines with little in common took
-  billions of steps. After 50 million, what is left is replaced whole.
+  billions of steps. After 50 million, the texts are [cut at lines that pair up](bug-a-put-moved-a-note-to-another-row.md).
+  After as many again, what is left is replaced whole.
 
 ## One PUT could kill a node
 

@@ -15,13 +15,19 @@ import java.util.stream.Stream;
 /// The few splices that turn one text into another, so that what stays keeps its author, and what
 /// others are typing there keeps its place.
 ///
-/// It compares sentences, and then the words of those that differ. It never goes down to letters:
-/// two words that happen to share some are still two people's words. Comparing takes quadratic time
-/// at worst, so a stretch with too many pieces is replaced whole, as is all that is left after 50
-/// million comparisons. After 50,000 splices it compares only sentences. These limits bound its
-/// memory too, to a few megabytes and two copies of what differs.
+/// It compares sentences, and then the words of those that differ, row by row if they are a table
+/// (see [SentencePairs]). It never goes down to letters: two words that happen to share some are
+/// still two people's words. Comparing takes quadratic time at worst, so a stretch with too many
+/// pieces is first cut at its pairs. What is still too long is replaced whole, as is what differs
+/// in each part after 100 million comparisons. After 50,000 splices it compares only sentences, and
+/// after 60,000 nothing. These limits bound its memory too, to about 20 MB and two copies of what
+/// differs.
 final class TextDiff {
   private static final int MAX_WORD_SPLICES = 50_000;
+  private static final int MAX_SPLICES = 60_000;
+
+  /// For the sentences of the whole text, and as many again for all that follows.
+  private static final int MAX_COMPARISONS = 50_000_000;
 
   /// A shorter sentence, such as a row of a table, never counts as reworded.
   private static final int MIN_REWORDED_WORDS = 4;
@@ -30,7 +36,7 @@ final class TextDiff {
   private static final Pattern KEY_WORD =
       Pattern.compile("(?<!\\p{L})(?:\\p{Lu}\\p{L}{3,}+|\\p{L}{5,}+)");
 
-  private enum Granularity {
+  enum Granularity {
     SENTENCES(100_000),
     WORDS(20_000);
 
@@ -56,18 +62,26 @@ final class TextDiff {
     }
 
     private static boolean isSeparator(char unit) {
-      return " \n.,;:!?、。".indexOf(unit) >= 0;
+      return " \t\n.,;:!?、。".indexOf(unit) >= 0;
     }
   }
 
   /// The UTF-16 units of `text` from `from` up to `to`, not yet copied.
-  private record Range(String text, int from, int to) {
+  record Range(String text, int from, int to) {
     int codePoints() {
       return text.codePointCount(from, to);
     }
 
     String copy() {
       return text.substring(from, to);
+    }
+
+    Range before(Range inner) {
+      return new Range(text, from, inner.from);
+    }
+
+    Range after(Range inner) {
+      return new Range(text, inner.to, to);
     }
 
     Range through(Range later) {
@@ -111,7 +125,15 @@ final class TextDiff {
   }
 
   /// Whole pieces of the old text, and those that take their place.
-  private record Stretch(Range old, Range next) {}
+  record Stretch(Range old, Range next) {
+    boolean isEmpty() {
+      return old.from() == old.to() && next.from() == next.to();
+    }
+
+    int shorterUnits() {
+      return Math.min(old.to() - old.from(), next.to() - next.from());
+    }
+  }
 
   private static final class TooManyComparisons extends RuntimeException {
     TooManyComparisons() {
@@ -119,28 +141,92 @@ final class TextDiff {
     }
   }
 
-  private int comparisonsLeft = 50_000_000;
+  private int comparisonsLeft = MAX_COMPARISONS;
+
+  /// In the order of the texts. No two touch.
+  private final List<Stretch> found = new ArrayList<>();
 
   private TextDiff() {}
 
   /// From the end backwards, so that each position is still right when its turn comes.
   static List<Splice> between(String from, String to) {
     var diff = new TextDiff();
-    var all = new Stretch(new Range(from, 0, from.length()), new Range(to, 0, to.length()));
+    diff.compare(new Stretch(new Range(from, 0, from.length()), new Range(to, 0, to.length())));
     var splices = new ArrayList<Splice>();
     int position = 0;
     int passedUnits = 0;
-    for (Stretch sentences : diff.differing(all, Granularity.SENTENCES)) {
-      for (Stretch words :
-          splices.size() < MAX_WORD_SPLICES
-              ? withRewordedSentencesWhole(sentences, diff.differing(sentences, Granularity.WORDS))
-              : List.of(sentences)) {
-        position += from.codePointCount(passedUnits, words.old().from());
-        passedUnits = words.old().from();
-        splices.add(new Splice(position, words.old().codePoints(), words.next().copy()));
-      }
+    for (Stretch words : diff.found) {
+      position += from.codePointCount(passedUnits, words.old().from());
+      passedUnits = words.old().from();
+      splices.add(new Splice(position, words.old().codePoints(), words.next().copy()));
     }
     return splices.reversed();
+  }
+
+  private void compare(Stretch all) {
+    Optional<List<Stretch>> sentences = tryDiffering(all, Granularity.SENTENCES);
+    comparisonsLeft = MAX_COMPARISONS;
+    if (sentences.isPresent()) {
+      sentences.get().forEach(this::compareRows);
+      return;
+    }
+    Stretch whole = withoutEqualEnds(all, Granularity.SENTENCES);
+    for (Stretch part : cutAt(SentencePairs.in(whole, /* areAllRows= */ true), whole)) {
+      differing(part, Granularity.SENTENCES).forEach(this::compareRows);
+    }
+  }
+
+  /// Compared all at once, a table's spaces and small figures would outvote the names of its rows.
+  /// Pairs that make up under half of `sentences` may have been moved, and are left to its words.
+  private void compareRows(Stretch sentences) {
+    Range old = sentences.old();
+    Range next = sentences.next();
+    if (found.size() >= MAX_WORD_SPLICES || (old.isOneSentence() && next.isOneSentence())) {
+      compareWords(sentences);
+      return;
+    }
+    int mostPieces = Granularity.WORDS.maxPieces;
+    int piecesLeft =
+        old.boundaries(Granularity.WORDS, mostPieces).map(it -> mostPieces - it.size()).orElse(0);
+    boolean isTooLong = next.boundaries(Granularity.WORDS, piecesLeft).isEmpty();
+    List<Stretch> pairs = SentencePairs.in(sentences, isTooLong);
+    int pairedUnits = pairs.stream().mapToInt(Stretch::shorterUnits).sum();
+    boolean isMostlyPairs = 2 * pairedUnits >= sentences.shorterUnits();
+    cutAt(isTooLong || isMostlyPairs ? pairs : List.of(), sentences).forEach(this::compareWords);
+  }
+
+  private void compareWords(Stretch sentences) {
+    if (found.size() < MAX_WORD_SPLICES) {
+      withRewordedSentencesWhole(sentences, differing(sentences, Granularity.WORDS))
+          .forEach(this::add);
+    } else {
+      add(sentences);
+    }
+  }
+
+  private void add(Stretch stretch) {
+    if (found.size() == MAX_SPLICES
+        || (!found.isEmpty() && found.getLast().old().to() == stretch.old().from())) {
+      Stretch last = found.removeLast();
+      found.add(
+          new Stretch(last.old().through(stretch.old()), last.next().through(stretch.next())));
+    } else {
+      found.add(stretch);
+    }
+  }
+
+  /// All of `whole`: each of `pairs`, and what lies around them.
+  private static List<Stretch> cutAt(List<Stretch> pairs, Stretch whole) {
+    var parts = new ArrayList<Stretch>();
+    Stretch rest = whole;
+    for (Stretch pair : pairs) {
+      parts.add(new Stretch(rest.old().before(pair.old()), rest.next().before(pair.next())));
+      parts.add(pair);
+      rest = new Stretch(rest.old().after(pair.old()), rest.next().after(pair.next()));
+    }
+    parts.add(rest);
+    parts.removeIf(Stretch::isEmpty);
+    return parts;
   }
 
   /// Joins the changes within sentences that keep under half of their letters, if `sentences` has
@@ -234,11 +320,17 @@ final class TextDiff {
   }
 
   private List<Stretch> differing(Stretch untrimmed, Granularity granularity) {
+    return tryDiffering(untrimmed, granularity)
+        .orElseGet(() -> List.of(withoutEqualEnds(untrimmed, granularity)));
+  }
+
+  /// Empty if that would take too much time or memory.
+  private Optional<List<Stretch>> tryDiffering(Stretch untrimmed, Granularity granularity) {
     Stretch whole = withoutEqualEnds(untrimmed, granularity);
     Range old = whole.old();
     Range next = whole.next();
     if (old.from() == old.to() || next.from() == next.to()) {
-      return old.from() == old.to() && next.from() == next.to() ? List.of() : List.of(whole);
+      return Optional.of(whole.isEmpty() ? List.of() : List.of(whole));
     }
     List<Integer> olds = old.boundaries(granularity, granularity.maxPieces).orElse(null);
     List<Integer> nexts =
@@ -246,7 +338,7 @@ final class TextDiff {
             ? null
             : next.boundaries(granularity, granularity.maxPieces - olds.size() + 1).orElse(null);
     if (olds == null || nexts == null) {
-      return List.of(whole);
+      return Optional.empty();
     }
     List<Change> changes;
     try {
@@ -254,7 +346,7 @@ final class TextDiff {
           new MyersDiffWithLinearSpace<String>(this::areEqual)
               .computeDiff(old.pieces(olds), next.pieces(nexts), null);
     } catch (TooManyComparisons _) {
-      return List.of(whole);
+      return Optional.empty();
     }
     var stretches = new ArrayList<Stretch>();
     for (Change change : changes) {
@@ -270,14 +362,14 @@ final class TextDiff {
               new Range(old.text(), oldFrom, olds.get(change.endOriginal)),
               new Range(next.text(), nextFrom, nexts.get(change.endRevised))));
     }
-    return stretches;
+    return Optional.of(stretches);
   }
 
   /// Leaves out the equal pieces at both ends, without making a string of each.
   private static Stretch withoutEqualEnds(Stretch stretch, Granularity granularity) {
     Range old = stretch.old();
     Range next = stretch.next();
-    int shorter = Math.min(old.to() - old.from(), next.to() - next.from());
+    int shorter = stretch.shorterUnits();
     int head = 0;
     while (head < shorter
         && old.text().charAt(old.from() + head) == next.text().charAt(next.from() + head)) {

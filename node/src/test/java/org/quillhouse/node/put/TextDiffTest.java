@@ -88,10 +88,12 @@ class TextDiffTest {
 
   @Test
   void whatWouldTakeBillionsOfComparisonsIsReplacedWhole() {
-    String from = IntStream.range(0, 45_000).mapToObj(i -> i + "\n").collect(Collectors.joining());
+    // Each line that stays has a twin, so there is no pair to cut at.
+    String from =
+        IntStream.range(0, 45_000).mapToObj(i -> i % 22_500 + "\n").collect(Collectors.joining());
     String to =
         IntStream.range(0, 45_000)
-            .mapToObj(i -> (i % 9 == 4 ? i : ~i) + "\n")
+            .mapToObj(i -> (i % 9 == 4 ? i % 22_500 : ~i) + "\n")
             .collect(Collectors.joining());
 
     assertThat(TextDiff.between(from, to)).hasSize(1);
