@@ -234,3 +234,32 @@ test("Backspace takes one space from the start of a line, as it does anywhere el
 
   await expect.poll(savedText).toBe("   12");
 });
+
+test("a byline that is too long is refused with a notice, and not cut short", async () => {
+  const ana = await arrive("ana");
+  const byline = ana.page.getByRole("textbox", { name: "Byline" });
+  await byline.fill("By Ana");
+
+  await ana.page.keyboard.insertText(" and Ben".repeat(30));
+
+  await ana.page.getByText("at most 200 characters").waitFor();
+  expect(await byline.inputValue()).toBe("By Ana");
+});
+
+test("a dropped file that is not UTF-8 is refused, and not garbled", async () => {
+  const ana = await arrive("ana");
+  const drop = (bytes: number[]) =>
+    ana.editor.evaluate((editor, bytes) => {
+      const dataTransfer = new DataTransfer();
+      dataTransfer.items.add(new File([new Uint8Array(bytes)], "fine.txt"));
+      const { x, y } = editor.getBoundingClientRect();
+      const at = { clientX: x + 20, clientY: y + 10 };
+      editor.dispatchEvent(new DragEvent("drop", { dataTransfer, cancelable: true, ...at }));
+    }, bytes);
+
+  await drop([...Buffer.from("£5", "latin1")]);
+  await ana.page.getByText("Save the file as UTF-8").waitFor();
+  await drop([...Buffer.from("£5")]);
+
+  await ana.shows("£5");
+});

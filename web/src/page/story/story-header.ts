@@ -3,13 +3,20 @@ import { element } from "../element";
 import { FIELD_LABELS, URGENCIES } from "../fields";
 import { embargoField } from "./embargo-field";
 
+const MAX_LINE_LENGTH = 200;
+
 type Control = HTMLInputElement | HTMLSelectElement;
 
 /** Where the editors of the headline and of the note go. */
 export type SectionHosts = Record<"headline" | "note", HTMLElement>;
 
 /** The story's fields. Each key is an edit at once, so the save state covers them as well. */
-export function storyHeader(story: Story, readOnly: boolean, hosts: SectionHosts): HTMLElement {
+export function storyHeader(
+  story: Story,
+  readOnly: boolean,
+  hosts: SectionHosts,
+  onRefused: (reason: string) => void,
+): HTMLElement {
   const field = (name: Exclude<FieldName, Section>, control: Control) => {
     const show = () => showKeepingCaret(control, story.field(name));
     control.name = name;
@@ -19,7 +26,15 @@ export function storyHeader(story: Story, readOnly: boolean, hosts: SectionHosts
     );
     if (readOnly && "placeholder" in control)
       control.placeholder = control.placeholder.replace(/^Add .*/, "None");
-    control.addEventListener("input", () => story.setField(name, control.value.toWellFormed()));
+    control.addEventListener("input", () => {
+      // A `maxlength` would cut a paste short and say nothing. A script may have set a longer value.
+      if (control.value.length <= Math.max(MAX_LINE_LENGTH, story.field(name).length)) {
+        story.setField(name, control.value.toWellFormed());
+      } else {
+        show();
+        onRefused(`The ${name} has at most ${MAX_LINE_LENGTH} characters.`);
+      }
+    });
     story.onFields(show);
     show();
     return element(
@@ -30,7 +45,7 @@ export function storyHeader(story: Story, readOnly: boolean, hosts: SectionHosts
     );
   };
   const line = (placeholder: string) =>
-    element("input", { placeholder, maxlength: "200", dir: "auto", autocomplete: "off" });
+    element("input", { placeholder, dir: "auto", autocomplete: "off" });
   const urgencies = [["", "Not set"] as const, ...URGENCIES].map(([value, label]) =>
     element("option", { value }, label),
   );

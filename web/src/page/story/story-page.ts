@@ -45,7 +45,14 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
     headline: element("div", { class: "section" }),
     note: element("div", { class: "section" }),
   };
-  const header = storyHeader(story, readOnly, hosts);
+  const onRefused = (detail: string) =>
+    notices.set("edit", {
+      alarm: true,
+      title: "That edit was not made.",
+      detail,
+      actions: { Dismiss: () => notices.set("edit", undefined) },
+    });
+  const header = storyHeader(story, readOnly, hosts, onRefused);
   const review = new Review(laptop, story, header, notices, panel);
   const comments = new CommentsPane(laptop, story, panel);
   const title = element("h1", { class: "unseen" });
@@ -76,13 +83,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
       review.extensionFor(text.sectionName),
       extensions,
     ],
-    onRefused: (detail) =>
-      notices.set("edit", {
-        alarm: true,
-        title: "That edit was not made.",
-        detail,
-        actions: { Dismiss: () => notices.set("edit", undefined) },
-      }),
+    onRefused,
     onSpared: () =>
       notices.set("edit", {
         alarm: false,
