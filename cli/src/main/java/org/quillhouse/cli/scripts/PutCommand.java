@@ -41,8 +41,7 @@ public final class PutCommand implements Callable<Integer> {
     StoryTarget target = options.target();
     String user = TokenUser.of(target.options().token());
     String input = readInput();
-    // A command that fails before a pipe gives no input, or just the end of a line.
-    if (input.isBlank() && !allowEmpty) {
+    if (PutAttempt.isEmptyInput(input) && !allowEmpty) {
       throw new SetupException(
           "the input is empty, so nothing was changed; --allow-empty empties the story");
     }

@@ -196,8 +196,8 @@ public final class PutRoutes {
     if (text.codePointCount(0, text.length()) > Protocol.MAX_TRANSACTION_CHARACTERS) {
       throw new HttpProblem(413, "A text is at most 4,000,000 characters.");
     }
-    // A command that fails before a pipe gives no input, or just the end of a line.
-    if (text.isBlank() && !List.of("true").equals(request.query().get("allow-empty"))) {
+    if (PutAttempt.isEmptyInput(text)
+        && !List.of("true").equals(request.query().get("allow-empty"))) {
       throw HttpProblem.badRequest("The body is empty. To empty it, add ?allow-empty=true.");
     }
     Optional<String> problem =

@@ -367,6 +367,7 @@ class HttpPutTest {
     assertThat(send(n1, "kept/text", "Not guilty.", reader).join().status()).isEqualTo(403);
     assertThat(cluster.send(broken, robot).join().status()).isEqualTo(400);
     assertThat(put(n1, "kept/text", "\n").status()).isEqualTo(400);
+    assertThat(put(n1, "kept/text", "\uFEFF\r\n").status()).isEqualTo(400);
     assertThat(put(n1, "kept/headline", "Two\nlines").status()).isEqualTo(400);
     assertThat(put(n1, "kept/text", "x".repeat(4_000_001)).status()).isEqualTo(413);
 

@@ -91,6 +91,7 @@ class ScriptsTest {
 
     assertThat(refused.status()).isEqualTo(1);
     assertThat(refused.stderr()).contains("the input is empty");
+    assertThat(put("kept", "\uFEFF", "ana", "reporter").stderr()).contains("the input is empty");
     assertThat(cat("kept").orThrow()).isEqualTo("Guilty.");
     ProcessBuilder meant = put(cluster.urls().getFirst(), "kept", "", "ana", "reporter");
     meant.command().add("--allow-empty");
