@@ -197,6 +197,7 @@ The README's known issues say which are still open.
 - [A crash during a sign-out left the user's stories in the browser](bug-a-crash-left-a-signed-out-users-stories.md)
 - [A restore deleted what was written after History was opened](bug-restore-deleted-unseen-words.md)
 - [A restore brought back what was deleted after History was opened](bug-restore-brought-back-a-later-delete.md)
+- [Small faults of input, and of closed stories in the npm client](bug-small-faults-of-input-and-closed-stories.md)
 - [Undoing a move took back a colleague's correction](bug-undo-of-a-move-reverted-a-correction.md)
 - [Android's keyboard wrote over a colleague's words](bug-android-keyboard-overwrote-words.md)
 - [A word that was being composed got doubled letters](bug-composition-guard-missed-an-edit.md)

@@ -19,7 +19,10 @@ export interface Laptop {
   readonly rejection: string | undefined;
   /** Resolves with this laptop's own copy, which may be old or empty until `upToDate`. */
   open(id: string): Promise<Story>;
-  /** Resolves once the story has all that was saved before it was opened or last reconnected. */
+  /**
+   * Resolves once the story has all that was saved before it was opened or last reconnected. It rejects
+   * if the story is closed before then.
+   */
   upToDate(story: Story): Promise<void>;
   /**
    * Resolves once every edit that was made here is on two servers. Like `upToDate`, it waits through
@@ -62,7 +65,11 @@ export interface Story {
   section(name: "headline" | "note"): Story;
   field(name: Field): string;
   setField(name: Field, value: string): void;
-  /** Hears of changes from elsewhere, each to the text as the last left it. Returns what unsubscribes. */
+  /**
+   * Hears of changes from elsewhere, each to the text as the last left it, until the story is closed.
+   * Their positions do not allow for an edit that an earlier listener has just made. Returns what
+   * unsubscribes.
+   */
   onChange(listener: (changes: readonly Change[]) => void): () => void;
   /** Hears that `live` or `unsaved` may have changed. Returns what unsubscribes. */
   onStatus(listener: () => void): () => void;

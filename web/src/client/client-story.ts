@@ -9,7 +9,14 @@ export const REPLACED =
  * neither stored nor sent. The editor's page then reloads, and a program gets an error.
  */
 export class ClientStory implements api.Story {
-  constructor(readonly story: Story) {}
+  readonly #onClosed: () => void;
+
+  constructor(
+    readonly story: Story,
+    onClosed: () => void,
+  ) {
+    this.#onClosed = onClosed;
+  }
 
   get id(): string {
     return this.story.id;
@@ -44,7 +51,7 @@ export class ClientStory implements api.Story {
   }
 
   section(name: "headline" | "note"): api.Story {
-    return new ClientStory(this.story.section(name));
+    return new ClientStory(this.story.section(name), this.#onClosed);
   }
 
   field(name: api.Field): string {
@@ -57,7 +64,10 @@ export class ClientStory implements api.Story {
   }
 
   onChange(listener: (changes: readonly api.Change[]) => void): () => void {
-    return this.story.onChange(listener);
+    // The copy outlives this view while it has unsaved edits, and a later `open` shares it.
+    return this.story.onChange((changes) => {
+      if (!this.story.isClosed) listener(changes);
+    });
   }
 
   onStatus(listener: () => void): () => void {
@@ -66,6 +76,7 @@ export class ClientStory implements api.Story {
 
   close(): void {
     this.story.close();
+    this.#onClosed();
   }
 
   get #editable(): Story {

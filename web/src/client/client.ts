@@ -7,7 +7,8 @@ import { ClientStory, REPLACED } from "./client-story";
 /** The npm package's view of a laptop, with promises for what the editor shows as a status. */
 export class Client implements api.Laptop {
   readonly #laptop: Laptop;
-  readonly #stopListeners = new Listeners();
+  /** They hear that the laptop has stopped, or that a story was closed. */
+  readonly #endListeners = new Listeners();
   readonly #views = new WeakMap<Story, ClientStory>();
   #isStopped = false;
 
@@ -29,13 +30,17 @@ export class Client implements api.Laptop {
 
   async open(id: string): Promise<api.Story> {
     const story = await this.#laptop.open(id);
-    const view = this.#views.get(story) ?? new ClientStory(story);
+    const view = this.#views.get(story) ?? new ClientStory(story, () => this.#endListeners.tell());
     this.#views.set(story, view);
     return view;
   }
 
   upToDate(story: api.Story): Promise<void> {
-    return this.#until(story, ({ live }) => live);
+    return this.#until(
+      story,
+      ({ live }) => live,
+      ({ isClosed }) => (isClosed ? "the story is closed" : undefined),
+    );
   }
 
   saved(story: api.Story): Promise<void> {
@@ -57,22 +62,26 @@ export class Client implements api.Laptop {
 
   stop(): Promise<void> {
     this.#isStopped = true;
-    this.#stopListeners.tell();
+    this.#endListeners.tell();
     return this.#laptop.stop();
   }
 
-  #until(view: api.Story, isSo: (story: Story) => boolean): Promise<void> {
+  #until(
+    view: api.Story,
+    isSo: (story: Story) => boolean,
+    ownObstacleTo?: (story: Story) => string | undefined,
+  ): Promise<void> {
     return new Promise((resolve, reject) => {
       if (!(view instanceof ClientStory)) throw new RangeError("the story is not from `open`");
       const { story } = view;
       const check = () => {
-        const obstacle = this.#obstacleTo(story);
+        const obstacle = this.#obstacleTo(story) ?? ownObstacleTo?.(story);
         if (isSo(story)) resolve();
         else if (obstacle !== undefined) reject(new Error(obstacle));
         else return;
         for (const stop of stops) stop();
       };
-      const stops = [story.onStatus(check), this.onStatus(check), this.#stopListeners.add(check)];
+      const stops = [story.onStatus(check), this.onStatus(check), this.#endListeners.add(check)];
       check();
     });
   }

@@ -1,6 +1,7 @@
 import { expect, test, vi } from "vitest";
 import type { Field } from "../../src/client/api";
 import { Client } from "../../src/client/client";
+import { knownBug } from "../known-bug";
 import { Machine } from "./support/machine";
 
 const until = (check: () => unknown) => vi.waitFor(check, { timeout: 20_000, interval: 1 });
@@ -45,3 +46,54 @@ test("fields count towards the limits on one edit", async () => {
 
   expect(story.field("slug")).toBe("");
 });
+
+test("nothing waits for a closed story to be up to date", async () => {
+  const client = new Client((await new Machine().offlineTab()).laptop);
+  const story = await client.open("budget");
+  const wait = client.upToDate(story);
+
+  story.section("note").close();
+
+  await expect(wait).rejects.toThrow("closed");
+  await expect(client.upToDate(story)).rejects.toThrow("closed");
+});
+
+test("a closed story's listener hears nothing after the story is opened again", async () => {
+  const machine = new Machine();
+  const client = new Client((await machine.offlineTab()).laptop);
+  const closed = await client.open("budget");
+  const listener = vi.fn();
+  closed.onChange(listener);
+  // An unsaved edit keeps the story in memory.
+  closed.insert(0, "Guilty.");
+  closed.close();
+  const story = await client.open("budget");
+  const other = await (await machine.offlineTab()).open("budget");
+  await until(() => expect(other.shown).toBe("Guilty."));
+
+  other.story.insert(0, "Not ");
+
+  await until(() => expect(story.text()).toBe("Not Guilty."));
+  expect(listener).not.toHaveBeenCalled();
+}, 20_000);
+
+knownBug(
+  "a listener's edit does not shift the positions that the next one gets",
+  /Lead/,
+  async () => {
+    const machine = new Machine();
+    const story = await new Client((await machine.offlineTab()).laptop).open("budget");
+    const other = await (await machine.offlineTab()).open("budget");
+    const found: string[] = [];
+    story.onChange(() => story.insert(0, "Lead: "));
+    story.onChange((changes) => {
+      for (const { at, inserted } of changes)
+        found.push(story.text().slice(at, at + inserted.length));
+    });
+
+    other.story.insert(0, "Free");
+
+    await until(() => expect(found).toHaveLength(1));
+    expect(found[0]).toBe("Free");
+  },
+);
