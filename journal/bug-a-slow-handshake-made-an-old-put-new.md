@@ -12,3 +12,5 @@ Then the first node answered 200 too, and the story had the older text again. Th
 **Test.** `HttpPutTest.norDoesOneWhoseConnectionWasSlowToBegin`.
 
 **Cost.** A script that opens a connection, puts through another, and only then uses the first, gets one needless 503.
+On real nodes, three of four connections that were opened together got one. None did through the shipped HAProxy, and nor did
+300 PUTs in a row over new or pooled connections.

@@ -10,4 +10,5 @@
 
 **Test.** `TwoAdditionsTest`.
 
-**Cost.** A command that is stopped just then makes the others wait.
+**Cost.** A command that is stopped just then makes the others wait. If root makes the file, other accounts are refused until it is
+deleted or given to them. The error names it.

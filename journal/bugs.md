@@ -116,6 +116,7 @@ The README's known issues say which are still open.
 ## The wire, scripts and backups
 
 - [A slow handshake made an old PUT look new](bug-a-slow-handshake-made-an-old-put-new.md)
+- [Every backup to some shares failed at its last step](bug-a-backup-failed-on-a-share.md)
 - [An older backup replaced a newer one](bug-an-older-backup-replaced-a-newer.md)
 - [A backup had a successor, and not its archiving](bug-a-backup-spanned-an-archiving.md)
 - [An item that was killed under embargo went out](bug-killed-item-went-out.md)

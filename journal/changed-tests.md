@@ -477,3 +477,20 @@ Without them `restore` refused the file. No assertion changed.
 | Change | Verdict |
 | --- | --- |
 | In `TextDiffTest.whatWouldTakeBillionsOfComparisonsIsReplacedWhole`, every ninth line was in both texts once. Such texts are now [cut at those lines](bug-a-put-moved-a-note-to-another-row.md), so each of them is now there twice. | The size and both assertions are the same. The old texts give 40,000 changes in under a second. A second reader has yet to judge it. |
+
+## Backups with times, set-aside stores, and a connection's first PUT
+
+The reader wrote none of these changes.
+
+| Test | Verdict |
+| --- | --- |
+| `BackupFileTest`, the test of the file's bytes | As strict. It demands every byte of format 3, and a new test reads the bytes of format 2 that it used to demand. |
+| `EmptiedHomeTest` | As strict. Its stand-in names the format that it always sent. |
+| `UpgradeTest` and `distant.patch` | As strict. The same two refusals, with 3 for 2. |
+| `ListOrderTest.norDoesARestoredOne` | Stricter. It is no longer expected to fail, reads as `backup` does, and also checks the time. |
+| `DataFolderTest`, in what counts as `EMPTY` | Stricter. With nothing set aside the store must still have no entry. Otherwise it must have exactly one, the lost disk. |
+| `RocksDiskTest.aStoreWithAFileMissingIsSetAsideAndNotDeleted` | As strict. It still demands the exact keys, which now include the lost disk. |
+| `NeedlessPartialTest.aLongStoryIsListedThoughTheIndexerIsBehind` | As strict. Its body moved to a method, with the same story and the same demand. |
+| `UncheckedCluster` | As strict. A test may change the heap, which starts as before. |
+
+`BackupRunTest`, `CopiedFolderTest`, `BigStoriesTest`, `SlowProcessorsTest` and `HttpPutTest` only gained tests.

@@ -9,6 +9,7 @@ import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
@@ -31,12 +32,17 @@ import org.quillhouse.sync.Formats;
 final class BackupFile implements AutoCloseable {
   record Summary(long stories, OptionalLong deskId) {}
 
+  interface Dater {
+    void date(Path file, FileTime time) throws IOException;
+  }
+
   private static final String HEADING = "quillhouse backup ";
   private static final int MAX_HEADING_BYTES = 32;
   private static final int BUFFER_BYTES = 64 << 10;
 
   private final Path path;
   private final Path draft;
+  private final Dater dater;
   private final FileOutputStream file;
   private final GZIPOutputStream zip;
   private final DataOutputStream out;
@@ -45,7 +51,12 @@ final class BackupFile implements AutoCloseable {
   private long stories;
 
   BackupFile(Path path, List<Succession> archived) throws IOException {
+    this(path, archived, Files::setLastModifiedTime);
+  }
+
+  BackupFile(Path path, List<Succession> archived, Dater dater) throws IOException {
     this.path = path.toAbsolutePath();
+    this.dater = dater;
     previous = timeOf(this.path);
     // A temporary file is for its owner's eyes only, as embargoed stories should be.
     draft = Files.createTempFile(this.path.getParent(), path.getFileName() + ".", ".part");
@@ -131,11 +142,15 @@ final class BackupFile implements AutoCloseable {
     out.flush();
     zip.finish();
     file.getFD().sync();
-    // A file is dated by its beginning, since that says what it must have.
-    Files.setLastModifiedTime(draft, began);
+    try {
+      // A file is dated by its beginning, since that says what it must have.
+      dater.date(draft, began);
+    } catch (FileSystemException _) {
+      // Some shares refuse. It keeps the time of its end, so no older backup replaces it either.
+    }
     Optional<FileTime> present = timeOf(path);
     if (!present.equals(previous) && present.filter(it -> it.compareTo(began) > 0).isPresent()) {
-      throw new IOException("a backup that began later has been put there meanwhile");
+      throw new IOException("a backup that began later, by its date, has been put there meanwhile");
     }
     DurableFiles.move(draft, path);
     return stories;

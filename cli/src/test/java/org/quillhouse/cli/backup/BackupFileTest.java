@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -92,6 +93,19 @@ final class BackupFileTest {
     }
 
     assertThat(BackupFile.read(path, _ -> {}, _ -> {}).deskId()).hasValue(3);
+  }
+
+  @Test
+  void oneIsKeptOnAShareThatRefusesToSetItsTime() throws IOException {
+    BackupFile.Dater refuses =
+        (draft, _) -> {
+          throw new FileSystemException(draft.toString(), null, "Operation not permitted");
+        };
+    try (var file = new BackupFile(path, List.of(), refuses)) {
+      file.finish(List.of(), 8);
+    }
+
+    assertThat(BackupFile.read(path, _ -> {}, _ -> {}).deskId()).hasValue(8);
   }
 
   private BackupFile later() throws IOException, InterruptedException {
