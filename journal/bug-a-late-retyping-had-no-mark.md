@@ -42,5 +42,22 @@ and one of 500 cuts within a colleague's one took 4.6 s (before: 1.9 s). Each is
 
 **Still open.** Whoever first writes over 400 keys in that very gap, and then retypes the passage, gets marks only on those first
 sentences, so a sign-off of the whole story warns ("first wrote much in that very place", expected to fail). That looks exactly like
-writing on, and to mark all of it would cover a live report in marks. By reading, two more cases have no mark: late keys in a gap that
-has grown to over 20,000 characters, and new words that were typed over a minute and some hundreds of keys *before* the old ones were cut.
+writing on, and to mark all of it would cover a live report in marks.
+
+A tester of this fix showed three more cases in Chromium. All are older than the fix, and no fix was tried. Each is an expected failure,
+beside a case that is within the limit.
+
+| The new sentence | Test |
+| --- | --- |
+| Was typed over a minute and some hundreds of keys *before* the old words were cut. Nothing is marked. | "750 keys before the cut" |
+| Was typed late, in a gap that had grown to over 20,000 characters. Nothing is marked. | "beside 22,500" |
+| Was typed at once, and over 20,000 characters were then written after it. The old words lie at the far end, so its mark goes. | "if 22,500 are" |
+
+The same tester measured two costs of this fix and [the next](bug-a-short-cut-hid-a-lost-correction.md), on replicas without a page.
+Each is an expected failure too.
+
+- In 400 random stories two writers made six edits each unawares, an editor checked everything, and the next day they made 20 edits in turn.
+  Then 158 stories had a needless mark (before: 74). With no day in between, 190 had (before: 182). The test is "the day after an editor's check".
+- Beside a figure that two writers had both replaced 1,000 times, the review of one key took 1.8 s of CPU (before: 0.2 s), on a busy machine.
+  Each clash is a passage that counts its first keys again, over the same place (`review-cost.test.ts`, "clashes at one figure").
+  At the end of a report of 100,000 characters that goes on from a contested figure, a key took 0.1 to 0.3 s (before: 0.05 s).

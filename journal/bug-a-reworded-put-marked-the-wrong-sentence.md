@@ -35,6 +35,11 @@ It costs what the first fix does, in a few more PUTs. Each row is 5,000 PUTs, ma
 
 "Missed" means that the word's delete is in another splice than the middle of the new sentence.
 
+A tester confirmed the fix and its cost on real nodes. Offline, Ana changed 12 to 15 in "Police said 12 people died in the fire on Monday in
+Leeds." A PUT made that "Officials said 12 people died in the fire on Monday. Police in Leeds have opened an inquiry into its cause."
+Before the second fix her 15 was merged in place. Now the 12 stays, the text ends in "cause15.", and both sentences are marked
+(`RewordedPutTest.aFigureThatStaysKeepsItsPlace`, expected to fail). The fix was kept, since the old bug left a wrong sentence with no mark.
+
 **Still open.** If the new form has none of those words ("The accused says that he stayed away"), or is not next to the sentence that shares
 more, only that one is marked (`RewordedPutTest`, expected to fail). That looks exactly like a corrected name and an added sentence. Replacing every
 row of differing sentences whole would end it, but a colleague's correction to any of them would then be marked and no longer merged, and a

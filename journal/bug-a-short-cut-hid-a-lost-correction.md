@@ -35,4 +35,5 @@ marked. The stories of [the fix for late retyping](bug-a-late-retyping-had-no-ma
 A first review of 6,000 scattered unaware edits took 6.0 s of CPU (before: 5.5 s). One of 2,000 short cuts within a colleague's one took
 8.8 s (before: 2.2 s). Each is one run, on an overloaded machine.
 
-**Not covered.** Sentences that are typed over nothing but a stop or other sign. Only those at the ends can be marked.
+**Still open.** Of sentences that are typed over nothing but a stop or other sign, only those at the ends can be marked. A tester showed
+that in Chromium ("over nothing but signs", expected to fail). No fix was tried.

@@ -1,6 +1,7 @@
 import fc from "fast-check";
 import { expect, test } from "vitest";
 import { sentencesOf } from "../../src/page/review/sentences";
+import { knownBug } from "../known-bug";
 import { Reviewer } from "./support/reviewer";
 
 const RUNS = { numRuns: Number(process.env.RUNS ?? 1_000) };
@@ -272,6 +273,16 @@ test("a wording that was on nobody's screen when they typed is marked", () => {
     }),
     RUNS,
   );
+});
+
+// The test above meets this now and then: see journal/bug-two-passing-words-hid-a-wording.md.
+knownBug("so is one that is left when two words have come and gone", /no mark/, () => {
+  const ana = new Reviewer("ana").rewrite("[|He is not guilty.]");
+  const ben = new Reviewer("ben").receive(ana).rewrite("guilty[| yet]", "[not |]");
+  const cleo = new Reviewer("cleo").receive(ana.rewrite("He [|really ]")).rewrite("[really |]");
+  ana.receive(ben).rewrite("[ yet|]");
+
+  expect(ana.receive(cleo).marked(), "no mark").toEqual(["He is guilty."]);
 });
 
 test("people who take turns get no mark, whatever they type, cut or move", () => {

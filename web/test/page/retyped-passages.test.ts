@@ -292,6 +292,15 @@ describe("a retyped passage has no mark", () => {
     expect(agreed(ana, ben)).toEqual([]);
   });
 
+  knownBug("on what its writer adds the day after an editor's check", /a needless mark/, () => {
+    const [ana, ben] = desk();
+    ben.rewrite(`[${OLD_TEXT}|${NEW_TEXT}]`);
+    ben.receive(ana.rewrite("[not |]").receive(ben).check(true)).seconds += 86_400;
+    ben.rewrite("given.[| It rained.]");
+
+    expect(agreed(ana, ben), "a needless mark").toEqual([]);
+  });
+
   test("on a figure that was checked, and is then replaced in turn", () => {
     const [ana, ben] = desk("At least 12 died.");
     ana.rewrite("[12|13]");
@@ -419,6 +428,56 @@ describe("the sentence that lost a colleague's correction is marked", () => {
     type(ben.rewrite(`[${OLD_TEXT}|]`), `${"More of it follows here. ".repeat(30)}${anew}`);
     expectMark(DENIAL, ana, ben);
   });
+
+  function typeLongBeforeTheCut(sentencesElsewhere: number): void {
+    const [ana, ben] = desk();
+    ana.rewrite("[not |]");
+    ben.rewrite(
+      `details.[|\n${anew}]`,
+      `ends.[|${" More of it follows here.".repeat(sentencesElsewhere)}]`,
+    );
+    ben.seconds += 120;
+    expectMark(DENIAL, ana, ben.rewrite(`[${OLD_TEXT}\n|]`));
+  }
+
+  test("if it is typed 250 keys before the cut", () => typeLongBeforeTheCut(10));
+  knownBug("if it is typed 750 keys before the cut", /without a mark/, () =>
+    typeLongBeforeTheCut(30),
+  );
+
+  const moreLines = (characters: number) => "\nMore of it follows here.".repeat(characters / 25);
+
+  function retypeLateBeside(characters: number): void {
+    const [ana, ben] = desk();
+    ana.rewrite("[not |]").receive(ben.rewrite(`[${OLD_TEXT}|]`));
+    ben.receive(ana.rewrite(`begins.\n[|${moreLines(characters)}]`)).seconds += 3_700;
+    expectMark(DENIAL, ana, ben.rewrite(`begins.\n[|${anew}]`));
+  }
+
+  test("if it is typed late, beside 17,500 new characters", () => retypeLateBeside(17_500));
+  knownBug("if it is typed late, beside 22,500", /without a mark/, () => retypeLateBeside(22_500));
+
+  function retypeAndWriteOn(characters: number): void {
+    const [ana, ben] = desk();
+    ana.rewrite("[not |]");
+    ben.rewrite(`[${OLD_TEXT}|${anew}]`, `given.[|${moreLines(characters)}]`);
+    expectMark(DENIAL, ana, ben);
+  }
+
+  test("if 17,500 characters are then written after it", () => retypeAndWriteOn(17_500));
+  knownBug("if 22,500 are", /without a mark/, () => retypeAndWriteOn(22_500));
+
+  function typeOverPlaceholder(placeholder: string): void {
+    const [ana, ben] = desk(placeholder);
+    ana.rewrite(`[${placeholder}|Guilty. ]`);
+    ben.rewrite(`[${placeholder}|It is over. He is not guilty. He left.]`);
+    expectMark("He is not guilty.", ana, ben);
+  }
+
+  test("if it is typed over two letters", () => typeOverPlaceholder("TK"));
+  knownBug("if it is typed over nothing but signs", /without a mark/, () =>
+    typeOverPlaceholder("??"),
+  );
 
   const RETYPE_AND_MOVE = [`[${OLD_TEXT}|${anew}]`, `[${anew}\n|]`, `ends.[|\n${anew}]`];
   const MOVE_AND_RETYPE = [`[${OLD_TEXT}\n|]`, `ends.[|\n${OLD_TEXT}]`, `[${OLD_TEXT}|${anew}]`];

@@ -38,6 +38,40 @@ test("overlapping cuts that all look like moves cost a review no more than their
   expect(questionsFor(1_200)).toBeLessThan(4 * questionsFor(300));
 });
 
+/** The same for one edit to a sentence whose figure two writers have often replaced at once. */
+function questionsAfter(races: number): number {
+  const ana = new Reviewer("ana").rewrite("[|Votes: 100000 now.]");
+  const ben = new Reviewer("ben").receive(ana);
+  for (let race = 0; race < races; race++) {
+    for (const writer of [ana, ben]) {
+      writer.seconds += 11;
+      writer.splice(
+        "Votes: ".length,
+        writer.text.length - "Votes:  now.".length,
+        `${100_000 + race}`,
+      );
+    }
+    ben.receive(ana.receive(ben));
+  }
+  ana.marked();
+  let questions = 0;
+  const { concurrent } = ana.story;
+  ana.story.concurrent = (a, b) => {
+    questions++;
+    return concurrent(a, b);
+  };
+  ana.rewrite("Votes[| in]").marked();
+  return questions;
+}
+
+knownBug(
+  "four times the clashes at one figure cost a key under eight times as much",
+  /questions/,
+  () => {
+    expect(questionsAfter(200), "questions").toBeLessThan(8 * questionsAfter(50));
+  },
+);
+
 const LETTERS = 420_000;
 
 /** Hides separate letters at one end of the text. */

@@ -28,6 +28,22 @@ class RewordedPutTest {
         "Jones was at the bank on Monday. The accused says that he stayed away. Ends");
   }
 
+  /// "Police" goes to the new sentence, so both are replaced, and a colleague's "15" ends up after
+  /// them.
+  @Test
+  @KnownBug("what replaces the figure")
+  void aFigureThatStaysKeepsItsPlace() {
+    String old = "Police said 12 people died in the fire on Monday in Leeds.\nEnds";
+    String wanted =
+        "Officials said 12 people died in the fire on Monday."
+            + " Police in Leeds have opened an inquiry into its cause.\nEnds";
+    int figure = old.indexOf("12");
+
+    assertThat(TextDiff.between(old, wanted))
+        .as("what replaces the figure")
+        .noneMatch(it -> it.at() <= figure && figure < it.at() + it.deleted());
+  }
+
   private static void expectStayedAwayInPlaceOfNot(String wanted) {
     String old = "Smith was not at the bank on Monday. Ends";
     int word = old.indexOf("not");
