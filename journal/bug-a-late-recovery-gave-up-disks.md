@@ -51,3 +51,8 @@ is run again. A request by hand must be repeated too.
 
 **Limits.** What was done before the stop stays done: a shard that is rebuilt, and a story that did not load and was moved aside.
 After `kill -9`, a node goes on for 30 s from the last order that it carried out, which may itself have taken 20 s.
+A node of an earlier build goes on until it is restarted.
+
+**The last words misled.** A tester of this fix pressed Ctrl-C at "0 of 64 shards rebuilt", and was told that the others wait. All 64
+were rebuilt. The next run found nothing to do, so neither said to repeat revocations and archivings. A command that is stopped now
+says that, and that its count may be behind (`StoppedRecoveryTest`). It does not name the successors that are gone.

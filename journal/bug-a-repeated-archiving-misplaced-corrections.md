@@ -18,5 +18,5 @@ half done needs `--again`.
 
 **Still open.** If the old story changed between the backup and the archiving, the repeat has another text, and so other ids.
 `soTheyDoIfTheStoryHadChanged…` is expected to fail. If the laptop returns before the repeat, its corrections make a story of
-their own, and the command takes the next id. It now says so. In both cases only the words around a correction could place it, and
+their own, and the command takes the next id. It now says so, and `soTheyDoIfTheLaptopReturnsFirst` is expected to fail. In both cases only the words around a correction could place it, and
 [that is a guess](archiving.md#options).

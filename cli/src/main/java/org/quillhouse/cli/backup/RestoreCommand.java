@@ -1,6 +1,10 @@
 package org.quillhouse.cli.backup;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -59,7 +63,11 @@ public final class RestoreCommand implements Runnable {
   public void run() {
     var folder = new ClusterFolder(dir);
     List<ClusterFile.Entry> nodes = folder.clusterFile().nodes();
-    try {
+    try (var lock = FileChannel.open(folder.path().resolve("restore.lock"), CREATE, WRITE)) {
+      // A command that fails makes the nodes startable again, so no other may be writing.
+      if (lock.tryLock() == null) {
+        throw new SetupException("another restore is under way in " + folder.path());
+      }
       List<ClusterFile.Entry> startable =
           nodes.stream().filter(it -> Files.exists(Path.of(it.config()))).toList();
       boolean isRestored =

@@ -223,8 +223,12 @@ final class RecoverCommand implements Callable<Integer> {
   private void sayStopped(List<String> unconfirmed) {
     PrintWriter err = spec.commandLine().getErr();
     err.println("Stopped. Shards that are rebuilt stay so, and the others wait.");
+    err.println(
+        "More may be rebuilt than was last shown; see `status`. If any is, repeat any revocation or archiving that only the lost disks may have had.");
     if (!unconfirmed.isEmpty()) {
-      err.println("May go on rebuilding for up to a minute: " + String.join(", ", unconfirmed));
+      err.println(
+          "May go on rebuilding for up to a minute, or until restarted if of an earlier build: "
+              + String.join(", ", unconfirmed));
     }
     err.flush();
   }

@@ -53,7 +53,7 @@ final class StoppedRecoveryTest {
             .as("rebuilt")
             .noneMatch(ShardStatus::fit);
       }
-      assertThat(lastWords).contains("Stopped.");
+      assertThat(lastWords).contains("Stopped.", "repeat any revocation or archiving");
       assertThat(Launcher.run(recover(cluster.dir())).orThrow()).contains("Rebuilt 16 shards");
     }
   }

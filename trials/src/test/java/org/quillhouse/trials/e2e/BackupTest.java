@@ -187,6 +187,33 @@ class BackupTest {
     }
   }
 
+  /// If the second took the disks, the first would fail, and make the nodes startable under it.
+  @Test
+  void aSecondRestoreIsRefusedThoughTheFirstHasOpenedNoDiskYet() throws Exception {
+    Path missing = scratch.resolve("missing");
+    try (LocalCluster fresh = LocalCluster.brief(3).initOptions("--shards", "16").init()) {
+      Path config = fresh.node("n1").config();
+      Path hidden = Path.of(config + ".until-restored");
+      byte[] content = Files.readAllBytes(config);
+      Files.delete(config);
+      assertThat(new ProcessBuilder("mkfifo", config.toString()).start().waitFor()).isZero();
+      var first = CompletableFuture.supplyAsync(() -> run("restore", fresh, missing));
+      Eventually.eventually(() -> assertThat(hidden).exists());
+
+      Result second;
+      try (var pipe = Files.newOutputStream(hidden)) {
+        Files.delete(hidden);
+        Files.write(hidden, content);
+        second = run("restore", fresh, missing);
+        pipe.write(content);
+      }
+
+      assertThat(first.join().status()).isEqualTo(1);
+      assertThat(second.stderr()).contains("another restore");
+      assertThat(fresh.nodes()).allMatch(node -> Files.exists(node.config()));
+    }
+  }
+
   private void readAndKillWithoutLoadingTheDraft(LocalCluster cluster, Node node, String signOff) {
     try (var wire = new SignOffFixture(cluster, scratch.resolve("wire"))) {
       assertThat(SignOffFixture.ids(wire.poll(node))).containsExactly(signOff);

@@ -68,8 +68,36 @@ class RepeatedArchiveTest {
         .contains(CORRECTED);
   }
 
-  private String successorAfterARestore(boolean changesAfterTheBackup) throws Exception {
+  @Test
+  @KnownBug("the story in which it carries on")
+  void soTheyDoIfTheLaptopReturnsFirst() {
     Path backup = dir.resolve("backup");
+    String first = correctASuccessorAfter(backup, /* changesAfterTheBackup= */ false);
+    try (var restored = small().init()) {
+      startFrom(backup, restored);
+      bringCorrectionsBack(restored, first);
+
+      String next = run(restored, "archive budget").orThrow().strip();
+
+      assertThat(textOf(restored, next))
+          .as("the story in which it carries on")
+          .isEqualTo(CORRECTED);
+    }
+  }
+
+  private String successorAfterARestore(boolean changesAfterTheBackup) {
+    Path backup = dir.resolve("backup");
+    correctASuccessorAfter(backup, changesAfterTheBackup);
+    try (var restored = small().init()) {
+      startFrom(backup, restored);
+      String next = run(restored, "archive budget").orThrow().strip();
+      bringCorrectionsBack(restored, next);
+      return textOf(restored, next);
+    }
+  }
+
+  /// Takes the backup, archives a story, and returns the id of its corrected successor.
+  private String correctASuccessorAfter(Path backup, boolean changesAfterTheBackup) {
     try (var cluster = small().start();
         var desk = new SignOffFixture(cluster, dir)) {
       desk.write("budget", "He was guilty. The court rose.", Map.of());
@@ -83,18 +111,21 @@ class RepeatedArchiveTest {
       story.insert(25, "adjourned");
       story.insert(7, "not ");
       SignOffFixture.awaitSaved(story);
+      return next;
     }
-    try (var restored = small().init()) {
-      run(restored, "restore " + backup).orThrow();
-      restored.nodes().forEach(restored::start);
-      restored.awaitReady();
-      String next = run(restored, "archive budget").orThrow().strip();
-      try (var desk = new SignOffFixture(restored, dir)) {
-        Story story = desk.laptopOf("ana", "editor").open(next).join();
-        eventually(() -> assertThat(textOf(restored, next)).contains("not ", "adjourned"));
-        SignOffFixture.awaitSaved(story);
-      }
-      return textOf(restored, next);
+  }
+
+  private static void startFrom(Path backup, LocalCluster restored) {
+    run(restored, "restore " + backup).orThrow();
+    restored.nodes().forEach(restored::start);
+    restored.awaitReady();
+  }
+
+  private void bringCorrectionsBack(LocalCluster restored, String successor) {
+    try (var desk = new SignOffFixture(restored, dir)) {
+      Story story = desk.laptopOf("ana", "editor").open(successor).join();
+      eventually(() -> assertThat(textOf(restored, successor)).contains("not ", "adjourned"));
+      SignOffFixture.awaitSaved(story);
     }
   }
 
