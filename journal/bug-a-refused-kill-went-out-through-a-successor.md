@@ -10,6 +10,10 @@ under the id in the URL. So neither attempt saw the other.
 
 **Test.** `ArchiveTest.aKillThatWasRefusedUnderOneIdOfAStoryDoesNotGoOutUnderTheOther`.
 
+**Second fix.** The attempts that an earlier build had kept under a successor's id were then no longer read. A tester of the fix sent a
+kill to a successor, got 422, upgraded three nodes, and sent it again. It went out. A request that has attempts under the id in its URL now
+goes on with those (`RacedAttemptsTest.aRefusalThatAnEarlierBuildKeptUnderASuccessorsIdStands`).
+
 **Cost.** A body that was refused because it was sent to the wrong one of the two stays refused at the right one, and needs a
-new `signedAt`. Attempts that an earlier build kept under a successor's id are not read, so a request to a successor that is
-repeated across the upgrade is judged afresh, unless it has gone out.
+new `signedAt`. A sign-off that is sent to a successor takes one more read, and needs that story's homes, as it did before both fixes.
+While nodes of both builds run, by reading, one of the earlier build does not see the attempts that a later one keeps for a successor.

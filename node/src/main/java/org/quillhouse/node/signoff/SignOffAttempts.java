@@ -81,6 +81,22 @@ final class SignOffAttempts {
     this.id = Names.attachedTo(story, NAME + hash);
   }
 
+  /// For a request that was sent to `draft`, which is `origin` or carries it on. Earlier builds
+  /// kept the attempts under `draft`, and a request that has some there goes on with those.
+  static SignOffAttempts inLine(
+      SignOffStore store,
+      Feed feed,
+      String origin,
+      String draft,
+      String user,
+      SignOffRequest request)
+      throws InterruptedException, CoreBusyException {
+    var earlier = new SignOffAttempts(store, feed, draft, user, request);
+    return draft.equals(origin) || store.read(earlier.id).isEmpty()
+        ? new SignOffAttempts(store, feed, origin, user, request)
+        : earlier;
+  }
+
   /// Returns what `checks` makes, or what an earlier attempt has filed. It may then be published.
   ///
   /// @throws HttpProblem 403 or 422 only if no attempt has been or will be published

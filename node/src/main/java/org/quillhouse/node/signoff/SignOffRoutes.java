@@ -137,7 +137,7 @@ public final class SignOffRoutes {
       return ApiResponse.json(signOffs.summaryOf(earlierAttempt.get()));
     }
     SignOffRecord signOff =
-        new SignOffAttempts(store, feed(), story, user, signOffRequest)
+        SignOffAttempts.inLine(store, feed(), story, draft, user, signOffRequest)
             .admit(clock.instant(), () -> prepare(signOffRequest, request, story, signOffs));
     feed().publish(signOff);
     if (archived.find(story).isPresent()) {

@@ -1,6 +1,7 @@
 package org.quillhouse.node.signoff;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Instant;
 import java.util.ArrayList;
@@ -99,6 +100,19 @@ class RacedAttemptsTest {
 
     @Override
     public void announce(String story) {}
+  }
+
+  @Test
+  void aRefusalThatAnEarlierBuildKeptUnderASuccessorsIdStands() throws Exception {
+    var node = new Node();
+    var before = new SignOffAttempts(node, node.feed, "rates.2", "eve", REQUEST);
+    assertThatThrownBy(() -> before.admit(NOON, () -> check(false)))
+        .isInstanceOfSatisfying(HttpProblem.class, it -> assertThat(it.status()).isEqualTo(422));
+
+    var after = SignOffAttempts.inLine(node, node.feed, "rates", "rates.2", "eve", REQUEST);
+
+    assertThatThrownBy(() -> after.admit(NOON, () -> check(true)))
+        .isInstanceOfSatisfying(HttpProblem.class, it -> assertThat(it.status()).isEqualTo(422));
   }
 
   @Test
