@@ -12,18 +12,39 @@ that, the shortest edit matched digits and spaces across rows, and gave up the n
 
 **Fix.** `SentencePairs` pairs sentences that alone have the same text, the same letters or, for rows, the same beginning, and keeps
 the longest series of pairs in order. `TextDiff` cuts there if the pairs are at least half of a stretch, or it is too long to compare.
-Of 20,000 random rewordings of these documents' prose, 30 got other splices than before.
+Of 20,000 random rewordings of these documents' prose, 30 got other splices than before the pairs. That was not repeated after the second fix.
+
+**Second fix.** A tester of that fix found that a pair can be wrong where comparing words was right. "Ward 1: Lee leads" was paired by
+its letters with the next ward's row once Lee led there, and on three nodes the note went with it. So a stretch that is not too long is
+also compared uncut, and is left so if that changes fewer letters. Leaving it uncut on a tie too was tried, and was far worse.
+These are the random tables, of 400 with under 30 rows, in which a note changed rows:
+
+| Rows, with random leaders and figures | At first | With pairs | Now |
+| --- | --- | --- | --- |
+| `Countyb: 2 0 3 1 1 0` | 11 | 0 | 0 |
+| `Yb: Labour 0 1 3 2` | 315 | 0 | 2 |
+| `Ward 2: Lee leads by 1617` | 0 | 56 | 0 |
+| `Countyb has 2323 votes. Wu leads by 68646.` | 0 | 27 | 0 |
+| `District 2: Cole 55372, Roe 79137` | 0 | 129 | 5 |
+| `101 Cole 9878 59241` | 103 | 64 | 63 |
+| `Lee 15, Kim 51` | 40 | 41 | 40 |
 
 **Test.** `TableDiffTest`. Its fuzzer was also run with 40,000 seeds.
 
 **Cost.** Eight hostile pairs of texts, of 4 million characters and more, took up to 2.4 s in a heap of 160 MB, where giving up had taken
 under 0.1 s. On three nodes of a busy machine, a PUT of all new figures took 0.9 s for 3,143 rows, 2.3 s for 20,000 and 7.7 s for 110,000.
 A large table now gains two spans of history for each new figure, as a small one always did, and not one copy of its text.
-So a tally of 3,000 rows with two new figures each comes to [5 million](bug-junk-stopped-every-put.md) after some 400 PUTs, by arithmetic.
+On three nodes, a tally of 3,000 rows with two new figures each grew by 0.54 MB a PUT, where it had grown by 0.24 MB. The robot got 403
+from its 259th PUT on, since its share was used up, and never 413. Before, it got that from its 574th. Sent back to back to one node,
+its PUTs got 503 for the memory that they borrow from about the 23rd, and not the 46th, and were all saved when they were sent again.
+The second fix may take another 50 million comparisons. It added up to a second to tables whose words change too.
 
-**Still open.** The two tests named here are expected to fail.
+**Still open.** The four tests named here are expected to fail.
 
-- Rows with no name or number of their own cannot be told apart, and are compared as before. So is one sentence of over 10,000 words and spaces.
+- Rows with no name or number of their own cannot be told apart, as three nodes showed (`inRowsThatHaveNoNameOfTheirOwn`). One sentence of over 10,000 words and
+  spaces is replaced whole, as before.
+- A row that has only a number can be paired with a neighbour that takes on its words, if the table is too long to compare uncut, or that
+  changes no fewer letters (`inALongTableOfSuchRows`). It looks like a ranking in which two names have changed places.
 - After 50,000 changes, rows are replaced whole, several at a time, and after 60,000 all the rest is one change. That bounds a
   PUT's memory (`inOneWithOver50000NewFigures`).
 - A row that changes places is deleted and typed again, since no edit moves words. A note in it stays behind (`inRowsThatChangePlaces`).

@@ -479,7 +479,9 @@ Without them `restore` refused the file. No assertion changed.
 
 | Change | Verdict |
 | --- | --- |
-| In `TextDiffTest.whatWouldTakeBillionsOfComparisonsIsReplacedWhole`, every ninth line was in both texts once. Such texts are now [cut at those lines](bug-a-put-moved-a-note-to-another-row.md), so each of them is now there twice. | The size and both assertions are the same. The old texts give 40,000 changes in under a second. A second reader has yet to judge it. |
+| In `TextDiffTest.whatWouldTakeBillionsOfComparisonsIsReplacedWhole`, every ninth line was in both texts once. Such texts are now [cut at those lines](bug-a-put-moved-a-note-to-another-row.md), so each of them is now there twice. | The size and both assertions are the same. The old texts give 40,000 changes in under a second. As strict, says a second reader: 5,000 lines are still in both texts, so only giving up yields one change. |
+| `AbandonedPutTest` gives its `PutLog` a `PutMemory`. | As strict, says the same reader. It never refuses, and no assertion changed. |
+| `LostVotesTest` writes four more bytes in its backup, as described above. | As strict, says the same reader. They are the empty list that `BackupFile.read` demands. |
 
 ## Backups with times, set-aside stores, and a connection's first PUT
 

@@ -26,7 +26,7 @@ final class TextDiff {
   private static final int MAX_WORD_SPLICES = 50_000;
   private static final int MAX_SPLICES = 60_000;
 
-  /// For the sentences of the whole text, and as many again for all that follows.
+  /// For the sentences of the whole text, as many again for all that follows, and for trying pairs.
   private static final int MAX_COMPARISONS = 50_000_000;
 
   /// A shorter sentence, such as a row of a table, never counts as reworded.
@@ -74,6 +74,12 @@ final class TextDiff {
 
     String copy() {
       return text.substring(from, to);
+    }
+
+    long letters() {
+      return IntStream.range(from, to)
+          .filter(at -> Character.isLetter(text.codePointAt(at)))
+          .count();
     }
 
     Range before(Range inner) {
@@ -166,19 +172,22 @@ final class TextDiff {
   private void compare(Stretch all) {
     Optional<List<Stretch>> sentences = tryDiffering(all, Granularity.SENTENCES);
     comparisonsLeft = MAX_COMPARISONS;
+    var trials = new TextDiff();
     if (sentences.isPresent()) {
-      sentences.get().forEach(this::compareRows);
+      sentences.get().forEach(it -> compareRows(it, trials));
       return;
     }
     Stretch whole = withoutEqualEnds(all, Granularity.SENTENCES);
     for (Stretch part : cutAt(SentencePairs.in(whole, /* areAllRows= */ true), whole)) {
-      differing(part, Granularity.SENTENCES).forEach(this::compareRows);
+      differing(part, Granularity.SENTENCES).forEach(it -> compareRows(it, trials));
     }
   }
 
   /// Compared all at once, a table's spaces and small figures would outvote the names of its rows.
   /// Pairs that make up under half of `sentences` may have been moved, and are left to its words.
-  private void compareRows(Stretch sentences) {
+  ///
+  /// @param trials has comparisons of its own, so that trying out the pairs uses up none of these
+  private void compareRows(Stretch sentences, TextDiff trials) {
     Range old = sentences.old();
     Range next = sentences.next();
     if (found.size() >= MAX_WORD_SPLICES || (old.isOneSentence() && next.isOneSentence())) {
@@ -192,7 +201,24 @@ final class TextDiff {
     List<Stretch> pairs = SentencePairs.in(sentences, isTooLong);
     int pairedUnits = pairs.stream().mapToInt(Stretch::shorterUnits).sum();
     boolean isMostlyPairs = 2 * pairedUnits >= sentences.shorterUnits();
-    cutAt(isTooLong || isMostlyPairs ? pairs : List.of(), sentences).forEach(this::compareWords);
+    List<Stretch> parts = cutAt(pairs, sentences);
+    if (isTooLong || (isMostlyPairs && !trials.keepsMoreLettersUncut(sentences, parts))) {
+      parts.forEach(this::compareWords);
+    } else {
+      compareWords(sentences);
+    }
+  }
+
+  /// Then a pair is likely to be wrong, as when one ward now has the leader that the next one had.
+  private boolean keepsMoreLettersUncut(Stretch sentences, List<Stretch> parts) {
+    long changed = parts.stream().mapToLong(this::changedLetters).sum();
+    return changed > 0 && changedLetters(sentences) < changed;
+  }
+
+  private long changedLetters(Stretch sentences) {
+    return differing(sentences, Granularity.WORDS).stream()
+        .mapToLong(it -> it.old().letters() + it.next().letters())
+        .sum();
   }
 
   private void compareWords(Stretch sentences) {

@@ -43,6 +43,30 @@ class TableDiffTest {
   }
 
   @Test
+  void inNumberedRowsThatTakeOnTheWordsOfANeighbour() {
+    expectNamesToStay(
+        "Ward 1: Lee leads by 291\nWard 2: Ito leads by 412\n",
+        "Ward 1: Wu leads by 491\nWard 2: Lee leads by 16\n");
+    expectNamesToStay(
+        "Ward 1: Lee 196, Kim 85\nWard 2: Lee 673, Kim 313 final\n",
+        "Ward 1: Lee 867, Kim 680 final\nWard 2: Lee 344, Kim 853\n");
+  }
+
+  /// The rows are too many to compare at once, so nothing shows that the pair is wrong.
+  @Test
+  @KnownBug("changes that touch a name")
+  void inALongTableOfSuchRows() {
+    expectNamesToStay(wardsWhereKimLeadsIn(500), wardsWhereKimLeadsIn(501));
+  }
+
+  /// It looks exactly like a list that has lost its first row and gained a last one.
+  @Test
+  @KnownBug("changes that touch a name")
+  void inRowsThatHaveNoNameOfTheirOwn() {
+    expectNamesToStay("Lee: 5 2\nLee: 7 3\n", "Lee: 7 3\nLee: 9 4\n");
+  }
+
+  @Test
   @KnownBug("changes that touch a name")
   void inOneWithOver50000NewFigures() {
     expectNamesToStay(40_000, row -> name(row) + ": Lee " + votes() + ", Kim " + votes());
@@ -111,6 +135,10 @@ class TableDiffTest {
       }
       expectExact(from, String.join("", rows), "seed " + seed);
     }
+  }
+
+  private String wardsWhereKimLeadsIn(int ward) {
+    return table(2_000, row -> "Ward " + row + (row == ward ? ": Kim " : ": Lee ") + votes());
   }
 
   private String anyRow(int row) {
