@@ -18,6 +18,7 @@ who is alone is never refused.
 History still works. Keys typed within half a second of a paste are now an undo step of their own. No format changed.
 
 **Not covered.** Words that were typed key by key are undone as before, and marked where the colleague's change lies.
+That is [not always enough](bug-undo-of-a-copy-brought-back-old-wording.md).
 
 **Not chosen.** Marking all that the undo puts back would still revert the correction, and would mark a whole story
 after a paste over it.

@@ -460,7 +460,7 @@ The same reader went through what has changed in `trials/promises` since 64dff86
 
 | Change | Verdict |
 | --- | --- |
-| In `everyday-editing.test.ts`, "pasted copy has no stray…" demanded that a paste with a link lose the space at the end of its plain text. It now demands that space, since [the plain text is kept exactly](bug-a-paste-with-a-link-joined-figures.md). | It still demands one exact text. Without the space, "12 " pasted before "5" would read 125. A second reader has yet to judge it. |
+| In `everyday-editing.test.ts`, "pasted copy has no stray…" demanded that a paste with a link lose the space at the end of its plain text. It now demands that space, since [the plain text is kept exactly](bug-a-paste-with-a-link-joined-figures.md). | It still demands one exact text. Without the space, "12 " pasted before "5" would read 125. As strict, says a second reader, who also found that the fixes to undo, restore, copies from History, invisible line breaks, the byline, empty input, closed stories and offline spare writes changed no existing assertion. |
 
 ## Tests of the wire and of long answers
 

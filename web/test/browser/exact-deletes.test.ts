@@ -770,6 +770,72 @@ describe("an undo is refused if it would take back a colleague's change to a pas
   });
 });
 
+describe("an undo does not bring back the old wording of a copy that a colleague changed", () => {
+  const TRIAL = "The trial lasted 125 days.";
+  const MOVED = DRAFT.replace(TRIAL, "") + TRIAL;
+  const pasteAfter = (key: string) => async (ana: Tab) => {
+    await ana.press(key);
+    await ana.press("ControlOrMeta+End");
+    await ana.paste(TRIAL);
+  };
+  const pasteFirst = async (ana: Tab) => {
+    await ana.press("ControlOrMeta+End");
+    await ana.paste(TRIAL);
+    await ana.select(TRIAL);
+    await ana.press("Delete");
+  };
+
+  /** Ben types `typed` after `words`, or with nothing to type deletes them. */
+  async function undoAfterChange(move: (ana: Tab) => Promise<void>, words: string, typed: string) {
+    const [ana, ben] = await twoWith(DRAFT);
+    await ana.select(TRIAL);
+    await move(ana);
+    await ben.shows(MOVED);
+    await letTimePass(ben, 3_100);
+    await (typed ? ben.caretAfter(words) : ben.select(words));
+    await (typed ? ben.paste(typed) : ben.press("Delete"));
+    const revised = MOVED.replace(words, typed && words + typed);
+    await ana.shows(revised);
+    // Slow typing makes a step of each key.
+    await ana.press("ControlOrMeta+z", TRIAL.length + 1);
+    return { ana, ben, revised };
+  }
+
+  test.each<[string, (ana: Tab) => Promise<void>, string, string]>([
+    ["if the original was deleted after the paste", pasteFirst, "125 ", ""],
+    ["nor if they typed in that copy", pasteFirst, "lasted ", "only "],
+    ["if it was deleted, and not cut", pasteAfter("Delete"), "lasted ", "only "],
+    ["if they began its sentence anew", pasteAfter("ControlOrMeta+x"), "risen. ", "Untrue: "],
+  ])("%s", async (_, move, words, typed) => {
+    const { ana, ben, revised } = await undoAfterChange(move, words, typed);
+
+    await agreeOn(revised, ana, ben);
+    await ana.page.getByText("their change would be lost").first().waitFor();
+  });
+
+  test("but a new sentence beside the copy is no change to it", async () => {
+    const { ana, ben } = await undoAfterChange(pasteFirst, "days.", " More soon.");
+
+    await agreeOn(`${DRAFT} More soon.`, ana, ben);
+  });
+
+  knownBug("a copy that was typed key by key is undone with a mark", /has no mark/, async () => {
+    const retype = async (ana: Tab) => {
+      await ana.press("Delete");
+      await ana.press("ControlOrMeta+End");
+      await ana.type(TRIAL);
+    };
+    const { ana, ben } = await undoAfterChange(retype, "125 ", "");
+
+    await agreeOn(await ana.text(), ana, ben);
+    if (!(await ana.text()).includes(TRIAL)) return;
+    const marked = () => ben.page.locator(".cm-line .clash").allTextContents();
+    await expect
+      .poll(marked, { message: "the old wording has no mark", timeout: 3_000 })
+      .toContain(TRIAL);
+  });
+});
+
 describe("a restore does not bring back a sentence that was deleted after History was opened", () => {
   async function restoreAfterDelete(slip: string) {
     const [ana, ben] = await twoWith(DRAFT);

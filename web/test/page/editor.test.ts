@@ -69,6 +69,42 @@ test("with nobody else in the story, no undo or redo is refused", () => {
   );
 });
 
+test("moves can be undone while others write on another line, and never break the history", () => {
+  const PASSAGE = "He was freed.";
+  const edit = fc.record({
+    at: fc.nat(),
+    cuts: fc.boolean(),
+    insert: fc.constantFrom("", "a", PASSAGE),
+    userEvent: fc.constantFrom("input.paste", "delete.cut", "delete", "input.type.compose"),
+  });
+  fc.assert(
+    fc.property(fc.array(fc.oneof(edit, edit, fc.constantFrom(undoMine, redoMine))), (actions) => {
+      let state = EditorState.create({ doc: `Theirs\n${PASSAGE}`, extensions: myHistory });
+      const dispatch = (transaction: Transaction) => {
+        expect(revertsRevision(transaction)).toBe(false);
+        state = transaction.state.update({
+          changes: { from: 0, insert: "b" },
+          annotations: [Transaction.remote.of(true), Transaction.addToHistory.of(false)],
+        }).state;
+      };
+      for (const action of [...actions, ...actions.map(() => undoMine)]) {
+        if (typeof action === "function") {
+          action({ state, dispatch });
+          continue;
+        }
+        const { at, cuts, insert, userEvent } = action;
+        const line = state.doc.line(2);
+        const found = cuts ? line.text.indexOf(PASSAGE) : -1;
+        const from = line.from + (found < 0 ? at % (line.length + 1) : found);
+        const to = found < 0 ? from : from + PASSAGE.length;
+        dispatch(state.update({ changes: { from, to, insert }, userEvent }));
+      }
+      expect(state.doc.line(2).text).toBe(PASSAGE);
+    }),
+    { numRuns: 2_000 },
+  );
+});
+
 test("after a great deal of others' typing, one undo takes back my last edit and one redo restores it", () => {
   let state = EditorState.create({ doc: "-".repeat(30_000), extensions: myHistory });
   const dispatch = (transaction: Transaction) => {
