@@ -1,6 +1,6 @@
 # Words that came and went left a wording that nobody had seen, without a mark
 
-Open. It breaks promise 27, and now and then it fails a random test.
+Fixed. It broke promise 27, and failed a random test in about one run of 170.
 
 **Found by** a tester of the marks, who played far more of the scripts of `clash-marks-model.test.ts` than a run does. Of 1.38 million, eight
 left such a wording. Each does so at 1a964505 too, and the five that were read all had words that came and went.
@@ -12,8 +12,30 @@ edits and deletes "yet". Nobody typed with "He is guilty." on their screen, and 
 **Cause.** `isHarmless` judges edits in pairs. A delete is harmless beside an edit whose author never had those words, or cut them too,
 since that author saw the result. With several such deletes every pair can be harmless, though each author lacked something else.
 
-**Tests.** "two words have come and gone" is expected to fail. The property before it, "a wording that was on nobody's screen", draws 1,000
-scripts with a new seed, so it fails for this reason in about one run of 170. It was left as strict as it is.
+**Fix.** That takes two concurrent deletes. If a sentence has such a pair and no other clash, `someoneHadTheWording` now looks for one edit
+whose author then had all the text that stands and none that is deleted. If there is none, the two deletes clash. One person's typing, and
+people who take turns, make no concurrent deletes.
 
-**No fix was tried.** The review would have to ask whether any one author had the whole wording, in a way that does not depend on how a replica
-has cut its pieces. The model's first property judges in pairs too, and would forbid that mark, so it would have to change as well.
+**Tests.** In `clash-marks-model.test.ts`, "two words have come and gone" and "left of a paste" fail without the fix. All eight scripts now
+leave a mark. The property that they failed is unchanged. The model's first property judged in pairs too, and forbade the mark in six of them,
+so no review could pass both. It was [corrected](changed-tests.md#marks).
+
+None of these new scripts failed. At the old rate, about four of the first row's would have.
+
+| Property | Scripts |
+| --- | --: |
+| The first, and "on nobody's screen" | 625,500 |
+| The same two, with more deletes and more news of each other | 141,500 |
+| Java's stamps, and checks | 105,250 |
+| Screens agree | 50,750 |
+| Taking turns | 38,000 |
+
+**Attempts that failed.** The first version took the middle of a paste for a wording that its author had had, and missed one of the eight.
+The second asked only the sentence's own effects, and marked two of 205,000 scripts needlessly, where both writers had cut the same text at its edge.
+
+**Cost and limits,** by reading.
+
+- The history cannot tell a paste from keys in a row, so a wording that its author typed straight on from counts as unseen.
+- A check is not taken as having had the wording. So a checked sentence is marked again if the same cut, made twice, arrives after the check.
+- Unlike other marks, this one also goes when somebody who has all the edits changes the sentence, since they then had it on their screen.
+- The search ends after 100,000 comparisons, and the sentence is then marked. Its time was not measured.

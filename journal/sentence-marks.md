@@ -33,7 +33,8 @@ its edge counts if, in the text that its author had, it took words of this sente
 | **Mark it if two effects were unaware of each other** | Stamps already say that, the same on every copy. | Yes |
 
 Two kinds of pair are not marked, as before: the same cut made twice, and deleting what the other
-never had.
+never had. Two such deletes [are marked after all](bug-two-passing-words-hid-a-wording.md) if nobody had the
+sentence as it now reads.
 
 The sentence rule is our own, about 40 lines. `Intl.Segmenter` differs between browsers and breaks
 after "Mr.". In doubt it does not break, since a long sentence can only add a mark.

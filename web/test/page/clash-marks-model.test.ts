@@ -1,7 +1,6 @@
 import fc from "fast-check";
 import { expect, test } from "vitest";
 import { sentencesOf } from "../../src/page/review/sentences";
-import { knownBug } from "../known-bug";
 import { Reviewer } from "./support/reviewer";
 
 const RUNS = { numRuns: Number(process.env.RUNS ?? 1_000) };
@@ -119,6 +118,37 @@ function haveClash(characters: Character[], checks: Set<Key>[] = []): boolean {
   );
 }
 
+/**
+ * Whether two deletes were made unaware of each other, and no key on these characters left its
+ * author with just those that now stand. A key that its author typed straight on from does not
+ * count, since the history cannot tell the two from one paste.
+ */
+function nobodyHad(characters: Character[]): boolean {
+  const deletes = characters.flatMap(({ deleted }) => deleted);
+  if (!deletes.some((a) => deletes.some((b) => unaware(a, b)))) return false;
+  const typedOn = characters.map(({ typed, deleted }) =>
+    deleted[0] ? [...typed.had].findLast(({ who }) => who === typed.who) : undefined,
+  );
+  const readers = characters.flatMap(({ typed, deleted }) =>
+    typedOn.includes(typed) ? deleted : [typed, ...deleted],
+  );
+  return ![...new Set(readers)].some((reader) => {
+    const had = (key: Key) => key === reader || reader.had.has(key);
+    return characters.every(
+      ({ typed, deleted }) => (had(typed) && !deleted.some(had)) === !deleted[0],
+    );
+  });
+}
+
+/** The same of a sentence, with any part of what borders on it. */
+function nobodyHadSentence(inside: Character[], bordering: Character[]): boolean {
+  const start = bordering.indexOf(inside[0] as Character);
+  for (let from = start; from >= 0; from--)
+    for (let to = start + inside.length; to <= bordering.length; to++)
+      if (nobodyHad(bordering.slice(from, to))) return true;
+  return false;
+}
+
 /** Each sentence: its characters, deleted ones too; and those with all that borders on it, or is near. */
 function sentencesIn(characters: Character[]) {
   const visible = characters.flatMap((each, index) => (each.deleted[0] ? [] : index));
@@ -210,7 +240,7 @@ test("a sentence is marked if there is a clash inside it, and only if one at lea
           tookAClashsPlace(inside[0], before) ||
           tookAClashsPlace(inside.at(-1), after) ||
           inside.some((each) => typedOver.has(each));
-        if (!haveClash(bordering) && !isRetyped)
+        if (!haveClash(bordering) && !isRetyped && !nobodyHadSentence(inside, bordering))
           expect(statuses[from], `false: ${text}`).toBeUndefined();
       }
     }),
@@ -275,14 +305,32 @@ test("a wording that was on nobody's screen when they typed is marked", () => {
   );
 });
 
-// The test above meets this now and then: see journal/bug-two-passing-words-hid-a-wording.md.
-knownBug("so is one that is left when two words have come and gone", /no mark/, () => {
+test("so is one that is left when two words have come and gone", () => {
   const ana = new Reviewer("ana").rewrite("[|He is not guilty.]");
   const ben = new Reviewer("ben").receive(ana).rewrite("guilty[| yet]", "[not |]");
   const cleo = new Reviewer("cleo").receive(ana.rewrite("He [|really ]")).rewrite("[really |]");
   ana.receive(ben).rewrite("[ yet|]");
 
   expect(ana.receive(cleo).marked(), "no mark").toEqual(["He is guilty."]);
+});
+
+test("so is one that is left of a paste, until an editor checks it", () => {
+  const ana = new Reviewer("ana").rewrite("[|He is.]");
+  const ben = new Reviewer("ben").receive(ana).rewrite("is[| guilty or not]");
+  const cleo = new Reviewer("cleo").receive(ana).rewrite("He [|really ]");
+  ben.receive(cleo).rewrite("[ or not|]");
+  cleo.rewrite("[really |]").receive(ben);
+
+  expect(cleo.marked()).toEqual(["He is guilty."]);
+  expect(cleo.check(true).marked()).toEqual([]);
+});
+
+test("two people who each take back a word of their own get no mark", () => {
+  const ana = new Reviewer("ana").rewrite("[|He is not guilty.]");
+  const ben = new Reviewer("ben").receive(ana).rewrite("guilty[| yet]", "[ yet|]");
+  ana.rewrite("He [|really ]", "[really |]");
+
+  expect(ana.receive(ben).marked()).toEqual([]);
 });
 
 test("people who take turns get no mark, whatever they type, cut or move", () => {

@@ -1,5 +1,5 @@
 import type { Author, Deed } from "../../laptop";
-import { type Causality, type Effect, firstWhere, groupBy, had } from "./edit-effects";
+import { type Causality, deleting, type Effect, firstWhere, groupBy, had } from "./edit-effects";
 import type { Checker, ReviewAnnotations, UnseenReason } from "./review-annotations";
 import { StampReach } from "./stamp-reach";
 
@@ -31,6 +31,9 @@ export type MarkStatus = "unchecked" | "checked" | "cleared";
  * can declare that its author had not noticed a change that had arrived (`UnseenClaim`), and a
  * moved passage brings along the effects on its old place (`MovedText`). A sentence that was typed
  * over a passage clashes with the changes to it that its author missed (`RetypedPassages`).
+ *
+ * Some pairs are harmless, since one of their authors saw the result. Two concurrent deletes count
+ * as that only if somebody had the whole sentence as it now reads.
  *
  * Edits that were made again after a restore have new stamps, which say nothing of what their user
  * had seen, and colleagues' words among them may be missing. So they too need a check.
@@ -132,6 +135,8 @@ export class Clashes {
     const lists = groupBy(effects, ({ author }) => author);
     const reach = new StampReach(effects);
     let comparisons = 0;
+    let hasHarm = false;
+    let harmlessDeletes: Clash | undefined;
     for (const one of effects.toReversed()) {
       const clashes = this.#claimedBy(one, lists);
       if (outside.has(one)) {
@@ -142,11 +147,16 @@ export class Clashes {
       for (const clash of clashes) {
         const isHarm =
           clash.reason !== "concurrent" || !isHarmless(this.#story, reach, one, clash.other);
-        if (isHarm && !checkers.some((checker) => checker.covers(clash.other))) yield clash;
+        if (checkers.some((checker) => checker.covers(clash.other))) continue;
+        hasHarm ||= isHarm;
+        if (isHarm) yield clash;
+        else if (areDeletes(one, clash.other)) harmlessDeletes ??= clash;
       }
       comparisons += clashes.length + checkers.length;
       if (comparisons > MAX_COMPARISONS) return yield "too-many";
     }
+    if (harmlessDeletes && !hasHarm && !someoneHadTheWording(this.#story, reach, effects))
+      yield harmlessDeletes;
     if (this.isSuspect && !this.#checkersOfAll().some(counts)) yield "too-many";
     if (this.isRemade && !this.#checkersOfAll(this.#remade).some(counts)) yield "too-many";
   }
@@ -204,11 +214,53 @@ function inOrder(a: Deed, b: Deed): number {
 function isHarmless(story: Causality, reach: StampReach, a: Effect, b: Effect): boolean {
   const alsoCut = ({ stretch }: Effect, { author }: Effect) =>
     stretch.deleted.some((deed) => deed.author === author);
-  const neverHad = (cut: Effect, by: Effect) =>
+  return (
+    (areDeletes(a, b) && (alsoCut(a, b) || alsoCut(b, a))) ||
+    neverHad(story, reach, a, b) ||
+    neverHad(story, reach, b, a)
+  );
+}
+
+function areDeletes(a: Effect, b: Effect): boolean {
+  return a.kind === "deleted" && b.kind === "deleted";
+}
+
+/** Whether `cut` deleted text that was typed unaware of `by`, and that `by` had not seen. */
+function neverHad(story: Causality, reach: StampReach, cut: Effect, by: Effect): boolean {
+  return (
     cut.kind === "deleted" &&
     !by.isStampFull &&
     story.concurrent(cut.stretch.typed, by) &&
-    reach.spans(cut, by);
-  const bothCut = a.kind === "deleted" && b.kind === "deleted";
-  return (bothCut && (alsoCut(a, b) || alsoCut(b, a))) || neverHad(a, b) || neverHad(b, a);
+    reach.spans(cut, by)
+  );
+}
+
+/**
+ * Whether some edit left its author with all the text that stands, and none that is deleted.
+ * If all concurrent pairs are harmless that is so, unless two are deletes: then each author may
+ * have lacked something else.
+ *
+ * @param effects in causal order
+ */
+function someoneHadTheWording(story: Causality, reach: StampReach, effects: Effect[]): boolean {
+  const latestFirst = effects.toReversed();
+  let comparisons = 0;
+  // The very next character may have come in the same paste.
+  const cameAfter = (typed: Deed, by: Effect) =>
+    had(story, typed, by) &&
+    !(by.kind === "typed" && typed.burst === by.burst && typed.step === by.step + 1);
+  const shows = (by: Effect, effect: Effect) =>
+    had(story, by, effect) ||
+    (effect.kind === "deleted" &&
+      (effect.stretch.deleted.some((deed) => had(story, by, deed)) ||
+        cameAfter(effect.stretch.typed, by) ||
+        neverHad(story, reach, effect, by)));
+  // At a sentence's edge, only one of two deletes of the same text may be among its effects.
+  const candidates = [...new Set(latestFirst.map(({ stretch }) => stretch))]
+    .flatMap((stretch) => stretch.deleted.map((deed) => deleting(stretch, deed)))
+    .concat(latestFirst.find(({ kind }) => kind === "typed") ?? [])
+    .sort((a, b) => inOrder(b, a));
+  return candidates.some((by) =>
+    latestFirst.every((effect) => ++comparisons <= MAX_COMPARISONS && shows(by, effect)),
+  );
 }
