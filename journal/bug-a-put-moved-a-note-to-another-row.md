@@ -39,12 +39,17 @@ from its 259th PUT on, since its share was used up, and never 413. Before, it go
 its PUTs got 503 for the memory that they borrow from about the 23rd, and not the 46th, and were all saved when they were sent again.
 The second fix may take another 50 million comparisons. It added up to a second to tables whose words change too.
 
-**Still open.** The four tests named here are expected to fail.
+**Still open.** The five tests named here are expected to fail.
 
 - Rows with no name or number of their own cannot be told apart, as three nodes showed (`inRowsThatHaveNoNameOfTheirOwn`). One sentence of over 10,000 words and
   spaces is replaced whole, as before.
 - A row that has only a number can be paired with a neighbour that takes on its words, if the table is too long to compare uncut, or that
   changes no fewer letters (`inALongTableOfSuchRows`). It looks like a ranking in which two names have changed places.
+- The second fix gives up right pairs if rows take on phrases of their neighbours that have more letters than their names
+  (`inNamedRowsThatTakeOnTheLongPhrases…`). A tester of it saw a note on Iowa land on Utah, on three nodes, as it did before both fixes.
+  In 400 random tables of up to 20 rows like `Iowa: 363 41785 too close to call`, a note changed rows in 363 at first, in none with pairs,
+  and in 107 now. With rows like `Ohio: Labour gain 20077 50` it was 336, 0 and 6. The second fix was kept, since neither is worse than
+  at first, and numbered rows were without it. Trusting a pair whose rows begin with the same unique word was not tried.
 - After 50,000 changes, rows are replaced whole, several at a time, and after 60,000 all the rest is one change. That bounds a
   PUT's memory (`inOneWithOver50000NewFigures`).
 - A row that changes places is deleted and typed again, since no edit moves words. A note in it stays behind (`inRowsThatChangePlaces`).

@@ -1,4 +1,4 @@
-# A kill that got 422 went out through an archived story's successor (fixed)
+# A kill that got 422 went out through an archived story's successor (open during an upgrade)
 
 **How it showed.** By reading, and then on three real nodes. An editor's kill was sent to an archived story, and got 422 for
 its revision. After a hold, the very same body was sent to the successor, and went out.
@@ -16,4 +16,8 @@ goes on with those (`RacedAttemptsTest.aRefusalThatAnEarlierBuildKeptUnderASucce
 
 **Cost.** A body that was refused because it was sent to the wrong one of the two stays refused at the right one, and needs a
 new `signedAt`. A sign-off that is sent to a successor takes one more read, and needs that story's homes, as it did before both fixes.
-While nodes of both builds run, by reading, one of the earlier build does not see the attempts that a later one keeps for a successor.
+
+**Still open.** While nodes of both builds run, one of the earlier build does not see the attempts that a later one keeps for a successor.
+The first fix caused that. On three nodes, a kill got 422 from the upgraded one, and after a hold the same body got 200 from another.
+In the other order, and between nodes of one build, it got 422 again. `MixedBuildAttemptsTest.soDoesTheLaterBuildsOnAnEarlierNode` is
+expected to fail. The fix was kept, since this ends with the upgrade. A later node could write its attempts under both ids, which was not tried.

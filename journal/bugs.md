@@ -118,7 +118,7 @@ The README's known issues say which are still open.
 - [A slow handshake made an old PUT look new](bug-a-slow-handshake-made-an-old-put-new.md)
 - [Every backup to some shares failed at its last step](bug-a-backup-failed-on-a-share.md)
 - [An older backup replaced a newer one](bug-an-older-backup-replaced-a-newer.md)
-- [A backup had a successor, and not its archiving](bug-a-backup-spanned-an-archiving.md)
+- [A backup had a successor, and not its archiving](bug-a-backup-spanned-an-archiving.md) (partly open)
 - [An item that was killed under embargo went out](bug-killed-item-went-out.md)
 - [An item that went out was called "withdrawn before it went out"](bug-item-that-went-out-called-withdrawn.md)
 - [An item that was killed as its embargo ended reached only some customers](bug-late-kill-reaches-only-some.md) (open for a kill that is saved too late)
@@ -164,7 +164,7 @@ The README's known issues say which are still open.
 - [Junk in a story's history stops every PUT to it (partly open)](bug-junk-stopped-every-put.md)
 - [A PUT of a few words could end a node](bug-a-put-took-memory-unasked.md)
 - [A PUT of new figures moved a colleague's note to another row (partly open)](bug-a-put-moved-a-note-to-another-row.md)
-- [A kill that got 422 went out through an archived story's successor](bug-a-refused-kill-went-out-through-a-successor.md)
+- [A kill that got 422 went out through an archived story's successor](bug-a-refused-kill-went-out-through-a-successor.md) (open during an upgrade)
 - [A long headline was cut when it was read](bug-a-long-headline-was-cut-when-read.md)
 - [Three things that the operations guide said were not so](bug-operations-guide-was-untrue.md)
 - [A kill from an earlier build made the whole feed answer 500](bug-an-old-kill-broke-the-feed.md)

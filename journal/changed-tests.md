@@ -447,7 +447,7 @@ The same reader went through what has changed in `trials/promises` since 64dff86
 | --- | --- |
 | The expected failure `RevocationTest.norDoesItOnceItsCopyIsTrusted` demanded that `--trust-copy` succeeds, and that the revoked user then gets 401. No running node knew of the revocation, so no fix could pass. It now demands that [the command is refused](bug-damaged-orders-were-forgotten.md), also after a restart, that neither node serves the user on three routes, and 401 once the third node is back. | Without the fix it fails, with 404, 200 and 200. A second reader finds it as strict in what matters, and wider. A node could have answered 401 at once only by refusing honest users too. The old test waited for a first answer other than 503, and the new one asks each route once, so it could miss a node that serves a moment later. But it also demands the refusal, without which the node is never trusted, and it still ends with 401. |
 | `HoldingProxy` can let requests through, and `OpenApiTest` calls the new `/api/cluster/stop-recovery`. | No assertion changed. The second reader agrees: the proxy holds requests as before until it is opened, and `OpenApiTest` only gains a call. |
-| `RepeatedArchiveTest.successorAfterARestore` is split into steps that a new test shares, and `StoppedRecoveryTest` demands one more phrase. | The same steps in the same order, and no assertion was removed. |
+| `RepeatedArchiveTest.successorAfterARestore` is split into steps that a new test shares, and `StoppedRecoveryTest` demands one more phrase. | A second reader finds `RepeatedArchiveTest` as strict: both of its callers take the same steps in the same order, with the same waits and assertions. `StoppedRecoveryTest` is stricter, since it still demands "Stopped." too. |
 
 ## Keys that another tab's recovery stranded
 

@@ -59,6 +59,23 @@ class TableDiffTest {
     expectNamesToStay(wardsWhereKimLeadsIn(500), wardsWhereKimLeadsIn(501));
   }
 
+  /// Two phrases that are now a row further down have more letters than the names between them.
+  @Test
+  @KnownBug("changes that touch a name")
+  void inNamedRowsThatTakeOnTheLongPhrasesOfTheirNeighbours() {
+    expectNamesToStay(
+        """
+        Ohio: 77606 63330 called for Lee
+        Iowa: 363 41785 too close to call
+        Utah: 42391 2874 called for Lee
+        """,
+        """
+        Ohio: 49084 90419 still counting
+        Iowa: 62756 27041 called for Lee
+        Utah: 7157 77751 too close to call
+        """);
+  }
+
   /// It looks exactly like a list that has lost its first row and gained a last one.
   @Test
   @KnownBug("changes that touch a name")
