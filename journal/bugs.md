@@ -201,6 +201,7 @@ The README's known issues say which are still open.
 - [Small faults of input, and of closed stories in the npm client](bug-small-faults-of-input-and-closed-stories.md)
 - [Undoing a move took back a colleague's correction](bug-undo-of-a-move-reverted-a-correction.md)
 - [Other ways of moving a sentence still let an undo bring back its old wording](bug-undo-of-a-copy-brought-back-old-wording.md)
+- [A move that was redone, or had another paste in it, is not known for a move](bug-undo-of-a-redone-move-brought-back-old-wording.md)
 - [Android's keyboard wrote over a colleague's words](bug-android-keyboard-overwrote-words.md)
 - [A word that was being composed got doubled letters](bug-composition-guard-missed-an-edit.md)
 - [Choosing among emoji in an input method saved a wrong one too](bug-input-method-saved-two-emoji.md)

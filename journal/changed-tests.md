@@ -500,3 +500,8 @@ The reader wrote none of these changes.
 | `UncheckedCluster` | As strict. A test may change the heap, which starts as before. |
 
 `BackupRunTest`, `CopiedFolderTest`, `BigStoriesTest`, `SlowProcessorsTest` and `HttpPutTest` only gained tests.
+
+## Tests of undoing a copy
+
+A second reader found that 1fb16eba only added tests to `exact-deletes.test.ts` and `editor.test.ts`. Every earlier test in them is as strict as before.
+Their helper `undoAfterChange` now also hands Ben's tab to the move, and checks what it did before.

@@ -786,10 +786,14 @@ describe("an undo does not bring back the old wording of a copy that a colleague
   };
 
   /** Ben types `typed` after `words`, or with nothing to type deletes them. */
-  async function undoAfterChange(move: (ana: Tab) => Promise<void>, words: string, typed: string) {
+  async function undoAfterChange(
+    move: (ana: Tab, ben: Tab) => Promise<void>,
+    words: string,
+    typed: string,
+  ) {
     const [ana, ben] = await twoWith(DRAFT);
     await ana.select(TRIAL);
-    await move(ana);
+    await move(ana, ben);
     await ben.shows(MOVED);
     await letTimePass(ben, 3_100);
     await (typed ? ben.caretAfter(words) : ben.select(words));
@@ -834,6 +838,43 @@ describe("an undo does not bring back the old wording of a copy that a colleague
       .poll(marked, { message: "the old wording has no mark", timeout: 3_000 })
       .toContain(TRIAL);
   });
+
+  const redone = (move: (ana: Tab) => Promise<void>) => async (ana: Tab, ben: Tab) => {
+    await move(ana);
+    await ben.shows(MOVED);
+    await ana.press("ControlOrMeta+z", 2);
+    await ben.shows(DRAFT);
+    await ana.press("Control+y", 2);
+  };
+  const pasteTwice = async (ana: Tab) => {
+    await ana.press("ControlOrMeta+End");
+    await ana.paste(TRIAL);
+    await ana.paste("!");
+    await ana.press("Backspace");
+    await ana.select(TRIAL);
+    await ana.press("Delete");
+  };
+  for (const [name, move, words, typed] of [
+    ["a paste and a delete that were redone", redone(pasteFirst), "125 ", ""],
+    [
+      "a cut and a paste that were redone",
+      redone(pasteAfter("ControlOrMeta+x")),
+      "risen. ",
+      "Untrue: ",
+    ],
+    ["a paste, another paste and a delete", pasteTwice, "125 ", ""],
+  ] as const) {
+    knownBug(`${name} are still known for a move`, /is back with no mark/, async () => {
+      const { ana, ben } = await undoAfterChange(move, words, typed);
+
+      await agreeOn(await ana.text(), ana, ben);
+      if (!(await ana.text()).startsWith(DRAFT)) return;
+      const marked = () => ben.page.locator(".cm-line .clash").allTextContents();
+      await expect
+        .poll(marked, { message: "the original is back with no mark", timeout: 1_000 })
+        .toContain(TRIAL);
+    });
+  }
 });
 
 describe("a restore does not bring back a sentence that was deleted after History was opened", () => {
