@@ -232,7 +232,7 @@ The README's known issues say which are still open.
 - [A correction in the middle of a retyped passage marked the wrong sentence](bug-retyped-passage-is-marked-at-its-end.md) (partly open)
 - [A passage that was retyped long after its cut lost a correction without a mark](bug-a-late-retyping-had-no-mark.md) (partly open)
 - [Sentences that were typed over a word or two lost a correction without a mark](bug-a-short-cut-hid-a-lost-correction.md) (partly open)
-- [Words that came and went left a wording that nobody had seen, without a mark](bug-two-passing-words-hid-a-wording.md)
+- [Words that came and went left a wording that nobody had seen, without a mark](bug-two-passing-words-hid-a-wording.md) (partly open)
 - [After 256 contested cuts, a retyped sentence lost its mark when it was moved](bug-a-retyped-sentence-lost-its-mark-in-a-move.md) (partly open)
 - [A PUT that reworded several sentences had the wrong one marked](bug-a-reworded-put-marked-the-wrong-sentence.md) (partly open)
 - [A paste with a link joined two lines' figures](bug-a-paste-with-a-link-joined-figures.md)

@@ -338,7 +338,7 @@ The reader wrote none of them, and read every test and oracle that lost a line. 
 | `clash-marks-model.test.ts`, "…only if one at least borders on it", now allows a mark if the writer of a sentence's first or last character and a colleague both deleted a character near it. It forbade [the mark on a line that both retyped](bug-merged-sentences-without-a-mark.md). What must be marked is unchanged, and `clash-marks-wording.test.ts` adds a bound on needless marks. | Second reader: the old test was wrong, since it forbade a mark that promise 27 demands. But the exception was too wide: it excused a sentence though words of the draft, or its writer's own, stood between it and the cut. It no longer does. A third reader found that it now excuses only the deleted words next to a retyped end. |
 | The same test now also allows a mark on what somebody typed where they had cut twelve characters or more, unaware of a colleague's key there, with no letter of the draft in between. It forbade [the marks in the middle of a retyped passage](bug-retyped-passage-is-marked-at-its-end.md). What must be marked is unchanged. `retyped-passages.test.ts` has nine cases that must not be marked. | Second reader: accepted. The old test forbade marks that promise 27 demands. On paper the exception could be narrower, since the colleague's key may lie anywhere in the place. But one that wants it within the cut or just in front excused the same 33 sentences in 10,400 scripts that were rich in deletes, and 20 of those had a mark. In 14,600 of the test's own scripts the exception excused nothing. So it hides next to nothing, but the model hardly tests retyped passages either. |
 | The same model test now also allows such a mark after a cut of under twelve characters, but only up to the nearest letter of the draft that the typist still had at every cut. It forbade [the marks on sentences typed over a word or two](bug-a-short-cut-hid-a-lost-correction.md). What must be marked is unchanged. | Second reader: it **is looser** about needless marks, and cfe3defd loosened it again. It is as strict about missed ones. Accepted, since the old test forbade marks that promise 27 demands. In 166,603 of its scripts the old test forbade a mark on 345,133 sentences. The new one excuses 1,593 of those, and 440 had a mark, so the old test would fail in most runs. 58 are excused only since cfe3defd, and 3 of those had a mark. The allowance is wider than the code: it has no bound on keys, and covers cuts of signs. It still catches a short cut that is given a long cut's place (5 of 19,599 scripts), but not a mark after a mended slip, for which `retyped-passages.test.ts` has a case. It did not fail in 1.38 million scripts, nor did screens disagree in 158,000. Another property of that file [fails now and then](bug-two-passing-words-hid-a-wording.md), as it did before. |
-| The same model test now also allows a mark where two deletes were made unaware of each other, and no key left its author with the sentence as it stands. It forbade [a mark that "a wording that was on nobody's screen" demands](bug-two-passing-words-hid-a-wording.md). That property, and what must be marked, are unchanged. "Two words have come and gone" is no longer expected to fail. | Not yet judged by a second reader. Its author counted what it newly allows: none of the 1,291,278 sentences on which the old test forbade a mark in 625,500 scripts, and one of 205,095 in scripts with more deletes. |
+| The same model test now also allows a mark where two deletes were made unaware of each other, and no key left its author with the sentence as it stands. It forbade [a mark that "a wording that was on nobody's screen" demands](bug-two-passing-words-hid-a-wording.md). That property, and what must be marked, are unchanged. "Two words have come and gone" is no longer expected to fail. | Second reader: accepted. The old test was wrong: in a scene like "two words have come and gone", played through the model, it forbade a mark on "He is guilty.", which was on nobody's screen. The new one is as strict about missed marks. On paper it is a little looser about needless ones than it must be: it takes any part of what borders on the sentence, and discounts a key that its author typed straight on from. But it excused none of 34,023 sentences in 18,000 scripts, half of them rich in deletes. Three faults planted in the fix put 681 needless marks on those, and both tests reject every one. Neither noticed a fourth, the removal of `cameAfter`. The expected failure that became a test has the same scene and assertion. Its author counted what it newly allows: none of the 1,291,278 sentences on which the old test forbade a mark in 625,500 scripts, and one of 205,095 in scripts with more deletes. |
 | In `retyped-passages.test.ts`, "if they had 11", "over an hour after the cut", "first wrote much elsewhere" and "moved after 260 were" are no longer expected to fail, and `editAfterCutting` takes its edits as an argument. | Second reader: stricter. Their scenes and assertions are the same. |
 | `RewordedPutTest.aChangeLandsInTheSentenceThatMeansTheSame` is no longer expected to fail. | Second reader: stricter, with the same texts and assertion. `TextDiffTest` and the browser's `clash-marks.test.ts` only gained tests. |
 | Two tests in `SearchTest` and one in `WholeSearchTest` demand 503, and not a partial list, of [a node with no news from another rack](bug-a-cut-off-node-searched-for-revoked-users.md). `partial` is now demanded with two racks in reach, and the home that missed a story must cover no shard. | As strict about wrong answers, says a second reader: 503 never passes for whole, `partial` is still demanded, and one rack gone must still be whole. They no longer demand any answer of such a node. Promise 25 as first listed names only "whole" and `partial`, so that is a loss of availability, which promise 22 requires. Nothing now checks that a partial answer lacks stories. |

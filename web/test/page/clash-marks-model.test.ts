@@ -1,6 +1,7 @@
 import fc from "fast-check";
 import { expect, test } from "vitest";
 import { sentencesOf } from "../../src/page/review/sentences";
+import { knownBug } from "../known-bug";
 import { Reviewer } from "./support/reviewer";
 
 const RUNS = { numRuns: Number(process.env.RUNS ?? 1_000) };
@@ -323,6 +324,36 @@ test("so is one that is left of a paste, until an editor checks it", () => {
 
   expect(cleo.marked()).toEqual(["He is guilty."]);
   expect(cleo.check(true).marked()).toEqual([]);
+});
+
+/** Ana's replica, once "really" and "yet" have come and gone and Ben has deleted "not". */
+function afterPassingWords(): Reviewer {
+  const ana = new Reviewer("ana").rewrite("[|He is not guilty.]");
+  const ben = new Reviewer("ben").receive(ana).rewrite("guilty[| yet]", "[not |]");
+  const cleo = new Reviewer("cleo").receive(ana.rewrite("He [|really ]")).rewrite("[really |]");
+  return ana.receive(ben).rewrite("[ yet|]").receive(cleo);
+}
+
+// See journal/bug-two-passing-words-hid-a-wording.md for these two.
+knownBug("such a mark stays when a script changes the sentence", /mark went/, () => {
+  const script = new Reviewer("script", 0).receive(afterPassingWords());
+  expect(script.marked()).toEqual(["He is guilty."]);
+
+  script.rewrite("guilty[|, police said]");
+
+  expect(script.marked(), "mark went").toEqual(["He is guilty, police said."]);
+});
+
+knownBug("a wording is offered as somebody's only if they had its words", /never had/, () => {
+  const ana = new Reviewer("ana").rewrite("[|He is not guilty.]");
+  const ben = new Reviewer("ben").receive(ana).rewrite("[not |]");
+  const cleo = new Reviewer("cleo").receive(ana.rewrite("He [|really ]"));
+  cleo.rewrite("[really |]", "guilty[| yet]").receive(ben);
+
+  const bens = cleo.wordings().find(({ users }) => users.includes("ben"));
+
+  expect(bens).toBeDefined();
+  expect(bens?.text, "Ben never had this").toBe("He is guilty.");
 });
 
 test("two people who each take back a word of their own get no mark", () => {
