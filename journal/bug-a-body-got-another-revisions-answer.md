@@ -28,3 +28,5 @@ never share one. It needs a client that keeps its `signedAt` after a 422, which 
   And the usual revision is unknown while the sign-off that it follows is.
 - Answering 422 again, though the sign-off is in its story. That would tell an editor that words which customers have never went out.
 - Saving each refusal under every spelling. That is the likeliest fix, but a first release may name any revision, so it has spellings without end.
+
+**Found by** reading the code. A developer then staged it.

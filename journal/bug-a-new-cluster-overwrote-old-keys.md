@@ -15,3 +15,5 @@ as part of a cluster, and go to `abandoned-N` with the nodes. A folder with [`ha
 **Test.** `ClusterFolderTest`. No test stages the crash or the race.
 
 **Cost.** To begin again in the same folder, one must empty it.
+
+**Found by** reading the code. A developer then staged it.

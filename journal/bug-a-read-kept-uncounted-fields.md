@@ -10,3 +10,5 @@ been seen to stop of it.
 **Test.** `TextSnapshotTest.theFieldChangesThatItKeepsAliveAreCounted`.
 
 **Cost.** On a node that is short of memory, a read of a story with megabytes of them can now get 503, as one with that much text does.
+
+**Found by** reading the code. A developer then staged it.

@@ -36,3 +36,5 @@ has their votes. The repair then sends the entry.
 No repair can tell. A's disk is the same if A had filed the entry and been cut off, and B and C had finished the sign-off and answered 200. Then it may be
 a kill that customers need, and [the repair exists to bring that back](bug-a-recovery-undid-a-kill.md). Another copy of the refusal would not help,
 since only B and C could save anything. `LostVotesTest.aRefusedSignOffStaysOffTheWireThoughTwoDisksAreLost` is expected to fail.
+
+**Found by** reading the code. A developer then staged it.

@@ -12,3 +12,5 @@ archived". The operator was told only that nodes did not confirm it, and to run 
 **Test.** `AdminClientTest`.
 
 **Cost.** None.
+
+**Found by** reading the code. A developer then staged it.

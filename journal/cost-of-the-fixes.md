@@ -71,3 +71,17 @@ The later commit saved about 0.5 ms later at p99. The whole run took 5% more pro
 | ceb7156a | 8.0 | 5.1 | 12.0 | 21 | 4.4 | 387 |
 | dde8ae29 | 7.2 | 4.9 | 11.7 | 17 | 4.3 | 390 |
 | ceb7156a | 7.6 | 5.1 | 11.6 | 26 | 4.4 | 375 |
+
+## dde8ae29 and 202bd5a6
+
+The later commit saved about 0.2 ms later at p99, which is within the runs' spread. The whole run took 5% more processor time:
+a median of 689 s (681 to 717) against 654 s (632 to 716). This job has no browsers or PUTs, where most of the latest fixes are.
+
+| Commit | Other stories: saved p99, ms | Hot story: seen p50, ms | Hot story: seen p99, ms | Slowest key seen, ms | Nodes' CPU, cores | Largest node, MB |
+| --- | --: | --: | --: | --: | --: | --: |
+| dde8ae29 | 7.5 | 5.1 | 11.7 | 21 | 4.4 | 344 |
+| 202bd5a6 | 7.5 | 4.9 | 11.4 | 19 | 4.3 | 348 |
+| dde8ae29 | 7.4 | 4.9 | 12.2 | 21 | 4.3 | 343 |
+| 202bd5a6 | 7.8 | 5.1 | 12.0 | 23 | 4.6 | 400 |
+| dde8ae29 | 6.7 | 4.6 | 11.2 | 17 | 4.1 | 340 |
+| 202bd5a6 | 7.6 | 5.1 | 12.0 | 23 | 4.5 | 407 |

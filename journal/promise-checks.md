@@ -21,7 +21,7 @@ it pass. [An earlier check](independent-check.md) used other drivers.
 ## Runs
 
 Add a row for each run. All had 8 cores, or for seeds 2102 to 2203 and from 2311 on 10, of a machine whose other cores were busy. The aim is for those
-cores to be 60% busy in the calm round, and every run but seed 2501 was above that.
+cores to be 60% busy in the calm round, and every run but seeds 2501 and 2507 was above that.
 
 | Commit | Seed | Nodes | Rounds | Edits | Busy in calm, % | Slowest match, s | Promises broken |
 | --- | --: | --: | --: | --: | --: | --: | --- |
@@ -51,6 +51,9 @@ cores to be 60% busy in the calm round, and every run but seed 2501 was above th
 | 1a964505 | 2503, with `MACHINES` | 9 | 3 | 22,830 | | 3.0 | 15 |
 | 1a964505 | 2504, Firefox | 6 | 5 | 15,822 | | 1.6 | none |
 | d836722a | 2505 | 6 | 8 | 31,763 | 61 | 1.4 | 21 |
+| 19395133 | 2506 | 6 | 48 | 349,031 | 71 | 13.9 | 7 |
+| 202bd5a6 | 2507 | 6 | 48 | 357,052 | 56 | 6.7 | 7 |
+| 202bd5a6 | 2508 | 6 | 48 | 353,167 | 69 | 11.5 | 7 |
 
 ## Seeds 1 to 5, at dde8ae29
 
@@ -629,6 +632,22 @@ it left a cluster that started as an empty desk, answered 404 for a story in the
 The backup is unharmed, and can go into another folder.
 
 B13, B14, D14, D16 and D20 to D26 were not checked, beyond what the rounds with browsers show.
+
+## Seeds 2506 to 2508
+
+Each ran once, with all 48 rounds and the restore. 202bd5a6 has the last change to the product. **All three broke promise 7**, in 83, 20
+and 110 of about 5,400 cases, and held all else that the judge checks.
+
+| Seed | Rounds that matched after five seconds |
+| --: | --- |
+| 2506 | `mixed` 5.1 s, `browsers+upgrade` 13.9 s |
+| 2507 | `browsers+upgrade` 6.7 s, `wiped-disk` 5.9 s, `copied-over` 6.0 s |
+| 2508 | `mixed` 5.4 s, `browsers+upgrade` 11.5 s, `wiped-disk` 7.6 s |
+
+In each case that the judge printed, a home was refilling its disk. That is [a known bug](bug-refilling-a-disk-takes-over-five-seconds.md).
+The cores were 74 to 99% busy in those rounds, and the host withheld 1% at most, so the host is not the cause.
+
+On the same code, 12,000 new seeds of the simulator and 6,000 with `--disputes` passed. The large model was not run.
 
 ## What no run checked
 
