@@ -83,6 +83,7 @@ The README's known issues say which are still open.
 
 ## Callers and quotas
 
+- [Forty readers ended a node with a small heap](bug-forty-readers-ended-a-small-node.md) (open)
 - [A stranger's body became the start of another user's request](bug-body-taken-for-a-request.md)
 - [An address that nobody had verified could sign in](bug-unverified-address-signed-in.md)
 - [Pipelined requests of tiny headers killed a node](bug-pipelined-headers-kill-a-node.md)
