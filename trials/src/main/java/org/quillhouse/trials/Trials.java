@@ -1,5 +1,6 @@
 package org.quillhouse.trials;
 
+import org.quillhouse.trials.bench.relay.RelayCommand;
 import org.quillhouse.trials.cost.FuzzCommand;
 import org.quillhouse.trials.faults.FaultsCommand;
 import org.quillhouse.trials.model.ModelCommand;
@@ -25,6 +26,7 @@ import picocli.CommandLine.ScopeType;
       ModelCommand.class,
       PlantCommand.class,
       AotTraining.class,
+      RelayCommand.class,
     })
 public final class Trials {
   @Option(

@@ -11,6 +11,7 @@ import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.laptop.connection.HedgeBudget;
 import org.quillhouse.sync.laptop.connection.NodeConnection;
+import org.quillhouse.sync.laptop.connection.StandbyWatch;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
@@ -21,6 +22,7 @@ import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.Transactions;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
 
@@ -216,7 +218,7 @@ final class Subscription implements NodeConnection.Stream {
   public void watchOn(NodeConnection standby) {
     if (whyClosed() == null && (watch == null || !watch.isGoodFor(standby))) {
       unwatch();
-      watch = new StandbyWatch(clock, standby, localStory);
+      watch = new StandbyWatch(clock, standby, localStory.story(), this::savedSteps);
     }
   }
 
@@ -241,7 +243,7 @@ final class Subscription implements NodeConnection.Stream {
         && since != hedgedSinceMillis
         && budget.trySpend()) {
       hedgedSinceMillis = since;
-      watch.offerOverdue();
+      watch.offerOverdue(oldestUnacknowledged());
     }
   }
 
@@ -363,6 +365,23 @@ final class Subscription implements NodeConnection.Stream {
           Reply.OverLimit _ ->
           throw new MalformedException("a reply that is meant for nodes");
     }
+  }
+
+  private long savedSteps() {
+    return history.steps() - localStory.stored().unsavedEdits().unacknowledgedSteps();
+  }
+
+  /// Whole transactions, and no more than one offer.
+  private List<Edit> oldestUnacknowledged() {
+    var from = localStory.stored().unsavedEdits().firstUnacknowledged();
+    from.keySet().removeIf(author -> !localStory.stored().mayOffer(author));
+    List<Edit> edits = history.lackingOf(from, BULK_WEIGHT);
+    int end = 0;
+    while (end < edits.size()
+        && Transactions.isWhole(edits.subList(end, Transactions.endIndex(edits, end)))) {
+      end = Transactions.endIndex(edits, end);
+    }
+    return edits.subList(0, end);
   }
 
   private boolean isInsideTransaction() {

@@ -29,6 +29,10 @@ public final class BrowserBench extends ClusterBenchmark {
   /// How long the browser may take over a request, beyond the time that it is asked to type for.
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  public BrowserBench() {
+    options.tls = false;
+  }
+
   @Override
   public void run(Testbed testbed, Measurements measurements) {
     if (testbed.barrier().parts() > 1) {

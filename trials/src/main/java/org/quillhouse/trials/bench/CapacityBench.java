@@ -1,35 +1,46 @@
 package org.quillhouse.trials.bench;
 
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.bench.harness.Barrier;
+import org.quillhouse.trials.bench.harness.BenchOptions;
 import org.quillhouse.trials.bench.harness.ClusterBenchmark;
 import org.quillhouse.trials.bench.harness.Measurements;
 import org.quillhouse.trials.bench.harness.Testbed;
 import org.quillhouse.trials.bench.load.LoadRun;
 import org.quillhouse.trials.bench.load.LoadShape;
 import org.quillhouse.trials.bench.load.RunLatencies;
+import org.quillhouse.trials.bench.relay.RelayTuning;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/// `quillhouse bench capacity`. It doubles the laptops until a run misses the target, and then
-/// bisects. Each laptop has the same work at every size. Nodes that share a machine share its
-/// cores, so only separate machines can show what more nodes hold.
+/// `quillhouse bench capacity`: a [CapacitySearch] of the nodes, the bare relay and Hocuspocus, one
+/// after another on one machine. Each laptop has the same work at every size.
 @Command(
     name = "capacity",
-    description = "The most laptops that are held at a seen p99 of 100 ms, by the number of nodes.")
+    description =
+        "The most laptops that are held within a seen p99, beside the relay and Hocuspocus.")
 public final class CapacityBench extends ClusterBenchmark {
   /// A cluster of `to` nodes should hold `times` as many laptops as one of `from`.
   public record Growth(int from, int to, double times) {}
 
-  public static final List<Growth> GROWTH = List.of(new Growth(3, 30, 8), new Growth(30, 90, 2.5));
+  public static final List<Growth> GROWTH = List.of(new Growth(3, 9, 2.7), new Growth(30, 90, 2.5));
 
-  private static final double SEEN_P99_MILLIS = 100;
+  private static final int SEEN_P99_MILLIS = 100;
+  private static final String FOR_EACH_CORE = "laptops for each busy server core";
+  private static final int RELAY_HOMES = 3;
+  private static final double CORES_FOR_AN_IDLE_LAPTOP = 0.3 / 10_000;
+
+  enum Server {
+    NODES,
+    RELAY,
+    HOCUSPOCUS
+  }
 
   enum Load {
     /// Hocuspocus's: every laptop types 3 keys a second, 2.1 of them to a small story.
@@ -49,115 +60,219 @@ public final class CapacityBench extends ClusterBenchmark {
         case DESK -> LoadShape.desks(laptops / step);
       };
     }
-
-    int roundDown(int laptops) {
-      return laptops / step * step;
-    }
   }
-
-  /// One run of the search. `held` says whether it met the target.
-  record Attempt(int laptops, double seenP99, double lateP99, double serverCores, boolean held) {}
 
   @Option(
       names = "--sizes",
       split = ",",
-      description = "The clusters to start, one after another (default: 3,9,30). Not with --dir.")
-  List<Integer> sizes = List.of(3, 9, 30);
+      description = "The clusters to start, one after another (default: 3). Not with --dir.")
+  List<Integer> sizes = List.of(3);
+
+  @Option(
+      names = "--servers",
+      split = ",",
+      description =
+          "Any of nodes, relay and hocuspocus (default: all, or with --dir or --load desk only nodes).")
+  List<Server> servers = List.of(Server.values());
+
+  @Option(
+      names = "--within",
+      split = ",",
+      paramLabel = "MS",
+      description = "The seen p99s to search for (default: 100,20).")
+  List<Integer> limitsMillis = List.of(SEEN_P99_MILLIS, 20);
 
   @Option(names = "--load", description = "yardstick (Hocuspocus's, the default) or desk.")
   Load load = Load.YARDSTICK;
 
-  @Option(names = "--from", description = "The laptops to begin with (default: 1,250).")
+  @Option(names = "--from", description = "The laptops that the nodes begin with (default: 1,250).")
   int from = 1_250;
 
   @Option(
+      names = "--relay-from",
+      description = "Those that the relay begins with (default: 7,500).")
+  int relayFrom = 7_500;
+
+  @Option(
       names = "--most",
-      description = "The most that one part can run, for its files and heap (default: 4,200).")
-  int most = 4_200;
+      description = "The most that one process can run, for its files and heap (default: 8,000).")
+  int most = 8_000;
 
   @Option(names = "--halvings", description = "How often to bisect after a miss (default: 3).")
   int halvings = 3;
 
   @Option(
+      names = "--idle",
+      description = "Also meters the nodes under so many idle laptops (default: 10,000).")
+  int idleLaptops = 10_000;
+
+  @Option(
       names = "--rival",
       paramLabel = "LAPTOPS",
-      description = "Hocuspocus's laptops for each busy core here. The target is twice that.")
+      description = "Hocuspocus's laptops for each busy core, if this run does not measure it.")
   @Nullable Double rivalLaptops;
 
-  @Override
-  public List<Measurements> runAll(Barrier barrier) throws IOException {
-    List<Measurements> runs = Stream.generate(Measurements::new).limit(options.runs()).toList();
-    for (int size : options.dir == null ? sizes : List.of(0)) {
-      onCluster(
-          barrier,
-          size,
-          testbed -> {
-            runs.forEach(measurements -> run(testbed, measurements));
-            return true;
-          });
-    }
-    runs.forEach(CapacityBench::addGrowth);
-    return runs;
+  public CapacityBench() {
+    options.laptops = BenchOptions.Laptops.LIGHT;
+    options.coresPerNode = 1;
+    options.processes = 3;
   }
 
-  @Override
-  public void run(Testbed testbed, Measurements measurements) {
-    var attempts = new ArrayList<Attempt>();
-    int limit = load.roundDown(most * testbed.barrier().parts());
-    var best = new Attempt(0, 0, 0, 0, true);
-    int missed = 0;
-    int laptops = Math.min(limit, Math.max(load.step, load.roundDown(from)));
-    for (int halved = 0; laptops > best.laptops() && halved <= halvings; ) {
-      attempts.add(attempt(testbed, laptops));
-      if (attempts.getLast().held()) {
-        best = attempts.getLast();
-      } else {
-        missed = laptops;
-      }
-      if (missed == 0) {
-        laptops = Math.min(limit, 2 * laptops);
-      } else {
-        laptops = load.roundDown((best.laptops() + missed) / 2);
-        halved++;
-      }
-    }
-    int nodes = testbed.cluster().nodes().size();
-    String label = nodes + " nodes: ";
-    measurements.atLeast(heldBy(nodes), "laptops", best.laptops(), null);
-    measurements.add(
-        label + "the search ended at --most, not at a miss", "1 = yes", missed == 0 ? 1 : 0);
-    measurements.add(label + "seen p99 there", "ms", best.seenP99());
-    measurements.add(
-        label + "generator's lateness p99 at the last try",
-        "ms",
-        attempts.isEmpty() ? 0 : attempts.getLast().lateP99());
-    measurements.atLeast(
-        label + "laptops for each busy server core",
-        "",
-        best.serverCores() == 0 ? 0 : best.laptops() / best.serverCores(),
-        rivalLaptops == null ? null : 2 * rivalLaptops);
-    measurements.attach(label + "attempts", attempts);
-  }
-
-  /// The name of the figure that says how many laptops so many nodes held.
+  /// The name of the figure that says how many laptops so many nodes held at 100 ms.
   public static String heldBy(int nodes) {
     return nodes + " nodes: held";
   }
 
-  private Attempt attempt(Testbed testbed, int laptops) {
+  @Override
+  public List<Measurements> runAll(Barrier barrier) throws IOException {
+    List<Measurements> runs = Stream.generate(Measurements::new).limit(options.runs()).toList();
+    boolean compares = options.dir == null && load == Load.YARDSTICK;
+    for (Measurements run : runs) {
+      for (int millis :
+          compares && servers.contains(Server.RELAY) ? limitsMillis : List.<Integer>of()) {
+        var tuning = millis >= SEEN_P99_MILLIS ? RelayTuning.THROUGHPUT : RelayTuning.LATENCY;
+        on(
+            new Testbed(options, barrier, RELAY_HOMES, tuning),
+            testbed -> searchRelay(testbed, millis, run));
+      }
+      if (compares && servers.contains(Server.HOCUSPOCUS)) {
+        searchHocuspocus(barrier, run);
+      }
+      for (int size :
+          options.dir != null
+              ? List.of(0)
+              : servers.contains(Server.NODES) ? sizes : List.<Integer>of()) {
+        onCluster(
+            barrier,
+            size,
+            testbed -> {
+              run(testbed, run);
+              return true;
+            });
+      }
+      addGrowth(run);
+    }
+    return runs;
+  }
+
+  @Override
+  public void run(Testbed testbed, Measurements run) {
+    int nodes = testbed.cluster().nodes().size();
+    String server = nodes + " nodes";
+    // The first try only compiles the nodes' code. Later ones serve every limit.
+    attempt(testbed, Math.max(load.step, from / load.step * load.step));
+    var tried = new HashMap<Integer, CapacitySearch.Attempt>();
+    for (int millis : limitsMillis) {
+      CapacitySearch.Result result =
+          search(testbed.barrier())
+              .run(
+                  from,
+                  millis,
+                  laptops -> tried.computeIfAbsent(laptops, _ -> attempt(testbed, laptops)));
+      Optional<Double> ofRelay =
+          valueOf(run, label("relay", millis) + "held")
+              .filter(_ -> nodes == RELAY_HOMES)
+              .map(held -> held * (millis >= SEEN_P99_MILLIS ? 2.0 / 3 : 0.5));
+      Optional<Double> ofRival =
+          valueOf(run, label("Hocuspocus", millis) + FOR_EACH_CORE)
+              .or(() -> Optional.ofNullable(rivalLaptops).filter(_ -> millis == SEEN_P99_MILLIS))
+              .map(laptops -> 2 * laptops);
+      add(run, label(server, millis), result, ofRelay.orElse(null), ofRival.orElse(null));
+    }
+    if (idleLaptops > 0) {
+      double cores = LoadRun.run(testbed, LoadShape.idle(idleLaptops)).serverCores();
+      run.atMost(
+          "%s: CPU under %,d idle laptops".formatted(server, idleLaptops),
+          "cores",
+          cores,
+          idleLaptops * CORES_FOR_AN_IDLE_LAPTOP);
+    }
+  }
+
+  private boolean searchRelay(Testbed testbed, int millis, Measurements run) {
+    int first = millis >= SEEN_P99_MILLIS ? relayFrom : relayFrom / 2;
+    attempt(testbed, first / 2);
+    add(
+        run,
+        label("relay", millis),
+        search(testbed.barrier()).run(first, millis, laptops -> attempt(testbed, laptops)),
+        null,
+        null);
+    return true;
+  }
+
+  /// The other parts wait at each try, so that none takes the leader for dead.
+  private void searchHocuspocus(Barrier barrier, Measurements run) {
+    HocuspocusKit kit = barrier.isLeader() ? new HocuspocusKit(options.seconds()) : null;
+    CapacitySearch.Result result =
+        search(barrier)
+            .run(
+                1_250,
+                SEEN_P99_MILLIS,
+                laptops ->
+                    agree(
+                        barrier,
+                        kit == null ? CapacitySearch.Attempt.NONE : kit.attempt(laptops),
+                        "Hocuspocus, "));
+    add(run, label("Hocuspocus", SEEN_P99_MILLIS), result, null, null);
+  }
+
+  private CapacitySearch search(Barrier barrier) {
+    return new CapacitySearch(load.step, most * barrier.parts(), halvings);
+  }
+
+  private CapacitySearch.Attempt attempt(Testbed testbed, int laptops) {
     RunLatencies latencies = LoadRun.run(testbed, load.of(laptops));
-    double p99 =
+    RunLatencies.Latencies all = latencies.of(_ -> true);
+    double seenP99 =
         Math.max(
             latencies.of(RunLatencies.Key::hot).seen().p99(),
-            latencies.of(k -> !k.hot()).seen().p99());
-    // A node that is too busy to report its CPU would make the cluster look cheaper.
-    boolean allRead = latencies.nodesRead() == testbed.cluster().nodes().size();
-    boolean held = testbed.barrier().agree(p99 <= SEEN_P99_MILLIS && allRead ? 1 : 0) == 1;
-    testbed.say(
-        "%,d laptops: %s (seen p99 %.0f ms, %.2f cores)"
-            .formatted(laptops, held ? "held" : "not held", p99, latencies.serverCores()));
-    return new Attempt(
-        laptops, p99, latencies.of(_ -> true).late().p99(), latencies.serverCores(), held);
+            latencies.of(key -> !key.hot()).seen().p99());
+    boolean isMetered = latencies.nodesRead() == testbed.cluster().nodes().size();
+    return agree(
+        testbed.barrier(),
+        new CapacitySearch.Attempt(
+            laptops,
+            all.saved().p99(),
+            seenP99,
+            all.late().p99(),
+            latencies.serverCores(),
+            isMetered),
+        "");
+  }
+
+  /// Only the leader has the figures, and every part must choose the same next try.
+  private static CapacitySearch.Attempt agree(
+      Barrier barrier, CapacitySearch.Attempt own, String prefix) {
+    if (barrier.isLeader()) {
+      System.err.println(prefix + own);
+    }
+    return barrier.share(own, CapacitySearch.Attempt.class);
+  }
+
+  private static String label(String server, int millis) {
+    return server + (millis == SEEN_P99_MILLIS ? ": " : ", within " + millis + " ms: ");
+  }
+
+  private static void add(
+      Measurements run,
+      String label,
+      CapacitySearch.Result result,
+      @Nullable Double held,
+      @Nullable Double forEachCore) {
+    run.atLeast(label + "held", "laptops", result.best().laptops(), held);
+    run.add(label + "seen p99 there", "ms", result.best().seenP99());
+    run.atLeast(label + FOR_EACH_CORE, "", result.best().laptopsForEachBusyCore(), forEachCore);
+    run.atMost(
+        label + "void, as the generator was the limit", "1 = yes", result.isVoid() ? 1 : 0, 0.0);
+    run.attach(label + "attempts", result.attempts());
+  }
+
+  private static Optional<Double> valueOf(Measurements run, String name) {
+    return run.all().stream()
+        .filter(it -> it.name().equals(name))
+        .map(Measurements.Figure::value)
+        .findAny();
   }
 
   private static void addGrowth(Measurements run) {

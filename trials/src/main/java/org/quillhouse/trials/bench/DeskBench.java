@@ -1,7 +1,7 @@
 package org.quillhouse.trials.bench;
 
+import org.quillhouse.trials.bench.harness.BenchOptions;
 import org.quillhouse.trials.bench.harness.ClusterBenchmark;
-import org.quillhouse.trials.bench.harness.HardwareBaseline;
 import org.quillhouse.trials.bench.harness.Measurements;
 import org.quillhouse.trials.bench.harness.Testbed;
 import org.quillhouse.trials.bench.load.LoadRun;
@@ -21,16 +21,12 @@ public final class DeskBench extends ClusterBenchmark {
   @Override
   public void run(Testbed testbed, Measurements measurements) {
     RunLatencies latencies = LoadRun.run(testbed, LoadShape.desk().scaled(options.scale()));
-    HardwareBaseline floor = latencies.baseline();
-    double savedP99 = Math.max(10, 2 * floor.save().p99());
-    double seenP99 = floor.seenP99Target(20, 8);
-    latencies.addAgainst(
-        measurements,
-        "hot story: ",
-        true,
-        new Targets(savedP99, 5 * floor.save().median(), seenP99));
-    latencies.addAgainst(
-        measurements, "other stories: ", false, new Targets(savedP99, null, seenP99));
+    Targets hot =
+        options.laptops == BenchOptions.Laptops.REAL
+            ? new Targets(25.0, null, 60.0)
+            : new Targets(15.0, null, 35.0);
+    latencies.addAgainst(measurements, "hot story: ", true, hot);
+    latencies.addAgainst(measurements, "other stories: ", false, hot);
     measurements.atMost("refusals", "", latencies.refusals(), 0.0);
     latencies.addCosts(measurements, "", 512.0);
   }

@@ -17,9 +17,9 @@ import org.quillhouse.trials.bench.harness.HardwareBaseline;
 import org.quillhouse.trials.bench.harness.LatencyHistogram;
 import org.quillhouse.trials.bench.harness.Measurements;
 import org.quillhouse.trials.bench.harness.Testbed;
-import org.quillhouse.trials.bench.load.BenchLaptop;
 import org.quillhouse.trials.bench.load.HotStoryWriter;
 import org.quillhouse.trials.bench.load.LoadShape;
+import org.quillhouse.trials.bench.load.RealBenchLaptop;
 import org.quillhouse.trials.bench.load.RunLatencies;
 import org.quillhouse.trials.bench.load.RunRecording;
 import org.quillhouse.trials.bench.load.SeenTimes;
@@ -39,13 +39,17 @@ public final class SlowLinkBench extends ClusterBenchmark {
   /// A download that starts again after a break at half way comes to 1.5.
   private static final double RESUMED_RATIO = 1.1;
 
+  public SlowLinkBench() {
+    options.tls = false;
+  }
+
   @Override
   public void run(Testbed testbed, Measurements measurements) {
     if (testbed.cluster().ca() != null || testbed.barrier().parts() > 1) {
       throw new BenchFailure("it counts bytes on one line, so it needs no TLS and one part");
     }
     testbed.beginRun();
-    var benchLaptop = new BenchLaptop(0, false);
+    var benchLaptop = new RealBenchLaptop(0, false);
     try (var proxy = new SlowLinkProxy(testbed.cluster().urls(), testbed.random("line"))) {
       String token = testbed.optionsFor(benchLaptop.user(), 0).token();
       var viaProxy = LaptopOptions.of(token, List.of(proxy.url())).onlyThose();
@@ -100,11 +104,11 @@ public final class SlowLinkBench extends ClusterBenchmark {
       Testbed testbed,
       SlowLinkProxy proxy,
       LaptopOptions viaProxy,
-      BenchLaptop benchLaptop,
+      RealBenchLaptop benchLaptop,
       Measurements measurements) {
     testbed.say("typing for " + MINUTES + " minutes");
-    benchLaptop.attach(
-        testbed.start(testbed.newFolder(), viaProxy, benchLaptop).join(), new SeenTimes());
+    benchLaptop.attach(testbed.start(testbed.newFolder(), viaProxy, benchLaptop).join());
+    benchLaptop.recordIn(new SeenTimes());
     benchLaptop.ask(() -> benchLaptop.moveTo(testbed.story("dispatch"))).join().join();
     var typist =
         new Typist(benchLaptop, testbed.random("typist"), LoadShape.HOT_KEYS_A_SECOND, false, null);

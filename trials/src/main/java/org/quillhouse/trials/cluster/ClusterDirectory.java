@@ -98,6 +98,11 @@ public class ClusterDirectory implements AutoCloseable {
 
   public final String token(String user, String role) {
     new ClusterFolder(dir).tokenHolders().add(List.of(user));
+    return unlistedToken(user, role);
+  }
+
+  /// The same without telling `revoke` of the user, which reads the list of all users.
+  public final String unlistedToken(String user, String role) {
     return issuer.issue(user, UserRole.valueOf(role.toUpperCase(Locale.ROOT)), TOKEN_LIFETIME);
   }
 

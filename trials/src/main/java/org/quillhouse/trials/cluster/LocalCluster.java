@@ -14,6 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.node.Node;
 
 /// A cluster of real node processes on this machine, and the faults that can be done to them.
 ///
@@ -36,6 +37,7 @@ public final class LocalCluster extends ClusterDirectory {
     private @Nullable Path dir;
     private IntFunction<String> hosts = _ -> "127.0.0.1";
     private boolean tls;
+    private List<String> command = List.of("node");
     private List<String> initOptions = List.of();
     private List<String> jvmOptions = List.of();
     private Function<Node, List<String>> wrapper = _ -> List.of();
@@ -60,6 +62,12 @@ public final class LocalCluster extends ClusterDirectory {
     /// Gives each node, by its index, an address.
     public Options hosts(IntFunction<String> addresses) {
       hosts = addresses;
+      return this;
+    }
+
+    /// Runs this subcommand on each node's configuration, in place of `node`.
+    public Options command(String... words) {
+      command = List.of(words);
       return this;
     }
 
@@ -157,9 +165,10 @@ public final class LocalCluster extends ClusterDirectory {
     if (isRunning(node)) {
       throw new IllegalStateException(node.name() + " is running already");
     }
+    var arguments = new ArrayList<>(options.command);
+    arguments.add(node.config().toString());
     var builder =
-        Launcher.quillhouse(
-                options.launcher.apply(node), jvmOptions, List.of("node", node.config().toString()))
+        Launcher.quillhouse(options.launcher.apply(node), jvmOptions, arguments)
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log(node).toFile()));
     builder.command().addAll(0, options.wrapper.apply(node));

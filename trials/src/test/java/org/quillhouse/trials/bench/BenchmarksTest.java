@@ -9,7 +9,11 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.sync.laptop.LaptopListener;
 import org.quillhouse.trials.bench.harness.AnswerCheck;
@@ -21,6 +25,7 @@ import org.quillhouse.trials.bench.harness.HardwareBaseline;
 import org.quillhouse.trials.bench.harness.Measurements;
 import org.quillhouse.trials.bench.harness.ResourceUsage;
 import org.quillhouse.trials.bench.harness.Testbed;
+import org.quillhouse.trials.bench.light.CopyDigest;
 import org.quillhouse.trials.bench.load.RivalSeating;
 import org.quillhouse.trials.bench.load.RunLatencies;
 import org.quillhouse.trials.bench.load.RunRecording;
@@ -60,13 +65,53 @@ final class BenchmarksTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"--processes 2", "--relay latency"})
+  @EnabledOnOs(OS.LINUX)
+  void lightLaptopsRunADeskOnNodesOrOnTheRelay(String variant) {
+    // The relay writes past the page cache, which a temporary folder in memory may not allow.
+    String line =
+        "bench desk --laptops light --nodes 3 --scale 0.02 --runs 1 --seconds 3 --warm-up 1 --json --scratch %s %s"
+            .formatted(Path.of("target"), variant);
+
+    BenchReport report =
+        JsonMapper.shared().readValue(Launcher.run(line.split(" ")).orThrow(), BenchReport.class);
+
+    assertThat(report.setup().tls()).isTrue();
+    assertThat(report.figures())
+        .anyMatch(row -> row.name().equals("hot story: seen p99") && row.median() > 0);
+  }
+
   @Test
-  void theAnswerCheckCatchesASavedKeyThatIsMissing(@TempDir Path scratch) throws IOException {
+  void theSearchFindsTheMostThatIsHeldFromAboveOrBelow() {
+    for (int from : List.of(250, 9_000)) {
+      CapacitySearch.Result result = searchWithLateness(from, 1);
+
+      assertThat(result.best().laptops()).isEqualTo(2_000);
+      assertThat(result.isVoid()).isFalse();
+    }
+  }
+
+  @Test
+  void aSearchIsVoidIfTheGeneratorWasLate() {
+    assertThat(searchWithLateness(250, 6).isVoid()).isTrue();
+  }
+
+  private static CapacitySearch.Result searchWithLateness(int from, double lateMillis) {
+    return new CapacitySearch(250, 20_000, 5)
+        .run(
+            from,
+            100,
+            laptops -> new CapacitySearch.Attempt(laptops, 0, laptops / 20.0, lateMillis, 1, true));
+  }
+
+  @Test
+  void theAnswerCheckCatchesAMissingKeyAndAWrongOne(@TempDir Path scratch) throws IOException {
     var options = new BenchOptions();
     options.dir = cluster.dir();
     options.scratch = scratch;
     try (var barrier = new Barrier("1/1", null);
-        var testbed = new Testbed(options, barrier, 0)) {
+        var testbed = new Testbed(options, barrier, 0, null)) {
       Story story = testbed.start("ana", 0, new LaptopListener() {}).join().open("budget").join();
       story.type("Hello");
       BoundedWaits.until(() -> story.unsaved() == 0, 60, "it is not saved");
@@ -76,6 +121,10 @@ final class BenchmarksTest {
 
       assertThatThrownBy(answerCheck::checkAll)
           .hasMessageContaining("saved 6 steps of budget, which has 5");
+
+      var lightCheck = new AnswerCheck(testbed);
+      lightCheck.expectDigest("budget", new CopyDigest(story.version(), 0));
+      assertThatThrownBy(lightCheck::checkAll).hasMessageContaining("has other keys of budget");
     }
   }
 

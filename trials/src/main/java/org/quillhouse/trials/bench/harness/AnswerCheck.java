@@ -2,22 +2,26 @@ package org.quillhouse.trials.bench.harness;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.sync.laptop.LaptopListener;
 import org.quillhouse.text.history.Version;
+import org.quillhouse.trials.bench.light.CopyDigest;
 import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 
 /// Checks a run's answers, once nobody is typing. A wrong one throws a [BenchFailure].
 ///
 /// A new laptop fetches each story. It must hold every step that was reported saved and no more,
-/// and every open copy and each home's own copy must have its text.
+/// and every open copy and each home's own copy must have its text. A light laptop's copy has no
+/// text, so its steps must have the same checksum.
 public final class AnswerCheck {
-  private static final String USER = "auditor";
+  private static final String USER = "auditor-";
   private static final int AT_ONCE = 48;
   private static final long TIMEOUT_SECONDS = 60;
 
@@ -27,6 +31,7 @@ public final class AnswerCheck {
   private final Testbed testbed;
   private final Map<String, Map<String, Integer>> savedSteps = new TreeMap<>();
   private final List<Story> copies = new ArrayList<>();
+  private final Map<String, Set<CopyDigest>> digests = new HashMap<>();
   private final Map<String, Expected> expectedByStory = new HashMap<>();
 
   public AnswerCheck(Testbed testbed) {
@@ -42,14 +47,25 @@ public final class AnswerCheck {
     copies.add(copy);
   }
 
+  public void expectDigest(String story, CopyDigest digest) {
+    stepsIn(story);
+    digests.computeIfAbsent(story, _ -> new HashSet<>()).add(digest);
+  }
+
   public void checkAll() {
     checkLaptops();
     checkHomes(testbed.cluster().nodes());
   }
 
   public void checkLaptops() {
-    testbed.say("checking %,d copies of %,d stories".formatted(copies.size(), savedSteps.size()));
-    Laptop auditor = testbed.start(USER, 0, new LaptopListener() {}).join();
+    testbed.say("checking the copies of %,d stories".formatted(savedSteps.size()));
+    Laptop auditor =
+        testbed
+            .start(
+                USER + testbed.barrier().index(),
+                testbed.barrier().index(),
+                new LaptopListener() {})
+            .join();
     BoundedWaits.inParallel(savedSteps.keySet(), AT_ONCE, id -> fetch(auditor, id))
         .forEach(expected -> expectedByStory.put(expected.id(), expected));
     auditor.stop().join();
@@ -83,6 +99,13 @@ public final class AnswerCheck {
                   "%s saved %d steps of %s, which has %d".formatted(user, saved, id, found));
             }
           });
+      for (CopyDigest digest : digests.getOrDefault(id, Set.of())) {
+        if (!expected.version().covers(digest.version())
+            || !digest.equals(
+                story.read(copy -> CopyDigest.of(copy.history(), digest.version())))) {
+          throw new BenchFailure("a light laptop has other keys of " + id + " than the cluster");
+        }
+      }
       return expected;
     }
   }

@@ -121,6 +121,19 @@ public final class Barrier implements AutoCloseable {
     });
   }
 
+  /// Returns the leader's `value`.
+  public <T> T share(T value, Class<T> type) {
+    return exchange(() -> {
+      if (!isLeader()) {
+        return peers.getFirst().readValue(type);
+      }
+      for (Peer peer : peers) {
+        peer.sendValue(value);
+      }
+      return value;
+    });
+  }
+
   public void awaitOthers() {
     agree(0);
   }

@@ -3,6 +3,7 @@ package org.quillhouse.trials.bench.harness;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.trials.bench.relay.RelayTuning;
 import picocli.CommandLine.Option;
 
 /// The options that every cluster benchmark takes.
@@ -27,14 +28,54 @@ public final class BenchOptions {
   @Option(names = "--json", description = "Prints one JSON object, with a timeline of each run.")
   boolean json;
 
-  @Option(names = "--nodes", description = "The size of the cluster to start (default: 30).")
-  int nodes = FULL_NODES;
+  @Option(
+      names = "--nodes",
+      description = "The size of the cluster to start (default: ${DEFAULT-VALUE}).")
+  public int nodes = FULL_NODES;
 
-  /// Runs what production runs. It is off because handshakes take processor time from nodes that
-  /// share one machine: a restarted rack was ready in 18 to 22 s, and without TLS in 15
-  /// (journal/restarting.md). Turn it on for figures that should hold for a real desk.
-  @Option(names = "--tls", description = "Starts that cluster with TLS.")
-  boolean tls;
+  public boolean tls = true;
+
+  @Option(
+      names = "--tls",
+      description = "Starts that cluster with TLS (the default, but for train and browser).")
+  void withTls(boolean given) {
+    tls |= given;
+  }
+
+  @Option(names = "--plaintext", description = "Starts it without TLS.")
+  void withoutTls(boolean given) {
+    tls &= !given;
+  }
+
+  /// What the laptops of a load are.
+  public enum Laptops {
+    REAL,
+    /// One in a hundred is still real, to check the texts.
+    LIGHT
+  }
+
+  @Option(
+      names = "--laptops",
+      description = "real, or light with 1%% real (default: ${DEFAULT-VALUE}).")
+  public Laptops laptops = Laptops.REAL;
+
+  @Option(
+      names = "--processes",
+      description =
+          "Divides the laptops among this many processes here. Each needs two open files for a laptop (default: ${DEFAULT-VALUE}).")
+  public int processes = 1;
+
+  @Option(
+      names = "--cores-per-node",
+      description =
+          "Gives each node so many cores, and the laptops the rest. With 0 all share them (default: ${DEFAULT-VALUE}).")
+  public int coresPerNode;
+
+  @Option(
+      names = "--relay",
+      paramLabel = "TUNING",
+      description = "Runs the bare relay in place of three nodes, tuned for throughput or latency.")
+  @Nullable RelayTuning relay;
 
   @Option(
       names = "--node-options",
@@ -112,6 +153,11 @@ public final class BenchOptions {
 
   public int nodes() {
     return nodes;
+  }
+
+  /// For light laptops it is a prime, so that every process and every node gets real ones.
+  public int oneRealIn() {
+    return laptops == Laptops.REAL ? 1 : 97;
   }
 
   public int scaled(int count) {

@@ -96,7 +96,7 @@ public record BenchReport(
         options.seed(),
         nodes,
         options.scale(),
-        options.scale() == 1 && nodes == BenchOptions.FULL_NODES,
+        options.scale() == 1 && (options.oneRealIn() > 1 || nodes == BenchOptions.FULL_NODES),
         system.getAvailableProcessors(),
         system.getSystemLoadAverage(),
         byName.values().stream().map(Row::of).toList(),

@@ -8,6 +8,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.PortBlock;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
@@ -17,7 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
 /// What every cluster benchmark does around its runs. It exits with 1, and prints no time, if an
 /// answer was wrong. A missed target is a result, and exits with 0.
 public abstract class ClusterBenchmark implements Callable<Integer> {
-  @Mixin protected BenchOptions options;
+  @Mixin protected BenchOptions options = new BenchOptions();
   @Spec CommandSpec spec;
 
   private int nodes;
@@ -48,7 +50,11 @@ public abstract class ClusterBenchmark implements Callable<Integer> {
 
   public final <T> T onCluster(Barrier barrier, int size, Function<Testbed, T> work)
       throws IOException {
-    var testbed = new Testbed(options, barrier, size);
+    return on(new Testbed(options, barrier, size, options.relay), work);
+  }
+
+  /// Closes `testbed` afterwards.
+  protected final <T> T on(Testbed testbed, Function<Testbed, T> work) {
     nodes = testbed.cluster().nodes().size();
     setup = Setup.of(testbed);
     T result;
@@ -62,6 +68,21 @@ public abstract class ClusterBenchmark implements Callable<Integer> {
     return result;
   }
 
+  /// Starts them first, unless the operator runs the parts.
+  private Barrier meetOtherParts(String here) {
+    if (options.meet != null || options.processes <= 1) {
+      return new Barrier(options.part, options.meet);
+    }
+    for (int part = 2; part <= options.processes; part++) {
+      var arguments = new ArrayList<>(spec.root().commandLine().getParseResult().originalArgs());
+      arguments.addAll(List.of("--part", part + "/" + options.processes, "--meet", here));
+      Launcher.start(
+          Launcher.quillhouse(List.of(Launcher.inheritedJvmOptions()), arguments)
+              .redirectError(ProcessBuilder.Redirect.INHERIT));
+    }
+    return new Barrier("1/" + options.processes, here);
+  }
+
   @Override
   public final Integer call() throws IOException {
     if (options.runs() < 1
@@ -70,7 +91,8 @@ public abstract class ClusterBenchmark implements Callable<Integer> {
         || options.scale() <= 0) {
       throw new ParameterException(spec.commandLine(), "runs, seconds and scale must be positive");
     }
-    try (var barrier = new Barrier(options.part, options.meet)) {
+    try (var ports = PortBlock.claim();
+        var barrier = meetOtherParts("127.0.0.1:" + ports.first())) {
       List<Measurements> runs = runAll(barrier);
       if (barrier.isLeader()) {
         var report =

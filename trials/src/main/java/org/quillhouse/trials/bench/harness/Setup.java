@@ -14,12 +14,14 @@ public record Setup(
     String commit, String machines, boolean tls, int parts, PathCheck.@Nullable Result paths) {
   static Setup of(Testbed testbed) {
     BenchOptions options = testbed.options();
-    int cores = Runtime.getRuntime().availableProcessors();
+    String here =
+        "one machine of "
+            + CoreSplit.count()
+            + " cores"
+            + (testbed.isPinned() ? ", nodes pinned" : "");
     return new Setup(
         Objects.requireNonNullElseGet(options.commit, Launcher::commit),
-        Objects.requireNonNullElse(
-            options.machines,
-            options.dir == null ? "one machine of " + cores + " cores" : "not described"),
+        Objects.requireNonNullElse(options.machines, options.dir == null ? here : "not described"),
         testbed.cluster().ca() != null,
         testbed.barrier().parts(),
         testbed.paths());

@@ -2,10 +2,11 @@ package org.quillhouse.trials.bench.load;
 
 import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
+import org.quillhouse.trials.bench.light.ArrivalLog;
 
 /// When something happened to each of one author's keys, by this machine's `System.nanoTime`. For
 /// one thread.
-final class KeyTimes {
+final class KeyTimes implements ArrivalLog {
   /// Stands for a key to which it did not happen.
   static final long NEVER = 0;
 
@@ -18,6 +19,11 @@ final class KeyTimes {
 
   void add(long atNanos) {
     set(size, size + 1, atNanos);
+  }
+
+  @Override
+  public void onArrival(int from, int to, long atNanos) {
+    set(from, to, atNanos);
   }
 
   void set(int from, int to, long atNanos) {

@@ -62,8 +62,7 @@ public final class OutageRun {
     this.testbed = testbed;
     this.fault = fault;
     label = fault.name().toLowerCase(Locale.ROOT) + ": ";
-    seconds =
-        testbed.cluster() instanceof LocalCluster ? LOCAL_SECONDS : testbed.options().seconds();
+    seconds = testbed.options().dir == null ? LOCAL_SECONDS : testbed.options().seconds();
     List<Node> nodes = testbed.cluster().nodes();
     List<String> racks = nodes.stream().map(Node::rack).distinct().toList();
     rack = nodes.stream().filter(node -> node.rack().equals(racks.get(1))).toList();
@@ -161,7 +160,7 @@ public final class OutageRun {
   /// Returns how many milliseconds the rack took to match, from the heal or, if its nodes had to be
   /// started, from when they were ready.
   private double healAndMatch(LoadRun run) {
-    if (!(testbed.cluster() instanceof LocalCluster)) {
+    if (testbed.options().dir != null) {
       if (run.second() > seconds + AUDIT_SECONDS) {
         throw new BenchFailure("the rack was back before the audit had ended");
       }

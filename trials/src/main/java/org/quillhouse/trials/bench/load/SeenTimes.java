@@ -3,7 +3,10 @@ package org.quillhouse.trials.bench.load;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.bench.light.ArrivalLog;
 
 /// When each key was last seen by a watcher on one event loop.
 ///
@@ -11,9 +14,20 @@ import java.util.function.LongUnaryOperator;
 /// its own and a later time overwrites an earlier. A key is one step, so its step is its index.
 public final class SeenTimes {
   private final Map<String, Map<String, KeyTimes>> byStoryAndUser = new HashMap<>();
+  private long lastOutsideEditNanos = System.nanoTime();
 
-  Map<String, KeyTimes> of(String story) {
-    return byStoryAndUser.computeIfAbsent(story, _ -> new HashMap<>());
+  Function<Author, ArrivalLog> of(String story) {
+    Map<String, KeyTimes> byUser = byStoryAndUser.computeIfAbsent(story, _ -> new HashMap<>());
+    ArrivalLog outside = (_, _, atNanos) -> lastOutsideEditNanos = atNanos;
+    return author ->
+        author.user().startsWith(BenchLaptop.USER)
+            ? byUser.computeIfAbsent(author.user(), _ -> new KeyTimes())
+            : outside;
+  }
+
+  /// When a watcher last got an edit from outside the [LoadRun], such as an offline reporter's.
+  long lastOutsideEditNanos() {
+    return lastOutsideEditNanos;
   }
 
   List<RunRecording.Seen> export(LongUnaryOperator toSharedMicros) {

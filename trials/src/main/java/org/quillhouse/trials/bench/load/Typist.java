@@ -4,7 +4,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.laptop.Story;
 
 /// Presses a [BenchLaptop]'s keys, on a schedule that nothing the system does can slow. Lives on
 /// the laptop's thread.
@@ -50,7 +49,7 @@ public final class Typist {
     dueNanos = fromNanos + about(pauseSeconds);
     leaveNanos = fromNanos + about(STAY_SECONDS);
     endNanos = toNanos;
-    benchLaptop.story().moveCaret(random.nextInt(benchLaptop.story().length() + 1));
+    benchLaptop.moveCaret(random.nextDouble());
     pressDueKeys();
   }
 
@@ -62,11 +61,11 @@ public final class Typist {
     while (dueNanos - endNanos < 0) {
       long now = System.nanoTime();
       if (dueNanos - now > 0) {
-        benchLaptop.laptop().thread().schedule(press, dueNanos - now, TimeUnit.NANOSECONDS);
+        benchLaptop.thread().schedule(press, dueNanos - now, TimeUnit.NANOSECONDS);
         return;
       }
       benchLaptop.onKey(dueNanos, now);
-      pressKey(benchLaptop.story());
+      pressKey();
       if (keysLeft == 0 && nextStory != null && dueNanos - leaveNanos > 0) {
         leaveNanos = dueNanos + about(STAY_SECONDS);
         moveTo(nextStory.get());
@@ -76,28 +75,22 @@ public final class Typist {
   }
 
   /// Draws the same numbers whatever the text is, so that the seed alone decides the schedule.
-  private void pressKey(Story story) {
+  private void pressKey() {
     if (keysLeft == 0) {
       keysLeft = 1 + (int) ((MEAN_BURST - 0.5) * random.nextExponential());
       erasing = random.nextInt(10) == 0;
       boolean jumps = random.nextBoolean();
       double where = random.nextDouble();
       if (tally || jumps) {
-        story.moveCaret(tally ? story.length() : (int) (where * (story.length() + 1)));
+        benchLaptop.moveCaret(tally ? 1 : where);
       }
     }
     keysLeft--;
-    char letter = LETTERS.charAt(random.nextInt(LETTERS.length()));
-    int caret = story.caret();
-    if (erasing && caret > 0) {
-      story.delete(caret - 1, caret);
-    } else {
-      story.insert(caret, String.valueOf(letter));
-    }
+    benchLaptop.press(LETTERS.charAt(random.nextInt(LETTERS.length())), erasing);
   }
 
   private void moveTo(String story) {
-    if (!moving && !story.equals(benchLaptop.story().id())) {
+    if (!moving && !story.equals(benchLaptop.storyId())) {
       moving = true;
       benchLaptop.moveTo(story).thenRun(() -> moving = false);
     }

@@ -1,23 +1,21 @@
-package org.quillhouse.sync.laptop;
+package org.quillhouse.sync.laptop.connection;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.quillhouse.sync.Clock;
-import org.quillhouse.sync.laptop.connection.NodeConnection;
-import org.quillhouse.sync.laptop.store.PersistentReplica;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.text.edit.Transactions;
 
 /// One story on the standby connection: how many steps that node has saved, compared with how many
 /// the laptop has been given by its current node.
 ///
 /// Nothing that the standby says changes the replica or acknowledges an edit. An overdue edit that
 /// is offered here only puts the standby ahead. The laptop then moves there, and is acknowledged on
-/// an ordinary [Subscription], so R8 has no second case.
-final class StandbyWatch {
+/// an ordinary subscription, so R8 has no second case.
+public final class StandbyWatch {
   private static final int REOPEN_MILLIS = 1_000;
 
   /// @param dueAtMillis when the count came, plus the time to download what the laptop then lacked
@@ -25,7 +23,7 @@ final class StandbyWatch {
 
   private final Clock clock;
   private final NodeConnection connection;
-  private final PersistentReplica stored;
+  private final LongSupplier savedStepsHere;
   private final int number;
 
   /// The count that the laptop is timed against, until it has reached that.
@@ -35,27 +33,28 @@ final class StandbyWatch {
   private long withheldSinceMillis = NodeConnection.NEVER;
   private long refusedAtMillis = NodeConnection.NEVER;
 
-  StandbyWatch(Clock clock, NodeConnection connection, LocalStory localStory) {
+  public StandbyWatch(
+      Clock clock, NodeConnection connection, String story, LongSupplier savedStepsHere) {
     this.clock = clock;
     this.connection = connection;
-    stored = localStory.stored();
+    this.savedStepsHere = savedStepsHere;
     number = connection.addWatch(this::onReply);
-    connection.send(new Request.Watch(number, localStory.story()));
+    connection.send(new Request.Watch(number, story));
   }
 
   /// Whether this watch can go on serving on `standby`. One that was refused is soon replaced.
-  boolean isGoodFor(NodeConnection standby) {
+  public boolean isGoodFor(NodeConnection standby) {
     return connection == standby && clock.nowMillis() - REOPEN_MILLIS < refusedAtMillis;
   }
 
-  void end() {
+  public void end() {
     connection.remove(number);
     connection.send(new Request.Close(number));
   }
 
   /// Since when the standby has had saved steps that the laptop lacks, or `NEVER`.
-  long aheadSinceMillis() {
-    long steps = savedStepsHere();
+  public long aheadSinceMillis() {
+    long steps = savedStepsHere.getAsLong();
     if (awaited.savedSteps() <= steps) {
       awaited = latest;
     }
@@ -63,27 +62,19 @@ final class StandbyWatch {
   }
 
   /// Since when the standby has been withholding counts and has not been asked for one, or `NEVER`.
-  long withheldSinceMillis() {
+  public long withheldSinceMillis() {
     return withheldSinceMillis;
   }
 
-  void askForCount() {
+  public void askForCount() {
     withheldSinceMillis = NodeConnection.NEVER;
     connection.send(new Request.More(number));
   }
 
-  /// Offers the oldest unacknowledged edits: whole transactions, and no more than one offer.
-  void offerOverdue() {
-    var from = stored.unsavedEdits().firstUnacknowledged();
-    from.keySet().removeIf(author -> !stored.mayOffer(author));
-    List<Edit> edits = stored.replica().history().lackingOf(from, Subscription.BULK_WEIGHT);
-    int end = 0;
-    while (end < edits.size()
-        && Transactions.isWhole(edits.subList(end, Transactions.endIndex(edits, end)))) {
-      end = Transactions.endIndex(edits, end);
-    }
-    if (end > 0 && refusedAtMillis == NodeConnection.NEVER) {
-      connection.send(new Request.Offer(number, true, Batch.encode(edits.subList(0, end))));
+  /// Offers whole transactions that the current node has not acknowledged in time.
+  public void offerOverdue(List<Edit> edits) {
+    if (!edits.isEmpty() && refusedAtMillis == NodeConnection.NEVER) {
+      connection.send(new Request.Offer(number, true, Batch.encode(edits)));
     }
   }
 
@@ -92,7 +83,7 @@ final class StandbyWatch {
     if (reply instanceof Reply.Progress(_, long savedSteps, boolean withholding)) {
       withheldSinceMillis = withholding ? now : NodeConnection.NEVER;
       connection.failover().reviewAfterTimeout(withheldSinceMillis);
-      long lacking = savedSteps - savedStepsHere();
+      long lacking = savedSteps - savedStepsHere.getAsLong();
       latest = new Count(savedSteps, now + lacking / Protocol.SLOWEST_BYTES_PER_MILLI);
       if (lacking > 0) {
         connection.failover().reviewAfterTimeout(aheadSinceMillis());
@@ -101,9 +92,5 @@ final class StandbyWatch {
       // Whatever is wrong, the current node says so too if it matters.
       refusedAtMillis = Math.min(refusedAtMillis, now);
     }
-  }
-
-  private long savedStepsHere() {
-    return stored.replica().history().steps() - stored.unsavedEdits().unacknowledgedSteps();
   }
 }

@@ -1,0 +1,84 @@
+package org.quillhouse.trials.bench.light;
+
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
+import io.netty.util.ReferenceCountUtil;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.laptop.LaptopOptions;
+import org.quillhouse.sync.Network;
+import org.quillhouse.sync.laptop.LaptopListener;
+
+/// The threads and the TLS context that one run's light laptops share. Any thread may call it.
+public final class LightPool implements AutoCloseable {
+  private final List<LightLoop> loops;
+  private final SslContext tls;
+  private final @Nullable String quietPath;
+  private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
+  private final AtomicInteger started = new AtomicInteger();
+
+  /// @param quietPath where to connect to a server that sends too few heartbeats, and is trusted to
+  ///   be alive. It is null for nodes.
+  public LightPool(int threads, @Nullable String quietPath) {
+    this.quietPath = quietPath;
+    loops =
+        Stream.generate(() -> new LightLoop(failure -> firstFailure.compareAndSet(null, failure)))
+            .limit(threads)
+            .toList();
+    try {
+      // Checking a certificate takes the client milliseconds, and the node nothing. The real
+      // laptops
+      // in each run check them.
+      tls =
+          SslContextBuilder.forClient()
+              .trustManager(InsecureTrustManagerFactory.INSTANCE)
+              .endpointIdentificationAlgorithm(null)
+              .sslProvider(SslProvider.OPENSSL_REFCNT)
+              .protocols("TLSv1.3")
+              .build();
+    } catch (SSLException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public CompletableFuture<LightLaptop> start(
+      String user, LaptopOptions options, RandomGenerator random, LaptopListener listener) {
+    LightLoop loop = nextLoop();
+    return CompletableFuture.supplyAsync(
+        () -> new LightLaptop(user, options, loop, networkOf(loop), random, listener), loop);
+  }
+
+  LightLoop nextLoop() {
+    return loops.get(started.getAndIncrement() % loops.size());
+  }
+
+  Network networkOf(LightLoop loop) {
+    return (url, receiver) -> new LightSocket(loop, receiver, quietPath).dial(URI.create(url), tls);
+  }
+
+  /// The first wrong answer that any laptop has had.
+  public Optional<Throwable> failure() {
+    return Optional.ofNullable(firstFailure.get());
+  }
+
+  @Override
+  public void close() {
+    loops.stream()
+        .map(loop -> loop.shutdownGracefully(0, 1, TimeUnit.SECONDS))
+        .toList()
+        .forEach(ended -> ended.awaitUninterruptibly());
+    ReferenceCountUtil.release(tls);
+  }
+}

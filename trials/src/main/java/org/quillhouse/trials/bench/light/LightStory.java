@@ -1,0 +1,137 @@
+package org.quillhouse.trials.bench.light;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.IdRange;
+import org.quillhouse.text.history.Version;
+
+/// A light laptop's copy of one story, and the keys that it has yet to get saved. It outlives its
+/// subscriptions, and is kept when closed, as a real copy is on disk.
+public final class LightStory {
+  private final LightLaptop laptop;
+  private final SharedStory shared;
+  private final StepTally tally;
+  private final Author author;
+  private final List<IdRange> storedRuns;
+  private final List<Edit> unsaved = new ArrayList<>(0);
+
+  /// Made at the first key, so that a watcher does not pay for it.
+  private @Nullable LightCaret caret;
+
+  private int savedKeys;
+
+  LightStory(LightLaptop laptop, SharedStory shared, Author author, StoredCopy stored) {
+    this.laptop = laptop;
+    this.shared = shared;
+    this.author = author;
+    tally = new StepTally(shared, stored.digest());
+    storedRuns = stored.runs();
+  }
+
+  public String id() {
+    return shared.id;
+  }
+
+  /// @param where from 0 to 1
+  public void moveCaret(double where) {
+    caret().moveTo(where);
+  }
+
+  public void press(char letter, boolean backspace) {
+    Edit key = caret().press(typedKeys(), letter, backspace, System.currentTimeMillis() / 1000);
+    tally.add(shared.stepOf(key));
+    unsaved.add(key);
+    laptop.onKey(this);
+  }
+
+  public CopyDigest digest() {
+    return tally.digest();
+  }
+
+  Author author() {
+    return author;
+  }
+
+  SharedStory shared() {
+    return shared;
+  }
+
+  int savedKeys() {
+    return savedKeys;
+  }
+
+  int typedKeys() {
+    return savedKeys + unsaved.size();
+  }
+
+  long savedSteps() {
+    return tally.steps() - unsaved.size();
+  }
+
+  Version savedVersion() {
+    Map<Author, Integer> counts = tally.counts();
+    counts.put(author, savedKeys);
+    return Version.of(counts);
+  }
+
+  /// The unsaved keys from this one on, with each run of letters as one edit.
+  List<Edit> keysFrom(int first) {
+    var edits = new ArrayList<Edit>();
+    for (Edit key : unsaved.subList(first - savedKeys, unsaved.size())) {
+      if (key instanceof Edit.Insert next
+          && next.continuesRun()
+          && next.stamp() == null
+          && !edits.isEmpty()
+          && edits.getLast() instanceof Edit.Insert run) {
+        edits.set(
+            edits.size() - 1,
+            new Edit.Insert(
+                author,
+                run.number(),
+                run.stamp(),
+                run.parent(),
+                run.side(),
+                run.text() + next.text()));
+      } else {
+        edits.add(key);
+      }
+    }
+    return edits;
+  }
+
+  void onAcknowledged(int count) {
+    if (count > typedKeys()) {
+      throw new IllegalStateException("a node acknowledged keys that nobody typed in " + id());
+    }
+    if (count > savedKeys) {
+      unsaved.subList(0, count - savedKeys).clear();
+      savedKeys = count;
+      laptop.onSaved(this);
+    }
+  }
+
+  /// @param isTimed false for what was typed before the story was opened here
+  void apply(List<SharedStory.Step> steps, boolean isTimed) {
+    long nowNanos = System.nanoTime();
+    for (SharedStory.Step step : steps) {
+      int had = tally.add(step);
+      if (had < step.to() && isTimed) {
+        step.writer().arrivals().onArrival(had, step.to(), nowNanos);
+      }
+      if (had < step.to() && caret != null) {
+        caret.onArrival(step.edit());
+      }
+    }
+  }
+
+  private LightCaret caret() {
+    if (caret == null) {
+      caret = new LightCaret(author, storedRuns);
+    }
+    return caret;
+  }
+}

@@ -1,0 +1,265 @@
+package org.quillhouse.trials.bench.light;
+
+import static org.quillhouse.sync.laptop.connection.NodeConnection.NEVER;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.CoalescingTimer;
+import org.quillhouse.sync.laptop.connection.HedgeBudget;
+import org.quillhouse.sync.laptop.connection.NodeConnection;
+import org.quillhouse.sync.laptop.connection.StandbyWatch;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.text.codec.AuthorTable;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.history.Version;
+
+/// The twin of the product's `Subscription` for a laptop that only ever offers keystrokes. It must
+/// send what that one sends, and when. `LightLaptopsTest` compares the two.
+final class LightSubscription implements NodeConnection.Stream {
+  private static final int MAX_OFFERS = 2;
+  private static final int MAX_REFUSALS = 10;
+  private static final long ELSEWHERE_MILLIS = 1_500;
+
+  private record Offer(int endKey, int bytes, long sentAtMillis) {}
+
+  private final Clock clock;
+  private final RandomGenerator random;
+  private final NodeConnection connection;
+  private final LightLaptop.Use use;
+  private final LightStory story;
+  private final int number;
+  private final CoalescingTimer afterGap;
+  private final ArrayDeque<Offer> inFlight = new ArrayDeque<>(MAX_OFFERS);
+
+  /// The authors that the node's stream has numbered, once it is live.
+  private @Nullable List<Author> streamAuthors;
+
+  private final AuthorTable offerAuthors = new AuthorTable();
+  private @Nullable StandbyWatch watch;
+  private int offeredKeys;
+  private int refusals;
+  private long offerFromMillis;
+  private long offeredAtMillis = Long.MIN_VALUE / 2;
+  private long progressAtMillis;
+  private long catchUpAtMillis;
+  private long elsewhereUntilMillis;
+  private long hedgedSinceMillis = NEVER;
+
+  LightSubscription(
+      Clock clock, RandomGenerator random, NodeConnection connection, LightLaptop.Use use) {
+    this.clock = clock;
+    this.random = random;
+    this.connection = connection;
+    this.use = use;
+    story = use.story;
+    number = connection.add(this);
+    afterGap = new CoalescingTimer(clock, this::offer);
+    catchUpAtMillis = clock.nowMillis();
+    Version has =
+        story.savedVersion().within(Protocol.MAX_OPEN_VERSION_BYTES, story.author().user());
+    connection.askToCatchUp(new Request.Open(number, story.id(), has));
+    offer();
+  }
+
+  void offer() {
+    offeredKeys = Math.max(offeredKeys, story.savedKeys());
+    if (offeredKeys == story.typedKeys()
+        || offerFromMillis == NEVER
+        || inFlight.size() == MAX_OFFERS) {
+      return;
+    }
+    long now = clock.nowMillis();
+    long waitMillis =
+        Math.max(offerFromMillis, offeredAtMillis + connection.offerGapMillis()) - now;
+    if (waitMillis > 0) {
+      afterGap.runWithin(waitMillis);
+      return;
+    }
+    int bytes =
+        connection.send(
+            new Request.Offer(
+                number, false, Batch.encode(story.keysFrom(offeredKeys), offerAuthors)));
+    offeredKeys = story.typedKeys();
+    offeredAtMillis = now;
+    inFlight.add(new Offer(offeredKeys, bytes, now));
+    connection.failover().reviewAfterTimeout(now);
+  }
+
+  void end() {
+    offerFromMillis = NEVER;
+    unwatch();
+    connection.remove(number);
+    connection.send(new Request.Close(number));
+  }
+
+  @Override
+  public void onReply(Reply.OnSubscription reply) {
+    switch (reply) {
+      case Reply.Edits edits -> onEdits(edits.batch());
+      case Reply.Saved saved -> onSaved(saved.acks());
+      case Reply.Chunk chunk -> onChunk(chunk.batch());
+      case Reply.Live live -> onLive(live.authors());
+      case Reply.Homes homes -> connection.onHomes(homes.names());
+      case Reply.Nearer nearer -> connection.onNearer(nearer.node());
+      case Reply.Refused refused -> onRefused(refused.retryable(), refused.reason());
+      case Reply.Reopen _ -> use.subscribe();
+      case Reply.Elsewhere _ -> {
+        elsewhereUntilMillis = clock.nowMillis() + ELSEWHERE_MILLIS;
+        connection.failover().reviewBy(clock.nowMillis());
+      }
+      case Reply.Presences _, Reply.SignedOff _ -> {}
+      // Forks, restores and archivings are no part of any benchmark.
+      default -> throw new IllegalStateException("a light laptop got " + reply);
+    }
+  }
+
+  @Override
+  public int number() {
+    return number;
+  }
+
+  @Override
+  public boolean isLive() {
+    return streamAuthors != null;
+  }
+
+  @Override
+  public boolean isCatchingUp() {
+    return !isLive();
+  }
+
+  @Override
+  public long waitingSinceMillis() {
+    if (clock.nowMillis() < elsewhereUntilMillis || refusals >= MAX_REFUSALS) {
+      return connection.welcomedAtMillis();
+    }
+    long since = isLive() ? NEVER : catchUpAtMillis;
+    Offer oldest = inFlight.peek();
+    return oldest == null
+        ? since
+        : Math.min(since, Math.max(oldest.sentAtMillis(), progressAtMillis));
+  }
+
+  @Override
+  public int unacknowledgedBytes() {
+    int bytes = 0;
+    for (Offer offer : inFlight) {
+      bytes += offer.bytes();
+    }
+    return bytes;
+  }
+
+  @Override
+  public boolean isTurnedAway() {
+    return refusals > 0 && clock.nowMillis() < elsewhereUntilMillis;
+  }
+
+  @Override
+  public boolean awaitsLargeEdit() {
+    return false;
+  }
+
+  @Override
+  public void watchOn(NodeConnection standby) {
+    if (watch == null || !watch.isGoodFor(standby)) {
+      unwatch();
+      watch = new StandbyWatch(clock, standby, story.id(), story::savedSteps);
+    }
+  }
+
+  @Override
+  public void unwatch() {
+    if (watch != null) {
+      watch.end();
+    }
+    watch = null;
+    hedgedSinceMillis = NEVER;
+  }
+
+  @Override
+  public long countsWithheldSinceMillis() {
+    return watch == null ? NEVER : watch.withheldSinceMillis();
+  }
+
+  @Override
+  public void askForCount() {
+    Objects.requireNonNull(watch).askForCount();
+  }
+
+  @Override
+  public void hedge(HedgeBudget budget) {
+    long since = waitingSinceMillis();
+    boolean isOverdue = refusals == 0 && !inFlight.isEmpty() && since != hedgedSinceMillis;
+    if (watch != null && isOverdue && budget.trySpend()) {
+      hedgedSinceMillis = since;
+      watch.offerOverdue(story.keysFrom(story.savedKeys()));
+    }
+  }
+
+  @Override
+  public long behindSinceMillis(NodeConnection standby) {
+    return watch != null && watch.isGoodFor(standby) && refusals == 0
+        ? watch.aheadSinceMillis()
+        : NEVER;
+  }
+
+  private void onEdits(byte[] batch) {
+    SharedStory.Decoded decoded =
+        story.shared().decode(connection.node(), batch, Objects.requireNonNull(streamAuthors));
+    streamAuthors = decoded.after();
+    story.apply(decoded.steps(), use.isWatching());
+  }
+
+  private void onChunk(byte[] batch) {
+    connection.askToCatchUp(new Request.More(number));
+    catchUpAtMillis = clock.nowMillis();
+    story.apply(
+        story.shared().stepsOf(Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT)), use.isWatching());
+  }
+
+  private void onLive(List<Author> authors) {
+    streamAuthors = authors;
+    elsewhereUntilMillis = 0;
+    connection.failover().reviewBy(clock.nowMillis());
+    use.onLive();
+  }
+
+  private void onSaved(List<Reply.Ack> acks) {
+    for (Reply.Ack ack : acks) {
+      if (ack.nonce() == story.author().nonce()) {
+        story.onAcknowledged(ack.count());
+      }
+    }
+    while (!inFlight.isEmpty() && inFlight.element().endKey() <= story.savedKeys()) {
+      progressAtMillis = clock.nowMillis();
+      long tookMillis = progressAtMillis - inFlight.remove().sentAtMillis();
+      if (isLive()) {
+        connection.sample(tookMillis);
+      }
+      refusals = 0;
+      elsewhereUntilMillis = 0;
+    }
+    offer();
+    connection.failover().onProgress();
+  }
+
+  private void onRefused(boolean retryable, String reason) {
+    if (clock.nowMillis() < offerFromMillis) {
+      return;
+    }
+    inFlight.clear();
+    offeredKeys = story.savedKeys();
+    long mostMillis = Math.min(1_000, 25L << Math.min(++refusals, 6));
+    offerFromMillis =
+        retryable ? clock.nowMillis() + mostMillis - random.nextLong(mostMillis / 2) : NEVER;
+    offer();
+    use.onRefused(retryable, reason);
+  }
+}

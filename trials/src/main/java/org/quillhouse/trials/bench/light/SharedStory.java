@@ -1,0 +1,102 @@
+package org.quillhouse.trials.bench.light;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.text.codec.AuthorTable;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+
+/// What the readers of one story on one [LightLoop] share: a number for each author, and the latest
+/// batches, decoded. A node sends the same bytes to all its readers, so only the first decodes
+/// them.
+final class SharedStory {
+  private static final int BATCHES_KEPT = 8;
+
+  /// An author, and its index in every reader's counts.
+  record Writer(Author author, int index, ArrivalLog arrivals) {}
+
+  /// An edit with all that a reader needs to check it.
+  ///
+  /// @param neededWriter with `neededCount`, the steps that must have arrived first
+  record Step(
+      Edit edit,
+      Writer writer,
+      int from,
+      int to,
+      long checksum,
+      int neededWriter,
+      int neededCount) {}
+
+  /// A batch, and its stream's authors before and after it.
+  record Decoded(byte[] bytes, List<Author> before, List<Author> after, List<Step> steps) {}
+
+  final String id;
+
+  private final Function<Author, ArrivalLog> arrivals;
+  private final Map<Author, Writer> writers = new LinkedHashMap<>();
+  private final Map<String, ArrayDeque<Decoded>> latestByNode = new HashMap<>();
+
+  SharedStory(String id, Function<Author, ArrivalLog> arrivals) {
+    this.id = id;
+    this.arrivals = arrivals;
+  }
+
+  Writer writer(Author author) {
+    return writers.computeIfAbsent(
+        author, _ -> new Writer(author, writers.size(), arrivals.apply(author)));
+  }
+
+  Collection<Writer> writers() {
+    return writers.values();
+  }
+
+  Decoded decode(String node, byte[] batch, List<Author> authors) {
+    ArrayDeque<Decoded> latest =
+        latestByNode.computeIfAbsent(node, _ -> new ArrayDeque<>(BATCHES_KEPT));
+    for (Decoded known : latest) {
+      if (Arrays.equals(known.bytes(), batch) && known.before().equals(authors)) {
+        return known;
+      }
+    }
+    var table = new AuthorTable(authors);
+    List<Step> steps = stepsOf(Batch.decode(batch, table, Protocol.MAX_BATCH_WEIGHT));
+    if (latest.size() == BATCHES_KEPT) {
+      latest.removeLast();
+    }
+    latest.addFirst(
+        new Decoded(
+            batch, authors, table.size() == authors.size() ? authors : table.authors(), steps));
+    return latest.getFirst();
+  }
+
+  List<Step> stepsOf(List<Edit> edits) {
+    var steps = new ArrayList<Step>(edits.size());
+    edits.forEach(edit -> steps.add(stepOf(edit)));
+    return steps;
+  }
+
+  Step stepOf(Edit edit) {
+    Id needed =
+        edit instanceof Edit.Delete delete
+            ? new Id(delete.target().author(), delete.target().to() - 1)
+            : edit instanceof Edit.Insert insert ? insert.parent() : null;
+    return new Step(
+        edit,
+        writer(edit.author()),
+        edit.number(),
+        edit.end(),
+        CopyDigest.CHECKSUM.of(edit),
+        needed == null ? 0 : writer(needed.author()).index(),
+        needed == null ? 0 : needed.number() + 1);
+  }
+}
