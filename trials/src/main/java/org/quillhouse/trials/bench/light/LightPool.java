@@ -8,6 +8,7 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.laptop.LaptopOptions;
 import org.quillhouse.sync.Network;
 import org.quillhouse.sync.laptop.LaptopListener;
+import org.quillhouse.sync.protocol.Protocol;
 
 /// The threads and the TLS context that one run's light laptops share. Any thread may call it.
 public final class LightPool implements AutoCloseable {
@@ -65,7 +67,12 @@ public final class LightPool implements AutoCloseable {
   }
 
   Network networkOf(LightLoop loop) {
-    return (url, receiver) -> new LightSocket(loop, receiver, quietPath).dial(URI.create(url), tls);
+    String path = Objects.requireNonNullElse(quietPath, Protocol.SOCKET_PATH);
+    Network sockets =
+        (url, receiver) -> new LightSocket(loop, receiver, path).dial(URI.create(url), tls);
+    return quietPath == null
+        ? sockets
+        : (url, receiver) -> new QuietConnection(loop.clock, sockets, url, receiver);
   }
 
   /// The first wrong answer that any laptop has had.

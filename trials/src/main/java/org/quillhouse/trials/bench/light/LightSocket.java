@@ -8,31 +8,23 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.net.Transport;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Receiver;
-import org.quillhouse.sync.protocol.Protocol;
-import org.quillhouse.sync.protocol.Reply;
-import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.trials.bench.socket.BareWebSocket;
 
 /// A light laptop's connection to a node.
 final class LightSocket extends BareWebSocket implements Connection {
-  private static final byte[] HEARTBEAT = ReplyCodec.encode(new Reply.Pong(0));
-
   private final LightLoop loop;
   private final Receiver receiver;
-  private final boolean isTrustedAlive;
   private final Channel channel = Transport.newSocket();
   private boolean awaitsFlush;
   private boolean hasEnded;
 
-  LightSocket(LightLoop loop, Receiver receiver, @Nullable String quietPath) {
-    super(Objects.requireNonNullElse(quietPath, Protocol.SOCKET_PATH));
+  LightSocket(LightLoop loop, Receiver receiver, String path) {
+    super(path);
     this.loop = loop;
     this.receiver = receiver;
-    isTrustedAlive = quietPath != null;
   }
 
   Connection dial(URI node, SslContext tls) {
@@ -87,11 +79,7 @@ final class LightSocket extends BareWebSocket implements Connection {
   }
 
   @Override
-  protected void onOpen(String requested) {
-    if (isTrustedAlive) {
-      loop.clock.schedule(Protocol.HEARTBEAT_MILLIS, this::supplyHeartbeat);
-    }
-  }
+  protected void onOpen(String requested) {}
 
   @Override
   protected void onMessage(byte[] message) {
@@ -107,13 +95,6 @@ final class LightSocket extends BareWebSocket implements Connection {
       loop.fail(cause);
     }
     context.close();
-  }
-
-  private void supplyHeartbeat() {
-    if (!hasEnded) {
-      receiver.onMessage(HEARTBEAT);
-      loop.clock.schedule(2 * Protocol.HEARTBEAT_MILLIS, this::supplyHeartbeat);
-    }
   }
 
   private void onClosed() {

@@ -34,6 +34,7 @@ final class LightSubscription implements NodeConnection.Stream {
   private final NodeConnection connection;
   private final LightLaptop.Use use;
   private final LightStory story;
+  private final LatestBatches batches;
   private final int number;
   private final CoalescingTimer afterGap;
   private final ArrayDeque<Offer> inFlight = new ArrayDeque<>(MAX_OFFERS);
@@ -59,6 +60,7 @@ final class LightSubscription implements NodeConnection.Stream {
     this.connection = connection;
     this.use = use;
     story = use.story;
+    batches = story.shared().batchesFrom(connection.node());
     number = connection.add(this);
     afterGap = new CoalescingTimer(clock, this::offer);
     catchUpAtMillis = clock.nowMillis();
@@ -211,8 +213,7 @@ final class LightSubscription implements NodeConnection.Stream {
   }
 
   private void onEdits(byte[] batch) {
-    SharedStory.Decoded decoded =
-        story.shared().decode(connection.node(), batch, Objects.requireNonNull(streamAuthors));
+    LatestBatches.Decoded decoded = batches.decode(batch, Objects.requireNonNull(streamAuthors));
     streamAuthors = decoded.after();
     story.apply(decoded.steps(), use.isWatching());
   }

@@ -1,27 +1,19 @@
 package org.quillhouse.trials.bench.light;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
-import org.quillhouse.sync.protocol.Protocol;
-import org.quillhouse.text.codec.AuthorTable;
-import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 
-/// What the readers of one story on one [LightLoop] share: a number for each author, and the latest
-/// batches, decoded. A node sends the same bytes to all its readers, so only the first decodes
-/// them.
+/// What the readers of one story on one [LightLoop] share: a number for each author, and the
+/// [LatestBatches] from each node.
 final class SharedStory {
-  private static final int BATCHES_KEPT = 8;
-
   /// An author, and its index in every reader's counts.
   record Writer(Author author, int index, ArrivalLog arrivals) {}
 
@@ -37,14 +29,11 @@ final class SharedStory {
       int neededWriter,
       int neededCount) {}
 
-  /// A batch, and its stream's authors before and after it.
-  record Decoded(byte[] bytes, List<Author> before, List<Author> after, List<Step> steps) {}
-
   final String id;
 
   private final Function<Author, ArrivalLog> arrivals;
   private final Map<Author, Writer> writers = new LinkedHashMap<>();
-  private final Map<String, ArrayDeque<Decoded>> latestByNode = new HashMap<>();
+  private final Map<String, LatestBatches> batchesByNode = new HashMap<>();
 
   SharedStory(String id, Function<Author, ArrivalLog> arrivals) {
     this.id = id;
@@ -60,23 +49,8 @@ final class SharedStory {
     return writers.values();
   }
 
-  Decoded decode(String node, byte[] batch, List<Author> authors) {
-    ArrayDeque<Decoded> latest =
-        latestByNode.computeIfAbsent(node, _ -> new ArrayDeque<>(BATCHES_KEPT));
-    for (Decoded known : latest) {
-      if (Arrays.equals(known.bytes(), batch) && known.before().equals(authors)) {
-        return known;
-      }
-    }
-    var table = new AuthorTable(authors);
-    List<Step> steps = stepsOf(Batch.decode(batch, table, Protocol.MAX_BATCH_WEIGHT));
-    if (latest.size() == BATCHES_KEPT) {
-      latest.removeLast();
-    }
-    latest.addFirst(
-        new Decoded(
-            batch, authors, table.size() == authors.size() ? authors : table.authors(), steps));
-    return latest.getFirst();
+  LatestBatches batchesFrom(String node) {
+    return batchesByNode.computeIfAbsent(node, _ -> new LatestBatches(this));
   }
 
   List<Step> stepsOf(List<Edit> edits) {
