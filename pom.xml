@@ -204,7 +204,7 @@
         </plugins>
       </build>
     </profile>
-    <!-- Shows which lines no test runs, as in journal/simulator.md. It is off because its agent slows
+    <!-- Shows which lines no test runs, as in journal/decisions/simulator.md. It is off because its agent slows
          the timed tests; by how much was not measured. Turn it on with -Pcoverage to look for gaps.
          All modules share one data file, so that the simulator counts towards sync's coverage. -->
     <profile>

@@ -1,156 +1,438 @@
 # The journal
 
-Each entry is one design decision. It opens with what we decided, and then gives the problem, the
-options with their numbers, and what failed. Where an option was only reasoned about, the entry says
-so. A commit id names the code that was measured, including losing designs that have since been
-removed.
+A decision gives the problem, the options with their numbers, and what failed. A run records a check
+or a measurement, and a bug its cause and what found it. Entries describe the code of their day.
+Start with [the guide](guide.md). `journal/index` writes this list.
 
-If you read five, read [the tie rule](tie-rule.md), [the engine](engine.md), [one id with two
-contents](forged-ids.md), [the read quorum](read-quorum.md) and [against Hocuspocus](hocuspocus.md).
-The [words](#words) that the entries share are at the end.
+## Decisions
 
-## The text
+- [Anti-entropy: how homes find what they missed](decisions/anti-entropy.md)
+- [Getting a ruined story back](decisions/archiving.md)
+- [A returning reporter's backlog, and everybody else's keys](decisions/backlogs.md)
+- [Backup and restore, and a put that can be repeated](decisions/backup.md)
+- [A balancer pays by the packet](decisions/balancer.md)
+- [Opening the big story in a browser](decisions/browser-opening.md)
+- [A busy node batches, and what a core holds](decisions/busy-batching.md)
+- [A laptop that is cloned with its memory](decisions/cloned-laptops.md)
+- [The collector](decisions/collector.md)
+- [What the compiler costs](decisions/compiling.md)
+- [Copied data folders](decisions/copied-folders.md)
+- [Cost follows characters and pieces, not steps](decisions/cost.md)
+- [A node that is cut off must not trap people](decisions/cut-off-nodes.md)
+- [Keeping the text in order](decisions/data-structure.md)
+- [The desk's latency: ideas that were not kept](decisions/desk-latency.md)
+- [Two homes settle a dispute](decisions/disputes.md)
+- [Three additions to the format of edits](decisions/edit-format.md)
+- [The editor](decisions/editor.md)
+- [Steps, bursts, and the bytes that carry them](decisions/edits-and-bursts.md)
+- [The engine: Helix runs the cluster, and edits need no leader](decisions/engine.md)
+- [What a failure costs the nodes that are left](decisions/failover-costs.md)
+- [Failover: compare two nodes, and do not guess](decisions/failover.md)
+- [Fan-out: at once, or in batches](decisions/fan-out.md)
+- [One id with two contents](decisions/forged-ids.md)
+- [Formats: a range for each, and an upgrade that is tested forwards](decisions/formats.md)
+- [When the whole desk comes back at once](decisions/healing.md)
+- [The bound on held edits](decisions/held-edits.md)
+- [Against Hocuspocus, and why we wrote our own CRDT](decisions/hocuspocus.md)
+- [Holes in the rules, and how they were closed](decisions/holes-in-the-rules.md)
+- [Writing over HTTP](decisions/http-put.md)
+- [The independent check, after the last fixes](decisions/independent-check.md)
+- [The laptop's store, and when it leaves a node](decisions/laptop.md)
+- [A large transaction's turn on the core](decisions/large-transactions.md)
+- [Winning back the cost of transactions](decisions/loading.md)
+- [A machine with many cores](decisions/many-cores.md)
+- [Keeping a node inside its heap](decisions/memory.md)
+- [Review after a merge, by words](decisions/merge-review.md)
+- [A model of the rules](decisions/model.md)
+- [What a laptop costs: opening the big story, and watching it](decisions/opening.md)
+- [A crowd that a node could not catch up with](decisions/overload.md)
+- [A snapshot is a list of pages](decisions/pages.md)
+- [Passive homes](decisions/passive-homes.md)
+- [Shards and placement](decisions/placement.md)
+- [One protocol, for laptops and for nodes](decisions/protocol.md)
+- [Which speed tricks earn their place](decisions/pruning.md)
+- [Sharing a node among users](decisions/quotas.md)
+- [The read quorum](decisions/read-quorum.md)
+- [Replication: who decides that an edit is saved, and what a node keeps](decisions/replication.md)
+- [Restarting a rack on a starved machine](decisions/restarting.md)
+- [Saturation: fewer, larger offers](decisions/saturation.md)
+- [The desk's list, and search](decisions/search.md)
+- [All nodes send a busy story's batch together](decisions/sending-together.md)
+- [Marking sentences that nobody has read](decisions/sentence-marks.md)
+- [The headline is shared text](decisions/shared-headline.md)
+- [Signing in, and being shut out](decisions/sign-in.md)
+- [A sign-off that sends only what was meant](decisions/sign-off-dialog.md)
+- [Sign-off, and a feed that misses nothing](decisions/sign-off.md)
+- [What the simulator allows, and why](decisions/simulator-allowances.md)
+- [The simulator](decisions/simulator.md)
+- [Stale votes: what a peer said ends with its connection](decisions/stale-words.md)
+- [States and comments: a field and annotations](decisions/states-and-comments.md)
+- [Laptops stay where they land, or are steered to a home](decisions/steering.md)
+- [Storage](decisions/storage.md)
+- [Each user has a share of a story, and the homes judge it](decisions/story-shares.md)
+- [The suite on two cores](decisions/suite.md)
+- [Threads](decisions/threads.md)
+- [The tie rule: own-first Fugue](decisions/tie-rule.md)
+- [A large edit is whole or not there](decisions/transactions.md)
+- [The browser's replica: a TypeScript twin of the Java](decisions/twin.md)
+- [Waking a thread is the cost](decisions/wake-ups.md)
+- [The wire apart from the drafts](decisions/wire-apart.md)
 
-| Entry | Decision and outcome |
-| --- | --- |
-| [The tie rule](tie-rule.md) | Fugue, with an author's own continuation first. It split no forward run in 74 million histories. |
-| [Data structure](data-structure.md) | A log of edits, and a B+ tree of runs for their order. Warm, it beats the best library; cold, not always. |
-| [Steps and bursts](edits-and-bursts.md) | Number every character, and record causality only for each burst. A keystroke is 7.7 bytes. |
-| [Edit format](edit-format.md) | Transactions, sections and annotations use spare bits, so a keystroke costs no more. |
-| [Transactions](transactions.md) | A paste is saved whole or not at all. The big story now misses its size targets. |
-| [The headline](shared-headline.md) | It is CRDT text in the body's tree, at no cost that we could measure. |
-| [Cost of an edit](cost.md) | A delete is handled as a range. One attack fell from 466 MB to 0.6 MB; ordinary work is up to 7% slower. |
+## Runs
 
-## Replication
+- [The security review's attacks, run again](runs/attacks-run-again.md)
+- [The baseline](runs/baseline.md)
+- [Correcting the benchmarks](runs/benchmark-corrections.md)
+- [Tests that were changed after a failure](runs/changed-tests.md)
+- [What the fixes cost the main job](runs/cost-of-the-fixes.md)
+- [Fault runs on real processes](runs/fault-runs.md)
+- [Checks of the promises](runs/promise-checks.md)
 
-| Entry | Decision and outcome |
-| --- | --- |
-| [The engine](engine.md) | Edits have no leader, and Helix runs membership. A kill stalled the prototype for 27 ms, and Kafka for 3,400. |
-| [What a node keeps](replication.md) | Saved edits and a small unsaved layer, but no text. Reasoned, not measured. |
-| [One id with two contents](forged-ids.md) | Three votes or two pledges save an edit. No lost disk changes saved text. It costs 2 to 3 ms, and about 10 at p99; a faster design failed in the model. |
-| [The read quorum](read-quorum.md) | A read waits for all that two in-sync homes have on disk, or is refused. |
-| [Anti-entropy](anti-entropy.md) | Homes compare sums of digests every second. On 30 machines, copies matched within 2.6 s of a heal. |
-| [Held edits](held-edits.md) | Early edits wait, up to a bound in bytes; past it the sender is told to retry. |
-| [Shards and placement](placement.md) | 1,024 shards on fixed triples of nodes: two peers each, not 20. The targets for growth are missed. |
-| [The protocol](protocol.md) | One binary protocol for laptops and nodes. A keystroke costs 33 bytes, both ways together. |
-| [Formats](formats.md) | Each build states a range of versions. The upgrade test runs this release as the old one, against a patched successor. |
+## Bugs
 
-## Failures
+- [Bugs that were found before commit dde8ae29](bugs/earlier.md)
 
-| Entry | Decision and outcome |
-| --- | --- |
-| [Holes in the rules](holes-in-the-rules.md) | Gaps in the first rules for saving, catching up and moving, and how each was closed. Some rare cases still need an operator. |
-| [Two homes settle a dispute](disputes.md) | One objection drops a forger's unpledged steps. Making that safe closed a stale read that no seed had found. |
-| [Stale votes](stale-words.md) | What a peer said ends with its connection. This closed two wrong answers that 102,000 seeds had missed. |
-| [Copied folders](copied-folders.md) | A restored folder is recognised by its inodes, and waits for both other homes. So does a node after a reboot. |
-| [Cloned laptops](cloned-laptops.md) | A laptop whose ids went to a clone makes its edits again under new ones. |
-| [Cut-off nodes](cut-off-nodes.md) | A node is ready only while it hears another rack. Laptops behind a balancer escape in 0.24 s. |
-| [Restarting a rack](restarting.md) | Faster TLS, wider repair and a start-up cache. Five seconds hold on four cores, though mostly because the check changed. |
-| [Healing](healing.md) | Laptops hang up their spare dials. The whole desk is back in 2.2 to 2.5 s, from 2.7 to 4.1. |
+### Clients
 
-## Storage and memory
+- [A colleague's false copy made a laptop delete other words](bugs/clients/a-false-copy-deleted-other-words.md)
+- [A colleague's false note moved words that were made again](bugs/clients/a-false-note-moved-words.md)
+- [After a restore, a delete's full stamp hid a clash](bugs/clients/a-full-stamp-hid-a-clash.md)
+- [Anybody could prove a delete of lost words that they had never seen](bugs/clients/a-guess-proved-a-delete.md)
+- [After a restore, a hand-in that had been taken back stood again](bugs/clients/a-hand-in-came-back.md)
+- [A Java laptop did not remember that a cluster had been given its desk's id](bugs/clients/a-java-laptop-kept-a-clusters-first-desk.md)
+- [A mending took a comment's passage away](bugs/clients/a-mending-took-a-comments-passage.md)
+- [A mending tore a corrected word apart](bugs/clients/a-mending-tore-words-apart.md)
+- [A reporter's note could destroy a colleague's lost words](bugs/clients/a-note-destroyed-lost-words.md)
+- [After a restore, a lost value came back over a colleague's correction](bugs/clients/a-remade-field-undid-a-correction.md)
+- [After a restore, a reply was shown to nobody](bugs/clients/a-reply-was-lost-with-its-comment.md)
+- [A restored node without `desk.id` named a new desk](bugs/clients/a-restored-node-named-a-new-desk.md)
+- [An edit of many pieces was slow, because each described its author's own neighbours](bugs/clients/a-stamp-described-its-authors-own-pieces.md)
+- [A tab that stopped in the middle of a write kept the others from storing (partly open)](bugs/clients/a-stopped-tab-kept-others-from-storing.md)
+- [A browser's transaction was none if it began with a field or an annotation](bugs/clients/a-transaction-that-began-with-a-field-was-split.md)
+- [An unrelated desk at the same address was sent every story](bugs/clients/another-desk-was-sent-every-story.md)
+- [An unrelated desk was sent a story that was open, or had unsaved edits](bugs/clients/another-desk-was-sent-open-stories.md)
+- [After one failed read, another desk's copy kept a browser from storing a story](bugs/clients/another-desks-copy-stopped-a-browsers-storage.md)
+- [Another tab's recovery stranded the keys of whoever was typing (partly open)](bugs/clients/another-tabs-recovery-stranded-keys.md)
+- [Archiving a story after a restore erased the last copy of lost words](bugs/clients/archiving-erased-lost-words.md)
+- [A Java clone's next key landed in its twin's words](bugs/clients/clones-caret-moved.md)
+- [A clone with two tabs was told "saved" of words that never were](bugs/clients/clones-other-tab-said-saved.md)
+- [A browser clone's large paste was made again as two transactions](bugs/clients/clones-paste-was-split.md)
+- [A browser's compaction dropped part of a download](bugs/clients/compaction-dropped-a-download.md)
+- [One user's two laptops doubled her words, or brought a deleted one back](bugs/clients/crossing-recoveries-doubled-words.md)
+- [Two recoveries at the same moment swapped colleagues' words](bugs/clients/crossing-recoveries-swapped-words.md)
+- [Deleting a doubled word by hand lost the word](bugs/clients/deleting-a-double-lost-the-word.md)
+- [A tab did not notice that its storage was emptied](bugs/clients/emptied-storage-went-unnoticed.md)
+- [Every laptop read all notes of recoveries whenever one arrived](bugs/clients/every-note-was-read-for-each-new-one.md)
+- [Firefox committed a write without the part that had failed](bugs/clients/firefox-committed-half-a-write.md)
+- [The TypeScript check for forks was quadratic](bugs/clients/fork-check-was-quadratic.md)
+- [Three futures of the Java library never completed](bugs/clients/java-futures-never-completed.md)
+- [A Java laptop brought lost words back only in stories that were opened again](bugs/clients/java-laptop-recovered-only-open-stories.md)
+- [In a second tab, the npm client took edits that were neither stored nor sent](bugs/clients/npm-client-took-edits-into-a-dead-copy.md)
+- [The npm client took an edit that no node would](bugs/clients/npm-client-took-too-large-an-edit.md)
+- [Sentences that a laptop made again after a restore were not marked](bugs/clients/remade-sentences-were-not-marked.md)
+- [In TypeScript, closing and reopening a story ended a run](bugs/clients/reopening-a-story-ended-a-run.md)
+- [After a restore, laptops said "Saved" of lost words, and could never save again](bugs/clients/restore-stranded-laptops.md)
+- [The npm client's `saved` rejected an edit that was then saved](bugs/clients/saved-rejected-after-renew.md)
+- [Opening a story again removed its watcher](bugs/clients/second-open-removed-the-watcher.md)
+- [A second restore doubled the words of a user who has two laptops](bugs/clients/second-restore-doubled-words.md)
+- [Spare writes were missed offline, or dropped (partly open)](bugs/clients/spare-writes-were-missed-or-dropped.md)
+- [The editor keeps taking keys while its storage lags (open)](bugs/clients/the-editor-takes-keys-while-storage-lags.md)
+- [The npm client called a story up to date that lacked saved edits](bugs/clients/up-to-date-with-old-text.md)
+- [A tab sent most of an upload again while it dialled the node that had it](bugs/clients/upload-was-sent-again-while-redialling.md)
+- [One exception in a Java watcher hung its laptop](bugs/clients/watcher-exception-hung-the-laptop.md)
 
-| Entry | Decision and outcome |
-| --- | --- |
-| [Storage](storage.md) | One RocksDB store for each node, with group commit. Preallocating its log gained nothing clear. |
-| [Pages](pages.md) | A snapshot is a list of immutable pages. Packing one takes 5 ms, not 280, for 16% more bytes. |
-| [Memory](memory.md) | Stories wait for memory in one order on every node. Reading a huge idle story still misses the 512 MB limit. |
-| [Backup, and `put`](backup.md) | Copy from one disk where two homes' digests agree. A million stories took 162 s. |
-| [Writing over HTTP](http-put.md) | The node runs `put` on a laptop inside itself, so a repeat on any node is safe and the core is unchanged. |
+### Disks
 
-## Speed
+- [A bad sector stopped its node again and again](bugs/disks/a-bad-sector-stopped-its-node.md)
+- [A blackout during a move needed an operator](bugs/disks/a-blackout-during-a-move-needs-an-operator.md)
+- [One flipped bit in the log gave old text](bugs/disks/a-damaged-log-gave-old-text.md)
+- [A start that ran out of files made an intact folder a copy](bugs/disks/a-failed-start-broke-the-seal.md)
+- [A machine that was reverted with its memory went unnoticed](bugs/disks/a-machine-reverted-with-its-memory.md)
+- [A passing read error emptied two homes](bugs/disks/a-passing-read-error-emptied-two-homes.md)
+- [After a reboot, late news of an old rollback voided a good mark](bugs/disks/a-reboot-let-old-news-void-a-mark.md)
+- [A restored snapshot gave old text](bugs/disks/a-restored-snapshot-gave-old-text.md)
+- [One slow fsync stopped a node that was catching up](bugs/disks/a-slow-fsync-stopped-a-node-that-was-catching-up.md)
+- [Two old disks gave old text, though the third home knew that one was old](bugs/disks/a-snapshot-relied-on-an-old-disk.md)
+- [A store with a hole stopped its node at every start](bugs/disks/a-store-with-a-hole-stopped-its-node.md)
+- [An older build opened a newer data folder, and left it looking damaged](bugs/disks/an-older-build-opened-a-newer-folder.md)
+- [A story that no node can load keeps its shard from being refilled (open)](bugs/disks/an-unloadable-story-stops-a-refill.md)
+- [A story that did not load stopped its node at every start](bugs/disks/an-unreadable-story-stopped-its-node.md)
+- [An upgrade without a reboot could look like a revert](bugs/disks/an-upgrade-looked-like-a-revert.md)
+- [Machines took themselves for reverted, or for copies, when they were not](bugs/disks/machines-took-themselves-for-reverted.md)
+- [A disk whose reads hung went unnoticed](bugs/disks/reads-that-hang-went-unnoticed.md)
+- [The check's suspensions missed the nodes' new clock](bugs/disks/the-checks-suspensions-missed-the-new-clock.md)
+- [Three damaged stores made an empty desk that called itself whole](bugs/disks/three-damaged-stores-made-an-empty-desk.md)
+- [Two restored homes lost saved edits in silence](bugs/disks/two-restored-homes-lost-edits-in-silence.md)
+- [Two snapshots that no peer can detect give old text](bugs/disks/two-snapshots-give-old-text.md)
 
-| Entry | Decision and outcome |
-| --- | --- |
-| [The baseline](baseline.md) | Commit 9b1b1ad, untuned, is what later versions are measured against. |
-| [Correcting the benchmarks](benchmark-corrections.md) | Equal work for every system and size. Scattered offline edits turned two met targets into misses. |
-| [Against Hocuspocus](hocuspocus.md) | Our own CRDT and server. Faster in a crowded story, on more cores; fewer laptops for each core that it is given. |
-| [Fan-out](fan-out.md) | Broadcasts are batched for 0.4 ms × √readers: 2 ms slower when idle, 25 ms faster when full. |
-| [Sending together](sending-together.md) | One home has all nodes send a batch at once. About 1 ms faster, and level with the baseline; the time of each step. |
-| [Steering](steering.md) | A story's few readers are redirected to one home: 0.8 ms faster, and 12% less CPU. |
-| [Passive homes](passive-homes.md) | A home where nobody has the story open is sent no votes and no stream. The core thread saves 12%; twice Hocuspocus is missed. |
-| [Busy batching](busy-batching.md) | A node that is short of CPU batches turns and deliveries. A busy core holds 1.2 times Hocuspocus's laptops, from 0.5; twice is missed. |
-| [Threads](threads.md) | One thread decides everything. |
-| [The collector](collector.md) | G1, with a heap of at least 256 MB. Nodes are paused a third as much. |
-| [Many cores](many-cores.md) | A large machine runs several nodes, all in one rack. |
-| [The desk's latency](desk-latency.md) | Shorter batches, fewer turns and a recycled log were tried, and not kept. |
-| [Wake-ups](wake-ups.md) | Cross fewer threads. On one machine, save p99 fell from 79–137 ms to 16–18. |
-| [Pruning](pruning.md) | Four optimisations were switched off in turn. Three save CPU and stay; `RackPreference` went. |
-| [Compiling](compiling.md) | Nodes run with less inlining, which cut the JIT's CPU by two thirds. |
-| [Overload](overload.md) | A waiting read rechecks one author, not all. That ended a 20 s standstill with 1,500 typists. |
-| [Saturation](saturation.md) | A busy node asks for a gap between offers, and keys merge. At four times its capacity it saves them all, or refuses them within 2 s. One run moved too many laptops. |
-| [Backlogs](backlogs.md) | Offline edits come in by slices. Other typists' targets are still missed. |
-| [Opening in a browser](browser-opening.md) | A row of transactions names a crowd once, and pages load as rows of integers. A first open meets 1 s on one machine, and misses it on two. |
-| [Loading](loading.md) | The walk joins a typist's stamped spans, and is 40% faster. Load time and size on the wire are missed. |
-| [Opening](opening.md) | A download is put in order once, at its end. One open is three times faster; 600 at once miss their 3 s. |
+### Editor
 
-## Laptops and the editor
+- [An edit that had missed seventeen people's changes marked only sixteen](bugs/editor/a-claim-named-only-16-authors.md)
+- [A copy from History took the struck-out words too](bugs/editor/a-copy-from-history-took-struck-out-words.md)
+- [A crash during a sign-out left the user's stories in the browser](bugs/editor/a-crash-left-a-signed-out-users-stories.md)
+- [A crash of the browser undid a sign-out, or a sign-in](bugs/editor/a-crash-undid-a-sign-out.md)
+- [A cloned Java laptop's merged sentence was not marked](bugs/editor/a-java-clones-sentence-was-not-marked.md)
+- [A kill that was left in doubt for five minutes could not be sent from its dialog](bugs/editor/a-kill-in-doubt-was-refused-for-ever.md)
+- [A passage that was retyped long after its cut lost a correction without a mark](bugs/editor/a-late-retyping-had-no-mark.md)
+- [After a change of time zone, passing through the embargo's field moved the embargo](bugs/editor/a-new-time-zone-moved-the-embargo.md)
+- [A paste with a link joined two lines' figures](bugs/editor/a-paste-with-a-link-joined-figures.md)
+- [A PUT among many typists hid a clash](bugs/editor/a-put-in-a-crowd-hid-a-clash.md)
+- [After 256 contested cuts, a retyped sentence lost its mark when it was moved](bugs/editor/a-retyped-sentence-lost-its-mark-in-a-move.md)
+- [A PUT that reworded several sentences had the wrong one marked](bugs/editor/a-reworded-put-marked-the-wrong-sentence.md)
+- [A script's replacement of a fresh headline was refused, or replaced the wrong words](bugs/editor/a-scripts-fill-was-refused.md)
+- [Sentences that were typed over a word or two lost a correction without a mark](bugs/editor/a-short-cut-hid-a-lost-correction.md)
+- [A tab with unsent edits stayed signed in for good](bugs/editor/a-tab-outlived-a-sign-out.md)
+- [A wipe went unreported if the page was moving to another node](bugs/editor/a-wipe-went-unreported-during-a-failover.md)
+- [A word that was put back, or typed, where a colleague had cut others had no mark](bugs/editor/a-word-among-cut-words-had-no-mark.md)
+- [On Android, Backspace or a letter took the words that had been selected before](bugs/editor/android-deleted-at-the-earlier-selection.md)
+- [On Android, Enter gave two line breaks after a stall](bugs/editor/android-enter-gave-two-lines.md)
+- [Android's keyboard wrote over a colleague's words](bugs/editor/android-keyboard-overwrote-words.md)
+- [On Android, Backspace or Enter was lost when a colleague typed at that moment](bugs/editor/android-lost-keys-beside-a-colleague.md)
+- [Backspace took the neighbour of a letter that a colleague had just deleted](bugs/editor/backspace-took-a-neighbour.md)
+- [One Backspace took two spaces at the start of a line](bugs/editor/backspace-took-two-spaces.md)
+- [The browser benchmark could wait for ever, and say nothing](bugs/editor/browser-benchmark-could-wait-for-ever.md)
+- [A change that came in a catch-up left a merged sentence unmarked](bugs/editor/catch-up-left-a-clash-unmarked.md)
+- ["Checked" cleared a mark that nobody had read](bugs/editor/check-cleared-an-unread-mark.md)
+- [A cloned browser hung for good at Sign off](bugs/editor/clone-hung-at-sign-off.md)
+- [A cloned browser's edits lost their marks](bugs/editor/clone-lost-its-marks.md)
+- [A word that was being composed got doubled letters](bugs/editor/composition-guard-missed-an-edit.md)
+- [A cut copied the words that it kept, so a paste doubled them](bugs/editor/cut-copied-the-words-that-it-kept.md)
+- [A cut or Backspace took a neighbour when a colleague had just deleted the same words](bugs/editor/cut-took-a-whole-paragraph.md)
+- [Dragging a passage deleted what a colleague typed in it](bugs/editor/drag-dropped-a-colleagues-words.md)
+- [The editor refused changes to a user's own letters](bugs/editor/editor-refused-a-users-own-letters.md)
+- [In Firefox, a character beyond U+FFFF could not be typed by key](bugs/editor/firefox-could-not-type-an-emoji.md)
+- [A Firefox test clicked a button as it moved](bugs/editor/firefox-test-missed-a-moving-button.md)
+- [A first visit during a rolling upgrade gave a blank page](bugs/editor/first-visit-in-an-upgrade-was-blank.md)
+- [Choosing among emoji in an input method saved a wrong one too](bugs/editor/input-method-saved-two-emoji.md)
+- [A Java laptop that went on with its own run hid a clash](bugs/editor/java-run-hid-a-clash.md)
+- [A merged sentence had no mark if one of the two edits lay just outside it](bugs/editor/merged-sentences-without-a-mark.md)
+- [A move that left the headline empty lost a colleague's correction, with no mark](bugs/editor/move-that-emptied-a-text-had-no-mark.md)
+- [A sentence that was moved to the headline lost a colleague's correction, with no mark](bugs/editor/move-to-the-headline-had-no-mark.md)
+- [The dialog said "Nothing was sent" of a sign-off that went out](bugs/editor/nothing-was-sent-after-a-second-try.md)
+- [Notices said that edits were on the laptop when its storage had failed](bugs/editor/notices-said-edits-were-on-the-laptop.md)
+- [The page loaded itself again every second, for ever](bugs/editor/page-loaded-itself-for-ever.md)
+- [The test of two rival contents expected a winner](bugs/editor/race-test-expected-a-winner.md)
+- [A clone's merged sentence, and those of a large edit, were not marked](bugs/editor/remade-edits-lost-their-marks.md)
+- [Removing invisible characters from a headline could block the sign-off](bugs/editor/removing-invisible-characters-blocked-a-sign-off.md)
+- [Removing invisible characters joined two lines' figures](bugs/editor/removing-invisibles-joined-lines.md)
+- [Replace all changed characters that nobody had asked for](bugs/editor/replace-all-changed-other-characters.md)
+- [A restore brought back what was deleted after History was opened](bugs/editor/restore-brought-back-a-later-delete.md)
+- [A restore deleted what was written after History was opened](bugs/editor/restore-deleted-unseen-words.md)
+- [A correction in the middle of a retyped passage marked the wrong sentence](bugs/editor/retyped-passage-is-marked-at-its-end.md)
+- [Retyping a selected figure kept one of its digits](bugs/editor/retyping-a-fresh-figure-kept-a-digit.md)
+- [Select all takes words that arrived just before it](bugs/editor/select-all-takes-fresh-words.md)
+- [A colleague's selection was drawn twice](bugs/editor/selection-drawn-twice.md)
+- [Typing over a selection deleted a colleague's words](bugs/editor/selection-took-a-colleagues-words.md)
+- [Small faults of input, and of closed stories in the npm client](bugs/editor/small-faults-of-input-and-closed-stories.md)
+- [The top bar's buttons moved under the pointer](bugs/editor/top-bar-buttons-moved.md)
+- [Words that came and went left a wording that nobody had seen, without a mark](bugs/editor/two-passing-words-hid-a-wording.md)
+- [Other ways of moving a sentence still let an undo bring back its old wording](bugs/editor/undo-of-a-copy-brought-back-old-wording.md)
+- [Undoing a move took back a colleague's correction](bugs/editor/undo-of-a-move-reverted-a-correction.md)
+- [A move that was redone, or had another paste in it, is not known for a move](bugs/editor/undo-of-a-redone-move-brought-back-old-wording.md)
+- [A rolling upgrade left a browser with a blank page](bugs/editor/upgrade-left-a-blank-page.md)
+- [Words that arrived just before a selection was begun were deleted with it](bugs/editor/words-just-before-a-selection-were-deleted.md)
 
-| Entry | Decision and outcome |
-| --- | --- |
-| [The laptop](laptop.md) | One append-only file for each story. |
-| [Failover](failover.md) | A laptop compares its node with a standby. Readers of a paused rack wait 0.15 s, not 1.2; a rack's kill still misses. |
-| [What a failure costs](failover-costs.md) | Laptops take turns to replace a standby, and background work yields to keystrokes. |
-| [The balancer](balancer.md) | Readers behind a balancer get one packet in 20 ms, and standbys withhold their counts of a busy story. |
-| [The browser's replica](twin.md) | A TypeScript port, held to the Java by golden files and a differential fuzzer. |
-| [The editor](editor.md) | CodeMirror 6, with the replica on the page's thread. Key to paint is 24 ms at p99; one huge paragraph misses. |
-| [Sentence marks](sentence-marks.md) | A sentence is marked when two people changed it unaware of each other. |
-| [States and comments](states-and-comments.md) | A field and annotations, so the replication is unchanged. Undoing a spike or closing a thread covers only what was seen. |
-| [Review by words](merge-review.md) | The first rule for marks, since replaced by sentence marks. |
-| [Search](search.md) | Each home indexes its own disk in Lucene. A million stories: p99 38 to 89 ms. |
+### Five seconds
 
-## The wire
+- [A flood of reads kept editors from saving in big stories](bugs/five-seconds/a-flood-of-reads-kept-editors-out-of-big-stories.md)
+- [One user's flood of reads got colleagues' reads of big stories 503](bugs/five-seconds/a-flood-of-reads-kept-others-from-reading.md)
+- [A flood of pastes takes over five seconds to save (open)](bugs/five-seconds/a-flood-takes-over-five-seconds.md)
+- [A Java laptop that knew its server by name needed 10 s after a heal](bugs/five-seconds/a-java-laptop-waited-for-dns-after-a-heal.md)
+- [A key waited for a minute behind big stories in which nobody typed](bugs/five-seconds/a-key-waited-behind-idle-big-stories.md)
+- [A long past kept a short story from being read](bugs/five-seconds/a-long-past-kept-a-short-story-from-being-read.md)
+- [A page on a slow line never caught up](bugs/five-seconds/a-page-on-a-slow-line-never-caught-up.md)
+- [A paste on a slow line was sent five to eight times](bugs/five-seconds/a-paste-on-a-slow-line-was-sent-many-times.md)
+- [A read was forgotten when its node joined or left the shard](bugs/five-seconds/a-read-was-forgotten-when-its-shard-moved.md)
+- [One reader kept editors from saving in big stories](bugs/five-seconds/a-reader-kept-editors-out-of-big-stories.md)
+- [Refilling big stories overflowed a small heap](bugs/five-seconds/a-refill-overflowed-a-small-heap.md)
+- [A script that timed out on a loaded machine gave no reason](bugs/five-seconds/a-script-gave-no-reason-on-a-loaded-machine.md)
+- [A silent standby was kept for up to seven seconds](bugs/five-seconds/a-silent-standby-was-kept-for-seven-seconds.md)
+- [An idle robot used up its own rate limit](bugs/five-seconds/an-idle-robot-used-up-its-rate-limit.md)
+- [On slow nodes, backlogs kept a crowd's keys waiting for seconds](bugs/five-seconds/backlogs-shut-out-keys-on-slow-nodes.md)
+- [Backlogs take over five seconds on busy processors (open)](bugs/five-seconds/backlogs-take-over-five-seconds-on-busy-processors.md)
+- [Big stories slowed the refilling of a disk](bugs/five-seconds/big-stories-slowed-a-refill.md)
+- [On full processors, catching up takes over five seconds with no lost disk (open)](bugs/five-seconds/catching-up-on-full-processors.md)
+- [Repeated cuts made a laptop wait up to 17 s for a dead node](bugs/five-seconds/cuts-made-a-laptop-wait-17-s-for-a-dead-node.md)
+- [After a cut, dead connections stopped their laptops' downloads](bugs/five-seconds/dead-connections-stopped-downloads.md)
+- [Hundreds of large pastes, sent at once, upload at a fraction of the user's rate (open)](bugs/five-seconds/hundreds-of-large-pastes-crawl.md)
+- [Refilling a disk took over five seconds for a few hundred stories](bugs/five-seconds/refilling-a-disk-takes-over-five-seconds.md)
+- [A large upload used up its own rate limit, and might never be saved](bugs/five-seconds/repeated-offers-used-up-the-rate.md)
+- [A program that started without DNS needed 10 s to connect after a heal](bugs/five-seconds/the-library-remembered-a-failed-name.md)
+- [Users were told "the desk is busy" with no fault](bugs/five-seconds/users-were-told-the-desk-is-busy-with-no-fault.md)
 
-| Entry | Decision and outcome |
-| --- | --- |
-| [Sign-off and the feed](sign-off.md) | The feed is a row of internal stories, so it is saved and repaired like any other. |
-| [The wire apart from drafts](wire-apart.md) | Signed words are stored outside the draft. Fetching got faster, and signing off slower. |
-| [The sign-off dialog](sign-off-dialog.md) | No default wherever a guess could send wrong words. |
+### Membership
 
-## Users and abuse
+- [`archive` carried on only the start of a story that was nearly full](bugs/membership/a-full-story-was-carried-on-in-part.md)
+- [`init` and `up` overwrote the keys of a cluster that had lost its `cluster.json`](bugs/membership/a-new-cluster-overwrote-old-keys.md)
+- [After a restore, a repeated `archive` misplaced the corrections that laptops brought back](bugs/membership/a-repeated-archiving-misplaced-corrections.md)
+- [A first set-up that was stopped left a folder that `up` refused](bugs/membership/a-stopped-set-up-spoiled-its-folder.md)
+- [A retirement's reservation was granted although it could not be saved](bugs/membership/an-unsaved-reservation-was-granted.md)
+- [`archive` and `revoke` hid a node's reason for refusing](bugs/membership/commands-hid-a-refusal.md)
+- [A damaged snapshot of ZooKeeper went unnoticed](bugs/membership/damaged-zookeeper-snapshot-unnoticed.md)
+- [One flipped bit in a roster spread to every node](bugs/membership/flipped-bit-in-the-roster-spread.md)
+- [Nodes could start after `restore` was killed while it opened their disks](bugs/membership/nodes-could-start-while-restore-opened-their-disks.md)
+- [`cluster recover` kept an archiving and lost its successor](bugs/membership/recover-lost-a-successor.md)
+- [Restarts of a ZooKeeper host put off a dead node's replacement for ever](bugs/membership/restarts-put-off-a-replacement.md)
+- [A new node at a retired node's address could not be reached](bugs/membership/reused-address-could-not-be-reached.md)
+- [`status` passed while no dead node could be replaced](bugs/membership/status-passed-without-zookeeper.md)
+- [Adding nodes at once left one out of `cluster.json`](bugs/membership/two-additions-lost-a-node.md)
+- [Two `archive` commands at once wrote both of their texts](bugs/membership/two-archivings-wrote-both-texts.md)
+- [Two retirements across a cut took a rack's last node](bugs/membership/two-retirements-across-a-cut.md)
+- [Two retirements at once left ZooKeeper with two members](bugs/membership/two-retirements-left-zookeeper-two-members.md)
+- [A wiped member of ZooKeeper was slow to rejoin](bugs/membership/wiped-zookeeper-member-slow-to-rejoin.md)
+- [With host names, ZooKeeper never formed](bugs/membership/zookeeper-never-formed-with-host-names.md)
+- [A taken ZooKeeper port leaked files and threads](bugs/membership/zookeeper-retries-leaked-files.md)
 
-| Entry | Decision and outcome |
-| --- | --- |
-| [Sign-in](sign-in.md) | Our own tokens, and revocations by gossip. Reasoned, not measured. |
-| [Quotas](quotas.md) | A user may hold no more of anything than is left for the others. An attack still slows the slowest saves. |
-| [Large transactions](large-transactions.md) | Parts are measured as they arrive. The longest turn for 500,000 edits is about 0.1 s, from up to 1.7; it is not sliced. |
-| [Story shares](story-shares.md) | Each user has a share of a story's memory and authors, so nobody can fill it for the rest. |
-| [Archiving](archiving.md) | A ruined story is closed, and its text goes on under a new id. |
+### Quotas
 
-## Testing
+- [A busy robot was refused for good after 3.5 hours](bugs/quotas/a-busy-robot-was-refused-for-good.md)
+- [A story within its limit could not be downloaded](bugs/quotas/a-full-story-could-not-be-downloaded.md)
+- [A story within its limit could not be read](bugs/quotas/a-full-story-could-not-be-read.md)
+- [Reads of a huge headline ended a node](bugs/quotas/a-huge-headline-ended-a-node.md)
+- [A paused node repeated a revocation, and voided the new token](bugs/quotas/a-late-revocation-voided-a-new-token.md)
+- [A waiting read kept a story's fields in memory, uncounted](bugs/quotas/a-read-kept-uncounted-fields.md)
+- [A big story that loaded slowly answered 503 to every retry](bugs/quotas/a-slow-load-was-dropped-before-each-retry.md)
+- [A slow reader kept everybody else from long texts](bugs/quotas/a-slow-reader-kept-others-from-long-texts.md)
+- [A robot's tally had its whole story marked](bugs/quotas/a-tally-marked-the-whole-story.md)
+- [Abandoned PUTs killed a node](bugs/quotas/abandoned-puts-kill-a-node.md)
+- [A stranger's body became the start of another user's request](bugs/quotas/body-taken-for-a-request.md)
+- [Closed connections used up a quota for good](bugs/quotas/closed-connections-leak-a-quota.md)
+- [PUTs that found no room were cut off, and not told "not now"](bugs/quotas/crowded-puts-got-no-answer.md)
+- [A forged vote made a user's PUTs to a story loop](bugs/quotas/forged-turn-stops-puts.md)
+- [Forty readers ended a node with a small heap (open)](bugs/quotas/forty-readers-ended-a-small-node.md)
+- [A guest refused an editor's stories on an idle desk](bugs/quotas/guest-refused-stories-on-an-idle-desk.md)
+- [A reader filled the homes' memory through guests](bugs/quotas/guests-fill-the-homes.md)
+- [A flood through the balancer closed honest new connections](bugs/quotas/honest-new-connection-closed.md)
+- [Reads with `?copy=local` kept uncounted copies of a story](bugs/quotas/local-copies-were-not-counted.md)
+- [The ninjs of millions of control characters ended a node](bugs/quotas/ninjs-of-control-characters-ended-a-node.md)
+- [Pipelined requests of tiny headers killed a node](bugs/quotas/pipelined-headers-kill-a-node.md)
+- [Bodies sent a byte at a time used up a node's direct memory](bugs/quotas/slow-bodies-keep-their-buffers.md)
+- [A slow client was cut off before it could read its 503](bugs/quotas/slow-put-missed-its-refusal.md)
+- [A reporter made a story that browsers did not open](bugs/quotas/story-that-browsers-do-not-open.md)
+- [A stranger kept everybody from the editor and from signing in](bugs/quotas/strangers-block-page-and-sign-in.md)
+- [A PUT that came a line at a time was cut off](bugs/quotas/streamed-put-was-cut-off.md)
+- [Opening one's own story many times killed a node](bugs/quotas/subscriptions-keep-uncounted-authors.md)
+- [Two offers of unfinished edits stopped a node's core for minutes](bugs/quotas/unfinished-edits-stop-the-core.md)
+- [An address that nobody had verified could sign in](bugs/quotas/unverified-address-signed-in.md)
+- [Waiting reads of huge stories ended a node](bugs/quotas/waiting-reads-of-huge-stories-ended-a-node.md)
 
-| Entry | Decision and outcome |
-| --- | --- |
-| [The simulator](simulator.md) | The shipped code runs in a seeded, made-up world, with an oracle that reads the disks. |
-| [The model](model.md) | Every state of a small model is explored. It found three faults that the simulator had missed. |
-| [Fault runs](fault-runs.md) | Real processes, partitions and power cuts, judged from what clients saw. |
-| [Changed tests](changed-tests.md) | A second reader judges each test that was changed after a failure. Several had been loosened. |
-| [What the simulator allows](simulator-allowances.md) | Each allowance was removed or has a reason. An operator comes only for a named cause. |
-| [The independent check](independent-check.md) | At 1a04bef and c0786e5 every promise held, in 34 of 36 kinds of fault at full size. |
-| [Checks of the promises](promise-checks.md) | One independent check, repeated, with a row for each run. At dde8ae29 it found promises 7, 15, 19 and 25 broken. |
-| [The attacks, run again](attacks-run-again.md) | All 21 failed to harm f1555088. Of three earlier fixes that were attacked too, one broke. |
-| [The suite](suite.md) | It passes on two cores, in 28.5 minutes. We had hoped for 15. |
-| [Bugs](bugs.md) | Every bug in code that was thought finished, and what found it. |
-| [What the fixes cost](cost-of-the-fixes.md) | Typing and saving take about 1 ms longer than at dde8ae29, at three tenths of the full size. One run was far slower. |
+### Replication
 
-## Words
+- [A backup that was taken during the repair of the wire let killed words out](bugs/replication/a-backup-missed-the-repair.md)
+- [A disk that was given up brought back a kill that customers never got](bugs/replication/a-given-up-disk-brings-half-a-kill.md)
+- [After `cluster recover`, a guest went on serving lost edits as saved](bugs/replication/a-guest-outlived-a-recovery.md)
+- [A command that had been given up was carried out later](bugs/replication/a-late-recovery-gave-up-disks.md)
+- [A home waited for a dead former home, and `--without` could not end that](bugs/replication/a-rebuilt-shard-waited-for-a-dead-former-home.md)
+- [After `cluster recover`, words that were killed under embargo went out](bugs/replication/a-recovery-undid-a-kill.md)
+- [A snapshot took a rival from a former home, and saved steps were dropped](bugs/replication/a-snapshot-took-a-rival-from-a-former-home.md)
+- [After a blackout, an old disk made the good ones drop saved steps](bugs/replication/an-old-disk-made-good-ones-drop-saved-steps.md)
+- [An old disk with a pledge in dispute went without a longer one](bugs/replication/an-old-disk-went-without-a-longer-pledge.md)
+- [Open: a cloned laptop in dispute saves nothing while a home is down](bugs/replication/clone-waits-for-the-third-home.md)
+- [A home dropped steps for a held edit, and left its subscriptions open](bugs/replication/dropped-steps-left-subscriptions-open.md)
+- [A large paste left a gap in a snapshot](bugs/replication/gap-in-a-snapshot.md)
+- [A story whose log needed over 5/8 of the heap did not load](bugs/replication/large-log-never-loaded.md)
+- [A large story might never load again](bugs/replication/large-story-never-loaded.md)
+- [After `cluster recover`, an item that went out could be called withdrawn](bugs/replication/lost-votes-withdraw-what-went-out.md)
+- [After `cluster recover`, an item's words answered 503 for ever](bugs/replication/lost-words-stopped-customers.md)
+- [A newcomer that restarted was complete without its sources' pledges](bugs/replication/newcomer-missed-a-pledge.md)
+- [A refilled home counted what a source said before it knew of the new disk](bugs/replication/proof-before-the-news.md)
+- [A newcomer inherited a quarantine before the saved steps, and went without them](bugs/replication/quarantine-before-the-steps.md)
+- [`cluster recover` forgot the home before last](bugs/replication/recover-forgot-the-home-before-last.md)
+- [`cluster recover` ignored the former home, and saved a second content](bugs/replication/recover-ignored-the-former-home.md)
+- [`cluster recover` went on without a former home that was switched off](bugs/replication/recover-went-on-without-a-former-home.md)
+- [A node that rejoined with a quarantine needed an operator after one lost disk](bugs/replication/rejoining-with-a-quarantine-stalls.md)
+- [A home that took its slot back dropped saved steps](bugs/replication/returning-home-dropped-saved-steps.md)
+- [An old pledge came back, and a clone's words were saved twice](bugs/replication/stale-pledge-doubled-words.md)
+- [After `cluster recover`, new sign-offs never reached customers](bugs/replication/the-feed-split-after-a-recovery.md)
+- [Two complete copies needed an operator when a newcomer and a home were lost](bugs/replication/two-copies-need-an-operator.md)
 
-R1 to R17 are the rules in [docs/design.md](../docs/design.md), which has the full vocabulary.
+### Search
 
-| Word | Meaning |
-| --- | --- |
-| story, laptop, desk | A document; a client with its own replica and disk; the whole newsroom, and also the page that lists its stories |
-| the big story, the hot story | The benchmarks' story of 2M characters; the same while 150 people type in it and 1,200 watch |
-| the wire | The news feed that customers read. "On the wire", of bytes, means on the network. |
-| home, guest | One of the three nodes that store a story; any other node that has it open, in memory only |
-| author, step | One sequential writer (a user and a random number); one character inserted or deleted, numbered by its author |
-| run, burst, stamp | Characters typed forward; up to 10 s of one author's steps; a burst's time, and which other bursts its author had seen |
-| weight | A measure of an edit's size, about one for each character, by which messages and pages are bounded |
-| saved, seen | On two homes' disks and acknowledged; in the text of the last laptop that has the story open |
-| vote, pledge | A home's statement that its disk has an edit; its promise, in a second round, to keep that content |
-| complete, incomplete, in sync | A home that has copied its whole shard; one that has not; one that has also caught up since it started, and so may vote and answer |
-| incarnation | One life of a node's process, from a start to the next |
-| equivocation | One id sent with two different contents, by a cloned or hostile laptop. A *forger* does it on purpose. |
-| core thread | The one thread on which a node makes all its decisions |
-| the five seconds | The promise that all copies match within 5 s, once faults have healed and typing has stopped |
-| load 120 | The machine's load average. Most runs shared 32 cores with other work, so times at a high load are rough. |
+- [A slow clock still hid a story that was saved just after a blackout](bugs/search/a-slow-clock-hid-a-story-after-a-blackout.md)
+- [A slow clock hid the newest story from the desk's list](bugs/search/a-slow-clock-hid-the-newest-story.md)
+- [Archived stories used up the limit of a list](bugs/search/archived-stories-used-up-the-limit.md)
+- [A whole answer could have a big story in its old state](bugs/search/big-story-listed-in-its-old-state.md)
+- [A busy desk's answers were partial without need](bugs/search/busy-search-was-partial-without-need.md)
+- [A clock that was set back froze a search](bugs/search/clock-set-back-froze-search.md)
+- [A flipped bit in the search index hid a story](bugs/search/flipped-bit-hid-a-story.md)
+- [A story of different words killed all its homes](bugs/search/indexer-ran-out-of-memory.md)
+- [The desk's list showed old headlines, and said that it was whole](bugs/search/list-showed-old-headlines.md)
+- [Search cut a large story short, and said that it was whole](bugs/search/search-cut-large-stories-short.md)
+- [Search says `partial` for a while after a blackout (open)](bugs/search/search-is-partial-after-a-blackout.md)
+- [Search lagged by over 3 s, and said that it was whole](bugs/search/search-lagged-and-said-whole.md)
+- [Search missed "UN's" and "AT&T's", and called its answer whole](bugs/search/search-missed-a-name-with-a-possessive.md)
+- [Search missed Greek, Cyrillic and combining accents](bugs/search/search-missed-accents.md)
+- [Search missed words after 450,000 different ones, and said that it was whole](bugs/search/search-missed-late-words.md)
+- [Search missed words beside invisible marks, and called its answer whole](bugs/search/search-missed-words-beside-invisible-marks.md)
+- [The desk called a list whole on a home that had missed a story](bugs/search/search-whole-on-a-home-that-missed-edits.md)
+- [Answers were partial whenever the indexer was behind](bugs/search/stalled-indexer-made-answers-partial.md)
+- [After a restore with more shards, the desk forgot that a story was on the wire](bugs/search/successor-lost-its-wire-state.md)
+
+### Wire scripts and backups
+
+- [Every backup to some shares failed at its last step](bugs/wire-scripts-and-backups/a-backup-failed-on-a-share.md)
+- [A backup had a successor, and not its archiving (partly open)](bugs/wire-scripts-and-backups/a-backup-spanned-an-archiving.md)
+- [A request got 200 for a sign-off with another revision](bugs/wire-scripts-and-backups/a-body-got-another-revisions-answer.md)
+- [A clock that was set back shut admins out of a node](bugs/wire-scripts-and-backups/a-clock-set-back-shut-admins-out.md)
+- [`restore` and `up` in a copied cluster folder changed the original](bugs/wire-scripts-and-backups/a-copied-folder-changed-the-original.md)
+- [A node that was cut off searched for revoked users](bugs/wire-scripts-and-backups/a-cut-off-node-searched-for-revoked-users.md)
+- [A story's first PUT showed as an empty story](bugs/wire-scripts-and-backups/a-first-put-showed-as-an-empty-story.md)
+- [With many delayed items, the feed withheld kills from healthy shards](bugs/wire-scripts-and-backups/a-full-cursor-withheld-kills.md)
+- [A story with too many sign-offs refused kills](bugs/wire-scripts-and-backups/a-full-story-refused-kills.md)
+- [A kill in a heavy story waited behind its readers, and got 503](bugs/wire-scripts-and-backups/a-kill-waited-behind-readers.md)
+- [A long headline was cut when it was read](bugs/wire-scripts-and-backups/a-long-headline-was-cut-when-read.md)
+- [A PUT of new figures moved a colleague's note to another row (partly open)](bugs/wire-scripts-and-backups/a-put-moved-a-note-to-another-row.md)
+- [A PUT of a few words could end a node (fixed)](bugs/wire-scripts-and-backups/a-put-took-memory-unasked.md)
+- [A kill that got 422 went out through an archived story's successor (open during an upgrade)](bugs/wire-scripts-and-backups/a-refused-kill-went-out-through-a-successor.md)
+- [A retry was refused for lack of room, although its first attempt went out](bugs/wire-scripts-and-backups/a-refused-retry-went-out.md)
+- [After a restore, a refused sign-off went out, and one that had gone out was called withdrawn](bugs/wire-scripts-and-backups/a-restore-lost-the-votes.md)
+- [After an outage, a kill that was sent again got 503 for good](bugs/wire-scripts-and-backups/a-retried-kill-got-503-for-good.md)
+- [One poll at a node with a slow clock made the feed miss an item for good](bugs/wire-scripts-and-backups/a-slow-clock-lost-a-delayed-item.md)
+- [A slow handshake made an old PUT look new](bugs/wire-scripts-and-backups/a-slow-handshake-made-an-old-put-new.md)
+- [A node that was only slow refused honest edits](bugs/wire-scripts-and-backups/a-slow-node-refused-honest-edits.md)
+- [A story that was archived twice lost its wire items](bugs/wire-scripts-and-backups/a-successor-lost-its-wire-items.md)
+- [A machine that woke from a suspension trusted old proofs](bugs/wire-scripts-and-backups/a-woken-machine-trusted-old-proofs.md)
+- [After a wrong `--trust-copy`, a kill came back to its story and never reached customers](bugs/wire-scripts-and-backups/a-wrong-trust-hid-a-kill.md)
+- [An abandoned PUT replaced a later text](bugs/wire-scripts-and-backups/abandoned-put-replaced-a-later-text.md)
+- [`archive` chose an archived story as the successor](bugs/wire-scripts-and-backups/an-archived-story-became-a-successor.md)
+- [`backup` and `archive` could take an emptied disk for a copy, and leave out saved words](bugs/wire-scripts-and-backups/an-emptied-disk-was-read-as-a-copy.md)
+- [An empty disk vouched for a revoked admin](bugs/wire-scripts-and-backups/an-empty-disk-vouched-for-a-revoked-admin.md)
+- [One hour's embargoes could grow until they stopped the feed](bugs/wire-scripts-and-backups/an-hours-embargoes-had-no-bound.md)
+- [An interrupted `archive --again` sent people to a story that did not exist](bugs/wire-scripts-and-backups/an-interrupted-archive-named-a-missing-story.md)
+- [A kill from an earlier build made the whole feed answer 500](bugs/wire-scripts-and-backups/an-old-kill-broke-the-feed.md)
+- [A kill from an earlier build withdrew a release that customers had](bugs/wire-scripts-and-backups/an-old-kill-withdrew-what-had-gone-out.md)
+- [An older backup replaced a newer one](bugs/wire-scripts-and-backups/an-older-backup-replaced-a-newer.md)
+- [An overdue retry sent stale words after a newer correction or a kill](bugs/wire-scripts-and-backups/an-overdue-retry-sent-stale-words.md)
+- [A backup exited with 0 and lacked every archiving](bugs/wire-scripts-and-backups/backup-lacked-every-archiving.md)
+- [A backup could leave a gap in the feed](bugs/wire-scripts-and-backups/backup-left-a-gap-in-the-feed.md)
+- [A backup during a fault could take unsaved edits for saved](bugs/wire-scripts-and-backups/backup-took-unsaved-edits.md)
+- [`cat` waited for ever if its node stopped in the middle of the answer](bugs/wire-scripts-and-backups/cat-hung-in-an-answer.md)
+- [A node with a damaged `orders.json` forgot every revocation, and still vouched](bugs/wire-scripts-and-backups/damaged-orders-were-forgotten.md)
+- [A few stories full of heavy sign-offs could take a node's whole heap](bugs/wire-scripts-and-backups/heavy-sign-offs-ended-a-node.md)
+- [An item that went out was called "withdrawn before it went out"](bugs/wire-scripts-and-backups/item-that-went-out-called-withdrawn.md)
+- [Junk in a story's history stops every PUT to it (partly open)](bugs/wire-scripts-and-backups/junk-stopped-every-put.md)
+- [A kill was refused because it followed withdrawn words](bugs/wire-scripts-and-backups/kill-of-withdrawn-words-refused.md)
+- [An item that was killed under embargo went out](bugs/wire-scripts-and-backups/killed-item-went-out.md)
+- [One story that was too large to load failed every backup](bugs/wire-scripts-and-backups/large-story-failed-every-backup.md)
+- [A hold that was sent twice let withdrawn words out](bugs/wire-scripts-and-backups/late-attempt-undid-a-withdrawal.md)
+- [An item that was killed as its embargo ended reached only some customers](bugs/wire-scripts-and-backups/late-kill-reaches-only-some.md)
+- [A late PUT replaced a later one that had changed nothing](bugs/wire-scripts-and-backups/late-put-replaced-an-unchanged-text.md)
+- [A PUT that was held up before its node replaces a later text (partly open)](bugs/wire-scripts-and-backups/late-put-still-replaces.md)
+- [A customer's made-up cursors slowed every key](bugs/wire-scripts-and-backups/made-up-cursors-slowed-every-key.md)
+- [Many heavy sign-offs of one story stopped the whole feed](bugs/wire-scripts-and-backups/many-sign-offs-stopped-the-feed.md)
+- [One editor could fill a story's sign-offs, and keep colleagues from correcting it](bugs/wire-scripts-and-backups/one-editor-filled-a-storys-sign-offs.md)
+- [One sign-off stopped the feed for good](bugs/wire-scripts-and-backups/one-sign-off-stopped-the-feed.md)
+- [After a rebuild, one story that did not load kept the whole wire closed](bugs/wire-scripts-and-backups/one-story-kept-the-wire-closed.md)
+- [Three things that the operations guide said were not so](bugs/wire-scripts-and-backups/operations-guide-was-untrue.md)
+- [A PUT of the headline, or one that got 412, changed the text](bugs/wire-scripts-and-backups/refused-put-changed-the-text.md)
+- [The release after a late hold had a lower revision than older words](bugs/wire-scripts-and-backups/release-after-late-hold-ignored.md)
+- [`restore` took the folder of a cluster that had run](bugs/wire-scripts-and-backups/restore-took-a-used-folder.md)
+- [Sending a sign-off again broke a new embargo](bugs/wire-scripts-and-backups/retry-broke-a-new-embargo.md)
+- [A revoked admin read and archived stories through a node that was down](bugs/wire-scripts-and-backups/revoked-admin-gave-orders.md)
+- [A node that is alone shows a revoked admin its own copies (open)](bugs/wire-scripts-and-backups/revoked-admin-reads-local-copies.md)
+- [A revoked user's edits are saved through a node that has not heard](bugs/wire-scripts-and-backups/revoked-users-edits-saved.md)
+- [Sign-offs, even refused ones, could fill the disks past every quota](bugs/wire-scripts-and-backups/sign-offs-passed-the-daily-limit.md)
+- [A PUT with `If-Match` deleted words that its script had not seen](bugs/wire-scripts-and-backups/tagged-put-deleted-other-words.md)
+- [The repair after `cluster recover` kept the wire closed for eight minutes](bugs/wire-scripts-and-backups/the-repair-kept-the-wire-closed-for-minutes.md)
+- [Copies of votes could outgrow the bound on a story's sign-offs](bugs/wire-scripts-and-backups/votes-outgrew-a-storys-sign-offs.md)
+- [After sign-offs had crossed, the desk showed the wrong state](bugs/wire-scripts-and-backups/wrong-state-after-crossed-sign-offs.md)

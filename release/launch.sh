@@ -28,7 +28,7 @@ launch() {
       # A cache that does not suit this JVM or its options is ignored. But the machine code in one
       # would be run unchecked, and crashes a processor that lacks an instruction of the builder's.
       # So AOTAdapterCaching is off. It gained nothing clear (starts of 797 and 783 ms, one run each:
-      # journal/bugs.md). Turn it on only if the cache never leaves the machine that made it.
+      # journal/bugs/earlier.md). Turn it on only if the cache never leaves the machine that made it.
       [[ -f $cache && ! ${QUILLHOUSE_JAVA_OPTS:-} =~ Xshare|SharedArchive|AOT ]] &&
         options+=("-XX:AOTCache=$cache" '-Xlog:aot*=off,cds*=off:stderr'
           -XX:+UnlockDiagnosticVMOptions -XX:-AOTAdapterCaching)

@@ -334,7 +334,7 @@ function afterPassingWords(): Reviewer {
   return ana.receive(ben).rewrite("[ yet|]").receive(cleo);
 }
 
-// See journal/bug-two-passing-words-hid-a-wording.md for these two.
+// See journal/bugs/editor/two-passing-words-hid-a-wording.md for these two.
 knownBug("such a mark stays when a script changes the sentence", /mark went/, () => {
   const script = new Reviewer("script", 0).receive(afterPassingWords());
   expect(script.marked()).toEqual(["He is guilty."]);

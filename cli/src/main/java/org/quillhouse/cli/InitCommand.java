@@ -40,7 +40,7 @@ final class InitCommand implements Runnable {
   List<NodeSpec> nodes;
 
   /// Saves the handshakes: on six busy cores a restarted rack was ready in 15 s, and with TLS in 18
-  /// to 22 s (two rounds each, journal/restarting.md). It is off because tokens and stories would
+  /// to 22 s (two rounds each, journal/decisions/restarting.md). It is off because tokens and stories would
   /// cross the network in the clear. Turn it on only for a test network that nobody else can reach.
   @Option(names = "--plaintext", description = "No TLS, although some host is not loopback.")
   boolean plaintext;
@@ -48,7 +48,7 @@ final class InitCommand implements Runnable {
   /// Lets one machine try a cluster as it will run in production. It is off because loopback
   /// traffic never leaves the machine, and browsers would have to trust the cluster's authority.
   /// Turn it on to rehearse a deployment, or if the machine has users whom you do not trust. The
-  /// gain is not a measured one; journal/restarting.md has what TLS costs a restart.
+  /// gain is not a measured one; journal/decisions/restarting.md has what TLS costs a restart.
   @Option(names = "--tls", description = "TLS, although every host is loopback.")
   boolean tls;
 

@@ -46,7 +46,7 @@ public final class Logs extends ContextAwareBase implements Configurator {
     // Helix's and ZooKeeper's own logs are off, because they print a stack trace for each retry,
     // and the membership package says in a line what matters. Turn them on when a node does not
     // join or is not replaced, and that line does not say why. They once explained a slow return to
-    // Helix (journal/engine.md). Their gain and cost were not measured.
+    // Helix (journal/decisions/engine.md). Their gain and cost were not measured.
     Level engine = Level.toLevel(System.getProperty("quillhouse.log.helix"), Level.OFF);
     context.getLogger("org.apache.helix").setLevel(engine);
     context.getLogger("org.apache.zookeeper").setLevel(engine);

@@ -22,7 +22,7 @@ final class Niceness {
   /// `-Dquillhouse.nice=10` cut the hot story's worst wait after a node's kill from 433 ms to 237,
   /// and from 552 ms to 247, in one run each. It is off by default because other programs could
   /// starve the lowered threads. Turn it on where a machine runs nothing but nodes, as the systemd
-  /// unit does. See journal/failover-costs.md.
+  /// unit does. See journal/decisions/failover-costs.md.
   private static final int NICE = Integer.getInteger("quillhouse.nice", 0);
 
   private static final int PRIO_PROCESS = 0;

@@ -52,7 +52,7 @@ public final class ArchiveCommand implements Callable<Integer> {
 
   /// Takes a vandal's edits out of the text that goes on. It is off because archiving should
   /// otherwise keep every word. Use it when one user ruined the story. There is no gain to measure.
-  /// See journal/archiving.md.
+  /// See journal/decisions/archiving.md.
   @Option(names = "--without", paramLabel = "USER", description = "Leaves this user's edits out.")
   @Nullable String without;
 
@@ -64,14 +64,14 @@ public final class ArchiveCommand implements Callable<Integer> {
 
   /// Shows the result before an order that cannot be taken back. It is off because the command
   /// would then do nothing. Use it before any `--without`. There is no gain to measure.
-  /// journal/archiving.md describes the command.
+  /// journal/decisions/archiving.md describes the command.
   @Option(names = "--dry-run", description = "Prints the text that would go on. Changes nothing.")
   boolean dryRun;
 
   /// Corrects an archiving that kept the wrong text. It is off so that repeating a command that was
   /// cut short finishes it, and does not close the story in which people have carried on. Use it
   /// only if that story is wrong too. There is no gain to measure. See
-  /// journal/bug-operations-guide-was-untrue.md.
+  /// journal/bugs/wire-scripts-and-backups/operations-guide-was-untrue.md.
   @Option(names = "--again", description = "Carries an archived story on anew, in another story.")
   boolean again;
 

@@ -42,7 +42,7 @@ final class RecoverCommand implements Callable<Integer> {
   /// Brings back shards that wait for a dead home; the time saved is the rest of that outage, and
   /// was not measured. It is off because no node can tell a current copy from an old one, and an
   /// old one gives old text. Use it only when you know that no snapshot was restored. See
-  /// journal/bug-two-restored-homes-lost-edits-in-silence.md.
+  /// journal/bugs/disks/two-restored-homes-lost-edits-in-silence.md.
   @Option(
       names = "--trust-copy",
       paramLabel = "NODE",
@@ -54,7 +54,7 @@ final class RecoverCommand implements Callable<Integer> {
 
   /// Lets a shard be rebuilt although a former home does not answer; there is no gain to measure.
   /// It is off because that home may have the last copy of a saved edit. Use it only when its disk
-  /// is gone for good. See journal/bug-recover-went-on-without-a-former-home.md.
+  /// is gone for good. See journal/bugs/replication/recover-went-on-without-a-former-home.md.
   @Option(
       names = "--without",
       paramLabel = "NODE",

@@ -32,7 +32,7 @@ public final class PutCommand implements Callable<Integer> {
 
   /// Lets a script empty a story. It is off because a command that fails before a pipe also gives
   /// no input, and would wipe the story. Turn it on only when emptying is meant. There is no gain
-  /// to measure. journal/backup.md describes `put`, but not this switch.
+  /// to measure. journal/decisions/backup.md describes `put`, but not this switch.
   @Option(names = "--allow-empty", description = "Takes empty input, and empties the story.")
   boolean allowEmpty;
 

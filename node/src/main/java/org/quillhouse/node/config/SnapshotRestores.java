@@ -10,7 +10,7 @@ public enum SnapshotRestores {
   /// Never, on the operator's word. It keeps shards available after a reboot while another home is
   /// down; how much waiting that saves was not measured. It is not the default because a snapshot
   /// that is restored anyway can give old text. Choose it only if no disk is ever put back. See
-  /// journal/bug-a-restored-snapshot-gave-old-text.md.
+  /// journal/bugs/disks/a-restored-snapshot-gave-old-text.md.
   NEVER,
 
   /// While the machine was off or the file system was not mounted. This is the default.
@@ -19,7 +19,7 @@ public enum SnapshotRestores {
   /// At any time, so every start waits. It also covers a disk that is put back with neither a
   /// reboot nor a new mount that the node can see. It is not the default because an ordinary
   /// restart then stops shards while another home is down; for how long was not measured. Choose it
-  /// if you restore snapshots in that way. See journal/bug-a-restored-snapshot-gave-old-text.md.
+  /// if you restore snapshots in that way. See journal/bugs/disks/a-restored-snapshot-gave-old-text.md.
   LIVE;
 
   /// The setting was once a boolean. `init` wrote `false` by default, so that is nobody's word.

@@ -57,7 +57,7 @@ final class LoadCommand implements Callable<Integer> {
 
   /// Also checks the five seconds. It is off because this command cannot know whether somebody
   /// else's faults have ended. Turn it on when they will have. There is no gain to measure.
-  /// journal/fault-runs.md describes these runs.
+  /// journal/runs/fault-runs.md describes these runs.
   @Option(
       names = "--settle",
       description = "All faults are healed by the end: check that the copies match within 5 s.")
@@ -65,7 +65,7 @@ final class LoadCommand implements Callable<Integer> {
 
   /// Exposes a lost edit that its laptop would otherwise resend. It is off because it destroys part
   /// of the load. Turn it on when testing power cuts or lost disks. Its gain was not measured.
-  /// journal/fault-runs.md describes these runs.
+  /// journal/runs/fault-runs.md describes these runs.
   @Option(
       names = "--lose-laptops",
       description =
@@ -83,7 +83,7 @@ final class LoadCommand implements Callable<Integer> {
 
   /// Judges edits from before a power cut of the load's own machine. It is off so that an old
   /// record is never mixed into a new run. Turn it on after such a cut. There is no gain to
-  /// measure. See journal/fault-runs.md.
+  /// measure. See journal/runs/fault-runs.md.
   @Option(names = "--resume", description = "Goes on with the record and the laptops in --dir.")
   private boolean resume;
 

@@ -21,7 +21,7 @@ public final class SimulateCommand implements Callable<Integer> {
   private @Nullable Long seed;
 
   /// Shows how a seed failed. It is off because it prints every event. Turn it on to replay a
-  /// failure. There is no gain to measure. journal/simulator.md describes the simulator.
+  /// failure. There is no gain to measure. journal/decisions/simulator.md describes the simulator.
   @Option(names = "--trace", description = "With --seed, prints all that happens.")
   private boolean trace;
 
@@ -39,13 +39,13 @@ public final class SimulateCommand implements Callable<Integer> {
 
   /// Reaches the rules for disputes more often than ordinary seeds do; by how much was not
   /// measured. It is off because one story leaves most else untested. Turn it on after changing
-  /// those rules, which journal/disputes.md describes.
+  /// those rules, which journal/decisions/disputes.md describes.
   @Option(
       names = "--disputes",
       description = "Runs scenes of one story that are dense with forgers, clones and moves.")
   private boolean disputes;
 
-  /// Finds failures that take 100,000 seeds to show (journal/simulator.md). It is off because a run
+  /// Finds failures that take 100,000 seeds to show (journal/decisions/simulator.md). It is off because a run
   /// that finds none never ends. Turn it on on a spare machine.
   @Option(names = "--endless", description = "Goes on until a seed fails.")
   private boolean endless;
@@ -58,7 +58,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   /// Shows which rare paths the seeds never took. It is off because it lengthens the report and
   /// changes no verdict. Turn it on after adding a rule or a fault. There is no gain to measure.
-  /// See journal/simulator.md.
+  /// See journal/decisions/simulator.md.
   @Option(names = "--sightings", description = "Lists how many seeds took each rare path.")
   private boolean sightings;
 

@@ -37,7 +37,7 @@ import tools.jackson.databind.node.ObjectNode;
 @Timeout(1_200)
 class FullStoryTest {
   /// Off by default, since all the shapes take minutes. Set it to 512, the default heap, after a
-  /// change to how memory is counted. See journal/bug-a-full-story-could-not-be-read.md.
+  /// change to how memory is counted. See journal/bugs/quotas/a-full-story-could-not-be-read.md.
   private static final @Nullable String ALL_SHAPES_HEAP_MB = System.getenv("FULL_STORY_HEAP_MB");
 
   private static final int HEAP_MB =

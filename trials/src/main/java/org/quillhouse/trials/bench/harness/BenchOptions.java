@@ -32,7 +32,7 @@ public final class BenchOptions {
 
   /// Runs what production runs. It is off because handshakes take processor time from nodes that
   /// share one machine: a restarted rack was ready in 18 to 22 s, and without TLS in 15
-  /// (journal/restarting.md). Turn it on for figures that should hold for a real desk.
+  /// (journal/decisions/restarting.md). Turn it on for figures that should hold for a real desk.
   @Option(names = "--tls", description = "Starts that cluster with TLS.")
   boolean tls;
 

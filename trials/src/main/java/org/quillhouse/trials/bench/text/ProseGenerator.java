@@ -12,7 +12,7 @@ public final class ProseGenerator {
 
   /// `-Dquillhouse.oneParagraph=true` gives the editor its hardest case, which showed 177 ms from
   /// key to paint before it was tuned. It is off because real stories have paragraphs. Turn it on
-  /// when you change how the editor draws text. See journal/editor.md.
+  /// when you change how the editor draws text. See journal/decisions/editor.md.
   private static final String BREAK = Boolean.getBoolean("quillhouse.oneParagraph") ? " " : "\n";
 
   private static final String CONSONANTS = "bcddfghhllmmnnnprrrssstttvw";

@@ -1,0 +1,156 @@
+# A guide to the decisions
+
+Each entry is one design decision. It opens with what we decided, and then gives the problem, the
+options with their numbers, and what failed. Where an option was only reasoned about, the entry says
+so. A commit id names the code that was measured, including losing designs that have since been
+removed.
+
+If you read five, read [the tie rule](decisions/tie-rule.md), [the engine](decisions/engine.md), [one id with two
+contents](decisions/forged-ids.md), [the read quorum](decisions/read-quorum.md) and [against Hocuspocus](decisions/hocuspocus.md).
+The [words](#words) that the entries share are at the end.
+
+## The text
+
+| Entry | Decision and outcome |
+| --- | --- |
+| [The tie rule](decisions/tie-rule.md) | Fugue, with an author's own continuation first. It split no forward run in 74 million histories. |
+| [Data structure](decisions/data-structure.md) | A log of edits, and a B+ tree of runs for their order. Warm, it beats the best library; cold, not always. |
+| [Steps and bursts](decisions/edits-and-bursts.md) | Number every character, and record causality only for each burst. A keystroke is 7.7 bytes. |
+| [Edit format](decisions/edit-format.md) | Transactions, sections and annotations use spare bits, so a keystroke costs no more. |
+| [Transactions](decisions/transactions.md) | A paste is saved whole or not at all. The big story now misses its size targets. |
+| [The headline](decisions/shared-headline.md) | It is CRDT text in the body's tree, at no cost that we could measure. |
+| [Cost of an edit](decisions/cost.md) | A delete is handled as a range. One attack fell from 466 MB to 0.6 MB; ordinary work is up to 7% slower. |
+
+## Replication
+
+| Entry | Decision and outcome |
+| --- | --- |
+| [The engine](decisions/engine.md) | Edits have no leader, and Helix runs membership. A kill stalled the prototype for 27 ms, and Kafka for 3,400. |
+| [What a node keeps](decisions/replication.md) | Saved edits and a small unsaved layer, but no text. Reasoned, not measured. |
+| [One id with two contents](decisions/forged-ids.md) | Three votes or two pledges save an edit. No lost disk changes saved text. It costs 2 to 3 ms, and about 10 at p99; a faster design failed in the model. |
+| [The read quorum](decisions/read-quorum.md) | A read waits for all that two in-sync homes have on disk, or is refused. |
+| [Anti-entropy](decisions/anti-entropy.md) | Homes compare sums of digests every second. On 30 machines, copies matched within 2.6 s of a heal. |
+| [Held edits](decisions/held-edits.md) | Early edits wait, up to a bound in bytes; past it the sender is told to retry. |
+| [Shards and placement](decisions/placement.md) | 1,024 shards on fixed triples of nodes: two peers each, not 20. The targets for growth are missed. |
+| [The protocol](decisions/protocol.md) | One binary protocol for laptops and nodes. A keystroke costs 33 bytes, both ways together. |
+| [Formats](decisions/formats.md) | Each build states a range of versions. The upgrade test runs this release as the old one, against a patched successor. |
+
+## Failures
+
+| Entry | Decision and outcome |
+| --- | --- |
+| [Holes in the rules](decisions/holes-in-the-rules.md) | Gaps in the first rules for saving, catching up and moving, and how each was closed. Some rare cases still need an operator. |
+| [Two homes settle a dispute](decisions/disputes.md) | One objection drops a forger's unpledged steps. Making that safe closed a stale read that no seed had found. |
+| [Stale votes](decisions/stale-words.md) | What a peer said ends with its connection. This closed two wrong answers that 102,000 seeds had missed. |
+| [Copied folders](decisions/copied-folders.md) | A restored folder is recognised by its inodes, and waits for both other homes. So does a node after a reboot. |
+| [Cloned laptops](decisions/cloned-laptops.md) | A laptop whose ids went to a clone makes its edits again under new ones. |
+| [Cut-off nodes](decisions/cut-off-nodes.md) | A node is ready only while it hears another rack. Laptops behind a balancer escape in 0.24 s. |
+| [Restarting a rack](decisions/restarting.md) | Faster TLS, wider repair and a start-up cache. Five seconds hold on four cores, though mostly because the check changed. |
+| [Healing](decisions/healing.md) | Laptops hang up their spare dials. The whole desk is back in 2.2 to 2.5 s, from 2.7 to 4.1. |
+
+## Storage and memory
+
+| Entry | Decision and outcome |
+| --- | --- |
+| [Storage](decisions/storage.md) | One RocksDB store for each node, with group commit. Preallocating its log gained nothing clear. |
+| [Pages](decisions/pages.md) | A snapshot is a list of immutable pages. Packing one takes 5 ms, not 280, for 16% more bytes. |
+| [Memory](decisions/memory.md) | Stories wait for memory in one order on every node. Reading a huge idle story still misses the 512 MB limit. |
+| [Backup, and `put`](decisions/backup.md) | Copy from one disk where two homes' digests agree. A million stories took 162 s. |
+| [Writing over HTTP](decisions/http-put.md) | The node runs `put` on a laptop inside itself, so a repeat on any node is safe and the core is unchanged. |
+
+## Speed
+
+| Entry | Decision and outcome |
+| --- | --- |
+| [The baseline](runs/baseline.md) | Commit 9b1b1ad, untuned, is what later versions are measured against. |
+| [Correcting the benchmarks](runs/benchmark-corrections.md) | Equal work for every system and size. Scattered offline edits turned two met targets into misses. |
+| [Against Hocuspocus](decisions/hocuspocus.md) | Our own CRDT and server. Faster in a crowded story, on more cores; fewer laptops for each core that it is given. |
+| [Fan-out](decisions/fan-out.md) | Broadcasts are batched for 0.4 ms × √readers: 2 ms slower when idle, 25 ms faster when full. |
+| [Sending together](decisions/sending-together.md) | One home has all nodes send a batch at once. About 1 ms faster, and level with the baseline; the time of each step. |
+| [Steering](decisions/steering.md) | A story's few readers are redirected to one home: 0.8 ms faster, and 12% less CPU. |
+| [Passive homes](decisions/passive-homes.md) | A home where nobody has the story open is sent no votes and no stream. The core thread saves 12%; twice Hocuspocus is missed. |
+| [Busy batching](decisions/busy-batching.md) | A node that is short of CPU batches turns and deliveries. A busy core holds 1.2 times Hocuspocus's laptops, from 0.5; twice is missed. |
+| [Threads](decisions/threads.md) | One thread decides everything. |
+| [The collector](decisions/collector.md) | G1, with a heap of at least 256 MB. Nodes are paused a third as much. |
+| [Many cores](decisions/many-cores.md) | A large machine runs several nodes, all in one rack. |
+| [The desk's latency](decisions/desk-latency.md) | Shorter batches, fewer turns and a recycled log were tried, and not kept. |
+| [Wake-ups](decisions/wake-ups.md) | Cross fewer threads. On one machine, save p99 fell from 79–137 ms to 16–18. |
+| [Pruning](decisions/pruning.md) | Four optimisations were switched off in turn. Three save CPU and stay; `RackPreference` went. |
+| [Compiling](decisions/compiling.md) | Nodes run with less inlining, which cut the JIT's CPU by two thirds. |
+| [Overload](decisions/overload.md) | A waiting read rechecks one author, not all. That ended a 20 s standstill with 1,500 typists. |
+| [Saturation](decisions/saturation.md) | A busy node asks for a gap between offers, and keys merge. At four times its capacity it saves them all, or refuses them within 2 s. One run moved too many laptops. |
+| [Backlogs](decisions/backlogs.md) | Offline edits come in by slices. Other typists' targets are still missed. |
+| [Opening in a browser](decisions/browser-opening.md) | A row of transactions names a crowd once, and pages load as rows of integers. A first open meets 1 s on one machine, and misses it on two. |
+| [Loading](decisions/loading.md) | The walk joins a typist's stamped spans, and is 40% faster. Load time and size on the wire are missed. |
+| [Opening](decisions/opening.md) | A download is put in order once, at its end. One open is three times faster; 600 at once miss their 3 s. |
+
+## Laptops and the editor
+
+| Entry | Decision and outcome |
+| --- | --- |
+| [The laptop](decisions/laptop.md) | One append-only file for each story. |
+| [Failover](decisions/failover.md) | A laptop compares its node with a standby. Readers of a paused rack wait 0.15 s, not 1.2; a rack's kill still misses. |
+| [What a failure costs](decisions/failover-costs.md) | Laptops take turns to replace a standby, and background work yields to keystrokes. |
+| [The balancer](decisions/balancer.md) | Readers behind a balancer get one packet in 20 ms, and standbys withhold their counts of a busy story. |
+| [The browser's replica](decisions/twin.md) | A TypeScript port, held to the Java by golden files and a differential fuzzer. |
+| [The editor](decisions/editor.md) | CodeMirror 6, with the replica on the page's thread. Key to paint is 24 ms at p99; one huge paragraph misses. |
+| [Sentence marks](decisions/sentence-marks.md) | A sentence is marked when two people changed it unaware of each other. |
+| [States and comments](decisions/states-and-comments.md) | A field and annotations, so the replication is unchanged. Undoing a spike or closing a thread covers only what was seen. |
+| [Review by words](decisions/merge-review.md) | The first rule for marks, since replaced by sentence marks. |
+| [Search](decisions/search.md) | Each home indexes its own disk in Lucene. A million stories: p99 38 to 89 ms. |
+
+## The wire
+
+| Entry | Decision and outcome |
+| --- | --- |
+| [Sign-off and the feed](decisions/sign-off.md) | The feed is a row of internal stories, so it is saved and repaired like any other. |
+| [The wire apart from drafts](decisions/wire-apart.md) | Signed words are stored outside the draft. Fetching got faster, and signing off slower. |
+| [The sign-off dialog](decisions/sign-off-dialog.md) | No default wherever a guess could send wrong words. |
+
+## Users and abuse
+
+| Entry | Decision and outcome |
+| --- | --- |
+| [Sign-in](decisions/sign-in.md) | Our own tokens, and revocations by gossip. Reasoned, not measured. |
+| [Quotas](decisions/quotas.md) | A user may hold no more of anything than is left for the others. An attack still slows the slowest saves. |
+| [Large transactions](decisions/large-transactions.md) | Parts are measured as they arrive. The longest turn for 500,000 edits is about 0.1 s, from up to 1.7; it is not sliced. |
+| [Story shares](decisions/story-shares.md) | Each user has a share of a story's memory and authors, so nobody can fill it for the rest. |
+| [Archiving](decisions/archiving.md) | A ruined story is closed, and its text goes on under a new id. |
+
+## Testing
+
+| Entry | Decision and outcome |
+| --- | --- |
+| [The simulator](decisions/simulator.md) | The shipped code runs in a seeded, made-up world, with an oracle that reads the disks. |
+| [The model](decisions/model.md) | Every state of a small model is explored. It found three faults that the simulator had missed. |
+| [Fault runs](runs/fault-runs.md) | Real processes, partitions and power cuts, judged from what clients saw. |
+| [Changed tests](runs/changed-tests.md) | A second reader judges each test that was changed after a failure. Several had been loosened. |
+| [What the simulator allows](decisions/simulator-allowances.md) | Each allowance was removed or has a reason. An operator comes only for a named cause. |
+| [The independent check](decisions/independent-check.md) | At 1a04bef and c0786e5 every promise held, in 34 of 36 kinds of fault at full size. |
+| [Checks of the promises](runs/promise-checks.md) | One independent check, repeated, with a row for each run. At dde8ae29 it found promises 7, 15, 19 and 25 broken. |
+| [The attacks, run again](runs/attacks-run-again.md) | All 21 failed to harm f1555088. Of three earlier fixes that were attacked too, one broke. |
+| [The suite](decisions/suite.md) | It passes on two cores, in 28.5 minutes. We had hoped for 15. |
+| [Bugs](bugs/earlier.md) | Every bug in code that was thought finished, and what found it. |
+| [What the fixes cost](runs/cost-of-the-fixes.md) | Typing and saving take about 1 ms longer than at dde8ae29, at three tenths of the full size. One run was far slower. |
+
+## Words
+
+R1 to R17 are the rules in [docs/design.md](../docs/design.md), which has the full vocabulary.
+
+| Word | Meaning |
+| --- | --- |
+| story, laptop, desk | A document; a client with its own replica and disk; the whole newsroom, and also the page that lists its stories |
+| the big story, the hot story | The benchmarks' story of 2M characters; the same while 150 people type in it and 1,200 watch |
+| the wire | The news feed that customers read. "On the wire", of bytes, means on the network. |
+| home, guest | One of the three nodes that store a story; any other node that has it open, in memory only |
+| author, step | One sequential writer (a user and a random number); one character inserted or deleted, numbered by its author |
+| run, burst, stamp | Characters typed forward; up to 10 s of one author's steps; a burst's time, and which other bursts its author had seen |
+| weight | A measure of an edit's size, about one for each character, by which messages and pages are bounded |
+| saved, seen | On two homes' disks and acknowledged; in the text of the last laptop that has the story open |
+| vote, pledge | A home's statement that its disk has an edit; its promise, in a second round, to keep that content |
+| complete, incomplete, in sync | A home that has copied its whole shard; one that has not; one that has also caught up since it started, and so may vote and answer |
+| incarnation | One life of a node's process, from a start to the next |
+| equivocation | One id sent with two different contents, by a cloned or hostile laptop. A *forger* does it on purpose. |
+| core thread | The one thread on which a node makes all its decisions |
+| the five seconds | The promise that all copies match within 5 s, once faults have healed and typing has stopped |
+| load 120 | The machine's load average. Most runs shared 32 cores with other work, so times at a high load are rough. |

@@ -1,0 +1,507 @@
+# Tests that were changed after a failure
+
+When a fault test fails we fix the system, and a test is changed only if it is itself wrong, and
+then for one as strict. Somebody who did not write the change judges it, and these reviews found
+several changes that were looser than they should have been.
+
+Each table is one review, in order, so a later verdict replaces an earlier one. [The independent
+check](../decisions/independent-check.md#other-changed-tests-read-again) has a fourth. Every allowance for a
+forger that is named here has since been [removed](../decisions/forged-ids.md).
+
+## The first review, at a75ed88
+
+| Change | Verdict |
+| --- | --- |
+| `RevocationTest` waits for the file before the kill (9904fe8) | Sound. Nothing promises that this node has written yet, and one that never writes still fails. |
+| `SearchTest` asks a moved shard's new home directly | As strict: the first answer that claims every shard must have every story. |
+| The browser client's two tests that count dials (8e6b7dd) | **A little looser.** A needless dial before the first save is no longer seen. What their names claim is still checked exactly. |
+| The browser's typist is kept on the doomed node (bcab64d); a pause is waited for (1068d0d) | As strict. Both make sure that the fault happens. |
+| Three heartbeats are 1,200 ms (c110903) | As strict: still exact to the millisecond. |
+| Deferred messages in the simulator (1953f18) | Stricter. They wait up to 250 ms, not 20, and die with their process. |
+| A reopened story's unsaved edits (58cf103) | Sound. They must now be saved within the same five seconds, not at the instant of going live. |
+| Process tests on C1 alone (d687049) | The same assertions and limits. Timing differs from production; the runs above use the shipped options. |
+| The simulator's stalled forger and failed disk (95e9170), and its dead paused node (13c4ad0) | Sound: these were faults of the model. |
+| A disk lost after a home was replaced before it was complete (95e9170); a third rival placement (13c4ad0) | **Looser.** The system was not fixed: each case was put outside the promises. Both end in a retryable refusal until an operator acts. |
+| A forged id outvoted by a newcomer (4b2465d) | **Looser, narrowly.** Only a forger's steps, in a case that was already outside the promises. |
+| `SimulationTest` went from 1,000–5,000 seeds to 600–4,000 (95e9170) | **Looser**, and the commit does not say so. Nothing bounds how many seeds may end excused. |
+
+## The second review
+
+A second reader went through these again, and through the simulator's later changes. They agree, and
+add:
+
+| Change | Verdict |
+| --- | --- |
+| The two tests that count dials | Replaced: before the first save a tab may dial once, and once more for each 150 ms that it took. On a quick start that is the old limit; on a slow one it is looser. |
+| The number of seeds (3ddcef7) | Restored, with a higher floor. Excused seeds are now capped at one in 500. |
+| A third rival placement | Strict again: the system was fixed, and the simulator makes them. |
+| A home replaced before it was complete | Narrower, **still looser** than before 95e9170: excused if that home had been given up as lost. |
+| Stale reads after a rollback | Stricter: excused step by step, and not for the whole run. |
+| Nothing is sent after a reset (0e0757f) | Sound: TCP never delivers a stream with a gap. |
+| A stranded laptop is given a node (`MembersOracle`) | Sound. It goes by the messages that reached the laptop, and counts against the cap. |
+| Forged steps after a lost vote (`LostVotes`) | Stricter in what it tries, since disks are now lost during disputes. **Looser** for forgers' steps: after any lost disk in the run they may be missing, though never different, and that is not counted against the cap. |
+| A refusal for words "in doubt" | **Too wide**: it passed in any run with a forger. Allowed only after a lost vote, as designed, seed 322 showed an honest laptop refused for good with no disk lost. The refusal and the allowance have since been removed ([forged-ids.md](../decisions/forged-ids.md)). |
+
+## The third review
+
+A third reader took the changes since 6c7cd52:
+
+| Change | Verdict |
+| --- | --- |
+| `TlsTest` and `CommandsTest` wait for "three copies" (f312acc) | It was stricter in what counts as a copy, and **looser** in when: up to 90 s. They now also require at once, as before, that every home is complete. |
+| `ShardMoveFaults.awaitHomes` does not ask the victim (d7f3476) | Stricter. It always took the first answer, and a victim that had been away could have passed it with the placement from before. |
+| ZooKeeper's flood (a70986e) | Stricter. One socket had to be closed in 8 s; now 44 of 300 must be in 5 s, and not all. The old test assumed an order of accepting that nothing promises. |
+| The two tests that count dials (053b644) | As strict after the first save. Before it, **looser** on a start of over 150 ms, where the old limit was a claim about the machine. `failover.test.ts` now requires exactly one dial on a clock that it holds. |
+| A revocation that got no answer (8a24bf8) | The old check was wrong: such a request may take effect later. The new one was **too wide**, since it excused that user for ever. Now each such request excuses one token, and another is tried. |
+| `ConvergenceTest` no longer compares the order of sign-offs (a0383f6) | Sound. Nothing reads that order any more. It compares their set, and the order of field changes. |
+| A repeated `put` says "Saved", not "Unchanged" (198ea3b); a start also reads the address book (feb8fa4); quarantines count in a digest (e4cfaf6) | As strict: still exact, about behaviour that changed on purpose. |
+| More process tests on C1 alone (0d9e8e7) | The same assertions and limits. |
+
+## The review of the standby
+
+Another reader took the changes since e950528, above all those that came with the
+[standby](../decisions/failover.md) (30f3e70). Each old limit that is called restored failed until the laptop was
+changed.
+
+| Change | Verdict |
+| --- | --- |
+| `EquivocationAndLostDiskTest` waits until a node has started, not until it listens (6cceb09) | As strict. The forged offer must reach a node that takes laptops, and every assertion is the same. |
+| `InterruptedMovesTest` waits 1.1 s before the heal (6cceb09) | As strict, as a pair. The old timing is still run, and must keep the words. Only which rival wins, which nothing promises, is checked after the wait. |
+| `InterruptedMovesTest` takes "never voted" off a newcomer's disk, and stops a rival's newcomer | As strict. A restarted newcomer can now give way, so both keep the scene that the assertions are about. |
+| A node that does not hear an `Open` got four heartbeats, not three | It was **looser**. Restored, but for the fixture's few ms of handshake: a ping goes with the `Open` again. |
+| A node that sits on a large paste got 4 s, not 1 s | It was **looser**. A large edit is not offered to the standby, so the laptop waited 3 s, where it had waited 150 ms. The test's 1 s is restored, and the wait is 750 ms. |
+| In the browser, a stray heartbeat after a cut got 1,210 ms, not 1,000 | It was **looser**. Restored: a ping may go unanswered for 2,750 ms at most. |
+| An overdue edit, a backlog that stops, and going offline after a move | They were **looser**: no unit test had a typist move, or be acknowledged afterwards. All three do again. |
+| Tests that counted dials now count moves or opens | Sound, since every laptop dials a standby. Two browser-client tests of a tab's own pause no longer saw a suspicion that ends without a move, which was **a little looser**. `standby.test.ts` now looks for one. |
+| The simulator mostly draws 16 to 256 shards, of the default 1,024 | The oracles are the same. Every seed is now another run, so a seed from before de5d605 needs its own commit. |
+| `PlacementTest` lost two tests; `cost.test.ts` collects each delete's changes apart | As strict. `TriplesTest` checks both properties, and the count is still exact. |
+
+Reading the standby's code for this found three more faults, each now with a test:
+
+- A standby whose answers took over 400 ms was pinged again before its answer was looked at. Unless
+  it got ahead, the laptop never left a dead node for it.
+- One node with a wrong clock, or another protocol version, signed out every laptop that chose it as
+  a standby.
+- A user's wait behind their own other connection counted as the node's queueing delay, which sets
+  everybody's [gap](../decisions/saturation.md).
+
+## The review of three late changes
+
+| Change | Verdict |
+| --- | --- |
+| `StaleReportsTest` restarts the newcomer before the two rivals are given out (cedabc51) | As strict. The assertions are the same, and without the restart the newcomer gave way, so that the scene no longer caught its planted bug. |
+| `sign-off.test.ts` waits for the answers that it is reading (06c2edaf) | Stricter. It counts them again afterwards, so a late needless fetch now fails. |
+| `GreedyUserTest` gives the other user a client of its own (d33c0336) | As strict: ten answers of 200, with the same timeout. The cause is likely but **not shown**: see below. |
+
+In `GreedyUserTest` the request had failed within 4 s, so it was a closed connection and no timeout.
+The attacker has 300 connections and the node room for 256, so the node closed 36,338 in 45 s, the
+oldest of whoever has most. A request that borrows one of the attacker's can be closed before it is
+read, which is no fault of the node. But a *new* connection counts under its address until its first
+request is read, and here the attacker's new ones have the same address, as they would behind a
+balancer. So an honest connection can be closed too. That is within the limits of promise 17, and
+clients try again. In 99 requests each over shared, kept and new connections, none failed. This has
+since been [reproduced and fixed](../bugs/quotas/honest-new-connection-closed.md).
+
+## States, versions and the hot story
+
+Somebody who made none of these changes read them.
+
+| Change | Verdict |
+| --- | --- |
+| `access.test.ts` presses Shift+Tab 40 times, not 30 | As strict. It must still reach every control, and no number of presses gets out of a trap. |
+| `SearchTest`'s hand-written request between nodes gained a state and an urgency | As strict. But it showed that this request could change with no test of a format failing. `PartialResultTest` now holds the request and its answer. |
+| The golden `Hello` and `Welcome` carry [versions](../decisions/formats.md) | Stricter. The range is 1 to 2, so a swap of its ends shows, and `Incompatible` is new. Java and TypeScript still share the files. |
+| The fault run replaces its hot story before the code points run out | Stricter in that every round has typing in it, and the oracles are the same. But it was **looser** in size: it kept ten minutes of typing in reserve, so the story was replaced at 707,000 characters, where it had reached 1.1 million. It now keeps what the next round needs, and one offline backlog. Most rounds type for under 200 s, which lets it pass 930,000. `keeper-cuts` typed for nine minutes, so it and four other long rounds get 700 s. |
+
+The replacement has run with 16 laptops and a story of a million characters, and not yet at full size.
+
+## The review of disputes
+
+| Change | Verdict |
+| --- | --- |
+| `ProtocolModelTest` expects lost steps, not a stale read, from a forger and an undetected snapshot (1a649dac) | The test is as strict, and still exact. But **the system is weaker** in that case, which is outside the promises: one objection makes both good disks drop the steps. [disputes.md](../decisions/disputes.md#what-is-left) now says so. |
+| The simulator runs `cluster recover`, where it ended the run (2d9bffc1) | Stricter: the condition is the same, and every check now follows. The five seconds start again for all shards, not only the stopped one. None of 17,000 seeds took this path, so the suite does not try it. |
+| `FanOutDelayTest` expects 30 ms after saves of 20 (565bf57e) | As strict: still exact, about [a rule that changed on purpose](../decisions/sending-together.md). |
+| `FanOutTimerTest` (565bf57e) | **Too weak**: it passed with every flush ignored, since a lull after its warm-up put the nodes in step. The lull is gone, the limits are the same, and it now fails without flushes. Which home leads is decided by the test's own stand-in, so it does not check that. |
+| The golden `Report` and `Votes` (d9fe50b9), and a shard's marks (59634689) | Sound. They match the codecs and [protocol.md](../../docs/protocol.md). |
+
+## The review of two lost disks
+
+| Change | Verdict |
+| --- | --- |
+| The simulator calls the operator when a slot went to a lost disk (28693909, 162dc592) | The diagnosis is right, and no check of the text is waived. But it is **looser** about recovery: see below. |
+| `LaptopComparesNodesTest` gives a silent standby 9.6 s to be replaced, not 3.2 (e212a992, 47922ef4) | **Looser**, because the laptop is slower on purpose: it waits up to 6 s for [its turn](../decisions/failover-costs.md). A second failure in that time finds no standby. It is stricter about which node is dialled. |
+| `LaptopMergesKeysTest`'s busy node answers pings (e212a992) | Sound. The limits are the same. A busy node that ignores pings is now left on purpose, and both clients test that. |
+| `WriteQuorumTest`'s digests include a quarantined author (0c401867) | As strict: still exact. |
+| `transactions.test.ts` has its own `endsInsideTransaction` (c9ab1a57) | Stricter. It is the client's old function, and `hasWholeTransactions` must now agree with it. |
+| The saturation round waits for a gap of over 1 ms (52f95e3d) | Stricter. A node that was only batching used to count as shedding load. |
+| The hot story keeps 200 s of typing in reserve, or 700 s for five long rounds (be6c578d) | The oracles are the same, and typing should now last through those rounds. But it is **looser** in size. By arithmetic, they replace a story of over about 650,000 characters, so they never start on a larger one. |
+
+Both seeds were replayed at 8ac2f818, and each does lose two of one placement's three homes.
+
+| Seed | The newcomer | The other home | Complete copies left |
+| --- | --- | --- | --- |
+| 6011934, shard 7 | n3a dies at 0.38 s, and gets its slot at 0.43 s. | n1b died at 0.28 s. | n2c, and n0a, which was replaced |
+| 7056892, shard 9 | n0a's disk is corrupt from 0.60 s. It gets its slot at 1.07 s, and is wiped at 1.48 s. | n4b dies at 1.41 s. | n5c, and n3a, which was replaced |
+
+The new condition needs two different homes with lost disks, so a run that loses one disk cannot meet
+it. A home that only restarts stays complete, and does not count. These things are looser:
+
+- **The system was not changed.** In both seeds only one of the lost disks held the shard. Two complete
+  copies were alive, and it still needed an operator. [Promise 2](../../docs/promises.md) allows that.
+- The injector still goes past its own limit, and the run is excused afterwards. It would have been as
+  strict to count a request to join against the shard, and to stage this case in a scripted test.
+- A shard stayed on the operator's list even if it recovered by itself, which could have hidden a later
+  stall with another cause. It now leaves the list.
+- The five seconds start again for every shard.
+
+Such runs count against the cap of one seed in 500. No scripted test stages either case.
+
+## Withdrawing across branches
+
+| Change | Verdict |
+| --- | --- |
+| WHOLE_FEED does not require an embargoed sign-off if a hold, a kill, a correction or a higher revision of its item was asked for under that embargo. It used to require [the bug](../bugs/wire-scripts-and-backups/killed-item-went-out.md). | Second reader: right, but looser than it had to be. Any rival excused the item, even if its story said that it stood. Now a poll must have whatever a later listing shows as standing, and no customer may get what is called withdrawn (`NonTypingWorkloadCheckerTest`). |
+| `SignOffListingTest` gives a record its `takenAt` in place of `withdraws`. | Second reader: as strict. Only the fixture follows the new format. |
+| `PutAttemptTest` fails on the new steps `Wait` and `Overtaken`. `ArchiveTest` and `BackupTest` only gain assertions. | Second reader: as strict. |
+
+## Old disks
+
+| Change | Verdict |
+| --- | --- |
+| In `power-cut`, the two racks must first answer 503, and the run then gives `--trust-copy`. [A node now waits after a new mount](../bugs/disks/a-restored-snapshot-gave-old-text.md). They must still show all that was saved, without the third. | Looser in one way, and mended: `--trust-copy` would have hidden a power cut that broke the seals, so the round now checks them first. The audit is as strict as it was. The second reader wrote that check. |
+| The simulator restores a snapshot with a reboot at any time, in half of the cases that were copied folders. | As strict: the oracle is unchanged, and copied folders are still tried. A node may stop for `readsHang`, which only one scripted test sets. |
+
+## Selections that no longer grow
+
+| Change | Verdict |
+| --- | --- |
+| In the browser's `clash-marks.test.ts`, two people select "12", and one types "15" after the other's "14" has arrived. It required "15", which deletes a figure that nobody selected and breaks promise 8. It now requires "1415", with the same mark, reason and one-click choice. See [the bug](../bugs/editor/selection-took-a-colleagues-words.md). | A second reader found it as strict: it still requires one exact text, the mark on both screens and the choice. The old text broke promise 8. |
+
+## A proof that comes before the news of a start
+
+| Change | Verdict |
+| --- | --- |
+| `ShardTest.anEmptyDiskWaitsUntilItsSourcesKnowOfThisIncarnation` required that a summary made before the source knew of the start should count afterwards, which is [the bug](../bugs/replication/proof-before-the-news.md). It now requires that it does not, and that the next summary does. | Stricter. The earlier assertions stand, and the home must still end in sync. |
+| With that extra round, `DisputeTest.aHomeThatIsRefilledInheritsAQuarantineFromAStoryWithNoSteps` no longer caught `digest-omits-quarantines`: the open story inherits the quarantine first. It is unchanged, and a new test beside it has the story closed. | As strict. No line of the old test changed, and the new one requires the quarantine on the refilled disk. |
+| The simulator no longer caught `keep-catch-up-after-disconnect` within 2,000 seeds, but only at 4453. `LOSS_DURING_MOVE` now prefers a story that nobody has open, and mostly resets the lost home's connections. Two of the first 2,000 seeds catch it, as before, so it still rests on chance. | As strict, but with two seeds one change in seven would have hidden the bug again. See the next row. |
+| `LOSS_DURING_MOVE` now mostly takes short steps, and moves a story that no laptop ever opens if none is closed. A quarter of its scenes keep the long steps, and a third the open story. It also reads the newcomer at once. Eleven of the first 2,000 seeds catch the bug. `StaleReportsTest` caught it throughout. | **Looser in one way, since mended.** `FinalChecks` went through the laptops' stories only. So the unopened story got no five-second match, no last read, and no check that its former home has dropped it. The shorter steps and the extra read excuse nothing. `FinalChecks` now goes through all of the oracle's stories. The 925 of the first 5,000 seeds that have this fault pass, and seed 4 still catches the planted bug. **A second reader found the mend strict**, by reading: the oracle's stories are the laptops' and the unopened one, all three checks now cover them, and no limit changed. |
+| The simulator ignored a node that told a laptop of lost steps (`Lacks`). That is now a violation, since it restores no backup. | Stricter. Made by the second reader. |
+
+## A silent standby
+
+| Change | Verdict |
+| --- | --- |
+| `LaptopComparesNodesTest` and `standby.test.ts` again give a silent standby 3.2 s to be replaced, not 9.6. [The laptops were changed](../bugs/five-seconds/a-silent-standby-was-kept-for-seven-seconds.md) to meet it. | Stricter: only the time changed. The edits to `PortLimitsTest` and `cluster.test.ts` only add tests. |
+
+## The laptop's fixture
+
+| Change | Verdict |
+| --- | --- |
+| `LaptopFixture` starts a new table of authors at each `Open`, as a node does. | As strict: it only decodes offers, and no assertion changed. |
+
+## ZooKeeper, membership and search
+
+| Change | Verdict |
+| --- | --- |
+| `ClusterStatusTest` and `HostileInputTest` fill new fields, `OpenApiTest` calls a new route, `TestConfigs` tries five ports and not two, and `ArchiveTest` also checks the successor's shard among the most shards. | A second reader agrees: each is as strict or stricter. |
+
+## The public port's limits
+
+| Change | Verdict |
+| --- | --- |
+| `LaptopOnSlowLineTest` wraps one look-up in `requireNonNull`, and `HostileCallersTest` waits until a connection is registered before it touches it. | A second reader: both are as strict. No assertion, limit or workload changed. |
+
+## A last reading of all changes since dde8ae29
+
+The reader wrote none of them, and read every test and oracle that lost a line. Nothing was run.
+
+| Change | Verdict |
+| --- | --- |
+| `power-cut` checks the seals before it gives `--trust-copy`. | As strict. It only reads, before any start, and covers every node that is then trusted. The round no longer shows that two racks answer unaided, which is the [recorded cost](../bugs/disks/a-restored-snapshot-gave-old-text.md) of that fix. |
+| `IndexerTest` interrupts the indexer until it ends, where it did so once. | As strict. That comes after the assertions, under the same time limit, and a node never interrupts its indexer. |
+| The independent judge of promise 19 lets a rival branch withdraw a sign-off. | Stricter in that the rival *must* withdraw it. Looser in that it *may*, but only if the story then calls it withdrawn. The frozen promise already says that an item which is superseded under embargo is never listed. |
+| That judge lets a sign-off in `tooLate` go to nobody. This came [after two runs had failed](promise-checks.md#the-rounds-for-known-bugs). | **A looser judge, but the same promise.** It used to require whatever the story did not call withdrawn. The same sign-offs may go unlisted as before: those stopped by a request that was sent before the embargo ended, within 250 ms. If one customer got it, all must. What is lost is that the story's list no longer always says whether it went out: the editor reads "clients may have this version". |
+| WHOLE_FEED, as its second reader tightened it. | **Looser in one way, since mended.** It never required a sign-off in `tooLate` that a rival branch stopped, even if another customer got it. The independent judge does. It is stricter in that nobody may get what is called withdrawn. Once one customer has a sign-off, every poll that begins later must now have it too (`NonTypingWorkloadCheckerTest.anItemThatWasStoppedTooLateGoesToEveryCustomerOrToNone`). The product [can break that](../bugs/wire-scripts-and-backups/late-kill-reaches-only-some.md). **A second reader found the mend strict**, by reading: every poll that had to have a sign-off still must, and more must. That race could now fail `FaultRunTest`, but is very unlikely to. An embargoed follow-up needs a rival that is taken before the embargo ends, and saved only between one poll's second read and its mark. Another poll must pass in that same gap. The load aims nothing at an embargo's end, and its customers poll about every 0.5 s and 10 s. The rate was not measured. |
+| The model has a move back, a rebase and the new rules for a home that is copying. | Stricter. It has one more invariant, and `ProtocolModelTest` only gains cases. Its one new assumption, that C notices a closed connection, applies only to the move back. |
+| Three planted bugs are quoted again. | As strict. `trust-copied-folder` now also ignores a reboot, so it does not show that each half is caught alone. |
+| `ClusterFixture`, `GoldenMessagesTest`, `MessageTap`, `history.test.ts`, `cloned-laptop.test.ts`, `storage.test.ts`, `archive.test.ts`, `large-edit.test.ts` and `tab.ts` | As strict: imports, new arguments, a shared setup and new cases. `RestoredFolderTest` changed a comment, and `protocol-1.txt` follows the new messages. |
+| `RecoveryTest.aStoryThatNobodyOpensAgainGetsItsWordsBack` learns of the new cluster from `Welcome`, and looks for a `.cluster` file. `BackupFileTest`'s bytes end with the desk's id. The known bug of a new desk in `restored-cluster.test.ts` is a test, which waits for another story's check. `RestoreAtNewAddressTest` called a method that is gone, and is now an ordinary case in `RecoveryTest`, with a whole laptop. | A second reader found them as strict or stricter. `RecoveryTest` now checks the marker's cluster too, and the new address by the saved text. The new desk's test checks an absence, so a late send could escape it, but it also requires the story's header to be unchanged. The fixtures only gain arguments. `protocol-1.txt` has only the longer `Welcome` and `replies.hex` only the shorter, so the editor's reading of the ids is tested only against real nodes. |
+| `firefox.test.ts` waits for the colleague's face before it clicks History ([why](../bugs/editor/firefox-test-missed-a-moving-button.md)). | A second reader found it as strict. It no longer clicks, by accident, while the buttons shift. They still do. |
+| `RetirementsAcrossACutTest` called a method that is gone, and now tests the reservation. `TwoRetirementsTest` has its cut, with real nodes. `PassingReadErrorTest` and `DataFolderTest` say whether other homes can refill the store. | A second reader found them as strict together. `PassingReadErrorTest` alone now assumes its answer, which `UnreadableStoresTest` gets from real nodes. The old known bug is only partly gone, so `RetirementsAcrossACutTest` has one again. |
+| `StoryIndexTest.oneStoryCanPutOnlySoManyDifferentWordsIntoMemory` required words to be dropped. `ManyWordsTest` now bounds each document's words, and requires all to be found. `StaleHeadlineTest` called a method that is gone, and is now `StalledIndexerTest`, which checks the rows. | A second reader found them stricter. The bound is now checked on the index's own files, and the rows by their words. |
+| `UserShareLimitsTest.oneUserMakesAtMostAMillionPiecesWhichABrowserCanOpen` required a limit that [is removed](../bugs/quotas/a-busy-robot-was-refused-for-good.md). The same edits must now all be saved. | A second reader agrees. The limit was not among the frozen promises, and the colleague's edit is still required. |
+
+## PUTs and the late kill
+
+| Change | Verdict |
+| --- | --- |
+| `AbandonedPutTest.aPutWithTheRightTagWaits…ThenReplacesItsWords` required [the bug](../bugs/wire-scripts-and-backups/tagged-put-deleted-other-words.md) that `TaggedPutTest` forbids. It is now two tests: a proposed plan is cancelled and the text is as before, and a chosen one is finished and left alone. | A second reader found it stricter. Both keep the wait and the unchanged text. The old ending contradicted promise 21, and the new one also requires a later PUT to succeed. |
+| `CrossedSignOffsTest` requires every customer to get a sign-off in `tooLate`. It calls `isWithdrawn`, since `isKeptBack` now means the same and is gone. | A second reader found it stricter. |
+| The planted bug `put-ignores-earlier-plan` is quoted again. | A second reader found it to be the same bug, by reading: a put that has proposed nothing ignores a chosen plan. |
+
+## The simulator's allowances
+
+| Change | Verdict |
+| --- | --- |
+| The simulator has more faults, reboots and an `Operator` with named causes, so every seed is a different run ([the list](../decisions/simulator-allowances.md)). Runs with a long paste have nine nodes on fast lines. Calls of the operator are counted by cause, and no longer fall under the cap of one seed in 500, since a reboot with a lost disk is now an ordinary draw. | Looser in one way: no call of the operator was bounded. `SimulationTest` now holds the old causes to the old cap, open bugs to one seed in 100, and all calls to one in six. Otherwise stricter. A third of the runs still take a power cut for a restart. |
+| In `restored-cluster.test.ts`, "a new desk at the old address" looks at the other desk's story with a token of that desk, since a token now chooses the copy. The known bug there is a test with more checks. | A second reader found it as strict. It requires the same stored text and header, and the former known bug now requires the exact saved text. |
+
+## A second to read
+
+| Change | Verdict |
+| --- | --- |
+| `exact-deletes.test.ts` (its setup), `headline.test.ts` (four places), `history.test.ts` and `clash-marks.test.ts` let 1.1 s pass before a user selects a colleague's words to delete them. Deleting them sooner [was a bug](../bugs/editor/words-just-before-a-selection-were-deleted.md). No assertion changed. | Looser in `headline` and `history`: those select the whole text, and their waits hid [a new bug](../bugs/editor/retyping-a-fresh-figure-kept-a-digit.md). Both files are as they were. As strict in the other two. |
+| `firefox.test.ts` no longer waits for a colleague's face, since [the buttons stay still](../bugs/editor/top-bar-buttons-moved.md). | Stricter. |
+| `access.test.ts` notes each control as it gets the focus, where it asked after each key. It missed the page's last control once on a busy machine. We infer that the focus came back from the browser between the question and the next key. | As strict: only the keys move the focus there. |
+| The new oracle of `exact-deletes-model.test.ts` expects nothing of a deleted letter that lay among unread ones. | Sound: in the cases that we looked at without that exception, the oracle had guessed the letter's side. It was too loose about letters that were kept, and is now [stricter](../bugs/editor/retyping-a-fresh-figure-kept-a-digit.md). |
+| The model in `clash-marks-model.test.ts` no longer demands a mark in the one case of [an open bug](../bugs/editor/java-run-hid-a-clash.md), which its random seed met now and then. That is looser, and the case is now an expected failure. | Looser, and undone with the bug's fix: the oracle is as it was. |
+| The tests' stand-in for a Java laptop (`Reviewer`, with a reach of 0) stamps again when unnamed words have come, as [the Java laptop now does](../bugs/editor/java-run-hid-a-clash.md). No assertion changed. | Second reader: the oracle is as strict as at 497a4536, and the stand-in follows a rule that changed on purpose. But it shows less: it searches the whole text before every edit, where Java searches 400 characters, and a run of keys once a second. No test takes a real Java laptop's stamps through this scene. |
+| `ShardTest.aCopiedFolderNeverTakesSilenceForAnAnswer` requires that the folder claims nothing while a home is silent, and `RESTORED` once that has connected. | Stricter, says a second reader. |
+| In `CopyingHomeTest.anOldDiskThatIsStillWriting…`, the two rebooted homes meet before they are cut apart. [They are no sources until then](../bugs/disks/a-snapshot-relied-on-an-old-disk.md), so the scene could not be staged. It still fails without the fix that it was written for. | As strict, says a second reader. Only the setup differs. |
+| `EquivocationAndLostDiskTest` gave a lone node the first content, which [it no longer takes](../bugs/wire-scripts-and-backups/revoked-users-edits-saved.md). A fourth node, which is no home of the story, runs beside it for that step, and the offer is repeated. The assertions are the same. | A second reader found it as strict: the dissenter is still shown to hold the other word, and all four nodes must agree in the end. |
+| The simulator's random runs and `UncheckedCluster` now have [the rule for lone nodes](../bugs/wire-scripts-and-backups/revoked-users-edits-saved.md), as real nodes do. No seed, limit or check changed. | As strict, says a second reader, and nearer to a real node. A lone node's disk now gets rival contents only in its first 2 s, as a real one's does. Scripted scenes still run without the rule. |
+
+## Newcomers, reverts and refills
+
+| Change | Verdict |
+| --- | --- |
+| `InterruptedMovesTest.giveUpANewcomerAndLoseAHome` staged a stall with a newcomer that had never voted, which [no longer stalls](../bugs/replication/two-copies-need-an-operator.md). The newcomer now registers first. The three tests' assertions are the same. | As strict, says a second reader. `StalledShardTest` has the newcomer that never voted. |
+| `RecoverDuringMoveTest` staged its stall in the same way. One old home now has on record that the newcomer may have voted. | As strict, says a second reader. It still requires the stall first. |
+| `OldDisksTest.aFormerHomeThatRebooted…` relied on the stall after a blackout. One home now stays down until the newcomer is in sync. | As strict, says a second reader. The old scene must now heal by itself. |
+| `OldDisksTest.aMachineRevertedWithItsMemory…` now takes the machine's clock back too. Its old scene is `aRevertThatEvenTheMachinesOwnClockHides…`, which is still expected to fail. | As strict, says a second reader. The old scene is kept, and the README lists it. |
+| The planted bugs `copy-from-one-home` and `refill-from-predecessor` are quoted again. `keep-catch-up-after-disconnect` also takes out the wait for a registration, which hid it. | As strict, says a second reader. Each is the same fault, and the last shows that two rules now guard against it. |
+| The first half of `ShardTest.aMarkOutlives…` could not fail, since a disk with no past notices no earlier loss. It now has a past, and must notice. `DataFolderTest` reads the new form of `store/volume`. | Stricter, says a second reader: no assertion went, and one was added. `DataFolderTest` is as strict, since only its setup reads that file. |
+| In `CopyingHomeTest.anOldDiskWhosePledgeIsInDispute…`, the old disk heard the objection before the second home was back. [It now heeds none until then](../bugs/replication/a-snapshot-took-a-rival-from-a-former-home.md), so the scene requires the quarantine after that. The assertions are the same, and it catches its bug, which is now planted as `old-disk-skips-pledges`. | As strict, says a second reader. The quarantine still comes before the second home dies again, and a scene that no seed can stage fails. |
+
+## The independent check's judge
+
+| Change | Verdict |
+| --- | --- |
+| Promise 7 needs a match that was answered within 5 s, where 7 s passed if no later poll differed. A sign-off in `tooLate` must reach every customer. | Second reader: stricter. Every record that failed before still fails, and the closer polls near the limit move no limit. |
+| Embargoes are compared with what nodes' clocks read, since [three rounds](promise-checks.md#browsers-sign-ins-clocks-disks-and-upgrades) set them wrong. | Second reader: with right clocks each of the seven comparisons reduces to the old one, with the same 50 ms. While any clock is past an embargo, a withdrawal is not required to work. That is only in the new rounds, and is promise 19's limit. |
+| The check kills a browser without waiting for its token to reach the disk. `clash-marks.test.ts` removes the token where it cleared local storage, which [no longer signs out](../bugs/editor/a-crash-undid-a-sign-out.md). `offline.test.ts` has its kill in a fixture. | Second reader: the first is stricter, since the kill can come sooner. The second still leaves a browser with no user and the same unsent edits, and the third is the same code. No assertion changed. |
+| `recovery.test.ts` gives `Recovery` a user in place of an author and a time. Its four known bugs are tests with the same assertions, as are those of `remade-edits.test.ts` and `RebaseMarksTest`, which has moved to `sync`. | A second reader found the assertions as strict. "Two laptops of one user" now has two identical recoveries, so `mending.test.ts` adds two that differ. The random tests are new, so narrowing their order check loosened no older test. Each case that it leaves out [now has a test](../bugs/clients/crossing-recoveries-swapped-words.md) that is expected to fail. |
+| Two expected failures of `mending.test.ts`, the false copy and the double in a busy story, are now ordinary tests. | Second reader: the first is as strict, and the second stricter, since it needs the word exactly once. What is left of each bug has a new expected failure. |
+
+## The fault run under load
+
+| Change | Verdict |
+| --- | --- |
+| `flood` must be saved, and its homes must match, 5 s after its node listens and the typing stops. It had two minutes. | Stricter, by a second reading. See [its times](../bugs/five-seconds/a-flood-takes-over-five-seconds.md). |
+| `flood` also accepts the refusal of a node that has no news from another rack. Such a node stops taking edits after 2 s, so the round waited for ever for a full one. | Looser, and **undone** by the second reader: the node must say that it is full. One node of another rack, which is no home of the flood, now runs until then. So the round needs six nodes. A third reader found it as strict as at 497a4536 with six nodes or more: the bystander cannot save these stories, and is frozen too before the heal. It is **looser** with fewer, where the round used to run and is now reported as skipped. |
+| The hot story is replaced only when it is full, and that round is then played again. A laptop's share of its process's heap is 18 MB, not 14. | Stricter, by a second reading: the story reaches 1.11 million characters again. The round in which it fills is checked too, and has full typing only on the new, small story. At that size 112 replicas had filled the old heap. |
+| `LaptopMergesKeysTest` expects a delay where it expected a refusal. OWN_SHARE therefore no longer sees "the desk is busy", and gains a limit of 10 s for a save. | The test is as exact. OWN_SHARE was looser, and the second reader [made it see delays again](../bugs/five-seconds/users-were-told-the-desk-is-busy-with-no-fault.md). It now excuses only as many for each edit as the round with no fault has. A third reader found that as strict as at 497a4536 if that round has no delays, and **still looser** if it has some, since one used to fail the run. |
+| `HostileInputTest.twoContentsOfferedToTwoNodesAtOnceEndAsOne` allows both contents to be dropped if both senders are told so, and checks the text against the acknowledgements ([why](../bugs/editor/race-test-expected-a-winner.md)). | Second reader: the old test was wrong, since R5 already let two homes drop both contents. Only that outcome is newly allowed. The rest is stricter: the text must be the one that was called saved, and two more rounds pause a home. |
+
+## A race in the editor
+
+| Change | Verdict |
+| --- | --- |
+| One case each in `headline.test.ts` and `history.test.ts` replaces the headline with Ctrl+A and keys, where it used `fill` ([why](../bugs/editor/a-scripts-fill-was-refused.md)). | Looser, says a second reader. The assertions are the same, but no test now meets that open bug. `fill` should return once it is fixed. |
+| That bug is fixed, and both cases use `fill` again. | Exactly as they were before that change. |
+| `send()` in `sign-off.test.ts` waited for the dialog's buttons to go, where it had waited for the dialog. | Slightly looser, says a second reader. It now waits for both, which a third reader finds as strict as at first. |
+| `review-cost.test.ts` hides 420,000 letters where its expected failure hid 20,000, and still allows half to be read ([why](../bugs/quotas/story-that-browsers-do-not-open.md)). | Looser, says a second reader: one step could read 210,000 pieces, where the limit was 10,000. The old test is back, with its old numbers, and is still expected to fail. The new one went when its fix was undone. A third reader finds the old test as strict as it was, and the fix wholly undone. |
+| `SignOffLimitTest.theRoomThatIsKeptForColleagues…` demands that the second editor is refused in the end, where it demanded that of a third ([why](../bugs/wire-scripts-and-backups/one-editor-filled-a-storys-sign-offs.md)). | The old demand was the bug, says its author. `anyNumberOfEditorsLeaveItSmallEnoughToLoad` now checks the bound. A second reader agrees: somebody is still refused, and both bounds on the size stand. |
+| `OvertakenSignOffTest` sends its attempts through `SignOffAttempts`, as a node does, and stalls at each of four writes. Two cases of `FeedTest` call `checkRoom`, which `publish` used to call ([why](../bugs/wire-scripts-and-backups/a-refused-retry-went-out.md)). | `OvertakenSignOffTest` is stricter, says a second reader: it also demands each status. The two `FeedTest` cases demand the same, but now call the check themselves, so no test showed that a node calls it. `FullEmbargoHourTest` now does, and fails without that call. |
+| `OvertakenSignOffTest` passes `admit` the time ([why](../bugs/wire-scripts-and-backups/a-retried-kill-got-503-for-good.md)). | No assertion changed. As strict, says a second reader: the time equals `signedAt`, so that check passes, and each 422 still comes from the full hour. |
+| `headline.test.ts`, "a hostile headline…", now sends a `signedAt`. It had none, and a node [now checks that first](../bugs/wire-scripts-and-backups/a-retried-kill-got-503-for-good.md). | As strict, says a second reader: no assertion changed. |
+| `LateKillTest` has two more cases, and `RevocationTest.aNodeThatIsAlone…` also demands an answer for an admin who is not revoked. | Stricter, says a second reader. Nothing was taken out, and the new demand cannot be mistaken for the expected failure. |
+
+## Deletes of doubles
+
+| Change | Verdict |
+| --- | --- |
+| `CrossingRecoveriesTest.whoeverDeletesADoubleByHandLosesNoLetter` no longer takes a new author for each such delete, and also runs in a crowd ([why](../bugs/clients/deleting-a-double-lost-the-word.md)). | Stricter, by a second reading: the same seeds and the same check, in a harder case and in one more. With 9,000 seeds, seed 3240 in a crowd keeps a deleted letter, as its journal says can happen. |
+| "a comment keeps its passage", in `mending.test.ts`, is an ordinary test, and its story has annotations. | Stricter, by a second reading: the same demand, and a second case. |
+
+## The cluster's open bugs
+
+| Change | Verdict |
+| --- | --- |
+| `RecoverDuringMoveTest.aFormerHomeThatIsDeadDoesNotHoldUpTheRebuilding` is now `…HoldsUpTheRebuildingOnlyUntilItIsGivenUp`. It demanded [the bug](../bugs/replication/recover-went-on-without-a-former-home.md). It now demands a wait, and then the same rebuilding once the operator gives the node up. | As strict, says a second reader: the same rebuilding within the same five seconds, and one more demand. |
+| `plain-fugue.bug` finds its place in `TextSnapshot.text` by that method's new first line. | The same planted bug, says a second reader, and it is still caught. |
+| `FeedTest.aCursorThatCanCarryNoMoreDelayedItemsWaits…` is now `…StaysSmallAndMissesNone`. | Only the name has changed, says a second reader. |
+
+## A slewed clock
+
+| Change | Verdict |
+| --- | --- |
+| `FalseRevertsTest.aClockIsSlewed…` slews only the time of day, since the machine's clock is [no longer one that chrony slews](../bugs/disks/machines-took-themselves-for-reverted.md). The old code passes it in this form, so `MachineClockTest` is the test of the fix. | Looser, says a second reader, though it is what a node now sees. With `MachineClockTest` it covered all but one line. `MachineClockTest.itIsTheOneThatTheCoreReads` now fails if `CoreLoop` goes back to `System.nanoTime`. |
+| `UpgradeTest`, its two patches and `RocksDiskTest.aLaterFormatIsLeftAlone` name data folder formats that are one higher ([why](../bugs/disks/an-older-build-opened-a-newer-folder.md)). | As strict, says a second reader: each still demands the exact message, with a format just above the newest. The golden file of format 2 became that of 3 unchanged. |
+| The check of the promises took a 404 and a 200 with no text for the same answer, in reads of a script's story. Only the 404 now passes before the first PUT ([why](../bugs/wire-scripts-and-backups/a-first-put-showed-as-an-empty-story.md)). It demands all that it did. | Stricter, says a second reader. A 404 after a saved PUT is still caught, by the next check. The three tests of the index only say that their stories exist. A run of five rounds passed with 35 such 404s, and the doctor's new case was caught in its record. |
+
+## Marks
+
+| Change | Verdict |
+| --- | --- |
+| `clash-marks-model.test.ts`, "…only if one at least borders on it", now allows a mark if the writer of a sentence's first or last character and a colleague both deleted a character near it. It forbade [the mark on a line that both retyped](../bugs/editor/merged-sentences-without-a-mark.md). What must be marked is unchanged, and `clash-marks-wording.test.ts` adds a bound on needless marks. | Second reader: the old test was wrong, since it forbade a mark that promise 27 demands. But the exception was too wide: it excused a sentence though words of the draft, or its writer's own, stood between it and the cut. It no longer does. A third reader found that it now excuses only the deleted words next to a retyped end. |
+| The same test now also allows a mark on what somebody typed where they had cut twelve characters or more, unaware of a colleague's key there, with no letter of the draft in between. It forbade [the marks in the middle of a retyped passage](../bugs/editor/retyped-passage-is-marked-at-its-end.md). What must be marked is unchanged. `retyped-passages.test.ts` has nine cases that must not be marked. | Second reader: accepted. The old test forbade marks that promise 27 demands. On paper the exception could be narrower, since the colleague's key may lie anywhere in the place. But one that wants it within the cut or just in front excused the same 33 sentences in 10,400 scripts that were rich in deletes, and 20 of those had a mark. In 14,600 of the test's own scripts the exception excused nothing. So it hides next to nothing, but the model hardly tests retyped passages either. |
+| The same model test now also allows such a mark after a cut of under twelve characters, but only up to the nearest letter of the draft that the typist still had at every cut. It forbade [the marks on sentences typed over a word or two](../bugs/editor/a-short-cut-hid-a-lost-correction.md). What must be marked is unchanged. | Second reader: it **is looser** about needless marks, and cfe3defd loosened it again. It is as strict about missed ones. Accepted, since the old test forbade marks that promise 27 demands. In 166,603 of its scripts the old test forbade a mark on 345,133 sentences. The new one excuses 1,593 of those, and 440 had a mark, so the old test would fail in most runs. 58 are excused only since cfe3defd, and 3 of those had a mark. The allowance is wider than the code: it has no bound on keys, and covers cuts of signs. It still catches a short cut that is given a long cut's place (5 of 19,599 scripts), but not a mark after a mended slip, for which `retyped-passages.test.ts` has a case. It did not fail in 1.38 million scripts, nor did screens disagree in 158,000. Another property of that file [fails now and then](../bugs/editor/two-passing-words-hid-a-wording.md), as it did before. |
+| The same model test now also allows a mark where two deletes were made unaware of each other, and no key left its author with the sentence as it stands. It forbade [a mark that "a wording that was on nobody's screen" demands](../bugs/editor/two-passing-words-hid-a-wording.md). That property, and what must be marked, are unchanged. "Two words have come and gone" is no longer expected to fail. | Second reader: accepted. The old test was wrong: in a scene like "two words have come and gone", played through the model, it forbade a mark on "He is guilty.", which was on nobody's screen. The new one is as strict about missed marks. On paper it is a little looser about needless ones than it must be: it takes any part of what borders on the sentence, and discounts a key that its author typed straight on from. But it excused none of 34,023 sentences in 18,000 scripts, half of them rich in deletes. Three faults planted in the fix put 681 needless marks on those, and both tests reject every one. Neither noticed a fourth, the removal of `cameAfter`. The expected failure that became a test has the same scene and assertion. Its author counted what it newly allows: none of the 1,291,278 sentences on which the old test forbade a mark in 625,500 scripts, and one of 205,095 in scripts with more deletes. |
+| In `retyped-passages.test.ts`, "if they had 11", "over an hour after the cut", "first wrote much elsewhere" and "moved after 260 were" are no longer expected to fail, and `editAfterCutting` takes its edits as an argument. | Second reader: stricter. Their scenes and assertions are the same. |
+| `RewordedPutTest.aChangeLandsInTheSentenceThatMeansTheSame` is no longer expected to fail. | Second reader: stricter, with the same texts and assertion. `TextDiffTest` and the browser's `clash-marks.test.ts` only gained tests. |
+| Two tests in `SearchTest` and one in `WholeSearchTest` demand 503, and not a partial list, of [a node with no news from another rack](../bugs/wire-scripts-and-backups/a-cut-off-node-searched-for-revoked-users.md). `partial` is now demanded with two racks in reach, and the home that missed a story must cover no shard. | As strict about wrong answers, says a second reader: 503 never passes for whole, `partial` is still demanded, and one rack gone must still be whole. They no longer demand any answer of such a node. Promise 25 as first listed names only "whole" and `partial`, so that is a loss of availability, which promise 22 requires. Nothing now checks that a partial answer lacks stories. |
+
+## Reading a full story
+
+| Change | Verdict |
+| --- | --- |
+| `LongPastTest.oneThatIsAllVisibleCanBeRead` was expected to fail on an estimate that [no longer exists](../bugs/quotas/a-full-story-could-not-be-read.md). It now reads the same story from real nodes with the same heap. `TextSnapshotTest` holds a read to what it really asks for, with the same bounds. The planted bug `plain-fugue` follows the code. | As strict, says a second reader. The first now demands the very text. `bytesToRead` allows four more bytes a span, but no loan depends on it any more, and what is borrowed is held to the same bounds. `plain-fugue` is still caught. |
+| `TextAnswersTest.slowReadersKeep…` is now `aSlowReaderKeeps…`, and names its user, since [a second user is served](../bugs/quotas/a-slow-reader-kept-others-from-long-texts.md). Its assertions are unchanged, and a new test bounds the users. | As strict for one user, says a second reader. A node may now hold two such stories, where it held one; both are counted. |
+
+## The wire after a rebuild, and an earlier build's kill
+
+| Change | Verdict |
+| --- | --- |
+| `FeedTest`'s test of long words passes `SignedTextStore.get` a draft that has nothing, since that now [takes one](../bugs/replication/lost-words-stopped-customers.md). | As strict, says a second reader: half-written words still throw, and whole ones are still equal. |
+| The kill in `FeedTest.aKillUnderEmbargoFromAnEarlierBuildStillWithdraws` has its first time again. In `…LeavesOutWhatCameOutOfAnEarlierEmbargo` it is signed as the first embargo ends, and not 59 minutes later ([why](../bugs/wire-scripts-and-backups/an-old-kill-withdrew-what-had-gone-out.md)). | As strict, says a second reader. The first is the test as it was written, and the second now also fails if the kill is dated early. |
+
+## Retirements across a cut
+
+| Change | Verdict |
+| --- | --- |
+| The expected failure `RetirementsAcrossACutTest.aCommandThatWasPaused…` demanded that a roster refuses a merge, which it must never do, since nodes pass rosters on by merging. [The fix](../bugs/membership/two-retirements-across-a-cut.md) keeps the late change from being merged. `PausedCommandTest` and two cases of `LateCommandsTest` demand that, of real nodes. | As strict, says a second reader. The old test could pass only if a merge was refused, since its neighbour demands the second reservation. With the command's look at its clock, the node's, and the count of reservations all taken out, the three new tests failed. None runs two whole commands across a pause, and none held a reservation to its minute, which `anAbandonedReservation…` now does. |
+
+## Two gaps in the simulator's operator
+
+| Change | Verdict |
+| --- | --- |
+| Founders without marks must settle with no operator if there has been no fault. Since the simulator gained an operator, their missing marks had counted as lost disks, so nodes that could never found a cluster passed. | The gap was a loosening, found by a reader who had not written it. The change only adds a demand. A second reader found the mend (2f593ccc) stricter, by reading: the limit and the test of settling are the same, and no operator can help or extend it. |
+| A run that ends as beyond repair still fails for any story of another shard. Those verdicts were dropped, in 4 of 2,000 seeds, where they hid no failure. | The same. Stricter, says a second reader: it only throws failures that were dropped. A shard that awaits `cluster recover` in the same call is still excused, even if it could be repaired, and the run's later checks are still skipped. |
+
+## The oracles, read again at 64dff860
+
+The reader wrote none of these, and went through each file of the simulator, the model and the fault run that has changed since dde8ae29.
+
+| Change | Verdict |
+| --- | --- |
+| `FinalChecks` names no former homes when it recovers two wiped disks (a3af378d). | As strict. The shards have settled by then, so only homes store them, and the command would name none either. `Operator` does name them. But it leaves out the silent ones, and ends the run if only a former home has an edit of two lost disks. So only scripted tests show that those are waited for. |
+| The model has `rebase_on_two` and `refuse_pledges` (e7a20f5f). | As strict: without them no step changes. The tests lack the controls, so they were run by hand. `forger rebase` and `forger wipe rebase` hold. |
+| The model has `records` (4dc16482). | As strict. The promises and the test of healing are unchanged, and the original disk loses only fields that a restart had cleared. But **no test runs a sound scenario with `records`**, which is the rule that ships. `move records wipe` keeps the promises in 963,761 states, and fails the check for healing. By reading, that dead end is the model's own: D can register only before it has caught up with anybody. |
+| `Operator` counts a founder's missing mark as a lost disk (ee398e19 and after). | **Looser, with no good reason.** It also comes before any fault, where founders used to have to settle unaided. With a planted bug by which they never do, 100 seeds passed, and six of them called the operator for it. It has since been [mended](#two-gaps-in-the-simulators-operator), and that bug fails seed 17. |
+| A run ends if two lost disks may have taken saved edits (ee398e19). | Sound for that shard, since promise 2 excepts it. **Too wide** for the others: `allCopiesMatch` ends the run before it throws their failures. That dropped verdicts in 4 of the first 2,000 seeds, and none of those was a failure. It has been mended too, and 5,000 seeds pass. |
+| The operator's calls have new caps. | **Looser**, as recorded above. Also, only `SimulationTest` has them, so `./quillhouse simulate` passes with any number. Of the first 2,000 seeds, 213 had a call for a reboot with a lost disk, 49 for two lost disks, and one for an open bug. |
+| `allCopiesMatch` goes story by story, and has the clones' wait from `Simulation`. | Otherwise stricter. Only a shard that the operator helped gets five more seconds, and each home's disk is compared step by step. In the one run of eight with `twoRacksAnswer`, two racks have had five seconds more, and some reads. |
+| `DiskLosses` loses two disks at once, and counts no shard that was handed over. `Oracle` lets two lost disks stand for both copies. | Stricter in what it tries. The allowance is only for the shards of `loseTwo`, and ends when they recover. |
+| `RunShape` gives pastes of over 200,000 characters nine nodes and fast lines. `HostileClient` resets one more kind of forger at the heal. | The first is **a little narrower**: such pastes no longer meet three nodes, or lines of over 1 ms. It makes a race likelier, and excuses nothing. The second is sound, since a stalled offer is a keystroke. |
+| `LongMerge`, `BulkLaptops`, `Workload`, `Journalist`, `InterleavingRace`, `TrackedStory` and `FaultsCommand` | As strict. The five seconds' check has only moved. A round that fills the hot story is judged both times. |
+| `OverloadFault`, and `flood` under six nodes | Stricter with six nodes or more. With fewer it is **not tested**, and the run says so. `FaultRunTest` never had that round. The reason is sound: with three nodes, every node of another rack is a home, and would save the flood. |
+| OWN_SHARE | **Still looser** than at dde8ae29, on a machine that delays edits with no attack. That is no proof, but a delay is no refusal, and promise 17 has always allowed slower saves. A node's refusal still fails it, and the 10 s are new. |
+| `FeedCheck`, `TwoRackOutage`, `MessageTap` and the simulator's other actors | As the earlier readers found. |
+
+## An admin's reads, and the dates in the desk's list
+
+| Change | Verdict |
+| --- | --- |
+| The last test of `WholeSearchTest` asks for a node's part of a search with a token for one request, as nodes do, and demands the same answer. With an admin's own token it now [demands 503](../bugs/wire-scripts-and-backups/an-empty-disk-vouched-for-a-revoked-admin.md). | Stricter, says a second reader. The part must still cover no shard, when asked as nodes ask, and the 503 is a new demand. |
+| `ListOrderTest` and one test of `StalledIndexerTest` take both ends of a change's span from the node, which [now stores them](../bugs/search/a-slow-clock-hid-the-newest-story.md). They used to read the clock for the later end. Their assertions are unchanged. | As strict together, says a second reader. `ListOrderTest` now judges the span that is really stored. The indexer's test is handed both ends, and `aHomesWrongClockIsOutvoted` shows where the later one comes from. |
+| `UpgradeTest`, its two patches and two tests of `RocksDiskTest` name data folder formats that are one higher, for the same fix. | As strict, says a second reader: only numbers changed. No test starts from a folder that a format 3 build wrote. By hand, three nodes of 64dff860 were upgraded one by one, and kept their texts and orders. |
+| `GossipTest.anOrderThatHasChangedOnDisk…` damages both files, since there are [now two](../bugs/wire-scripts-and-backups/damaged-orders-were-forgotten.md). A new test damages one. | Stricter, says a second reader. Both assertions stay, and the loss must now be noticed. With one good file it is right to obey that one, and the new test demands its very bytes. |
+| `HeavyStoryPutTest` was expected to fail on the estimate for a laptop's copy, which such a PUT [no longer makes](../bugs/wire-scripts-and-backups/junk-stopped-every-put.md). It now takes every step of a PUT, with the same story and heap, and demands the text. | Stricter, says a second reader: it used to ask only for the loan. But it takes the steps itself, so only `HttpPutTest.norDoesALongPast` shows that a node chooses this way, and no test has a colleague typing meanwhile. By hand, that lost no letter on real nodes that were killed and paused. |
+| `RareMovesTest.twoPlacementsWithOneNumberAndALostDisk…` now tells each node which rival it takes. It left that to the order of messages, which the two new ones changed. In some orders a newcomer gives way (R13), and the story is rightly read with no operator: so it was at 64dff860 with the seed 4. The seed and the assertions are unchanged. | As strict, and it hides no bug, says a second reader. The old scene read the story with 1 of 12 seeds, and the oracle accepted that answer. With giving way taken out it did so with none, so R13 is the cause, and the old demand was wrong for that order. The new scene, with an empty disk, needed the operator with all 12. It is narrower: no test now has the order in which this story is read unaided. |
+
+## The wire after a disk's return, and cancelled attempts
+
+| Change | Verdict |
+| --- | --- |
+| `FeedTest.whateverPartOfTheWireIsLost…` gives its repair a clock, which [it now takes](../bugs/replication/lost-votes-withdraw-what-went-out.md). No assertion changed. | As strict, says a second reader. The clock stands at the time of the test's polls, and only decides which sign-offs are flagged. The killed release must still be withdrawn, so a flag that came too early would fail it. |
+| `BackupRunTest`'s scripted cluster gives the number of its latest rebuild with each listing ([why](../bugs/replication/a-backup-missed-the-repair.md)). No assertion changed. | As strict, says a second reader. The number stays 0 in the old tests, as in a cluster with no rebuild, and a new test demands failure and no file when it changes. |
+| `FeedTest.whateverPartOfTheWireIsLost…` also tells its repair that no disk was trusted ([why](../bugs/wire-scripts-and-backups/a-wrong-trust-hid-a-kill.md)). No assertion changed. | As strict, says a second reader. `Instant.MAX` is what a node passes when no trust is in doubt, and it takes the cursor back least, so it cannot help the test to pass. |
+| In `OvertakenSignOffTest`, a retry that overtakes an attempt before its second write got 503, and that attempt 200. It now [cancels it](../bugs/wire-scripts-and-backups/a-retried-kill-got-503-for-good.md), so they get 422 and 503. The test still asserts that nothing is both refused and published. It and `InterruptedSignOffTest` pass `SignOffAttempts` a feed. | As strict, says a second reader. The row still demands two exact answers, and now that nothing is in the story. The old pair was one of two outcomes that promise 18 allows. The first attempt's 503 is not final, but its retry gets 422. The cancelled entry is now in the feed log, which this test does not poll. `RacedAttemptsTest` does. |
+
+## Orders that come late
+
+| Change | Verdict |
+| --- | --- |
+| `HoldingProxy` passed a command's requests on with an admin's own token. A copied folder [now answers those with 503](../bugs/wire-scripts-and-backups/an-empty-disk-vouched-for-a-revoked-admin.md), so one test of `LateCommandsTest` held no request, and failed. It now signs a token for each request, as the command does. No assertion changed. | As strict, and it hides no bug, says a second reader. `AdminClient` signs in the same way, so the real command never met that 503. The token is made on delivery, so a late request must still be refused for its lateness, with exactly 409. |
+| `ArchiveTest.anEmptiedHome…` asked with an admin's own token too, and so got its 503 for that earlier reason. It now signs a token for the request, as a backup does, and demands the same answer. | As strict, and it hides no bug, says a second reader: `backup` signs each request in the same way, so the test meets the check that a backup meets and still demands 503 with "not in sync", while an admin's own token is refused sooner and gets no copy either. |
+
+## Six files of the oracles, and the check's judge, read at 1a964505
+
+The reader wrote none of these, and read every line of the six that was removed or changed since dde8ae29. Nothing was run for these six verdicts.
+
+| File | Verdict |
+| --- | --- |
+| `ModelState.java` | As strict. Its placements have two bits where they had one, and `homesAt` gives the same homes for 0 and 1. No state that was told apart is now merged, except as in the next row. `packRest` can now fill all 64 bits and `packNodes` 63, and `BitPacker` does not notice an overflow, so one more field would merge states silently. |
+| `ModelNode.java` | As strict. `complete` and `copied` share one number, which loses only `copied` without `complete`, and no step of dde8ae29 made that. The original disk no longer packs the three fields of a running node, which `restart` had always cleared. |
+| `SimulateCommand.java` | As strict. The exit status has the same two conditions, and `--with` picks the same seeds for each old name. With the new `--disputes` it is ignored without a word. The command still has no cap on the operator's calls, which is **looser** than having no operator, as recorded above. That is not in this file's lines. |
+| `SimCluster.java` | As strict. `unsettledReason` has the same three conditions, and now names the shard. The token check and the heap are the same. Two additions feed loosenings that are recorded above: `lacksFirstMark` lets the operator help founders after a fault, and a lone node takes edits for only 2 s. Every node now has its `RevertDetector` on, even in runs that stand for `restoresSnapshots` at `never`. It hides nothing, since only `OldDisksTest` and `FalseRevertsTest` stop a machine's clock, but no node of `SimCluster` runs with it off. |
+| `FaultInjector.java` | No check was removed, but `LOSS_DURING_MOVE` is **narrower in what it used to try**. It moves the story that people are typing in only if none is closed, and then one time in three. A quarter of its scenes have the long steps, and a quarter leave the lost home's connections open. So at most one in 48 is the scene of dde8ae29, and that has one more read. The change was made to catch a planted bug more often, and not to pass a failure. `LONE_WITNESS` has the same times as before. The three new faults add cases, but `TWO_DISKS_LOST` can end a run before its last checks, as recorded above. |
+| `Fault.java` | **Looser with under six nodes**: `flood` is then skipped, where it used to run, and the run says so. No test or script ran it with so few, and with six or more nothing is skipped. Removing `longestSeconds` is stricter: the hot story is no longer replaced before it is full. |
+
+The same reader went through what has changed in `trials/promises` since 64dff860.
+
+| Change | Verdict |
+| --- | --- |
+| Promise 21: `mayReplace`, and reads that go back | Stricter. Whatever it excuses, the old rule excused too. It counts the 250 ms from the sending, and the documents from when the node had the request, so it also blames a node for a slow handshake. [Seed 2505](promise-checks.md#seeds-2502-to-2505) met that, and a newer text was really undone. |
+| Promises 22 and 26: nodes that did not confirm | Stricter, and right: each old condition implies the new one. An order that is acknowledged between two rounds is excused for one round more than the README says. |
+| Promises 12, 24 and 28: `checkShown` | Only new demands, and sound. It knows that a laptop was shown a delete only if its previous view had the key. |
+| Promises 14 and 17: `checkOutage` | Stricter for 14, and the same keys for 17. The driver's wait only lengthens an outage, and a key that it waits for in vain fails. Keys that are typed during that wait are not timed. |
+| Promises 19 and 25 in the calm round | Only new demands. They miss a search that got no answer, and `delayed` on a page that is not a poll's last. |
+| Stolen time | It is only printed, and no verdict reads it. *Busy* is computed as before. |
+
+## Tests of the operator's commands
+
+| Change | Verdict |
+| --- | --- |
+| The expected failure `RevocationTest.norDoesItOnceItsCopyIsTrusted` demanded that `--trust-copy` succeeds, and that the revoked user then gets 401. No running node knew of the revocation, so no fix could pass. It now demands that [the command is refused](../bugs/wire-scripts-and-backups/damaged-orders-were-forgotten.md), also after a restart, that neither node serves the user on three routes, and 401 once the third node is back. | Without the fix it fails, with 404, 200 and 200. A second reader finds it as strict in what matters, and wider. A node could have answered 401 at once only by refusing honest users too. The old test waited for a first answer other than 503, and the new one asks each route once, so it could miss a node that serves a moment later. But it also demands the refusal, without which the node is never trusted, and it still ends with 401. |
+| `HoldingProxy` can let requests through, and `OpenApiTest` calls the new `/api/cluster/stop-recovery`. | No assertion changed. The second reader agrees: the proxy holds requests as before until it is opened, and `OpenApiTest` only gains a call. |
+| `RepeatedArchiveTest.successorAfterARestore` is split into steps that a new test shares, and `StoppedRecoveryTest` demands one more phrase. | A second reader finds `RepeatedArchiveTest` as strict: both of its callers take the same steps in the same order, with the same waits and assertions. `StoppedRecoveryTest` is stricter, since it still demands "Stopped." too. |
+
+## Keys that another tab's recovery stranded
+
+| Change | Verdict |
+| --- | --- |
+| In `storage.test.ts`, the stand-in for a rebase now returns what it withdrew, which is nothing, since [the header records that](../bugs/clients/another-tabs-recovery-stranded-keys.md). The test that was expected to fail also demands the text after a reload. | Stricter, says a second reader. "The first key after a pause…" keeps its assertion and adds one. "A tab does not replace the log while somebody is typing in another" is as strict: it has the same assertions, and still one rebase. |
+| `pause` has moved from `cloned-laptop.test.ts` to `support/machine.ts`. | As strict, says the same reader. Its body is unchanged. |
+| In `offline.test.ts`, "nor does one that stops without warning" is no longer expected to fail. | Stricter, says the same reader, who saw it fail without spare writes. Its body is unchanged. "On this laptop" now counts spare writes too, and the next test there checks by a crash that this is true. |
+
+## A paste with a link
+
+| Change | Verdict |
+| --- | --- |
+| In `everyday-editing.test.ts`, "pasted copy has no stray…" demanded that a paste with a link lose the space at the end of its plain text. It now demands that space, since [the plain text is kept exactly](../bugs/editor/a-paste-with-a-link-joined-figures.md). | It still demands one exact text. Without the space, "12 " pasted before "5" would read 125. As strict, says a second reader, who also found that the fixes to undo, restore, copies from History, invisible line breaks, the byline, empty input, closed stories and offline spare writes changed no existing assertion. |
+
+## Tests of the wire and of long answers
+
+Read by somebody who did not write the changes.
+
+| Change | Verdict |
+| --- | --- |
+| `PollBehindReadersTest.aPollDoesNotWaitForThoseWhoReadAFullStory` is no longer expected to fail, and its store has a second full story, which it does not read. | Stricter. Its assertions are the same, and must now hold. |
+| `PortLimitsTest.aLongAnswerGivesItsRoomBackOnceWhetherItIsReadOrNot` now has room for one long answer, and not for any number. | As strict. Its assertions are the same, and room that is kept or given back twice still fails them. |
+| `FeedTest`, `TextSnapshotTest` and `UserLimitsTest` each have one more test. | No existing test changed. |
+
+The same reader added four bytes to the backup that `LostVotesTest` writes by hand, since format 3 now ends with a second list of archived stories.
+Without them `restore` refused the file. No assertion changed.
+
+## A PUT of a long table
+
+| Change | Verdict |
+| --- | --- |
+| In `TextDiffTest.whatWouldTakeBillionsOfComparisonsIsReplacedWhole`, every ninth line was in both texts once. Such texts are now [cut at those lines](../bugs/wire-scripts-and-backups/a-put-moved-a-note-to-another-row.md), so each of them is now there twice. | The size and both assertions are the same. The old texts give 40,000 changes in under a second. As strict, says a second reader: 5,000 lines are still in both texts, so only giving up yields one change. |
+| `AbandonedPutTest` gives its `PutLog` a `PutMemory`. | As strict, says the same reader. It never refuses, and no assertion changed. |
+| `LostVotesTest` writes four more bytes in its backup, as described above. | As strict, says the same reader. They are the empty list that `BackupFile.read` demands. |
+
+## Backups with times, set-aside stores, and a connection's first PUT
+
+The reader wrote none of these changes.
+
+| Test | Verdict |
+| --- | --- |
+| `BackupFileTest`, the test of the file's bytes | As strict. It demands every byte of format 3, and a new test reads the bytes of format 2 that it used to demand. |
+| `EmptiedHomeTest` | As strict. Its stand-in names the format that it always sent. |
+| `UpgradeTest` and `distant.patch` | As strict. The same two refusals, with 3 for 2. |
+| `ListOrderTest.norDoesARestoredOne` | Stricter. It is no longer expected to fail, reads as `backup` does, and also checks the time. |
+| `DataFolderTest`, in what counts as `EMPTY` | Stricter. With nothing set aside the store must still have no entry. Otherwise it must have exactly one, the lost disk. |
+| `RocksDiskTest.aStoreWithAFileMissingIsSetAsideAndNotDeleted` | As strict. It still demands the exact keys, which now include the lost disk. |
+| `NeedlessPartialTest.aLongStoryIsListedThoughTheIndexerIsBehind` | As strict. Its body moved to a method, with the same story and the same demand. |
+| `UncheckedCluster` | As strict. A test may change the heap, which starts as before. |
+
+`BackupRunTest`, `CopiedFolderTest`, `BigStoriesTest`, `SlowProcessorsTest` and `HttpPutTest` only gained tests.
+
+## Tests of undoing a copy
+
+A second reader found that 1fb16eba only added tests to `exact-deletes.test.ts` and `editor.test.ts`. Every earlier test in them is as strict as before.
+Their helper `undoAfterChange` now also hands Ben's tab to the move, and checks what it did before.
