@@ -9,7 +9,7 @@ export const Protocol = {
   /** The longest that a node holds an edit of a laptop which has others' lost steps. */
   HOLD_FOR_LOST_STEPS_MILLIS: 2_000,
   /** The versions that this editor speaks. `Formats.java` has the nodes'. */
-  VERSIONS: { oldest: 1, newest: 1 },
+  VERSIONS: { oldest: 2, newest: 2 },
   SOCKET_PATH: "/sync",
   /** The WebSocket subprotocol that asks for large replies in parts. */
   PARTS_SUBPROTOCOL: "quillhouse-parts",

@@ -20,6 +20,7 @@ import java.util.zip.CRC32;
 /// @param name as in CHANGELOG.md
 public record GoldenFormat(String name, FormatRange versions) {
   private static final Path ROOT = Path.of(System.getProperty("quillhouse.root"));
+  private static final Path FOLDER = ROOT.resolve("sync/src/test/resources/golden");
 
   /// A line for each of the [Examples] of a sealed `type`, each of which must also survive
   /// decoding.
@@ -42,7 +43,8 @@ public record GoldenFormat(String name, FormatRange versions) {
     if (Boolean.getBoolean("record") && !released) {
       Files.write(fileOf(version), lines);
     }
-    List<String> recorded = Files.exists(fileOf(version)) ? linesAt(version) : List.of();
+    List<String> recorded =
+        Files.exists(fileOf(version)) ? Files.readAllLines(fileOf(version)) : List.of();
     assertThat(lines)
         .as(
             released
@@ -54,8 +56,8 @@ public record GoldenFormat(String name, FormatRange versions) {
         .containsExactlyElementsOf(recorded);
   }
 
-  public List<String> linesAt(int version) throws IOException {
-    return Files.readAllLines(fileOf(version));
+  public static List<String> read(String file) throws IOException {
+    return Files.readAllLines(FOLDER.resolve(file));
   }
 
   /// Every format carries edits, so it changes when their own golden files do.
@@ -71,7 +73,7 @@ public record GoldenFormat(String name, FormatRange versions) {
 
   private Path fileOf(int version) {
     String file = name.replace(' ', '-') + "-" + version + ".txt";
-    return ROOT.resolve("sync/src/test/resources/golden").resolve(file);
+    return FOLDER.resolve(file);
   }
 
   /// Whether a release in CHANGELOG.md has this version or a later one, as in "protocol 1 to 2".

@@ -38,7 +38,7 @@ final class BackupFileTest {
       assertThat(new String(in.readAllBytes(), ISO_8859_1))
           .as("a change to a released format needs a new number: see docs/formats.md")
           .isEqualTo(
-              "quillhouse backup 3\n"
+              "quillhouse backup 4\n"
                   + "\0\0\0\1\0\3old\0\3new\0\5first\0\0\0\0\0\0\0\7"
                   + "\1\0\5story\0\0\0\1\0\0\0\5batch\0"
                   + "\1\0\5dated\0\0\0\0\1\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6"

@@ -149,11 +149,11 @@ final class RocksDiskTest {
   @Test
   void aLaterFormatIsLeftAlone() throws IOException {
     write(put("a"));
-    Files.writeString(file("stamp.json"), "{\"format\":5}");
+    Files.writeString(file("stamp.json"), "{\"format\":99}");
 
     assertThatThrownBy(() -> read(""))
         .isInstanceOf(SetupException.class)
-        .hasMessageContaining("format 5");
+        .hasMessageContaining("format 99");
     assertThat(config.data().resolve("store")).isNotEmptyDirectory();
   }
 
@@ -166,7 +166,7 @@ final class RocksDiskTest {
 
     assertThat(read("a")).isNotEmpty();
 
-    assertThat(Files.readString(stamp)).containsPattern("\"format\" ?: ?4");
+    assertThat(Files.readString(stamp)).containsPattern("\"format\" ?: ?5");
   }
 
   @Test

@@ -17,10 +17,7 @@ class ProtocolFormatTest {
     golden.check(messages());
 
     // Not even a new number may change the messages by which two builds agree on one.
-    assertThat(golden.linesAt(Formats.PROTOCOL.oldest()))
-        .filteredOn(line -> line.matches("\\w+\\.(Hello|Greet|Incompatible) .*"))
-        .hasSize(3)
-        .isSubsetOf(messages());
+    assertThat(GoldenFormat.read("negotiation.txt")).hasSize(3).isSubsetOf(messages());
   }
 
   private static List<String> messages() {

@@ -108,7 +108,7 @@ final class UpgradeTest {
       assertNoBadMessages(cluster);
       assertThat(cluster.log(cluster.node("n1")))
           .content()
-          .containsSubsequence("Speaking protocol 1 with n3", "Speaking protocol 2 with n3");
+          .containsSubsequence("Speaking protocol 2 with n3", "Speaking protocol 3 with n3");
       eventually(
           () -> assertThat(cluster.metric(cluster.node("n3"), "quillhouse_joined")).isEqualTo(1));
 
@@ -116,7 +116,7 @@ final class UpgradeTest {
       cluster.stop(cluster.node("n1"));
       assertFails(
           current.run("node", cluster.node("n1").config().toString()),
-          "is in format 5, and this build reads format 2 to 4: use a newer release");
+          "is in format 6, and this build reads format 2 to 5: use a newer release");
       String token = cluster.token("hana", "reporter");
       try (var train = new LaptopUsers(cluster, dir.resolve("train"), current.launcher())) {
         assertThat(
@@ -125,7 +125,7 @@ final class UpgradeTest {
                     .send("hana", "start", "token", token, "servers", cluster.urls())
                     .join()
                     .toString())
-            .contains("folder is in format 2, and this build reads format 1");
+            .contains("folder is in format 3, and this build reads format 1 to 2");
       }
     }
   }
@@ -162,18 +162,18 @@ final class UpgradeTest {
       // An operator's machine that runs another release than the nodes.
       assertFails(
           distant.run("backup", backup, "--dir", desk),
-          "sends stories in backup format 3, and this build writes format 9");
+          "sends stories in backup format 4, and this build writes format 9");
       assertThat(distant.firstComplaintOf("tail", STORY, "--dir", desk))
-          .endsWith("speaks protocol 1: upgrade the node");
+          .endsWith("speaks protocol 2: upgrade the node");
       eventually(() -> assertThat(cluster.metric(odd, "quillhouse_joined")).isEqualTo(1));
       cluster.stop(odd);
 
       Map<Path, String> before = filesIn(cluster.node("n3").data());
       String tooOld = "is in format %d, and this build reads format 8 to 9: use an older release";
-      assertFails(distant.run("node", odd.config().toString()), tooOld.formatted(4));
+      assertFails(distant.run("node", odd.config().toString()), tooOld.formatted(5));
       assertFails(
-          distant.run("inspect", odd.data().toString(), "--story", STORY), tooOld.formatted(4));
-      assertFails(distant.run("restore", backup, "--dir", desk), tooOld.formatted(3));
+          distant.run("inspect", odd.data().toString(), "--story", STORY), tooOld.formatted(5));
+      assertFails(distant.run("restore", backup, "--dir", desk), tooOld.formatted(4));
       assertThat(filesIn(odd.data())).isEqualTo(before);
 
       // With an empty disk it starts, and meets the other nodes, ZooKeeper and a laptop.
@@ -196,7 +196,7 @@ final class UpgradeTest {
           .contains("\"incompatibleWith\":[\"n3\"]");
       assertThat(cluster.log(cluster.node("n1")))
           .content()
-          .containsOnlyOnce("n1 speaks protocol 1, and n3 speaks protocol 8 to 9: upgrade n1");
+          .containsOnlyOnce("n1 speaks protocol 2, and n3 speaks protocol 8 to 9: upgrade n1");
       assertThat(cluster.localText(odd, STORY).status()).isEqualTo(404);
       eventually(() ->
           assertThat(events)
