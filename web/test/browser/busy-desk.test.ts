@@ -1,7 +1,8 @@
 import { expect, test } from "vitest";
+import { ReplyTag } from "../../src/laptop/protocol/reply";
 import { Machine, savedText, tokenOf } from "./support/fixtures";
 
-const BUSY_FOR_1500_MILLIS = Buffer.of(62, 0xdc, 0x0b);
+const BUSY_FOR_1500_MILLIS = Buffer.of(ReplyTag.BUSY, 0xdc, 0x0b);
 const OFFER = 6;
 
 test("a busy desk is named, gets few offers, and still saves every key", async () => {

@@ -1,4 +1,5 @@
 import { expect, onTestFinished, test } from "vitest";
+import { ReplyTag } from "../../src/laptop/protocol/reply";
 import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/fixtures";
 
 const portOf = (node: number) => Number(new URL(cluster.node(node).url).port);
@@ -27,9 +28,8 @@ test("a reader whose node is paused goes on reading from her standby, without a 
   const machine = await Machine.start();
   const ana = await machine.open(tokenOf("ana"), 1);
   const watched = new Promise<void>((resolve) => {
-    const progress = 54;
     ana.page.on("websocket", (socket) =>
-      socket.on("framereceived", ({ payload }) => payload[0] === progress && resolve()),
+      socket.on("framereceived", ({ payload }) => payload[0] === ReplyTag.PROGRESS && resolve()),
     );
   });
   await ana.page.reload();

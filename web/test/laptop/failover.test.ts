@@ -1,4 +1,5 @@
 import { expect, test, vi } from "vitest";
+import { ReplyTag } from "../../src/laptop/protocol/reply";
 import { Author, ByteWriter, encodeBatch } from "../../src/text";
 import { insertEdit } from "../../src/text/edit/edit";
 import { LaptopFixture } from "./support/laptop-fixture";
@@ -97,7 +98,7 @@ test.each([
 
 test("a restored home that is busy, refuses a key and points elsewhere is left at once", async () => {
   const [offer, live, refused, elsewhere] = [6, 6, 9, 11];
-  const busyForASecond = [62, 0xe8, 0x07];
+  const busyForASecond = [ReplyTag.BUSY, 0xe8, 0x07];
   const fixture = new LaptopFixture();
   const tab = await fixture.tab(new Machine(undefined, "a1"));
   const { story } = await tab.open("budget");

@@ -1,12 +1,14 @@
 import { expect, test } from "vitest";
+import { ReplyTag } from "../../src/laptop/protocol/reply";
+import { RequestTag } from "../../src/laptop/protocol/request";
 import { Author, ByteWriter, encodeBatch } from "../../src/text";
 import { insertEdit } from "../../src/text/edit/edit";
 import { LaptopFixture } from "./support/laptop-fixture";
 import { Machine } from "./support/machine";
 
-const [CLOSE, MORE, OFFER_STANDALONE, WATCH] = [4, 5, 7, 54];
-const [REJECTED, HOMES, LIVE, EDITS, REFUSED, PROGRESS, BUSY] = [2, 4, 6, 7, 9, 54, 62];
-const [PONG, ELSEWHERE, NEARER, PROGRESS_WITHHOLDING] = [3, 11, 13, 80];
+const { CLOSE, MORE, OFFER_STANDALONE, WATCH } = RequestTag;
+const { REJECTED, HOMES, LIVE, EDITS, REFUSED, PROGRESS, BUSY } = ReplyTag;
+const { PONG, ELSEWHERE, NEARER, PROGRESS_WITHHOLDING } = ReplyTag;
 
 /** A tab that reads from a1, of a story whose homes are a1, c1 and b1 in that order. */
 async function tabWithStandby() {

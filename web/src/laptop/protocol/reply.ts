@@ -79,6 +79,33 @@ export type SubscriptionReply =
   | ({ kind: "archived" } & Archived)
   | { kind: "presences"; presences: Presence[] };
 
+/** The first byte of each reply. A laptop's family of messages has 1 to 31, and 128 to 191. */
+export const ReplyTag = {
+  WELCOME: 1,
+  REJECTED: 2,
+  PONG: 3,
+  HOMES: 4,
+  CHUNK: 5,
+  LIVE: 6,
+  EDITS: 7,
+  SAVED: 8,
+  REFUSED: 9,
+  REOPEN: 10,
+  ELSEWHERE: 11,
+  PRESENCES: 12,
+  NEARER: 13,
+  MEMBERS: 14,
+  BUSY: 15,
+  RECEIPT: 16,
+  FORKED: 17,
+  LACKS: 18,
+  ARCHIVED: 19,
+  SIGNED_OFF: 20,
+  PROGRESS: 21,
+  PROGRESS_WITHHOLDING: 22,
+  INCOMPATIBLE: 31,
+} as const;
+
 /** @throws MalformedError if `bytes` are not exactly one reply that is meant for a laptop */
 export function decodeReply(bytes: Uint8Array): Reply {
   const input = new ByteReader(bytes);
@@ -87,70 +114,70 @@ export function decodeReply(bytes: Uint8Array): Reply {
   return reply;
 }
 
-function readReply(kind: number, input: ByteReader): Reply {
-  switch (kind) {
-    case 1:
+function readReply(tag: number, input: ByteReader): Reply {
+  switch (tag) {
+    case ReplyTag.WELCOME:
       return readWelcome(input);
-    case 31:
+    case ReplyTag.INCOMPATIBLE:
       return {
         kind: "incompatible",
         protocols: { oldest: input.readInt(), newest: input.readInt() },
       };
-    case 2:
+    case ReplyTag.REJECTED:
       return { kind: "rejected", ...readRefusal(input) };
-    case 3:
+    case ReplyTag.PONG:
       return { kind: "pong", id: input.readVarint() };
-    case 62:
+    case ReplyTag.BUSY:
       return { kind: "busy", gapMillis: input.readInt() };
-    case 14:
+    case ReplyTag.MEMBERS:
       return { kind: "members", members: readMembers(input) };
     default:
-      return { subscriptionId: input.readInt(), ...readSubscriptionReply(kind, input) };
+      return { subscriptionId: input.readInt(), ...readSubscriptionReply(tag, input) };
   }
 }
 
-function readSubscriptionReply(kind: number, input: ByteReader): SubscriptionReply {
-  switch (kind) {
-    case 4:
+function readSubscriptionReply(tag: number, input: ByteReader): SubscriptionReply {
+  switch (tag) {
+    case ReplyTag.HOMES:
       return { kind: "homes", names: input.readList(() => input.readString()) };
-    case 5:
+    case ReplyTag.CHUNK:
       return {
         kind: "chunk",
         remainingWeight: input.readVarint(),
         page: input.readBoolean(),
         batch: input.readBytes(),
       };
-    case 6:
+    case ReplyTag.LIVE:
       return { kind: "live", authors: input.readList(() => input.readAuthor()) };
-    case 7:
+    case ReplyTag.EDITS:
       return { kind: "edits", batch: input.readBytes() };
-    case 8:
+    case ReplyTag.SAVED:
       return {
         kind: "saved",
         acks: input.readList(() => ({ nonce: input.readLong(), count: input.readInt() })),
       };
-    case 9:
+    case ReplyTag.REFUSED:
       return { kind: "refused", ...readRefusal(input) };
-    case 10:
+    case ReplyTag.REOPEN:
       return { kind: "reopen" };
-    case 11:
+    case ReplyTag.ELSEWHERE:
       return { kind: "elsewhere" };
-    case 12:
+    case ReplyTag.PRESENCES:
       return { kind: "presences", presences: input.readList(() => readPresence(input)) };
-    case 13:
+    case ReplyTag.NEARER:
       return { kind: "nearer", node: input.readString() };
-    case 16:
+    case ReplyTag.RECEIPT:
       return {
         kind: "receipt",
         nonce: input.readLong(),
         count: input.readInt(),
         graceMillis: input.readInt(),
       };
-    case 48:
+    case ReplyTag.SIGNED_OFF:
       return { kind: "signedOff" };
-    case 17:
+    case ReplyTag.FORKED:
       return { kind: "forked", nonce: input.readLong(), number: input.readInt() };
-    case 107:
+    case ReplyTag.LACKS:
       return {
         kind: "lacks",
         firstLacked: input.readList(() => ({
@@ -158,13 +185,17 @@ function readSubscriptionReply(kind: number, input: ByteReader): SubscriptionRep
           number: input.readInt(),
         })),
       };
-    case 19:
+    case ReplyTag.ARCHIVED:
       return { kind: "archived", successor: input.readString(), readable: input.readBoolean() };
-    case 54:
-    case 80:
-      return { kind: "progress", savedSteps: input.readVarint(), withholding: kind === 80 };
+    case ReplyTag.PROGRESS:
+    case ReplyTag.PROGRESS_WITHHOLDING:
+      return {
+        kind: "progress",
+        savedSteps: input.readVarint(),
+        withholding: tag === ReplyTag.PROGRESS_WITHHOLDING,
+      };
     default:
-      throw new MalformedError(`unknown kind of reply: ${kind}`);
+      throw new MalformedError(`unknown kind of reply: ${tag}`);
   }
 }
 

@@ -13,6 +13,20 @@ export type Request =
   | { kind: "upload"; subscriptionId: number; fingerprint: string }
   | { kind: "here"; subscriptionId: number; presenceBytes: Uint8Array };
 
+/** The first byte of each request. A laptop's family of messages has 1 to 31, and 128 to 191. */
+export const RequestTag = {
+  HELLO: 1,
+  PING: 2,
+  OPEN: 3,
+  CLOSE: 4,
+  MORE: 5,
+  OFFER: 6,
+  OFFER_STANDALONE: 7,
+  HERE: 8,
+  WATCH: 9,
+  UPLOAD: 12,
+} as const;
+
 export function encodeRequest(request: Request): Uint8Array<ArrayBuffer> {
   return written(request).toBytes();
 }
@@ -20,31 +34,34 @@ export function encodeRequest(request: Request): Uint8Array<ArrayBuffer> {
 function written(request: Request): ByteWriter {
   switch (request.kind) {
     case "hello":
-      return begin(1, request.protocols.oldest)
+      return begin(RequestTag.HELLO, request.protocols.oldest)
         .writeVarint(request.protocols.newest)
         .writeString(request.token);
     case "ping":
-      return begin(2, request.id);
+      return begin(RequestTag.PING, request.id);
     case "open":
       return writeVersion(
-        begin(3, request.subscriptionId).writeString(request.story),
+        begin(RequestTag.OPEN, request.subscriptionId).writeString(request.story),
         request.version,
       );
     case "watch":
-      return begin(54, request.subscriptionId).writeString(request.story);
+      return begin(RequestTag.WATCH, request.subscriptionId).writeString(request.story);
     case "close":
-      return begin(4, request.subscriptionId);
+      return begin(RequestTag.CLOSE, request.subscriptionId);
     case "more":
-      return begin(5, request.subscriptionId);
+      return begin(RequestTag.MORE, request.subscriptionId);
     case "offer":
-      return begin(request.standalone ? 7 : 6, request.subscriptionId).writeBytes(request.batch);
+      return begin(
+        request.standalone ? RequestTag.OFFER_STANDALONE : RequestTag.OFFER,
+        request.subscriptionId,
+      ).writeBytes(request.batch);
     case "upload":
-      return begin(12, request.subscriptionId).writeLong(request.fingerprint);
+      return begin(RequestTag.UPLOAD, request.subscriptionId).writeLong(request.fingerprint);
     case "here":
-      return begin(8, request.subscriptionId).writeBytes(request.presenceBytes);
+      return begin(RequestTag.HERE, request.subscriptionId).writeBytes(request.presenceBytes);
   }
 }
 
-function begin(kind: number, firstField: number): ByteWriter {
-  return new ByteWriter().writeByte(kind).writeVarint(firstField);
+function begin(tag: number, firstField: number): ByteWriter {
+  return new ByteWriter().writeByte(tag).writeVarint(firstField);
 }

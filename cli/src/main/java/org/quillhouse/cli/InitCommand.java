@@ -40,8 +40,9 @@ final class InitCommand implements Runnable {
   List<NodeSpec> nodes;
 
   /// Saves the handshakes: on six busy cores a restarted rack was ready in 15 s, and with TLS in 18
-  /// to 22 s (two rounds each, journal/decisions/restarting.md). It is off because tokens and stories would
-  /// cross the network in the clear. Turn it on only for a test network that nobody else can reach.
+  /// to 22 s (two rounds each, journal/decisions/restarting.md). It is off because tokens and
+  /// stories would cross the network in the clear. Turn it on only for a test network that nobody
+  /// else can reach.
   @Option(names = "--plaintext", description = "No TLS, although some host is not loopback.")
   boolean plaintext;
 

@@ -21,16 +21,16 @@ public record LaptopOptions(String token, List<String> servers, boolean only, bo
   }
 
   /// Keeps a laptop to its `servers`. It is off because a laptop that also knows the other nodes
-  /// survives the loss of those (journal/decisions/failover.md). Turn it on to test one node, or where a
-  /// firewall hides the others. No gain was measured.
+  /// survives the loss of those (journal/decisions/failover.md). Turn it on to test one node, or
+  /// where a firewall hides the others. No gain was measured.
   public LaptopOptions onlyThose() {
     return new LaptopOptions(token, servers, true, offline);
   }
 
   /// Lets a caller read and edit before anything is sent or received. It is off because nothing is
   /// saved until [Laptop#online]. Turn it on to stage offline work; a laptop with no network does
-  /// not need it. There is no gain to measure. journal/decisions/laptop.md describes the laptop, but not this
-  /// switch.
+  /// not need it. There is no gain to measure. journal/decisions/laptop.md describes the laptop,
+  /// but not this switch.
   public LaptopOptions startingOffline() {
     return new LaptopOptions(token, servers, only, true);
   }

@@ -32,7 +32,7 @@ import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Member;
-import org.quillhouse.sync.protocol.Reply.StoryDigest;
+import org.quillhouse.sync.protocol.ClusterReply.StoryDigest;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;

@@ -25,7 +25,7 @@ import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.ReadResult;
 import org.quillhouse.sync.node.replica.HeapBudget;
-import org.quillhouse.sync.protocol.Reply.StoryDigest;
+import org.quillhouse.sync.protocol.ClusterReply.StoryDigest;
 
 /// What `quillhouse backup` asks of a node. One request is served at a time, and one story at a
 /// time, so a backup never takes more than one of the threads that read the disk.

@@ -19,7 +19,8 @@ public enum SnapshotRestores {
   /// At any time, so every start waits. It also covers a disk that is put back with neither a
   /// reboot nor a new mount that the node can see. It is not the default because an ordinary
   /// restart then stops shards while another home is down; for how long was not measured. Choose it
-  /// if you restore snapshots in that way. See journal/bugs/disks/a-restored-snapshot-gave-old-text.md.
+  /// if you restore snapshots in that way. See
+  /// journal/bugs/disks/a-restored-snapshot-gave-old-text.md.
   LIVE;
 
   /// The setting was once a boolean. `init` wrote `false` by default, so that is nobody's word.

@@ -24,7 +24,7 @@ import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.cluster.ShardStatus;
-import org.quillhouse.sync.protocol.Reply.StoryDigest;
+import org.quillhouse.sync.protocol.ClusterReply.StoryDigest;
 
 /// Names the cluster's stories as a backup does, from two homes of each shard that are in sync. It
 /// throws a 503 if any shard lacks those. For any thread but the core's.

@@ -12,6 +12,7 @@ import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.laptop.connection.HedgeBudget;
 import org.quillhouse.sync.laptop.connection.NodeConnection;
 import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.protocol.ReplicationReply;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.text.Checksum;
@@ -354,13 +355,13 @@ final class Subscription implements NodeConnection.Stream {
       case Reply.Archived archived -> onArchived(archived);
       case Reply.Nearer(_, String node) -> connection.onNearer(node);
       case Reply.Presences(_, var presences) -> localStory.onPresences(presences);
-      case Reply.Report _,
-          Reply.Votes _,
-          Reply.Flush _,
-          Reply.Dated _,
-          Reply.Differs _,
-          Reply.Quarantined _,
-          Reply.OverLimit _ ->
+      case ReplicationReply.Report _,
+          ReplicationReply.Votes _,
+          ReplicationReply.Flush _,
+          ReplicationReply.Dated _,
+          ReplicationReply.Differs _,
+          ReplicationReply.Quarantined _,
+          ReplicationReply.OverLimit _ ->
           throw new MalformedException("a reply that is meant for nodes");
     }
   }

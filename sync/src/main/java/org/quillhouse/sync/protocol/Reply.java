@@ -1,17 +1,16 @@
 package org.quillhouse.sync.protocol;
 
 import java.util.List;
-import java.util.Optional;
 import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.FormatRange;
 import org.quillhouse.sync.Member;
-import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Id;
-import org.quillhouse.text.history.Version;
 
-/// What the node that was dialled says. A field named `placement` is a [Placement#fingerprint].
+/// What the node that was dialled says.
+///
+/// The records here are [Family#LAPTOP]. Only nodes get a [ReplicationReply] or a [ClusterReply].
 public sealed interface Reply {
   /// A reply about one open story. One for a subscription that has been closed is ignored.
   sealed interface OnSubscription extends Reply {
@@ -19,7 +18,9 @@ public sealed interface Reply {
   }
 
   /// A reply that a laptop never gets.
-  sealed interface ToNode extends Reply {}
+  sealed interface ToNode extends Reply permits ClusterReply, ToNodeOnSubscription {}
+
+  sealed interface ToNodeOnSubscription extends ToNode, OnSubscription permits ReplicationReply {}
 
   /// Answers a [Request.Hello] whose token is good.
   ///
@@ -33,8 +34,8 @@ public sealed interface Reply {
       ClusterIdentity cluster)
       implements Reply {}
 
-  /// Answers a [Request.Hello] or a [Request.Greet] that offers none of this node's `protocols`,
-  /// and ends the connection. Every version of the protocol writes it in the same way.
+  /// Answers a [Request.Hello] or a [ClusterRequest.Greet] that offers none of this node's
+  /// `protocols`, and ends the connection. Every version of the protocol writes it in the same way.
   record Incompatible(FormatRange protocols) implements Reply {}
 
   /// The members are no longer those that the laptop was last told.
@@ -122,144 +123,4 @@ public sealed interface Reply {
 
   /// Who has come, moved or gone.
   record Presences(int subscriptionId, List<Presence> presences) implements OnSubscription {}
-
-  /// Answers a [Request.Greet].
-  ///
-  /// @param protocol the version that both ends are to speak
-  /// @param remembered how far the asker's disk had got when this node last heard
-  record Greeted(
-      int protocol, long incarnation, DiskProgress remembered, List<Placement> placements)
-      implements ToNode {}
-
-  /// Answers a node's [Request.Ping], unless this node's disk is stuck.
-  record Heartbeat(DiskProgress progress) implements ToNode {}
-
-  /// The sender's clocks. It follows [Greeted], and comes with a [Heartbeat] once a second.
-  ///
-  /// @param pingId that of the [Request.Ping] after which they were read, or 0
-  record Clocks(long pingId, ClockReading reading) implements ToNode {}
-
-  /// How many eighths of a quarter of this node's heap its stories fill, from 0 to 8. It comes
-  /// before a [Heartbeat] when it has changed, and is 0 on a new connection.
-  record Fullness(int eighths) implements ToNode {}
-
-  /// Answers a [Request.CountAudience]: so many laptops have the story open on this node.
-  record AudienceSize(String story, int laptops) implements ToNode {}
-
-  /// Answers a [Request.CheckStory]: this node's replica is complete, and the story loads from it.
-  record StoryLoads(String story) implements ToNode {}
-
-  /// Passes on placements (R13).
-  record Moved(List<Placement> placements) implements ToNode {}
-
-  /// The sender's disk says that `node` has started this incarnation (R15). It goes to every node,
-  /// `node` included, ahead of any reply that may depend on what the new incarnation has done.
-  record Started(String node, long incarnation) implements ToNode {}
-
-  /// All that this node has saved or has on its disk of a story, and whether that counts towards a
-  /// read quorum (R10).
-  ///
-  /// @param probe the latest [Request.Probe] on the subscription. A report is also sent unasked
-  ///   when the node comes into sync or falls out of it.
-  /// @param laptops how many have the story open on this node
-  /// @param unsaved the authors that it has further on its disk than it knows to be saved
-  /// @param pledged how far it has pledged any of those
-  /// @param quarantined the authors of which it will vote for no more steps than these
-  record Report(
-      int subscriptionId,
-      long probe,
-      long placement,
-      Completeness completeness,
-      boolean inSync,
-      int laptops,
-      Version saved,
-      List<Vote> unsaved,
-      List<Vote> pledged,
-      List<Author> quarantined)
-      implements OnSubscription, ToNode {
-    public Optional<Vote> unsavedOf(Author author) {
-      return unsaved.stream().filter(vote -> vote.author().equals(author)).findFirst();
-    }
-
-    /// How many steps of `author` the node has, saved or not.
-    public int count(Author author) {
-      return unsavedOf(author).map(Vote::count).orElse(saved.count(author));
-    }
-
-    /// The same report from a node that promises nothing about its replica.
-    public Report withoutClaims() {
-      return new Report(
-          subscriptionId,
-          probe,
-          placement,
-          Completeness.PARTIAL,
-          false,
-          laptops,
-          saved,
-          unsaved,
-          pledged,
-          quarantined);
-    }
-  }
-
-  /// The votes or pledges of a home that is in sync: its disk has these authors' edits (R5).
-  ///
-  /// @param pledged true for pledges, which it gives up only for saved steps; false for votes
-  /// @param provisional whether the home is a newcomer that is still copying the shard. Its vote
-  ///   may then be one of the two that lead to pledges, but not one of three that save.
-  record Votes(
-      int subscriptionId, long placement, boolean pledged, boolean provisional, List<Vote> votes)
-      implements OnSubscription, ToNode {}
-
-  /// This home has just sent a batch to a large audience, and the other node should send its own
-  /// now. While the typing goes on, another follows in about `periodMillis`. It is only advice.
-  record Flush(int subscriptionId, int periodMillis) implements OnSubscription, ToNode {}
-
-  /// When this home's replica last changed. It comes ahead of the edits that the asker lacks.
-  record Dated(int subscriptionId, DatedReplica replica) implements OnSubscription, ToNode {}
-
-  /// Answers a [Request.Quarantine]: this home is in sync, has `count` steps of the author, all
-  /// saved, and will vote for no more.
-  record Quarantined(int subscriptionId, Author author, int count)
-      implements OnSubscription, ToNode {}
-
-  /// The first `count` steps of `author`, and their checksum.
-  record Vote(Author author, int count, long checksum) {}
-
-  /// This node has other content than was offered for the step `number` of `author`, or has
-  /// quarantined the author. Either way, three votes will never save what was offered.
-  record Differs(int subscriptionId, Author author, int number) implements OnSubscription, ToNode {}
-
-  /// The steps of `author` from `number` on do not fit in their user's share of the story.
-  record OverLimit(int subscriptionId, Author author, int number, String reason)
-      implements OnSubscription, ToNode {}
-
-  /// Answers a [Request.Compare] (R12).
-  record Summaries(List<Summary> shards) implements ToNode {}
-
-  /// How one shard stands.
-  ///
-  /// @param buckets the digest of each bucket, or none if the whole shard matches the asker's
-  record Summary(int shard, long placement, Completeness completeness, List<Long> buckets) {}
-
-  /// Answers a [Request.ListBucket] with the digest of each story in the bucket (R12).
-  record Listing(int shard, int bucket, List<StoryDigest> stories) implements ToNode {}
-
-  record StoryDigest(String story, long digest) {}
-
-  /// The stage of the shard's newest home that is on this node's disk.
-  ///
-  /// @param completeness of this node's own replica, which says how far the record can be trusted
-  /// @param undoesUnusedMove whether the newest home has taken its slot back from a newcomer that
-  ///   was still `JOINED` here
-  record Registered(
-      int shard,
-      long placement,
-      NewcomerStage stage,
-      Completeness completeness,
-      boolean undoesUnusedMove)
-      implements ToNode {}
-
-  /// This complete home has on its disk all that the asker has of the shard.
-  record Holds(int shard, long placement) implements ToNode {}
 }

@@ -18,6 +18,12 @@ import org.quillhouse.text.edit.Id;
 public final class ValueCodecs {
   private ValueCodecs() {}
 
+  /// Starts a message whose first field is a varint.
+  static void begin(ByteWriter out, int tag, long firstField) {
+    out.writeByte(tag);
+    out.writeVarint(firstField);
+  }
+
   public static <T> void writeList(ByteWriter out, List<T> items, BiConsumer<ByteWriter, T> each) {
     out.writeVarint(items.size());
     items.forEach(item -> each.accept(out, item));
@@ -125,6 +131,16 @@ public final class ValueCodecs {
 
   public static ClockReading readClocks(ByteReader in) {
     return new ClockReading(in.readLong(), in.readLong(), in.readLong());
+  }
+
+  static void writeVote(ByteWriter out, Vote vote) {
+    out.writeAuthor(vote.author());
+    out.writeVarint(vote.count());
+    out.writeLong(vote.checksum());
+  }
+
+  static Vote readVote(ByteReader in) {
+    return new Vote(in.readAuthor(), in.readInt(), in.readLong());
   }
 
   static void writePresence(ByteWriter out, Presence presence) {

@@ -72,7 +72,8 @@ public final class FaultsCommand implements Callable<Integer> {
 
   /// Runs what production runs. It is off because handshakes take processor time from nodes that
   /// share one machine: a restarted rack was ready in 18 to 22 s, and without TLS in 15
-  /// (journal/decisions/restarting.md). Turn it on after a change to connections, and before a release.
+  /// (journal/decisions/restarting.md). Turn it on after a change to connections, and before a
+  /// release.
   @Option(names = "--tls", description = "Uses TLS everywhere.")
   private boolean tls;
 

@@ -45,8 +45,8 @@ public final class SimulateCommand implements Callable<Integer> {
       description = "Runs scenes of one story that are dense with forgers, clones and moves.")
   private boolean disputes;
 
-  /// Finds failures that take 100,000 seeds to show (journal/decisions/simulator.md). It is off because a run
-  /// that finds none never ends. Turn it on on a spare machine.
+  /// Finds failures that take 100,000 seeds to show (journal/decisions/simulator.md). It is off
+  /// because a run that finds none never ends. Turn it on on a spare machine.
   @Option(names = "--endless", description = "Goes on until a seed fails.")
   private boolean endless;
 

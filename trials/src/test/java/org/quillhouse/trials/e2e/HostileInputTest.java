@@ -35,11 +35,14 @@ import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.protocol.ClusterRequest;
 import org.quillhouse.sync.protocol.DiskProgress;
 import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.protocol.ReplicationRequest;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.sync.protocol.RequestCodec;
+import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.codec.ByteWriter;
 import org.quillhouse.text.edit.Author;
@@ -273,7 +276,7 @@ final class HostileInputTest {
   @Test
   void aLaptopCannotPassForANode() throws IOException {
     var greet =
-        new Request.Greet(
+        new ClusterRequest.Greet(
             Formats.PROTOCOL,
             Shards.DEFAULT.count(),
             new Member("n2", "r2", cluster.node("n2").url()),
@@ -306,7 +309,8 @@ final class HostileInputTest {
     handBack.writeVarint(SUBSCRIPTION_ID);
     handBack.writeBytes(batch);
     var second =
-        new Request.AskForPledges(SUBSCRIPTION_ID, 0, List.of(new Reply.Vote(author, 1, 0)), batch);
+        new ReplicationRequest.AskForPledges(
+            SUBSCRIPTION_ID, 0, List.of(new Vote(author, 1, 0)), batch);
 
     for (byte[] message : List.of(handBack.toBytes(), RequestCodec.encode(second))) {
       try (var raw = RawSocket.reading(target, token("mallory", UserRole.ADMIN), "unsigned")) {

@@ -30,7 +30,8 @@ import org.quillhouse.trials.cluster.LocalCluster;
 import tools.jackson.databind.JsonNode;
 
 /// Runs this release's archive beside later releases, which are made from it by the patches in
-/// `resources/releases`. `journal/decisions/formats.md` says what that proves, and what it does not.
+/// `resources/releases`. `journal/decisions/formats.md` says what that proves, and what it does
+/// not.
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class UpgradeTest {
   private static final String STORY = "verdict";

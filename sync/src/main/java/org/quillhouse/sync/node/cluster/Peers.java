@@ -13,6 +13,7 @@ import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.DiskLayout.Fact;
 import org.quillhouse.sync.node.storage.GroupCommit;
 import org.quillhouse.sync.node.storage.NodeMetadata;
+import org.quillhouse.sync.protocol.ClusterReply;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ValueCodecs;
 
@@ -79,13 +80,13 @@ public final class Peers {
   }
 
   /// The latest incarnation of each other node that this node's disk knows of.
-  public List<Reply.Started> latestIncarnations() {
+  public List<ClusterReply.Started> latestIncarnations() {
     return peers.values().stream().flatMap(peer -> peer.latestIncarnation().stream()).toList();
   }
 
   /// A connection to an earlier incarnation may be half open, with votes on it that no disk has
   /// (R15).
-  void onStarted(Reply.Started news) {
+  void onStarted(ClusterReply.Started news) {
     Peer peer = peers.get(news.node());
     if (peer != null) {
       peer.hangUpIfOlderThan(news.incarnation());

@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.protocol.ClusterReply;
+import org.quillhouse.sync.protocol.ClusterRequest;
 import org.quillhouse.sync.protocol.Completeness;
 import org.quillhouse.sync.protocol.NewcomerStage;
-import org.quillhouse.sync.protocol.Reply;
-import org.quillhouse.sync.protocol.Request;
 
 /// What the old homes of one shard have said of their [NewcomerRecord]s under the present placement
 /// (R13). The newest home registers each stage here before it reaches it, and learns here how far
@@ -19,7 +19,7 @@ final class Registration {
   private final Shard shard;
   private final Clock clock;
   private final Cluster cluster;
-  private final Map<String, Reply.Registered> answers = new HashMap<>();
+  private final Map<String, ClusterReply.Registered> answers = new HashMap<>();
   private NewcomerStage wanted = NewcomerStage.JOINED;
   private long askAtMillis;
 
@@ -45,7 +45,7 @@ final class Registration {
   }
 
   boolean isRecordedBy(String home, NewcomerStage stage) {
-    Reply.Registered answer = answers.get(home);
+    ClusterReply.Registered answer = answers.get(home);
     return answer != null && !answer.stage().isBefore(stage);
   }
 
@@ -57,19 +57,21 @@ final class Registration {
     askAtMillis = clock.nowMillis() + REPEAT_MILLIS;
     List<String> oldHomes = shard.placement().namesBefore();
     for (String home : oldHomes) {
-      Reply.Registered last = answers.get(home);
+      ClusterReply.Registered last = answers.get(home);
       boolean isFinal =
           last != null
               && !last.stage().isBefore(wanted)
               && (last.completeness() == Completeness.COMPLETE
                   || (last.stage() == NewcomerStage.COMPLETE && !last.undoesUnusedMove()));
       if (!isFinal && cluster.peers().isOther(home)) {
-        cluster.peer(home).send(new Request.Register(shard.index(), shard.fingerprint(), wanted));
+        cluster
+            .peer(home)
+            .send(new ClusterRequest.Register(shard.index(), shard.fingerprint(), wanted));
       }
     }
   }
 
-  void onAnswer(String home, Reply.Registered answer) {
+  void onAnswer(String home, ClusterReply.Registered answer) {
     answers.put(home, answer);
   }
 
@@ -103,7 +105,7 @@ final class Registration {
         > 0;
   }
 
-  private long count(Predicate<Reply.Registered> test) {
+  private long count(Predicate<ClusterReply.Registered> test) {
     return answers.values().stream().filter(test).count();
   }
 }

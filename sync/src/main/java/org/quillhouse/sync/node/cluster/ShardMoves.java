@@ -12,10 +12,10 @@ import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.env.PlacementStore;
 import org.quillhouse.sync.node.storage.GroupCommit;
+import org.quillhouse.sync.protocol.ClusterReply;
+import org.quillhouse.sync.protocol.ClusterRequest;
 import org.quillhouse.sync.protocol.Completeness;
 import org.quillhouse.sync.protocol.NewcomerStage;
-import org.quillhouse.sync.protocol.Reply;
-import org.quillhouse.sync.protocol.Request;
 
 /// This node's side of moving one shard: joining as a new home (R13), and handing over as a former
 /// home (R14). It also resolves *rivals*, which are different placements with the same number. All
@@ -77,7 +77,7 @@ final class ShardMoves {
     handOverAtMillis = 0;
   }
 
-  void onSummary(String peer, Reply.Summary summary) {
+  void onSummary(String peer, ClusterReply.Summary summary) {
     completeAtMillis.remove(peer);
     if (summary.completeness() != Completeness.COMPLETE) {
       return;
@@ -152,7 +152,9 @@ final class ShardMoves {
       shard.otherHomes().stream()
           .filter(home -> !holds(home))
           .forEach(home ->
-              cluster.peer(home).send(new Request.Handover(shard.index(), shard.fingerprint())));
+              cluster
+                  .peer(home)
+                  .send(new ClusterRequest.Handover(shard.index(), shard.fingerprint())));
     }
   }
 

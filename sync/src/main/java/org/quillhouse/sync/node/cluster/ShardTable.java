@@ -13,8 +13,8 @@ import org.quillhouse.sync.node.storage.DiskLayout.Fact;
 import org.quillhouse.sync.node.storage.GroupCommit;
 import org.quillhouse.sync.node.storage.NodeMetadata;
 import org.quillhouse.sync.node.storage.ShardDigests;
+import org.quillhouse.sync.protocol.ClusterReply;
 import org.quillhouse.sync.protocol.DiskProgress;
-import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.text.codec.MalformedException;
 
 /// Every [Shard] as this node knows it. It also detects, from what peers remember, that the node's
@@ -133,7 +133,7 @@ public final class ShardTable {
     Shard shard = get(placement.shard());
     if (placement.number() > shard.placement().number()) {
       // First, so that no peer gets a vote under a placement before it has heard of the placement.
-      cluster.owner().tellNodes(new Reply.Moved(List.of(placement)));
+      cluster.owner().tellNodes(new ClusterReply.Moved(List.of(placement)));
       shard.adopt(placement);
     } else if (placement.number() == shard.placement().number()
         && !placement.equals(shard.placement())) {

@@ -8,7 +8,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.sync.protocol.Reply.Report;
+import org.quillhouse.sync.protocol.ReplicationReply.Report;
 
 /// One node's recent reports on a story, each kept until this node has caught up with it. If only
 /// the newest were kept, this node might never catch up while people type.

@@ -9,7 +9,7 @@ import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.Meters;
 import org.quillhouse.sync.node.replica.StoryReplica;
-import org.quillhouse.sync.protocol.Reply.Report;
+import org.quillhouse.sync.protocol.ReplicationReply.Report;
 
 /// The read quorum of one story (R10): it keeps an open or a read waiting until its answer cannot
 /// be stale.

@@ -11,7 +11,7 @@ import java.util.Set;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.replica.AuthorProgress;
 import org.quillhouse.sync.node.replica.StoryReplica;
-import org.quillhouse.sync.protocol.Reply.Vote;
+import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.edit.Author;
 
 /// The write quorum of one story (R5). It saves the steps that all three homes have voted for, or

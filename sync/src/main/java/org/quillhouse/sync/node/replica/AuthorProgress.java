@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
-import org.quillhouse.sync.protocol.Reply.Vote;
+import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;

@@ -17,7 +17,7 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.node.replica.AuthorProgress.Unsaved;
-import org.quillhouse.sync.protocol.Reply.Vote;
+import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;

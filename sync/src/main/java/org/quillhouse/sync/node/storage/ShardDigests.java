@@ -8,7 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
-import org.quillhouse.sync.protocol.Reply.StoryDigest;
+import org.quillhouse.sync.protocol.ClusterReply.StoryDigest;
 
 /// What a node's disk has of one shard, summed by bucket and in all (R12).
 ///

@@ -18,7 +18,9 @@ import org.quillhouse.sync.node.replica.MeasuredParts;
 import org.quillhouse.sync.node.replica.SenderChecksums;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.node.replica.UserShareLimits;
+import org.quillhouse.sync.protocol.ReplicationReply;
 import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quotas;
 import org.quillhouse.text.HoldBack;
@@ -287,8 +289,7 @@ final class EditAdmission {
 
   /// @param whole one transaction
   /// @param sendersContent what the node that passed them on has of their author, up to their end
-  private Outcome admit(
-      Subscriber subscriber, MeasuredParts whole, Reply.@Nullable Vote sendersContent) {
+  private Outcome admit(Subscriber subscriber, MeasuredParts whole, @Nullable Vote sendersContent) {
     List<Edit> parts = whole.edits();
     Author author = parts.getFirst().author();
     if (subscriber.isLaptop() && !subscriber.tryKeepAuthor(author)) {
@@ -367,7 +368,7 @@ final class EditAdmission {
   }
 
   /// Whether `parts` would add steps on top of other ones than their sender has before them.
-  private boolean wouldMixContents(MeasuredParts parts, Reply.@Nullable Vote sendersContent) {
+  private boolean wouldMixContents(MeasuredParts parts, @Nullable Vote sendersContent) {
     Edit first = parts.edits().getFirst();
     int count = replica.count(first.author());
     return first.number() <= count
@@ -415,7 +416,7 @@ final class EditAdmission {
   }
 
   private Outcome hold(
-      Subscriber subscriber, List<Edit> parts, Id missing, Reply.@Nullable Vote sendersContent) {
+      Subscriber subscriber, List<Edit> parts, Id missing, @Nullable Vote sendersContent) {
     // There is no need to ask for what is missing: the homes stream all that is saved, unasked.
     if (subscriber.held.holdAll(parts, missing) == HoldBack.Outcome.FULL) {
       subscriber.refuse(true, "too many edits are waiting for others that have not come");
@@ -455,7 +456,8 @@ final class EditAdmission {
     if (subscriber.isLaptop()) {
       subscriber.refuse(false, reason);
     } else {
-      subscriber.send(new Reply.OverLimit(subscriber.id(), first.author(), first.number(), reason));
+      subscriber.send(
+          new ReplicationReply.OverLimit(subscriber.id(), first.author(), first.number(), reason));
     }
     return Outcome.REFUSED;
   }

@@ -6,7 +6,7 @@ import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.Meters;
 import org.quillhouse.sync.node.replica.AuthorProgress;
 import org.quillhouse.sync.node.replica.StoryReplica;
-import org.quillhouse.sync.protocol.Reply.Vote;
+import org.quillhouse.sync.protocol.Vote;
 
 /// Lets a home where nobody has the story open be *passive*: it checks, logs and votes for the
 /// edits that another home forwards, but subscribes to nobody. So it is sent no votes and no

@@ -16,7 +16,7 @@ import org.quillhouse.sync.node.pacing.ThirdVoteTimeout;
 import org.quillhouse.sync.node.replica.AuthorProgress;
 import org.quillhouse.sync.node.replica.MeasuredParts;
 import org.quillhouse.sync.node.replica.StoryReplica;
-import org.quillhouse.sync.protocol.Reply.Vote;
+import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Transactions;

@@ -5,7 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.quillhouse.sync.node.replica.AuthorProgress;
-import org.quillhouse.sync.protocol.Reply.Vote;
+import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.edit.Edit;
 
 /// Tells each [PassiveHome] how far each author is saved.

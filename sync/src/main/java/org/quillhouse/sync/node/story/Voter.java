@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.quillhouse.sync.node.cluster.Shard;
 import org.quillhouse.sync.node.replica.AuthorProgress;
-import org.quillhouse.sync.protocol.Reply.Report;
-import org.quillhouse.sync.protocol.Reply.Vote;
+import org.quillhouse.sync.protocol.ReplicationReply.Report;
+import org.quillhouse.sync.protocol.Vote;
 
 /// This home's voter for one story. It sends the votes and pledges that save edits (R5), and the
 /// reports that reads wait for (R10). It also decides whether the node is in sync for the story

@@ -8,9 +8,9 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.node.storage.ShardDigests;
+import org.quillhouse.sync.protocol.ClusterReply;
+import org.quillhouse.sync.protocol.ClusterRequest;
 import org.quillhouse.sync.protocol.Completeness;
-import org.quillhouse.sync.protocol.Reply;
-import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 
@@ -32,7 +32,7 @@ class AntiEntropyTest {
   void equalShardsCostOneDigest() {
     node.b.matches(Completeness.COMPLETE);
 
-    assertThat(node.b.requests).noneMatch(Request.ListBucket.class::isInstance);
+    assertThat(node.b.requests).noneMatch(ClusterRequest.ListBucket.class::isInstance);
     assertThat(node.shard().isInSync()).isTrue();
   }
 
@@ -41,8 +41,8 @@ class AntiEntropyTest {
     peerHasTheStory();
 
     assertThat(node.b.requests)
-        .filteredOn(Request.ListBucket.class::isInstance)
-        .containsExactly(new Request.ListBucket(SHARD, BUCKET));
+        .filteredOn(ClusterRequest.ListBucket.class::isInstance)
+        .containsExactly(new ClusterRequest.ListBucket(SHARD, BUCKET));
   }
 
   @Test
@@ -83,8 +83,8 @@ class AntiEntropyTest {
     long other = node.shard().placement().renumber().fingerprint();
 
     node.b.reply(
-        new Reply.Summaries(
-            List.of(new Reply.Summary(SHARD, other, Completeness.COMPLETE, List.of()))));
+        new ClusterReply.Summaries(
+            List.of(new ClusterReply.Summary(SHARD, other, Completeness.COMPLETE, List.of()))));
 
     assertThat(node.shard().isInSync()).isFalse();
   }
@@ -97,7 +97,7 @@ class AntiEntropyTest {
     node.pass(1_100);
 
     assertThat(node.b.requests)
-        .contains(new Request.Compare(List.of(new Request.ShardDigest(SHARD, 0))));
+        .contains(new ClusterRequest.Compare(List.of(new ClusterRequest.ShardDigest(SHARD, 0))));
   }
 
   /// The words come from `c` during the round with `b`, which may have pledged them (R5).
@@ -112,7 +112,9 @@ class AntiEntropyTest {
     empty.stallDisk();
     long digest = empty.log(new Replica().insert(new Author("ana", 1), 0, "guilty", 0));
 
-    empty.b.reply(new Reply.Listing(SHARD, BUCKET, List.of(new Reply.StoryDigest(STORY, digest))));
+    empty.b.reply(
+        new ClusterReply.Listing(
+            SHARD, BUCKET, List.of(new ClusterReply.StoryDigest(STORY, digest))));
     assertThat(empty.copyOrders.getFirst().stories()).isEmpty();
     empty.copyOrders.removeFirst().done().accept(true);
 
@@ -147,7 +149,8 @@ class AntiEntropyTest {
     var digests = new ShardDigests(ClusterFixture.SHARDS);
     digests.change(STORY, 0, 42);
     node.b.summarize(Completeness.COMPLETE, digests.all());
-    node.b.reply(new Reply.Listing(SHARD, BUCKET, List.of(new Reply.StoryDigest(STORY, 42))));
+    node.b.reply(
+        new ClusterReply.Listing(SHARD, BUCKET, List.of(new ClusterReply.StoryDigest(STORY, 42))));
     return node.copyOrders.getLast();
   }
 }

@@ -34,6 +34,7 @@ import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.GroupCommit;
 import org.quillhouse.sync.node.storage.NodeMetadata;
 import org.quillhouse.sync.node.storage.ShardDigests;
+import org.quillhouse.sync.protocol.ClusterReply;
 import org.quillhouse.sync.protocol.Completeness;
 import org.quillhouse.sync.protocol.DiskProgress;
 import org.quillhouse.sync.protocol.Reply;
@@ -95,14 +96,14 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
     /// Answers the dial, and says that it has the node's present incarnation on its disk.
     void connect() {
       connect(DiskProgress.NONE);
-      reply(new Reply.Started("a", commit.incarnation()));
+      reply(new ClusterReply.Started("a", commit.incarnation()));
     }
 
     /// @param remembered how far it believes that the node's disk has got
     void connect(DiskProgress remembered) {
       connected = true;
-      reply(new Reply.Greeted(1, 1, remembered, List.of()));
-      reply(new Reply.Heartbeat(new DiskProgress(1, 0)));
+      reply(new ClusterReply.Greeted(1, 1, remembered, List.of()));
+      reply(new ClusterReply.Heartbeat(new DiskProgress(1, 0)));
     }
 
     /// Its machine takes the dial, and nothing more comes.
@@ -121,8 +122,8 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
     }
 
     void summarize(Completeness completeness, List<Long> buckets) {
-      var summary = new Reply.Summary(SHARD, shard().fingerprint(), completeness, buckets);
-      reply(new Reply.Summaries(List.of(summary)));
+      var summary = new ClusterReply.Summary(SHARD, shard().fingerprint(), completeness, buckets);
+      reply(new ClusterReply.Summaries(List.of(summary)));
     }
 
     void reply(Reply reply) {
@@ -217,7 +218,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
       cluster.peers().tick(NodeContext.TICK_MILLIS);
       for (ScriptedPeer peer : List.of(b, c)) {
         if (peer.connected) {
-          peer.reply(new Reply.Heartbeat(new DiskProgress(1, 0)));
+          peer.reply(new ClusterReply.Heartbeat(new DiskProgress(1, 0)));
         }
       }
     }

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.protocol.ClockReading;
+import org.quillhouse.sync.protocol.ClusterReply;
 import org.quillhouse.sync.protocol.Completeness;
 import org.quillhouse.sync.protocol.DiskProgress;
-import org.quillhouse.sync.protocol.Reply;
 
 /// When a home may vote and answer (R11, R13, R15 and R16).
 class ShardTest {
@@ -110,7 +110,7 @@ class ShardTest {
     assertThat(node.shard().isInSync()).isFalse();
 
     // What `c` said before it knew proves nothing, even now.
-    node.c.reply(new Reply.Started("a", ClusterFixture.INCARNATION));
+    node.c.reply(new ClusterReply.Started("a", ClusterFixture.INCARNATION));
     node.pass(200);
     assertThat(node.shard().isInSync()).isFalse();
 
@@ -173,12 +173,12 @@ class ShardTest {
     node.restart();
     node.b.connect();
     node.pauseAtNextReading(5_000);
-    node.b.reply(new Reply.Clocks(1 + node.nowMillis(), new ClockReading(7, 0, 0)));
+    node.b.reply(new ClusterReply.Clocks(1 + node.nowMillis(), new ClockReading(7, 0, 0)));
 
-    node.b.reply(new Reply.Clocks(0, new ClockReading(7, 5_000, 5_000)));
+    node.b.reply(new ClusterReply.Clocks(0, new ClockReading(7, 5_000, 5_000)));
     assertThat(node.shard().isRestored()).isFalse();
 
-    node.b.reply(new Reply.Clocks(0, new ClockReading(7, 7_000, 7_000)));
+    node.b.reply(new ClusterReply.Clocks(0, new ClockReading(7, 7_000, 7_000)));
     assertThat(node.shard().isRestored()).isTrue();
   }
 

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.protocol.Completeness;
-import org.quillhouse.sync.protocol.Reply.Report;
+import org.quillhouse.sync.protocol.ReplicationReply.Report;
 import org.quillhouse.text.history.Version;
 
 class CatchUpTargetsTest {

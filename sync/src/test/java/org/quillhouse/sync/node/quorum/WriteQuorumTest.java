@@ -7,7 +7,7 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.node.replica.StoryReplica;
-import org.quillhouse.sync.protocol.Reply.Vote;
+import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.protocol.ReplicationReply;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.sync.protocol.Request;
@@ -150,13 +151,13 @@ public final class MessageTap implements SimSocket.Observer {
       case Reply.Homes _, Reply.SignedOff _ -> {}
       // No backup is restored here, and a laptop that hears this may make its words again (R8).
       case Reply.Lacks lacks -> throw new Violation(node + " says that steps are lost: " + lacks);
-      case Reply.Report _,
-          Reply.Votes _,
-          Reply.Flush _,
-          Reply.Dated _,
-          Reply.Differs _,
-          Reply.Quarantined _,
-          Reply.OverLimit _ ->
+      case ReplicationReply.Report _,
+          ReplicationReply.Votes _,
+          ReplicationReply.Flush _,
+          ReplicationReply.Dated _,
+          ReplicationReply.Differs _,
+          ReplicationReply.Quarantined _,
+          ReplicationReply.OverLimit _ ->
           throw new Violation(node + " tells a laptop " + reply);
     }
   }

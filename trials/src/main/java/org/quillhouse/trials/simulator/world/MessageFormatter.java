@@ -1,6 +1,9 @@
 package org.quillhouse.trials.simulator.world;
 
 import java.util.List;
+import org.quillhouse.sync.protocol.ClusterReply;
+import org.quillhouse.sync.protocol.ClusterRequest;
+import org.quillhouse.sync.protocol.ReplicationRequest;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.sync.protocol.Request;
@@ -36,10 +39,10 @@ public final class MessageFormatter {
           + "] "
           + (offer.standalone() ? of(offer.batch()) : "");
     }
-    if (request instanceof Request.Forward forward) {
+    if (request instanceof ReplicationRequest.Forward forward) {
       return "Forward[subscription=" + forward.subscriptionId() + "] " + of(forward.batch());
     }
-    return request instanceof Request.Ping || request instanceof Request.Compare
+    return request instanceof Request.Ping || request instanceof ClusterRequest.Compare
         ? ""
         : request.toString();
   }
@@ -58,9 +61,9 @@ public final class MessageFormatter {
     }
     boolean routine =
         reply instanceof Reply.Pong
-            || reply instanceof Reply.Heartbeat
-            || reply instanceof Reply.Clocks
-            || reply instanceof Reply.Summaries;
+            || reply instanceof ClusterReply.Heartbeat
+            || reply instanceof ClusterReply.Clocks
+            || reply instanceof ClusterReply.Summaries;
     return routine ? "" : reply.toString();
   }
 

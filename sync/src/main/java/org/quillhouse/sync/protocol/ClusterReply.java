@@ -1,0 +1,71 @@
+package org.quillhouse.sync.protocol;
+
+import java.util.List;
+import org.quillhouse.sync.Placement;
+
+/// What a node tells one that dialled it, outside any subscription: [Family#CLUSTER]. A field named
+/// `placement` is a [Placement#fingerprint].
+public sealed interface ClusterReply extends Reply.ToNode {
+  /// Answers a [ClusterRequest.Greet].
+  ///
+  /// @param protocol the version that both ends are to speak
+  /// @param remembered how far the asker's disk had got when this node last heard
+  record Greeted(
+      int protocol, long incarnation, DiskProgress remembered, List<Placement> placements)
+      implements ClusterReply {}
+
+  /// Answers a node's [Request.Ping], unless this node's disk is stuck.
+  record Heartbeat(DiskProgress progress) implements ClusterReply {}
+
+  /// The sender's clocks. It follows [Greeted], and comes with a [Heartbeat] once a second.
+  ///
+  /// @param pingId that of the [Request.Ping] after which they were read, or 0
+  record Clocks(long pingId, ClockReading reading) implements ClusterReply {}
+
+  /// How many eighths of a quarter of this node's heap its stories fill, from 0 to 8. It comes
+  /// before a [Heartbeat] when it has changed, and is 0 on a new connection.
+  record Fullness(int eighths) implements ClusterReply {}
+
+  /// Answers a [ClusterRequest.CountAudience]: so many laptops have the story open on this node.
+  record AudienceSize(String story, int laptops) implements ClusterReply {}
+
+  /// Answers a [ClusterRequest.CheckStory]: this node's replica is complete, and the story loads
+  /// from it.
+  record StoryLoads(String story) implements ClusterReply {}
+
+  /// Passes on placements (R13).
+  record Moved(List<Placement> placements) implements ClusterReply {}
+
+  /// The sender's disk says that `node` has started this incarnation (R15). It goes to every node,
+  /// `node` included, ahead of any reply that may depend on what the new incarnation has done.
+  record Started(String node, long incarnation) implements ClusterReply {}
+
+  /// Answers a [ClusterRequest.Compare] (R12).
+  record Summaries(List<Summary> shards) implements ClusterReply {}
+
+  /// How one shard stands.
+  ///
+  /// @param buckets the digest of each bucket, or none if the whole shard matches the asker's
+  record Summary(int shard, long placement, Completeness completeness, List<Long> buckets) {}
+
+  /// Answers a [ClusterRequest.ListBucket] with the digest of each story in the bucket (R12).
+  record Listing(int shard, int bucket, List<StoryDigest> stories) implements ClusterReply {}
+
+  record StoryDigest(String story, long digest) {}
+
+  /// The stage of the shard's newest home that is on this node's disk.
+  ///
+  /// @param completeness of this node's own replica, which says how far the record can be trusted
+  /// @param undoesUnusedMove whether the newest home has taken its slot back from a newcomer that
+  ///   was still `JOINED` here
+  record Registered(
+      int shard,
+      long placement,
+      NewcomerStage stage,
+      Completeness completeness,
+      boolean undoesUnusedMove)
+      implements ClusterReply {}
+
+  /// This complete home has on its disk all that the asker has of the shard.
+  record Holds(int shard, long placement) implements ClusterReply {}
+}

@@ -1,0 +1,159 @@
+package org.quillhouse.sync.protocol;
+
+import static org.quillhouse.sync.protocol.ValueCodecs.begin;
+import static org.quillhouse.sync.protocol.ValueCodecs.readEnum;
+import static org.quillhouse.sync.protocol.ValueCodecs.readList;
+import static org.quillhouse.sync.protocol.ValueCodecs.readShard;
+import static org.quillhouse.sync.protocol.ValueCodecs.writeList;
+
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.protocol.ClusterReply.AudienceSize;
+import org.quillhouse.sync.protocol.ClusterReply.Clocks;
+import org.quillhouse.sync.protocol.ClusterReply.Fullness;
+import org.quillhouse.sync.protocol.ClusterReply.Greeted;
+import org.quillhouse.sync.protocol.ClusterReply.Heartbeat;
+import org.quillhouse.sync.protocol.ClusterReply.Holds;
+import org.quillhouse.sync.protocol.ClusterReply.Listing;
+import org.quillhouse.sync.protocol.ClusterReply.Moved;
+import org.quillhouse.sync.protocol.ClusterReply.Registered;
+import org.quillhouse.sync.protocol.ClusterReply.Started;
+import org.quillhouse.sync.protocol.ClusterReply.StoryDigest;
+import org.quillhouse.sync.protocol.ClusterReply.StoryLoads;
+import org.quillhouse.sync.protocol.ClusterReply.Summaries;
+import org.quillhouse.sync.protocol.ClusterReply.Summary;
+import org.quillhouse.text.codec.ByteReader;
+import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.codec.MalformedException;
+
+/// The tag and the fields of each [ClusterReply].
+final class ClusterReplyCodec {
+  private static final int GREETED = 32;
+  private static final int HEARTBEAT = 33;
+  private static final int CLOCKS = 34;
+  private static final int FULLNESS = 35;
+  private static final int STARTED = 36;
+  private static final int SUMMARIES = 37;
+  private static final int LISTING = 38;
+  private static final int MOVED = 39;
+  private static final int REGISTERED = 40;
+  private static final int HOLDS = 41;
+  private static final int STORY_LOADS = 42;
+  private static final int AUDIENCE_SIZE = 43;
+
+  private ClusterReplyCodec() {}
+
+  static void write(ByteWriter out, ClusterReply reply) {
+    switch (reply) {
+      case Greeted(int protocol, long incarnation, DiskProgress remembered, var placements) -> {
+        begin(out, GREETED, protocol);
+        out.writeVarint(incarnation);
+        ValueCodecs.writeProgress(out, remembered);
+        writeList(out, placements, ValueCodecs::writePlacement);
+      }
+      case Started(String node, long incarnation) -> {
+        out.writeByte(STARTED);
+        out.writeString(node);
+        out.writeVarint(incarnation);
+      }
+      case Heartbeat(DiskProgress progress) -> {
+        out.writeByte(HEARTBEAT);
+        ValueCodecs.writeProgress(out, progress);
+      }
+      case Clocks(long pingId, var reading) -> {
+        begin(out, CLOCKS, pingId);
+        ValueCodecs.writeClocks(out, reading);
+      }
+      case Fullness(int eighths) -> begin(out, FULLNESS, eighths);
+      case Moved(var placements) -> {
+        out.writeByte(MOVED);
+        writeList(out, placements, ValueCodecs::writePlacement);
+      }
+      case Summaries(var shards) -> {
+        out.writeByte(SUMMARIES);
+        writeList(out, shards, ClusterReplyCodec::writeSummary);
+      }
+      case Listing(int shard, int bucket, var stories) -> {
+        begin(out, LISTING, shard);
+        out.writeVarint(bucket);
+        writeList(out, stories, ClusterReplyCodec::writeStoryDigest);
+      }
+      case StoryLoads(String story) -> {
+        out.writeByte(STORY_LOADS);
+        out.writeString(story);
+      }
+      case AudienceSize(String story, int laptops) -> {
+        out.writeByte(AUDIENCE_SIZE);
+        out.writeString(story);
+        out.writeVarint(laptops);
+      }
+      case Registered registered -> {
+        begin(out, REGISTERED, registered.shard());
+        out.writeLong(registered.placement());
+        out.writeVarint(registered.stage().ordinal());
+        out.writeVarint(registered.completeness().ordinal());
+        out.writeBoolean(registered.undoesUnusedMove());
+      }
+      case Holds(int shard, long placement) -> {
+        begin(out, HOLDS, shard);
+        out.writeLong(placement);
+      }
+    }
+  }
+
+  static ClusterReply read(int tag, ByteReader in) {
+    return switch (tag) {
+      case GREETED ->
+          new Greeted(
+              in.readInt(),
+              in.readVarint(),
+              ValueCodecs.readProgress(in),
+              readList(in, ValueCodecs::readPlacement));
+      case HEARTBEAT -> new Heartbeat(ValueCodecs.readProgress(in));
+      case CLOCKS -> new Clocks(in.readVarint(), ValueCodecs.readClocks(in));
+      case FULLNESS -> new Fullness(in.readInt());
+      case STARTED -> new Started(in.readString(), in.readVarint());
+      case SUMMARIES -> new Summaries(readList(in, ClusterReplyCodec::readSummary));
+      case LISTING ->
+          new Listing(
+              readShard(in),
+              ValueCodecs.readBelow(in, Shards.MAX_BUCKETS),
+              readList(in, ClusterReplyCodec::readStoryDigest));
+      case MOVED -> new Moved(readList(in, ValueCodecs::readPlacement));
+      case REGISTERED ->
+          new Registered(
+              readShard(in),
+              in.readLong(),
+              readEnum(in, NewcomerStage.values()),
+              readEnum(in, Completeness.values()),
+              in.readBoolean());
+      case HOLDS -> new Holds(readShard(in), in.readLong());
+      case STORY_LOADS -> new StoryLoads(in.readString());
+      case AUDIENCE_SIZE -> new AudienceSize(in.readString(), in.readInt());
+      default -> throw new MalformedException("unknown kind of reply: " + tag);
+    };
+  }
+
+  private static void writeSummary(ByteWriter out, Summary summary) {
+    out.writeVarint(summary.shard());
+    out.writeLong(summary.placement());
+    out.writeVarint(summary.completeness().ordinal());
+    writeList(out, summary.buckets(), ByteWriter::writeLong);
+  }
+
+  private static Summary readSummary(ByteReader in) {
+    return new Summary(
+        readShard(in),
+        in.readLong(),
+        readEnum(in, Completeness.values()),
+        readList(in, ByteReader::readLong));
+  }
+
+  private static void writeStoryDigest(ByteWriter out, StoryDigest story) {
+    out.writeString(story.story());
+    out.writeLong(story.digest());
+  }
+
+  private static StoryDigest readStoryDigest(ByteReader in) {
+    return new StoryDigest(in.readString(), in.readLong());
+  }
+}

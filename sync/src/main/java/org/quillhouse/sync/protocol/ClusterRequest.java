@@ -1,0 +1,52 @@
+package org.quillhouse.sync.protocol;
+
+import java.util.List;
+import org.quillhouse.sync.FormatRange;
+import org.quillhouse.sync.Member;
+
+/// What a node asks of another outside any subscription: [Family#CLUSTER]. A field named
+/// `placement` is a [Placement#fingerprint].
+public sealed interface ClusterRequest extends Request.FromNode {
+  /// A node's first message. Every version of the protocol writes it in the same way.
+  ///
+  /// @param shards how many the sender was configured with
+  /// @param to the name of the node that it means to reach, whose address another may have by now
+  /// @param incarnation of the sender, as in its [DiskProgress]
+  /// @param remembered how far the greeted node's disk had got, as the sender remembers
+  record Greet(
+      FormatRange protocols,
+      int shards,
+      Member from,
+      String to,
+      long incarnation,
+      DiskProgress remembered)
+      implements ClusterRequest {}
+
+  /// The sender's clocks. It is the first request after [ClusterReply.Greeted].
+  record TellClocks(ClockReading reading) implements ClusterRequest {}
+
+  /// Asks for a [ClusterReply.Summary] of each shard, giving the asker's own digest of it.
+  record Compare(List<ShardDigest> shards) implements ClusterRequest {}
+
+  record ShardDigest(int shard, long digest) {}
+
+  /// Has the node send [Reply.SignedOff] to its laptops that have the story open.
+  record TellSignedOff(String story) implements ClusterRequest {}
+
+  /// Asks for a [ClusterReply.AudienceSize], once the node could answer an open of the story.
+  record CountAudience(String story) implements ClusterRequest {}
+
+  /// Asks for a [ClusterReply.StoryLoads]. The sender's own copy of the story does not load (R4).
+  record CheckStory(String story) implements ClusterRequest {}
+
+  /// Asks for a [ClusterReply.Listing].
+  record ListBucket(int shard, int bucket) implements ClusterRequest {}
+
+  /// Asks an old home to record that the newest may reach `stage`, and to say
+  /// [ClusterReply.Registered]. With `JOINED` it only asks what has been recorded.
+  record Register(int shard, long placement, NewcomerStage stage) implements ClusterRequest {}
+
+  /// A former home asks a home to take all that it has of a shard, and then to say
+  /// [ClusterReply.Holds].
+  record Handover(int shard, long placement) implements ClusterRequest {}
+}

@@ -1,0 +1,113 @@
+package org.quillhouse.sync.protocol;
+
+import static org.quillhouse.sync.protocol.ValueCodecs.begin;
+import static org.quillhouse.sync.protocol.ValueCodecs.readList;
+import static org.quillhouse.sync.protocol.ValueCodecs.readShard;
+import static org.quillhouse.sync.protocol.ValueCodecs.writeList;
+
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.protocol.ClusterRequest.CheckStory;
+import org.quillhouse.sync.protocol.ClusterRequest.Compare;
+import org.quillhouse.sync.protocol.ClusterRequest.CountAudience;
+import org.quillhouse.sync.protocol.ClusterRequest.Greet;
+import org.quillhouse.sync.protocol.ClusterRequest.Handover;
+import org.quillhouse.sync.protocol.ClusterRequest.ListBucket;
+import org.quillhouse.sync.protocol.ClusterRequest.Register;
+import org.quillhouse.sync.protocol.ClusterRequest.ShardDigest;
+import org.quillhouse.sync.protocol.ClusterRequest.TellClocks;
+import org.quillhouse.sync.protocol.ClusterRequest.TellSignedOff;
+import org.quillhouse.text.codec.ByteReader;
+import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.codec.MalformedException;
+
+/// The tag and the fields of each [ClusterRequest].
+final class ClusterRequestCodec {
+  private static final int GREET = 32;
+  private static final int TELL_CLOCKS = 33;
+  private static final int COMPARE = 34;
+  private static final int LIST_BUCKET = 35;
+  private static final int REGISTER = 36;
+  private static final int HANDOVER = 37;
+  private static final int CHECK_STORY = 38;
+  private static final int COUNT_AUDIENCE = 39;
+  private static final int TELL_SIGNED_OFF = 40;
+
+  private ClusterRequestCodec() {}
+
+  static void write(ByteWriter out, ClusterRequest request) {
+    switch (request) {
+      case Greet(var protocols, int shards, var from, var to, long incarnation, var remembered) -> {
+        out.writeByte(GREET);
+        ValueCodecs.writeRange(out, protocols);
+        out.writeVarint(shards);
+        ValueCodecs.writeMember(out, from);
+        out.writeString(to);
+        out.writeVarint(incarnation);
+        ValueCodecs.writeProgress(out, remembered);
+      }
+      case TellClocks(var reading) -> {
+        out.writeByte(TELL_CLOCKS);
+        ValueCodecs.writeClocks(out, reading);
+      }
+      case Compare(var shards) -> {
+        out.writeByte(COMPARE);
+        writeList(out, shards, ClusterRequestCodec::writeShardDigest);
+      }
+      case TellSignedOff(String story) -> {
+        out.writeByte(TELL_SIGNED_OFF);
+        out.writeString(story);
+      }
+      case CheckStory(String story) -> {
+        out.writeByte(CHECK_STORY);
+        out.writeString(story);
+      }
+      case CountAudience(String story) -> {
+        out.writeByte(COUNT_AUDIENCE);
+        out.writeString(story);
+      }
+      case ListBucket(int shard, int bucket) -> {
+        begin(out, LIST_BUCKET, shard);
+        out.writeVarint(bucket);
+      }
+      case Register(int shard, long placement, var stage) -> {
+        begin(out, REGISTER, shard);
+        out.writeLong(placement);
+        out.writeVarint(stage.ordinal());
+      }
+      case Handover(int shard, long placement) -> {
+        begin(out, HANDOVER, shard);
+        out.writeLong(placement);
+      }
+    }
+  }
+
+  static ClusterRequest read(int tag, ByteReader in) {
+    return switch (tag) {
+      case GREET ->
+          new Greet(
+              ValueCodecs.readRange(in),
+              in.readInt(),
+              ValueCodecs.readMember(in),
+              in.readString(),
+              in.readVarint(),
+              ValueCodecs.readProgress(in));
+      case TELL_CLOCKS -> new TellClocks(ValueCodecs.readClocks(in));
+      case COMPARE -> new Compare(readList(in, _ -> new ShardDigest(readShard(in), in.readLong())));
+      case LIST_BUCKET ->
+          new ListBucket(readShard(in), ValueCodecs.readBelow(in, Shards.MAX_BUCKETS));
+      case REGISTER ->
+          new Register(
+              readShard(in), in.readLong(), ValueCodecs.readEnum(in, NewcomerStage.values()));
+      case HANDOVER -> new Handover(readShard(in), in.readLong());
+      case CHECK_STORY -> new CheckStory(in.readString());
+      case COUNT_AUDIENCE -> new CountAudience(in.readString());
+      case TELL_SIGNED_OFF -> new TellSignedOff(in.readString());
+      default -> throw new MalformedException("unknown kind of request: " + tag);
+    };
+  }
+
+  private static void writeShardDigest(ByteWriter out, ShardDigest shard) {
+    out.writeVarint(shard.shard());
+    out.writeLong(shard.digest());
+  }
+}

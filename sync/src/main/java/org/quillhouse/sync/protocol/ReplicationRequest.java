@@ -1,0 +1,51 @@
+package org.quillhouse.sync.protocol;
+
+import java.util.List;
+import org.quillhouse.text.edit.Author;
+
+/// What a node asks of a home about one story that it has opened there: [Family#REPLICATION]. A
+/// field named `placement` is a [Placement#fingerprint].
+public sealed interface ReplicationRequest extends Request.FromNodeOnSubscription {
+  /// Edits that a node has taken in, and passes on to a home to be saved.
+  ///
+  /// @param batch standalone
+  /// @param checksums for each edit, the sender's checksum of its author's steps up to its end
+  record Forward(int subscriptionId, byte[] batch, List<Long> checksums)
+      implements ReplicationRequest {}
+
+  /// Says that two homes have voted for these steps, and asks the receiver to pledge them (R5).
+  ///
+  /// @param batch standalone: the steps themselves, if the receiver may have others, and then there
+  ///   is one vote; otherwise no edits
+  record AskForPledges(int subscriptionId, long placement, List<Vote> votes, byte[] batch)
+      implements ReplicationRequest {}
+
+  /// Tells a home that does not follow the sender how far some authors are saved there.
+  record TellSaved(int subscriptionId, List<Vote> saved) implements ReplicationRequest {}
+
+  /// Like [ReplicationReply.Dated], ahead of the unsaved edits that a new subscription forwards.
+  record TellDated(int subscriptionId, DatedReplica replica) implements ReplicationRequest {}
+
+  /// Asks a home to vote for no more steps of an author that has given one id two contents (R5).
+  record Quarantine(int subscriptionId, Author author) implements ReplicationRequest {}
+
+  /// Asks for a [ReplicationReply.Report].
+  ///
+  /// @param urgent whether a person is waiting, so that a home that is not yet in sync for the
+  ///   story should catch up on it before the rest of its shard
+  record Probe(int subscriptionId, long id, boolean urgent) implements ReplicationRequest {}
+
+  /// Says whether a user is waiting at the asker. Until one is, the receiver may defer votes and
+  /// edits to its next heartbeat.
+  record Pace(int subscriptionId, boolean awaited) implements ReplicationRequest {}
+
+  /// An edit, a read or a repair at the asker is waiting for the story. For the next second, it
+  /// goes ahead of stories of lower need if the receiver is short of memory.
+  record Needed(int subscriptionId, Need need) implements ReplicationRequest {}
+
+  /// A guest says that `user`, whose edits it is about to offer, has an editor's token.
+  record Editor(int subscriptionId, String user) implements ReplicationRequest {}
+
+  /// Passes on the [Request.Here] of the asker's laptops.
+  record Announce(int subscriptionId, List<Presence> presences) implements ReplicationRequest {}
+}
