@@ -117,7 +117,7 @@ public final class ClusterFolder {
 
   /// Makes this cluster, whose nodes must not have run, carry on the desk `deskId`.
   public void continueDesk(long deskId) throws IOException {
-    String secretText = secret().asRestored().fileText();
+    String secretText = secret().asRestored(List.of()).fileText();
     var folders = new ArrayList<>(List.of(dir));
     clusterFile().nodes().forEach(node -> folders.add(Path.of(node.config()).resolveSibling("")));
     for (Path folder : folders) {

@@ -9,43 +9,57 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.StringJoiner;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.quillhouse.sync.node.env.ReceiptKey;
 
 /// The one secret that a cluster's nodes share. Each use has a key of its own, derived from it, so
 /// that nothing signed for one purpose is good for another. Immutable.
 public final class ClusterSecret {
   private static final int BYTES = 32;
 
-  private static final String RESTORED = "\nrestored";
+  /// In the file, this line follows the secret. The earlier clusters' receipt keys follow it.
+  private static final String RESTORED = "restored";
 
   private final byte[] secret;
   private final boolean restored;
+  private final List<ReceiptKey> earlierReceiptKeys;
 
-  private ClusterSecret(byte[] secret, boolean restored) {
+  private ClusterSecret(byte[] secret, boolean restored, List<ReceiptKey> earlierReceiptKeys) {
     this.secret = secret;
     this.restored = restored;
+    this.earlierReceiptKeys = List.copyOf(earlierReceiptKeys);
   }
 
   public static ClusterSecret generate() {
     var secret = new byte[BYTES];
     new SecureRandom().nextBytes(secret);
-    return new ClusterSecret(secret, false);
+    return new ClusterSecret(secret, false, List.of());
   }
 
   public static ClusterSecret read(Path file) {
-    String hex;
+    List<String> lines;
     try {
-      hex = Files.readString(file).strip();
+      lines = Files.readString(file).strip().lines().map(String::strip).toList();
     } catch (IOException e) {
       throw new SetupException("cannot read the cluster's secret", e);
     }
-    boolean restored = hex.endsWith(RESTORED);
-    hex = hex.substring(0, hex.length() - (restored ? RESTORED.length() : 0)).strip();
-    if (hex.length() != 2 * BYTES || !hex.chars().allMatch(HexFormat::isHexDigit)) {
+    String hex = lines.isEmpty() ? "" : lines.getFirst();
+    boolean restored = lines.size() > 1;
+    if (hex.length() != 2 * BYTES
+        || !hex.chars().allMatch(HexFormat::isHexDigit)
+        || (restored && !lines.get(1).equals(RESTORED))) {
       throw new SetupException(file + " should hold " + 2 * BYTES + " hex digits");
     }
-    return new ClusterSecret(HexFormat.of().parseHex(hex), restored);
+    try {
+      List<ReceiptKey> earlier = lines.stream().skip(2).map(ReceiptKey::parse).toList();
+      return new ClusterSecret(HexFormat.of().parseHex(hex), restored, earlier);
+    } catch (IllegalArgumentException e) {
+      throw new SetupException(file + " is damaged: " + e.getMessage());
+    }
   }
 
   /// Whether the cluster carries on an older one's desk. This file says so because it is the one
@@ -54,13 +68,25 @@ public final class ClusterSecret {
     return restored;
   }
 
-  ClusterSecret asRestored() {
-    return new ClusterSecret(secret, true);
+  /// @param earlier the keys of the clusters whose receipts the restored one honours
+  ClusterSecret asRestored(List<ReceiptKey> earlier) {
+    return new ClusterSecret(secret, true, earlier);
   }
 
   /// What [#read] reads.
   String fileText() {
-    return HexFormat.of().formatHex(secret) + (restored ? RESTORED : "") + "\n";
+    var text = new StringJoiner("\n", "", "\n").add(HexFormat.of().formatHex(secret));
+    if (restored) {
+      text.add(RESTORED);
+    }
+    earlierReceiptKeys.forEach(key -> text.add(key.spelled()));
+    return text.toString();
+  }
+
+  /// This cluster's key, and then those of the clusters that it was restored from.
+  public List<ReceiptKey> receiptKeys() {
+    var own = new ReceiptKey(issuer(), checksumKey(), HexFormat.of().formatHex(keyFor("receipts")));
+    return Stream.concat(Stream.of(own), earlierReceiptKeys.stream()).distinct().toList();
   }
 
   /// 32 bytes that are the same on every node, and differ for each `purpose`.
