@@ -1,0 +1,51 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.lang.ref.WeakReference;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.laptop.OpenStory;
+import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.trials.simulator.UncheckedCluster.Server;
+
+/// The budget gives a dropped story's room to others at once, so nothing may keep that story alive.
+class DroppedStoriesTest {
+  private static final String STORY = "verdict";
+
+  private final UncheckedCluster cluster = new UncheckedCluster(6, 96L << 20);
+  private final Server guest =
+      cluster.servers.stream().filter(it -> !it.isHomeOf(STORY)).findFirst().orElseThrow();
+
+  @Test
+  void theTimersOfAClosedSubscriptionDoNotKeepItsStory() {
+    OpenStory story = cluster.laptop("ana", guest, true).open(STORY);
+    story.insert(0, "Not guilty. ".repeat(50_000));
+    cluster.millisUntil(() -> story.unsaved() == 0);
+    cluster.laptop("ben", guest, true).open(STORY);
+    WeakReference<byte[]> page = firstPage();
+
+    guest.node.onRebuild();
+
+    assertThat(guest.node.meter(Meter.STORIES_BYTES)).isZero();
+    cluster.pass(200);
+    System.gc();
+    assertThat(page.refersTo(null)).as("whether the story's first page has gone").isTrue();
+  }
+
+  private WeakReference<byte[]> firstPage() {
+    var pages = new ArrayList<WeakReference<byte[]>>();
+    guest.node.read(
+        STORY,
+        result -> {
+          if (result instanceof ReadResult.Found(List<byte[]> batches)) {
+            assertThat(batches).as("sealed pages and a tail").hasSizeGreaterThan(1);
+            pages.add(new WeakReference<>(batches.getFirst()));
+          }
+        });
+    cluster.millisUntil(() -> !pages.isEmpty());
+    return pages.getFirst();
+  }
+}
