@@ -112,7 +112,8 @@ final class InitCommand implements Runnable {
         replaceAfter,
         restoresSnapshots,
         config -> {
-          DataFolder.prepare(config, DiskLayout.firstMarks(config.self().name(), shards, founders));
+          DataFolder.prepare(
+              config, DiskLayout.firstCompletions(config.self().name(), shards, founders));
           ZooKeeperFolder.prepare(config);
         });
   }

@@ -55,7 +55,7 @@ final class DataFolderTest {
     this.dir = dir;
     config = TestConfigs.found(dir.resolve("cluster"), false).getFirst();
     store = config.data().resolve("store");
-    DataFolder.prepare(config, List.of(DiskLayout.markComplete(SHARD, 0)));
+    DataFolder.prepare(config, List.of(DiskLayout.complete(SHARD, 0)));
   }
 
   @Test
@@ -69,7 +69,7 @@ final class DataFolderTest {
   void aLogThatIsFlippedCutShortOrDeletedHasLostWritesAndIsKept() throws IOException {
     int round = 0;
     for (String damage : List.of("flipped", "cut short", "deleted")) {
-      DataFolder.prepare(config, List.of(DiskLayout.markComplete(SHARD, 0)));
+      DataFolder.prepare(config, List.of(DiskLayout.complete(SHARD, 0)));
       run("the jury", "finds him", "not guilty");
       Path log = newest(".log");
       byte[] bytes = Files.readAllBytes(log);
@@ -126,7 +126,7 @@ final class DataFolderTest {
   void anotherClustersFolderThatIsCopiedOverThisOneIsRefused() throws IOException {
     run("guilty");
     NodeConfig other = TestConfigs.found(dir.resolve("other"), false).getFirst();
-    DataFolder.prepare(other, List.of(DiskLayout.markComplete(SHARD, 0)));
+    DataFolder.prepare(other, List.of(DiskLayout.complete(SHARD, 0)));
     try (var files = Files.walk(other.data())) {
       for (Path file : files.filter(Files::isRegularFile).toList()) {
         Path copy = config.data().resolve(other.data().relativize(file));

@@ -66,7 +66,7 @@ final class InProcessCluster implements Clock, NodeListener {
             .toList();
     for (Member member : members) {
       var disk = new MemoryDisk();
-      disk.apply(DiskLayout.firstMarks(member.name(), Shards.DEFAULT, members));
+      disk.apply(DiskLayout.firstCompletions(member.name(), Shards.DEFAULT, members));
       var node =
           new Node(
               new NodeSettings(

@@ -69,7 +69,7 @@ final class UncheckedCluster {
             .toList();
     for (Member member : members) {
       var disk = new DurableState();
-      disk.apply(DiskLayout.firstMarks(member.name(), SHARDS, members));
+      disk.apply(DiskLayout.firstCompletions(member.name(), SHARDS, members));
       servers.add(new Server(member, disk));
     }
     pass(2_000);

@@ -11,7 +11,7 @@ import org.quillhouse.sync.protocol.NewcomerStage;
 /// stage only once its two sources have it on disk, so any two old homes that lack it show that no
 /// disk of the newcomer has. [Registration] is the newcomer's side. For the node's thread.
 ///
-/// A record begins when a node with a mark takes the move. A disk that is lost, or may have missed
+/// A record begins when a complete node takes the move. A disk that is lost, or may have missed
 /// something, has none, and so rules nothing out.
 final class NewcomerRecord {
   private final int shard;
@@ -35,15 +35,15 @@ final class NewcomerRecord {
     return undoesUnusedMove;
   }
 
-  /// @param hadMark whether this node had a mark, and not a restored one, when it took `next`
-  void onPlacement(Placement last, Placement next, boolean hadMark) {
+  /// @param wasComplete whether this node was complete, and not restored, when it took `next`
+  void onPlacement(Placement last, Placement next, boolean wasComplete) {
     if (next.newest().equals(last.newest()) && next.hasSameOrigin(last)) {
       return;
     }
     undoesUnusedMove = stage == NewcomerStage.JOINED && next.undoes(last);
     // Under a later number, this node may have seen the same move before and forgotten it.
     boolean isFirstSight = next.newest().since() == next.number();
-    set(hadMark && isFirstSight ? NewcomerStage.JOINED : NewcomerStage.COMPLETE);
+    set(wasComplete && isFirstSight ? NewcomerStage.JOINED : NewcomerStage.COMPLETE);
   }
 
   void raiseTo(NewcomerStage reached) {

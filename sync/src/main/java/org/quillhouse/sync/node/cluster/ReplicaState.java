@@ -1,7 +1,8 @@
 package org.quillhouse.sync.node.cluster;
 
 /// How far this node's replica of one shard can be trusted, which decides whether the node may vote
-/// or answer for it (R11). [Shard] makes the transitions, and [#mayBecome] lists them all.
+/// or answer for it (R11). [ReplicaLifeCycle] makes the transitions, and [#mayBecome] lists them
+/// all.
 ///
 /// ```text
 /// empty disk, or joins ──> PARTIAL, RETURNING or RECOVERING ── copies from two sources ──┐
@@ -13,7 +14,7 @@ package org.quillhouse.sync.node.cluster;
 ///
 /// A replica goes back to [#PARTIAL] if its disk turns out to be rolled back, or the node leaves
 /// the shard, and to [#UNVERIFIED] if its machine may have been reverted. The last four states have
-/// a mark on disk, so they are *complete*.
+/// a completion record on disk, so they are *complete*.
 enum ReplicaState {
   /// It may lack anything. As a home, it must copy from two sources that have lost nothing.
   PARTIAL,
@@ -31,7 +32,7 @@ enum ReplicaState {
   RESTORED,
 
   /// It is probably current, but a snapshot of the disk would look the same (R16). It must catch up
-  /// with both other homes too, but may rely on any that has a mark.
+  /// with both other homes too, but may rely on any that is complete.
   UNVERIFIED,
 
   /// It has all that this node has voted for, and has yet to fetch what it missed while down.
@@ -47,7 +48,7 @@ enum ReplicaState {
     };
   }
 
-  /// Whether it has a mark, and may nonetheless lack edits that this node voted for.
+  /// Whether it is complete, and may nonetheless lack edits that this node voted for.
   boolean mayBeOld() {
     return this == RESTORED || this == UNVERIFIED;
   }

@@ -104,7 +104,7 @@ final class ShardMoves {
     } else if (context.clock().nowMillis() >= proposeAtMillis) {
       proposeAtMillis = context.clock().nowMillis() + REPEAT_MILLIS;
       Placement next = present.replace(leaving, context.name());
-      shard.onProposing(next);
+      shard.joining.ask(next.number(), !shard.isStored());
       commit.after(() -> placementStore.compareAndSet(present, next, cluster::learn));
     }
   }
@@ -141,7 +141,7 @@ final class ShardMoves {
   void tick() {
     if (!rivals.isEmpty() && shard.completeness() == Completeness.COMPLETE) {
       lookForSupport();
-    } else if (!rivals.isEmpty() && shard.mayWithdraw()) {
+    } else if (!rivals.isEmpty() && shard.joining.mayWithdraw()) {
       considerGivingWay();
     }
     if (isFormerHome() && shard.otherHomes().stream().allMatch(this::holds)) {

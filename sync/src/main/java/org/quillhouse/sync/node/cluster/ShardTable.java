@@ -59,7 +59,7 @@ public final class ShardTable {
     if (metadata.copiedFolder() || metadata.unverifiedFolder()) {
       // The folders that `init` and `restore` write are all meant to be copied to their machines.
       boolean hasRun = !metadata.progress().equals(DiskProgress.NONE);
-      shards.forEach(shard -> shard.onFolderMayBeOld(hasRun && metadata.copiedFolder()));
+      shards.forEach(shard -> shard.recovery().onFolderMayBeOld(hasRun && metadata.copiedFolder()));
       if (hasRun) {
         noteLostDisk();
       }
@@ -144,15 +144,15 @@ public final class ShardTable {
   /// Checks for a rollback, given that `peer` last knew this node's disk to be at `remembered`.
   ///
   /// If this disk has not been through that, another has run in its place, and may have voted. That
-  /// voids whatever this disk claims from then or earlier. A shard that it has copied since keeps
-  /// its mark, which rests on two sources. Otherwise a peer that connects late could void it just
-  /// when another home has lost its disk.
+  /// voids whatever this disk claims from then or earlier. A shard that it has copied since stays
+  /// complete, since that rests on two sources. Otherwise a peer that connects late could void it
+  /// just when another home has lost its disk.
   public void checkDisk(String peer, DiskProgress remembered) {
     if (diskHistory.includes(remembered, cluster.peer(peer).toldProgress())) {
       return;
     }
     long lost = remembered.incarnation();
-    List<Shard> voided = shards.stream().filter(shard -> shard.predates(lost)).toList();
+    List<Shard> voided = shards.stream().filter(shard -> shard.recovery().predates(lost)).toList();
     if (!hasLostDisk || !voided.isEmpty()) {
       LOG.log(Level.WARNING, "The disk is older than {0} remembers it, and will be refilled", peer);
       context.meters().count(Meter.OLD_DISKS_TOTAL);
@@ -161,7 +161,7 @@ public final class ShardTable {
       noteLostDisk();
       // Peers forget what they believed of this node when their connection ends.
       cluster.owner().closeNodes();
-      voided.forEach(shard -> shard.onDiskFoundRolledBack(lost));
+      voided.forEach(shard -> shard.recovery().onDiskFoundRolledBack(lost));
     }
     if (lost >= commit.incarnation()) {
       // The clock has gone back as well, or the machine has with its memory. What this node does
@@ -174,12 +174,12 @@ public final class ShardTable {
   /// A story is being taken off this disk, which is to its shard what a lost disk is. So the node
   /// goes on as a new incarnation, and nobody counts its earlier votes any more (R15).
   public void onStoryLost(Shard shard) {
-    goOnAsNewIncarnation(shard::onStoryLost);
+    goOnAsNewIncarnation(shard.recovery()::onStoryLost);
   }
 
   /// Disk and memory may both be from an earlier time, and so lack what this node voted for (R16).
   void onMachineMayBeReverted() {
-    goOnAsNewIncarnation(() -> shards.forEach(Shard::onMachineMayBeReverted));
+    goOnAsNewIncarnation(() -> shards.forEach(shard -> shard.recovery().onMachineMayBeReverted()));
   }
 
   private void goOnAsNewIncarnation(Runnable voidClaims) {

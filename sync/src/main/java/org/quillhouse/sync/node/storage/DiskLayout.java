@@ -54,8 +54,8 @@ public final class DiskLayout {
     JOINING_IN_DOUBT
   }
 
-  /// How far a shard's mark can be trusted (R16). The order is part of the format.
-  public enum Mark {
+  /// How far a shard's completion record can be trusted (R16). The order is part of the format.
+  public enum Trust {
     TRUSTED,
     RESTORED,
     UNVERIFIED
@@ -93,24 +93,25 @@ public final class DiskLayout {
   private DiskLayout() {}
 
   /// What `init` puts on a founder's disk: with no stories yet, all its shards are complete (R11).
-  public static List<Disk.Change> firstMarks(String node, Shards shards, List<Member> founders) {
+  public static List<Disk.Change> firstCompletions(
+      String node, Shards shards, List<Member> founders) {
     return Placement.first(shards, founders).stream()
         .filter(placement -> placement.hasHome(node))
-        .<Disk.Change>map(placement -> markComplete(placement.shard(), 0))
+        .<Disk.Change>map(placement -> complete(placement.shard(), 0))
         .toList();
   }
 
-  /// @param incarnation the one that earned the mark by catching up with two sources, or 0
-  public static Disk.Put markComplete(int shard, long incarnation) {
-    return mark(shard, Mark.TRUSTED, incarnation);
+  /// @param incarnation the one that became complete by catching up with two sources, or 0
+  public static Disk.Put complete(int shard, long incarnation) {
+    return completion(shard, Trust.TRUSTED, incarnation);
   }
 
-  public static Disk.Put markRestored(int shard) {
-    return mark(shard, Mark.RESTORED, 0);
+  public static Disk.Put restored(int shard) {
+    return completion(shard, Trust.RESTORED, 0);
   }
 
-  public static Disk.Put markUnverified(int shard, long incarnation) {
-    return mark(shard, Mark.UNVERIFIED, incarnation);
+  public static Disk.Put unverified(int shard, long incarnation) {
+    return completion(shard, Trust.UNVERIFIED, incarnation);
   }
 
   /// Records that this incarnation has asked to join the shard by the placement `number`.
@@ -142,7 +143,7 @@ public final class DiskLayout {
     return new Disk.Put(fact(Fact.LOST_DISK), NOTHING);
   }
 
-  public static byte[] completeMark(int shard) {
+  public static byte[] completionKey(int shard) {
     return fact(Fact.COMPLETE, shard);
   }
 
@@ -352,11 +353,11 @@ public final class DiskLayout {
     return new Disk.Put(key, out.toBytes());
   }
 
-  private static Disk.Put mark(int shard, Mark mark, long incarnation) {
+  private static Disk.Put completion(int shard, Trust trust, long incarnation) {
     return put(
-        completeMark(shard),
+        completionKey(shard),
         out -> {
-          out.writeVarint(mark.ordinal());
+          out.writeVarint(trust.ordinal());
           out.writeVarint(incarnation);
         });
   }

@@ -29,8 +29,8 @@ public final class NodeMetadata {
   private final Map<String, DiskProgress> peerProgress = new TreeMap<>();
   private final Map<String, ClockPair> peerClocks = new TreeMap<>();
   private final Map<Integer, Placement> placements = new HashMap<>();
-  private final Map<Integer, Long> markedIn = new HashMap<>();
-  private final Map<Integer, DiskLayout.Mark> marks = new HashMap<>();
+  private final Map<Integer, Long> completedIn = new HashMap<>();
+  private final Map<Integer, DiskLayout.Trust> trust = new HashMap<>();
   private final Map<Integer, Integer> joining = new HashMap<>();
   private final Map<Integer, Long> proposedIn = new HashMap<>();
   private final Set<Integer> proposedEmpty = new HashSet<>();
@@ -85,17 +85,17 @@ public final class NodeMetadata {
   }
 
   public boolean isComplete(int shard) {
-    return markedIn.containsKey(shard);
+    return completedIn.containsKey(shard);
   }
 
-  /// The incarnation that earned the shard's mark, or 0.
-  public long markedIn(int shard) {
-    return markedIn.getOrDefault(shard, 0L);
+  /// The incarnation that completed the shard, or 0.
+  public long completedIn(int shard) {
+    return completedIn.getOrDefault(shard, 0L);
   }
 
   /// For a shard that [#isComplete].
-  public DiskLayout.Mark markOf(int shard) {
-    return Objects.requireNonNull(marks.get(shard));
+  public DiskLayout.Trust trustOf(int shard) {
+    return Objects.requireNonNull(trust.get(shard));
   }
 
   /// The number of the placement by which this node asked to join the shard, or 0.
@@ -155,8 +155,8 @@ public final class NodeMetadata {
           peerClocks.put(name, new ClockPair(in.readLong(), ValueCodecs.readClocks(in)));
       case PLACEMENT -> placements.put(Integer.valueOf(name), ValueCodecs.readPlacement(in));
       case COMPLETE -> {
-        marks.put(Integer.valueOf(name), DiskLayout.Mark.values()[in.readInt()]);
-        markedIn.put(Integer.valueOf(name), in.readVarint());
+        trust.put(Integer.valueOf(name), DiskLayout.Trust.values()[in.readInt()]);
+        completedIn.put(Integer.valueOf(name), in.readVarint());
       }
     }
     in.expectEnd();

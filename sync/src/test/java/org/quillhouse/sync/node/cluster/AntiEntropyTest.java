@@ -125,7 +125,7 @@ class AntiEntropyTest {
   @Test
   void aRoundInWhichTheSourceTookBackItsClaimProvesNothingToAnEmptyDisk() {
     var empty = new ClusterFixture();
-    empty.restartWithoutMark();
+    empty.restartIncomplete();
     empty.b.connect();
     empty.c.connect();
     empty.c.matches(Completeness.COMPLETE);

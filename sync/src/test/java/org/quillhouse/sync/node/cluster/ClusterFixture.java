@@ -152,22 +152,22 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
 
   /// Starts on a disk that an earlier incarnation left with a whole copy of [#SHARD].
   void restart() {
-    facts.add(DiskLayout.markComplete(SHARD, 0));
-    restartWithoutMark();
+    facts.add(DiskLayout.complete(SHARD, 0));
+    restartIncomplete();
   }
 
-  void restartWithMarkFrom(long incarnation) {
+  void restartCompletedIn(long incarnation) {
     // Whatever is from before a disk's first incarnation counts as a part of its past.
     var earlier = List.of(new DiskProgress(1, 0));
     facts.add(
         DiskLayout.put(
             DiskLayout.fact(DiskLayout.Fact.EARLIER_INCARNATIONS),
             out -> ValueCodecs.writeList(out, earlier, ValueCodecs::writeProgress)));
-    facts.add(DiskLayout.markComplete(SHARD, incarnation));
-    restartWithoutMark();
+    facts.add(DiskLayout.complete(SHARD, incarnation));
+    restartIncomplete();
   }
 
-  void restartWithoutMark() {
+  void restartIncomplete() {
     var progress = new DiskProgress(INCARNATION - 1, 5);
     facts.add(
         DiskLayout.put(
@@ -176,9 +176,9 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
     start();
   }
 
-  void rebootWithMarkFrom(long incarnation) {
+  void rebootCompletedIn(long incarnation) {
     facts.add(DiskLayout.unverifiedFolder());
-    restartWithMarkFrom(incarnation);
+    restartCompletedIn(incarnation);
   }
 
   void restartInCopiedFolder() {

@@ -88,7 +88,7 @@ class ShardTest {
   }
 
   @Test
-  void anEmptyDiskVotesOnlyOnceItsMarkIsDurable() {
+  void anEmptyDiskVotesOnlyOnceItsCompletionIsDurable() {
     startEmptyAndConnect();
     node.stallDisk();
 
@@ -132,7 +132,7 @@ class ShardTest {
 
   @Test
   void aLateMemoryOfMoreWritesDoesNotVoidWhatAnOldDiskHasCopiedSince() {
-    node.restartWithoutMark();
+    node.restartIncomplete();
     node.b.connect();
     node.c.connect();
     node.b.matches(Completeness.COMPLETE);
@@ -144,9 +144,9 @@ class ShardTest {
   }
 
   @Test
-  void aMarkOutlivesTheMemoryOfAnEarlierIncarnationButNotOfALaterOne() {
+  void aCompletionOutlivesTheMemoryOfAnEarlierIncarnationButNotOfALaterOne() {
     long marked = ClusterFixture.INCARNATION - 5;
-    node.restartWithMarkFrom(marked);
+    node.restartCompletedIn(marked);
 
     node.cluster().shards().checkDisk("d", new DiskProgress(marked - 1, 9));
     assertThat(node.cluster().shards().hasLostDisk()).as("the loss is noticed").isTrue();
@@ -157,9 +157,9 @@ class ShardTest {
   }
 
   @Test
-  void soDoesAMarkAfterAReboot() {
+  void soDoesACompletionAfterAReboot() {
     long marked = ClusterFixture.INCARNATION - 5;
-    node.rebootWithMarkFrom(marked);
+    node.rebootCompletedIn(marked);
 
     node.cluster().shards().checkDisk("d", new DiskProgress(marked - 1, 9));
     assertThat(node.shard().state()).isEqualTo(ReplicaState.UNVERIFIED);
@@ -190,7 +190,7 @@ class ShardTest {
     node.pass(60_000);
     assertThat(node.shard().state()).isEqualTo(ReplicaState.PARTIAL);
 
-    node.shard().recover(List.of());
+    node.shard().recovery().recover(List.of());
     node.pass(100);
 
     assertThat(node.shard().state()).isEqualTo(ReplicaState.IN_SYNC);

@@ -39,7 +39,7 @@ class DataFolderFormatTest {
     for (Section section : Section.values()) {
       lines.add("Section." + section + " " + hex(DiskLayout.batch("budget", section, 258)));
     }
-    lines.add("Restored " + hex(DiskLayout.markRestored(SHARD)));
+    lines.add("Restored " + hex(DiskLayout.restored(SHARD)));
     lines.add("Digest " + hex(DiskLayout.digest(Shards.DEFAULT, "budget", 1)));
     lines.add("UnsettledDigest " + hex(DiskLayout.unsettledDigest(Shards.DEFAULT, "budget", 1)));
     lines.add("ChangeTime " + hex(DiskLayout.changeTime("budget", new ChangeTime(300, 301))));
@@ -73,7 +73,7 @@ class DataFolderFormatTest {
       case LOST_DISK -> DiskLayout.lostDisk();
       case COPIED_FOLDER -> DiskLayout.copiedFolder();
       case UNVERIFIED_FOLDER -> DiskLayout.unverifiedFolder();
-      case COMPLETE -> DiskLayout.markComplete(SHARD, 300);
+      case COMPLETE -> DiskLayout.complete(SHARD, 300);
       case JOINING -> DiskLayout.joining(SHARD, 3, 300, true);
     };
   }

@@ -90,7 +90,7 @@ public final class SimCluster implements Authenticator {
     for (Member founder : founders) {
       SimServer server = build(founder);
       if (marked) {
-        server.durableState().apply(DiskLayout.firstMarks(founder.name(), shards, founders));
+        server.durableState().apply(DiskLayout.firstCompletions(founder.name(), shards, founders));
       } else {
         firstPlacements.stream()
             .filter(first -> first.hasHome(founder.name()))

@@ -231,13 +231,13 @@ public final class SimServer {
 
   /// A node that rejoins still has its old mark until it hears of that, which does not count.
   void noteCompleteShards() {
-    Predicate<Integer> hasMark = shard -> durableState.has(DiskLayout.completeMark(shard));
-    lacksFirstMark.removeIf(hasMark);
-    if (neverComplete.stream().anyMatch(hasMark)) {
+    Predicate<Integer> isComplete = shard -> durableState.has(DiskLayout.completionKey(shard));
+    lacksFirstMark.removeIf(isComplete);
+    if (neverComplete.stream().anyMatch(isComplete)) {
       NodeMetadata facts =
           NodeMetadata.read(durableState.read(DiskLayout.factsPrefix()).iterator());
       neverComplete.removeIf(shard ->
-          hasMark.test(shard)
+          isComplete.test(shard)
               && facts.placement(shard).map(Placement::number).orElse(1)
                   >= joinedBy.getOrDefault(shard, 1));
     }

@@ -1,0 +1,45 @@
+package org.quillhouse.sync.node.cluster;
+
+import java.util.List;
+import org.quillhouse.sync.Placement;
+
+/// A shard's placement as the node `self` sees it, with what each keystroke asks worked out once.
+///
+/// @param slot that node's index among the homes, or -1
+/// @param others the homes apart from that node
+record Homes(String self, Placement placement, long fingerprint, int slot, List<String> others) {
+  static Homes of(String self, Placement placement) {
+    return new Homes(
+        self,
+        placement,
+        placement.fingerprint(),
+        placement.names().indexOf(self),
+        placement.names().stream().filter(name -> !name.equals(self)).toList());
+  }
+
+  boolean isHome() {
+    return slot >= 0;
+  }
+
+  boolean isNewest() {
+    return self.equals(newest());
+  }
+
+  boolean wasLastReplaced() {
+    return self.equals(placement.replaced());
+  }
+
+  String newest() {
+    return placement.newest().name();
+  }
+
+  int slotOf(String name) {
+    List<Placement.Home> homes = placement.homes();
+    for (int i = 0; i < homes.size(); i++) {
+      if (homes.get(i).name().equals(name)) {
+        return i;
+      }
+    }
+    return -1;
+  }
+}

@@ -1,0 +1,262 @@
+package org.quillhouse.sync.node.cluster;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.protocol.Completeness;
+
+/// Whom a replica must catch up with before it is in sync, and what it may claim as a source for
+/// others (R11, R15, R16). Every answer follows from the components, and changes nothing.
+///
+/// @param namedFormerHomes the [FormerHomes] that the operator last named, which count only while
+///   the replica is recovering
+record SourceRule(
+    Homes homes,
+    ReplicaState state,
+    JoinRequest request,
+    List<String> namedFormerHomes,
+    Evidence evidence) {
+
+  /// What this node has learned from the other nodes since it started.
+  interface Evidence {
+    boolean isMember(String node);
+
+    /// Whether it has said how far it remembers this node's disk.
+    boolean hasGreeted(String node);
+
+    /// Whether it has not answered for a second.
+    boolean isSilent(String node);
+
+    /// Whether it has fsynced this node's incarnation, and passed it on to the other nodes (R15).
+    boolean knowsThisIncarnation(String node);
+
+    /// Whether nobody in reach remembers this node on another disk.
+    boolean showsFirstDisk();
+  }
+
+  /// Whom to catch up with: the other homes, the [#formerHome] and the [#awaitedFormerHomes].
+  List<String> sources() {
+    var sources = new ArrayList<>(homes.others());
+    formerHome().ifPresent(sources::add);
+    awaitedFormerHomes().stream().filter(name -> !sources.contains(name)).forEach(sources::add);
+    return sources;
+  }
+
+  /// Whether a source that claims this counts as one of the two that have lost nothing.
+  boolean mayCopyFrom(Completeness source) {
+    return isRecovering()
+        || switch (source) {
+          case COMPLETE, FRESH -> true;
+          // Two homes that know that they are copies have in all likelihood lost two disks.
+          case RESTORED -> state == ReplicaState.UNVERIFIED;
+          case UNVERIFIED -> state.mayBeOld() || isCleanNewcomer();
+          case OWN_VOTES -> state == ReplicaState.RETURNING;
+          case PARTIAL -> false;
+        };
+  }
+
+  /// Whether having caught up with these nodes, on the shard or on one story, puts this home in
+  /// sync.
+  boolean isEnoughToBeInSync(Map<String, Completeness> caughtUpWith) {
+    if (awaitsFormerHome(caughtUpWith)) {
+      return false;
+    }
+    if (state == ReplicaState.CATCHING_UP || hasCaughtUp()) {
+      var missing =
+          homes.others().stream().filter(home -> !caughtUpWith.containsKey(home)).toList();
+      return missing.isEmpty()
+          || (missing.size() == 1
+              && evidence.isSilent(missing.getFirst())
+              && (hasCaughtUp() || hasMetAnotherHome(caughtUpWith)));
+    }
+    // This disk replaces another. Its sources must have recorded this incarnation first, so that
+    // nobody counts the other disk's votes any more, and so that it is detected if it returns
+    // (R15).
+    List<String> sources = state.mayBeOld() || isRecovering() ? homes.others() : sources();
+    Map<String, Completeness> counted = new HashMap<>(caughtUpWith);
+    counted
+        .keySet()
+        .removeIf(name -> !sources.contains(name) || !evidence.knowsThisIncarnation(name));
+    counted.values().removeIf(claim -> !mayCopyFrom(claim));
+    if (isCleanNewcomer() && counted.size() < Placement.HOMES) {
+      // With all three, it does not matter which one of the four disks may be a snapshot.
+      counted.values().removeIf(claim -> claim == Completeness.UNVERIFIED);
+      if (!request.isSure()) {
+        counted.keySet().retainAll(homes.others());
+      }
+    }
+    // Whatever was ever saved is on two of the three, so it is on one of any two that have lost
+    // nothing. Of three folders that may be old only one can be, or two disks have been lost.
+    return counted.size() >= 2;
+  }
+
+  /// How complete this node may claim its replica to be. Only peers can detect that its disk was
+  /// rolled back, so it claims `PARTIAL` until each has connected or been silent for a second.
+  Completeness claim(Map<String, Completeness> caughtUpWith) {
+    if (mayYetBeFoundOld()) {
+      return Completeness.PARTIAL;
+    }
+    if (state == ReplicaState.RESTORED) {
+      return Completeness.RESTORED;
+    }
+    if (state.isComplete() || wasReplacedWhileCopying()) {
+      for (String home : hasCaughtUp() ? homes.others() : sources()) {
+        if (!evidence.hasGreeted(home) && !evidence.isSilent(home)) {
+          return Completeness.PARTIAL;
+        }
+      }
+      if (!hasCaughtUp() && !hasMetAnotherHome(caughtUpWith)) {
+        return Completeness.PARTIAL;
+      }
+      if (state == ReplicaState.UNVERIFIED) {
+        return Completeness.UNVERIFIED;
+      }
+      return state.isComplete() ? Completeness.COMPLETE : Completeness.OWN_VOTES;
+    }
+    boolean isFresh =
+        homes.placement().since(homes.self()) == 1
+            && evidence.showsFirstDisk()
+            && homes.others().stream().allMatch(evidence::hasGreeted);
+    return isFresh ? Completeness.FRESH : Completeness.PARTIAL;
+  }
+
+  /// Whether this home must adopt what `peer` has pledged. That is so for the other homes and for
+  /// the home that it replaces, or for all former homes if the shard is being recovered. Any other
+  /// node's pledges may be stale.
+  boolean isBoundBy(String peer) {
+    return homes.slotOf(peer) >= 0
+        || awaitedFormerHomes().contains(peer)
+        || (isRecovering() ? formerHome() : predecessor()).filter(peer::equals).isPresent();
+  }
+
+  /// The nodes without which this home may not be rebuilt, however long they are silent. Only the
+  /// operator can give one up, by naming it no longer or by retiring it.
+  List<String> awaitedFormerHomes() {
+    if (!isRecovering()) {
+      return List.of();
+    }
+    return namedFormerHomes.stream()
+        .filter(name -> !name.equals(homes.self()) && evidence.isMember(name))
+        .filter(name -> homes.slotOf(name) < 0)
+        .toList();
+  }
+
+  /// The home whose place this node has taken, while this node is still copying the shard.
+  Optional<String> predecessor() {
+    return !state.isComplete() && isNewcomer()
+        ? Optional.ofNullable(homes.placement().replaced())
+        : Optional.empty();
+  }
+
+  /// Whether this node is the newest home, and still has the disk with which it asked to join. On
+  /// another disk it may have lost votes, which the home that it replaced knows nothing of.
+  boolean isNewcomer() {
+    return request.certainty() != JoinRequest.Certainty.IN_DOUBT && askedForThisPlace();
+  }
+
+  /// Whether this is a newcomer that has nothing of the shard from before it joined.
+  boolean isCleanNewcomer() {
+    return joinedEmpty() && predecessor().isPresent();
+  }
+
+  /// The same, or it will be one again if its disk turns out not to be too old.
+  boolean joinedEmpty() {
+    return request.wasEmpty() && !isRecovering() && !state.isComplete() && askedForThisPlace();
+  }
+
+  /// Whether this is a newcomer that still has something of the shard from before it joined.
+  boolean isUncleanNewcomer() {
+    return !request.wasEmpty() && !isRecovering() && predecessor().isPresent();
+  }
+
+  /// Whether the disk may have been away from the shard, or another may have run in its place.
+  boolean mayHaveBeenAway() {
+    boolean joinedEmpty = request.wasEmpty() && (isNewcomer() || wasReplacedWhileCopying());
+    return !state.isComplete() && !isRecovering() && !joinedEmpty;
+  }
+
+  /// Whether this folder may be old (R16), and belongs to a home, to the home that was last
+  /// replaced, which is no source until it is trusted, or to a newcomer, which may need that
+  /// source.
+  boolean awaitsTrust() {
+    return (state.mayBeOld() && (homes.isHome() || homes.wasLastReplaced()))
+        || (!request.isSure() && !state.isComplete() && askedForThisPlace());
+  }
+
+  private boolean isRecovering() {
+    return state == ReplicaState.RECOVERING;
+  }
+
+  private boolean hasCaughtUp() {
+    return state == ReplicaState.IN_SYNC;
+  }
+
+  private boolean askedForThisPlace() {
+    int since = homes.placement().since(homes.self());
+    return homes.isHome()
+        && since == request.number()
+        && since == homes.placement().newest().since();
+  }
+
+  /// Whether this very disk joined by one placement, and was replaced by the next before it was
+  /// complete.
+  private boolean wasReplacedWhileCopying() {
+    return !state.isComplete()
+        && request.isSure()
+        && homes.wasLastReplaced()
+        && request.number() == homes.placement().newest().since() - 1;
+  }
+
+  /// The home that was last replaced, for a newcomer, a home that is being recovered, and a
+  /// complete home that has just started. If a disk has been lost, or rolled back unnoticed, that
+  /// one alone may have a saved edit.
+  private Optional<String> formerHome() {
+    if (!isRecovering() && (!homes.isHome() || !state.isComplete() || hasCaughtUp())) {
+      return predecessor();
+    }
+    return Optional.ofNullable(homes.placement().replaced()).filter(evidence::isMember);
+  }
+
+  /// Whether this node must still catch up with a former home. It need not once the newest home is
+  /// complete, since that then has all that was saved before it joined.
+  private boolean awaitsFormerHome(Map<String, Completeness> caughtUpWith) {
+    if ((state.isComplete() && homes.isNewest())
+        || caughtUpWith.get(homes.newest()) == Completeness.COMPLETE) {
+      return false;
+    }
+    // Once another home has been rebuilt, that has all that they had, and no command names them.
+    boolean hasTwoCopies =
+        homes.others().stream().allMatch(home -> caughtUpWith.get(home) == Completeness.COMPLETE);
+    return !(hasTwoCopies || caughtUpWith.keySet().containsAll(awaitedFormerHomes()))
+        || formerHome()
+            .filter(name -> !caughtUpWith.containsKey(name) && !evidence.isSilent(name))
+            .isPresent();
+  }
+
+  /// Whether this folder may be old, and a home that could say so has not been heard. Another such
+  /// folder would otherwise rely on it, though two disks are lost (R16).
+  private boolean mayYetBeFoundOld() {
+    return homes.isHome()
+        && state.mayBeOld()
+        && !homes.others().stream().allMatch(evidence::hasGreeted);
+  }
+
+  /// Whether a home has connected that would know if another disk had been used in this one's place
+  /// (R15). The newest home may have joined without ever hearing of that disk. So it counts only
+  /// once it is complete or together with the home that it replaced, and never for that home.
+  private boolean hasMetAnotherHome(Map<String, Completeness> caughtUpWith) {
+    String former = homes.placement().replaced();
+    String newest = homes.newest();
+    boolean newestCounts =
+        homes.isHome()
+            && (former == null
+                || caughtUpWith.get(newest) == Completeness.COMPLETE
+                || evidence.hasGreeted(former));
+    return homes.others().stream()
+        .filter(home -> newestCounts || !home.equals(newest))
+        .anyMatch(evidence::hasGreeted);
+  }
+}
