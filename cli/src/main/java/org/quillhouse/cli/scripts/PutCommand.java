@@ -1,10 +1,6 @@
 package org.quillhouse.cli.scripts;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.concurrent.Callable;
@@ -12,8 +8,9 @@ import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.laptop.TokenUser;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.put.PutAttempt;
-import org.quillhouse.sync.laptop.OpenStory;
+import org.quillhouse.node.put.TextFile;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -25,7 +22,6 @@ import picocli.CommandLine.Option;
 /// that takes the steps which [PutAttempt] chooses.
 @Command(name = "put", description = "Makes a story's text equal to stdin. Safe to repeat.")
 public final class PutCommand implements Callable<Integer> {
-  private static final int MAX_INPUT_BYTES = 4 * OpenStory.MAX_EDIT_CHARACTERS;
   private static final int PAUSE_MILLIS = 250;
 
   @Mixin TargetOptions options;
@@ -41,7 +37,7 @@ public final class PutCommand implements Callable<Integer> {
     StoryTarget target = options.target();
     String user = TokenUser.of(target.options().token());
     String input = readInput();
-    if (PutAttempt.isEmptyInput(input) && !allowEmpty) {
+    if (input.isBlank() && !allowEmpty) {
       throw new SetupException(
           "the input is empty, so nothing was changed; --allow-empty empties the story");
     }
@@ -74,15 +70,10 @@ public final class PutCommand implements Callable<Integer> {
   }
 
   private static String readInput() throws IOException {
-    byte[] bytes = System.in.readNBytes(MAX_INPUT_BYTES + 1);
     try {
-      String text = UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-      if (text.codePointCount(0, text.length()) <= OpenStory.MAX_EDIT_CHARACTERS) {
-        return text;
-      }
-    } catch (CharacterCodingException _) {
-      // It may be only that reading stopped in the middle of a character.
+      return TextFile.read(System.in.readNBytes(TextFile.MAX_BYTES + 1));
+    } catch (HttpProblem refusal) {
+      throw new SetupException(refusal.detail());
     }
-    throw new SetupException("the input must be UTF-8, of at most 4,000,000 characters");
   }
 }

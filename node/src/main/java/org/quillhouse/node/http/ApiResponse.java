@@ -53,6 +53,11 @@ public record ApiResponse(
     return new ApiResponse(status, contentType, body, more, gzipped, isShared, longBody);
   }
 
+  /// Tells a caller that the copy which it has is this one.
+  ApiResponse notModified() {
+    return new ApiResponse(304, contentType, new byte[0], headers, null, false, null);
+  }
+
   /// For an answer that the node keeps anyway.
   public ApiResponse shared() {
     return new ApiResponse(status, contentType, body, headers, gzipped, true, longBody);

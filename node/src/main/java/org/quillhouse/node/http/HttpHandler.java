@@ -253,10 +253,11 @@ final class HttpHandler extends SimpleChannelInboundHandler<BodyAggregator.Event
       ChannelHandlerContext context, ApiResponse response, long length, Delivery delivery) {
     var status = HttpResponseStatus.valueOf(response.status());
     var message = new DefaultHttpResponse(HttpVersion.HTTP_1_1, status);
+    if (!status.equals(HttpResponseStatus.NOT_MODIFIED)) {
+      message.headers().set("Content-Type", response.contentType()).set("Content-Length", length);
+    }
     message
         .headers()
-        .set("Content-Type", response.contentType())
-        .set("Content-Length", length)
         .set("Cache-Control", "no-store")
         .set("X-Content-Type-Options", "nosniff")
         .set("Connection", delivery.keepAlive() ? "keep-alive" : "close");

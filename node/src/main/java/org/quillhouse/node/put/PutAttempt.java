@@ -92,12 +92,6 @@ public final class PutAttempt {
   /// Whether the present read began after the wait of [#QUIET_MILLIS].
   private boolean hasWaited;
 
-  /// Whether this is what a command that fails before a pipe gives: nothing, the end of a line, or
-  /// the byte order mark that some shells write.
-  public static boolean isEmptyInput(String input) {
-    return input.chars().allMatch(it -> it == '\uFEFF' || Character.isWhitespace(it));
-  }
-
   /// An attempt to replace the body, whatever it says now.
   public PutAttempt(String user, String wanted, RandomGenerator random, InstantSource clock) {
     this(user, Section.BODY, wanted, _ -> true, _ -> {}, random, clock);

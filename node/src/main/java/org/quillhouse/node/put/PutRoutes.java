@@ -2,8 +2,6 @@ package org.quillhouse.node.put;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.security.SecureRandom;
 import java.time.InstantSource;
@@ -15,9 +13,11 @@ import java.util.regex.Pattern;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.config.TextHash;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
+import org.quillhouse.node.http.Conditions;
 import org.quillhouse.node.http.EntityTags;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
@@ -26,7 +26,6 @@ import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
@@ -120,7 +119,7 @@ public final class PutRoutes {
     loan.growTo(PutMemory.bytesToDecode(request.body()));
     String wanted = inputOf(request, section);
     EntityTags expected = EntityTags.in(request, "If-Match");
-    EntityTags unwanted = EntityTags.in(request, "If-None-Match");
+    Conditions conditions = Conditions.of(request);
     Size size = sizeOf(request.user(), story);
     if (expected.isWildcard() && !size.exists()) {
       throw new HttpProblem(412, "There is no such story.");
@@ -128,7 +127,9 @@ public final class PutRoutes {
     Predicate<String> mayReplace =
         text ->
             (expected.isAbsent() || expected.isWildcard() || expected.lists(text))
-                && (unwanted.isWildcard() ? text.isEmpty() : !unwanted.lists(text));
+                && (conditions.wantsNone()
+                    ? text.isEmpty()
+                    : !conditions.failsIfNoneMatch('"' + TextHash.sha256(text) + '"'));
     boolean isHeavy = loans.isTooHeavyToCopy(Math.max(size.readBytes(), size.replicaBytes()));
     if (!isHeavy) {
       // A download makes room for all of a long story at once.
@@ -141,7 +142,8 @@ public final class PutRoutes {
     return switch (run(request, attempt, isHeavy, loan)) {
       // The tag is of what was sent, so it never vouches for words that the caller has not seen.
       case PutAttempt.Done done ->
-          ApiResponse.json(new Saved(done.changed())).with("ETag", EntityTags.of(request.body()));
+          ApiResponse.json(new Saved(done.changed()))
+              .with("ETag", EntityTags.of(wanted.getBytes(UTF_8)));
       case PutAttempt.Conflict _ ->
           throw new HttpProblem(412, "It is not the text that the request expects. Read it again.");
       case PutAttempt.Overtaken _ ->
@@ -179,25 +181,17 @@ public final class PutRoutes {
     if (!request.headers("Content-Range").isEmpty()) {
       throw HttpProblem.badRequest("A PUT takes the whole text, and no Content-Range.");
     }
-    String text;
-    try {
-      text = UTF_8.newDecoder().decode(ByteBuffer.wrap(request.body())).toString();
-    } catch (CharacterCodingException _) {
-      throw HttpProblem.badRequest("The body is not UTF-8.");
-    }
+    String text = TextFile.read(request.body());
     for (String type : request.headers("Content-Type")) {
       Matcher named = CHARSET.matcher(type);
       if (named.find()
-          && !text.equals(new String(request.body(), Charset.forName(named.group(1), UTF_8)))) {
+          && !new String(request.body(), UTF_8)
+              .equals(new String(request.body(), Charset.forName(named.group(1), UTF_8)))) {
         throw HttpProblem.badRequest(
             "The body must be UTF-8, and its Content-Type says otherwise.");
       }
     }
-    if (text.codePointCount(0, text.length()) > Protocol.MAX_TRANSACTION_CHARACTERS) {
-      throw new HttpProblem(413, "A text is at most 4,000,000 characters.");
-    }
-    if (PutAttempt.isEmptyInput(text)
-        && !List.of("true").equals(request.query().get("allow-empty"))) {
+    if (text.isBlank() && !List.of("true").equals(request.query().get("allow-empty"))) {
       throw HttpProblem.badRequest("The body is empty. To empty it, add ?allow-empty=true.");
     }
     Optional<String> problem =

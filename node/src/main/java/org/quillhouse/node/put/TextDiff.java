@@ -62,7 +62,7 @@ final class TextDiff {
     }
 
     private static boolean isSeparator(char unit) {
-      return " \t\n.,;:!?、。".indexOf(unit) >= 0;
+      return " \t\r\n.,;:!?、。".indexOf(unit) >= 0;
     }
   }
 

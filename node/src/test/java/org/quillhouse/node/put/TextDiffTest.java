@@ -64,6 +64,12 @@ class TextDiffTest {
   }
 
   @Test
+  void aStoredCarriageReturnGoesWithoutTheWordBeforeIt() {
+    assertThat(TextDiff.between("Twelve died\r\nEnds", "Twelve died\nEnds"))
+        .containsExactly(new Splice(11, 1, ""));
+  }
+
+  @Test
   void anEqualTextNeedsNoEdit() {
     assertThat(TextDiff.between("Guilty. ", "Guilty. ")).isEmpty();
     assertThat(TextDiff.between("", "")).isEmpty();

@@ -343,6 +343,34 @@ class HttpPutTest {
   }
 
   @Test
+  void aFileFromWindowsGivesTheSameStoryAsACleanOne() {
+    Answer saved = put(n1, "windows/text", "\uFEFFTwelve died.\r\nThe road is shut.\r\n");
+    put(n1, "windows/headline", "\uFEFFTwelve dead");
+
+    assertThat(get("windows/text").body()).isEqualTo("Twelve died.\nThe road is shut.\n");
+    assertThat(tagOf(get("windows/text"))).isEqualTo(tagOf(saved));
+    assertThat(get("windows/headline").body()).isEqualTo("Twelve dead");
+  }
+
+  @Test
+  void aReadObeysBothConditions() {
+    String tag = tagOf(put(n1, "cached/text", "The jury is out."));
+
+    for (String known : List.of(tag, "W/" + tag, "\"other\", " + tag, "*")) {
+      Answer unchanged = getIf("cached/text", "If-None-Match", known);
+      assertThat(unchanged.status()).isEqualTo(304);
+      assertThat(tagOf(unchanged)).isEqualTo(tag);
+      assertThat(unchanged.headers().firstValue("Content-Length")).isEmpty();
+    }
+    assertThat(getIf("cached/text", "If-None-Match", "\"other\"").status()).isEqualTo(200);
+    assertThat(getIf("cached/text", "If-Match", tag).status()).isEqualTo(200);
+    assertThat(getIf("cached/text", "If-Match", "W/" + tag).status()).isEqualTo(412);
+    assertThat(getIf("uncached/text", "If-Match", tag).status()).isEqualTo(404);
+    assertThat(put(n1, "cached/text", "Back.", "If-None-Match", "W/" + tag).status())
+        .isEqualTo(412);
+  }
+
+  @Test
   void aNodeThatIsAloneNeverSaysSaved() {
     put(n1, "alone/text", "Before.");
     List<Node> others = cluster.nodes().subList(1, 3);
@@ -543,6 +571,11 @@ class HttpPutTest {
 
   private static Answer get(String path) {
     return cluster.get(n2, "/api/stories/" + path).join();
+  }
+
+  private static Answer getIf(String path, String header, String tags) {
+    return SignOffFixture.firstAnswer(
+        () -> cluster.send(request(n2, path).header(header, tags), robot).join());
   }
 
   private static String tagOf(Answer answer) {
