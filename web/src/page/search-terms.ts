@@ -3,8 +3,8 @@ import { stemmer } from "stemmer";
 /** Made on first use, since it would hold up the opening of every story. */
 let words: Intl.Segmenter | undefined;
 
-/** Scripts that are written without spaces. */
-const UNSPACED = String.raw`[\p{sc=Han}\p{sc=Hiragana}\p{sc=Thai}\p{sc=Lao}\p{sc=Khmer}\p{sc=Myanmar}]`;
+/** Scripts that join words without spaces. */
+const UNSPACED = String.raw`[\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Hangul}\p{sc=Thai}\p{sc=Lao}\p{sc=Khmer}\p{sc=Myanmar}]`;
 
 /** A word or one letter of those. On a whole story this is far quicker than the segmenter. */
 const QUICK_WORD = new RegExp(
@@ -35,8 +35,10 @@ export function termOf(word: string): string {
 /** `text` cut into its words and what lies between them. */
 export function segmentsOf(text: string): string[] {
   words ??= new Intl.Segmenter(undefined, { granularity: "word" });
-  // The segmenter takes a narrow no-break space for part of a word.
-  return Array.from(words.segment(text), ({ segment }) => segment.split(/(\u202f)/)).flat();
+  // The segmenter takes an underscore or a narrow no-break space for part of a word.
+  return Array.from(words.segment(text), ({ segment }) =>
+    segment.split(/([\p{Pc}\u202f])/u),
+  ).flat();
 }
 
 export function termsOf(text: string): Set<string> {

@@ -32,7 +32,7 @@ final class SearchTerms {
   static final String FIELD = "words";
 
   /// An index that was made by another version of these rules is built again.
-  static final String VERSION = "6";
+  static final String VERSION = "7";
 
   /// French and Italian join these to the next word with an apostrophe.
   private static final CharArraySet ELIDED =

@@ -68,6 +68,14 @@ final class StoryIndexTest {
         "à l’Élysée, l'Elysee",
         "the UN's chief, UN",
         "AT&T’s shares, AT&T",
+        "FLOOD_INQUIRY, inquiry",
+        "FLOOD_INQUIRY, flood_inquiry",
+        "政府はインフルエンザワクチンを承認した。, ワクチン",
+        "スーパーコンピューター, コンピューター",
+        "インフルエンサ\u3099ワクチン, インフルエンザ",
+        "대통령이 서울에서 회견을 열었다., 서울",
+        "\u1109\u1165\u110b\u116e\u11af에서, 서울",
+        "NATO는, NATO",
         "เดินทางไปกรุงเทพวันนี้, กรุงเทพ"
       })
   void aWordIsFoundWhateverStandsBesideIt(String written, String sought) throws IOException {
