@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
@@ -43,7 +42,7 @@ public final class ClusterSecret {
   public static ClusterSecret read(Path file) {
     List<String> lines;
     try {
-      lines = Files.readString(file).strip().lines().map(String::strip).toList();
+      lines = AsciiFile.read(file).lines().map(String::strip).toList();
     } catch (IOException e) {
       throw new SetupException("cannot read the cluster's secret", e);
     }

@@ -1,7 +1,6 @@
 package org.quillhouse.node.config;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HexFormat;
@@ -18,7 +17,7 @@ final class DeskIdFile {
     Path file = folder.resolve(NAME);
     String hex;
     try {
-      hex = Files.readString(file).strip();
+      hex = AsciiFile.read(file);
     } catch (NoSuchFileException _) {
       if (secret.isRestored()) {
         throw new SetupException(

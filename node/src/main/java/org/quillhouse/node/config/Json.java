@@ -4,13 +4,17 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.json.JsonMapper;
 
-/// The JSON that operators read and write. Strict, so that a misspelled setting is not ignored.
+/// The JSON that operators read and write. Strict, so that a misspelled or repeated setting is not
+/// ignored.
 public final class Json {
   public static final JsonMapper MAPPER =
       JsonMapper.builder()
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .build();
@@ -27,7 +31,9 @@ public final class Json {
     } catch (IOException e) {
       throw new SetupException("cannot read " + file.getFileName(), e);
     } catch (JacksonException e) {
-      throw new SetupException(file + " is not valid", e);
+      TokenStreamLocation at = e.getLocation();
+      String where = at == null || at.getLineNr() < 1 ? "" : " at line " + at.getLineNr();
+      throw new SetupException(file + " is not valid" + where, e);
     }
   }
 
