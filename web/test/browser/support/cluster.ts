@@ -15,7 +15,10 @@ export interface ClusterNode {
 export class Cluster {
   readonly nodes: ClusterNode[];
 
-  constructor(readonly dir: string) {
+  constructor(
+    readonly dir: string,
+    readonly launcher = LAUNCHER,
+  ) {
     this.nodes = JSON.parse(readFileSync(join(dir, "cluster.json"), "utf8")).nodes;
   }
 
@@ -23,10 +26,15 @@ export class Cluster {
     return this.nodes[index] as ClusterNode;
   }
 
+  /** Runs a command on this cluster, and returns what it printed. */
+  command(...words: string[]): string {
+    const all = [...words, "--dir", this.dir];
+    return execFileSync(this.launcher, all, { stdio: "pipe" }).toString().trim();
+  }
+
   tokens(users: string[], ...options: string[]): string[] {
     const named = users.flatMap((user) => ["--user", user]);
-    const printed = execFileSync(LAUNCHER, ["token", "--dir", this.dir, ...named, ...options]);
-    return printed.toString().trim().split("\n");
+    return this.command("token", ...named, ...options).split("\n");
   }
 
   signal({ name }: ClusterNode, signal: NodeJS.Signals): void {
@@ -34,7 +42,10 @@ export class Cluster {
   }
 
   async restart(node: ClusterNode): Promise<void> {
-    const started = spawn(LAUNCHER, ["node", node.config], { detached: true, stdio: "ignore" });
+    const started = spawn(this.launcher, ["node", node.config], {
+      detached: true,
+      stdio: "ignore",
+    });
     started.unref();
     writeFileSync(join(this.dir, `${node.name}.pid`), String(started.pid));
     await this.ready();

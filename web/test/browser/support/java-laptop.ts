@@ -1,7 +1,7 @@
 import { spawn } from "node:child_process";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
-import { type Cluster, LAUNCHER } from "./cluster";
+import type { Cluster } from "./cluster";
 
 type Fields = Record<string, unknown>;
 
@@ -10,9 +10,8 @@ export class JavaLaptop {
   readonly #process;
   readonly #lines;
 
-  constructor(cluster: Cluster) {
-    const dir = join(cluster.dir, "..", `laptops-${Date.now()}`);
-    this.#process = spawn(LAUNCHER, ["laptops", "--dir", dir], {
+  constructor(cluster: Cluster, dir = join(cluster.dir, "..", `laptops-${Date.now()}`)) {
+    this.#process = spawn(cluster.launcher, ["laptops", "--dir", dir], {
       stdio: ["pipe", "pipe", "inherit"],
     });
     this.#lines = createInterface(this.#process.stdout)[Symbol.asyncIterator]();
@@ -30,7 +29,8 @@ export class JavaLaptop {
     }
   }
 
-  stop(): void {
+  async stop(): Promise<void> {
     this.#process.stdin.end();
+    while (!(await this.#lines.next()).done);
   }
 }

@@ -1,5 +1,4 @@
 import { execFileSync, spawn } from "node:child_process";
-import { createSocket, type Socket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtempSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
@@ -7,6 +6,7 @@ import { join } from "node:path";
 import { createInterface } from "node:readline";
 import type { TestProject } from "vitest/node";
 import { Cluster, LAUNCHER } from "./cluster";
+import { claimPorts } from "./ports";
 
 declare module "vitest" {
   interface ProvidedContext {
@@ -14,24 +14,10 @@ declare module "vitest" {
   }
 }
 
-/** Claims a block of 30 ports below the ephemeral range. A UDP socket on the first is the lock. */
-async function claimPorts(): Promise<Socket> {
-  for (let port = 18_000; port < 18_900; port += 30) {
-    const claim = createSocket("udp4").bind(port, "127.0.0.1").unref();
-    try {
-      await once(claim, "listening");
-      return claim;
-    } catch {
-      claim.close();
-    }
-  }
-  throw new Error("no free block of ports from 18000 up");
-}
-
 /** Runs `quillhouse up` once for all the browser tests. */
 export default async function start(project: TestProject): Promise<() => Promise<void>> {
   execFileSync(LAUNCHER, ["build"], { stdio: "inherit" });
-  const claim = await claimPorts();
+  const claim = await claimPorts(18_000, 30);
   const scratch = mkdtempSync(join(tmpdir(), "quillhouse-browser-"));
   const dir = join(scratch, "cluster");
   const { port } = claim.address();

@@ -1,0 +1,104 @@
+import { execFileSync } from "node:child_process";
+import { mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { basename, join } from "node:path";
+import { beforeAll, describe, expect, onTestFinished, test } from "vitest";
+import {
+  type Answers,
+  Api,
+  archiveOf,
+  COMMENT,
+  FIRST_PORT,
+  NODE_OPTIONS,
+  runNodes,
+  storesIn,
+  UNSENT_IN_BROWSER,
+  UNSENT_IN_JAVA,
+} from "../old-stores/stores";
+import { Cluster, LAUNCHER } from "./support/cluster";
+import { Machine } from "./support/fixtures";
+import { JavaLaptop } from "./support/java-laptop";
+import { claimPorts } from "./support/ports";
+
+beforeAll(async () => {
+  const claim = await claimPorts(FIRST_PORT, 1);
+  return () => claim.close();
+}, 310_000);
+
+function unpack(release: string) {
+  const dir = mkdtempSync(join(tmpdir(), "quillhouse-stores-"));
+  onTestFinished(() => rmSync(dir, { recursive: true, maxRetries: 5 }));
+  execFileSync("tar", ["-xzf", archiveOf(release), "-C", dir]);
+  const stores = storesIn(dir);
+  const answers: Answers = JSON.parse(readFileSync(stores.answers, "utf8"));
+  return { dir, stores, answers };
+}
+
+function start(dir: string): Cluster {
+  const cluster = new Cluster(dir);
+  // `cluster.json` names the folder in which the stores were written.
+  for (const node of cluster.nodes) node.config = join(dir, "nodes", node.name, "node.json");
+  const stop = runNodes(cluster);
+  onTestFinished(() => stop("SIGKILL"));
+  return cluster;
+}
+
+const tokenOf = (cluster: Cluster, user: string, role: string) =>
+  cluster.command("token", "--user", user, "--role", role);
+
+async function expectEverything(cluster: Cluster, answers: Answers): Promise<void> {
+  const editor = new Api(tokenOf(cluster, "eve", "editor"));
+  for (const [story, stored] of Object.entries(answers.stories))
+    expect(await editor.story(story), story).toMatchObject(stored);
+  expect((await editor.send("stories/storm/text")).status, "the archived story").toBe(403);
+
+  const customer = new Api(tokenOf(cluster, "customer", "wire"));
+  const sent = [...Object.keys(answers.usable).map((path) => basename(path)), answers.kill];
+  await expect.poll(async () => (await customer.feed()).ids).toEqual(expect.arrayContaining(sent));
+  expect((await customer.feed()).ids).not.toContain(answers.embargoed);
+  for (const [path, words] of Object.entries(answers.usable))
+    expect(await customer.text(`${path}/text`)).toBe(words);
+}
+
+describe.each([
+  { release: "dde8ae29", signsCursors: false },
+  { release: "a18607f3", signsCursors: true },
+])("what $release stored", { timeout: 180_000 }, ({ release, signsCursors }) => {
+  test("opens in place, and both laptops send the edits that they had kept", async () => {
+    const { stores, answers } = unpack(release);
+    const cluster = start(stores.cluster);
+    await cluster.ready();
+    // To a node, an unpacked folder is a copy that may be old.
+    cluster.command("cluster", "recover", "--trust-copy", "n1", "n2", "n3");
+
+    await expectEverything(cluster, answers);
+    expect((await new Api(answers.revokedToken).send("stories/toll/text")).status).toBe(401);
+    const resumed = await new Api(tokenOf(cluster, "customer", "wire")).send(
+      `wire?cursor=${answers.cursor}`,
+    );
+    expect(resumed.status).toBe(signsCursors ? 200 : 409);
+
+    const java = new JavaLaptop(cluster, stores.laptops);
+    onTestFinished(() => java.stop());
+    const token = tokenOf(cluster, "ana", "reporter");
+    await java.call("start", { token, servers: [cluster.node(0).url] });
+    const machine = await Machine.start({ storageState: stores.browser });
+    const cleo = await machine.visit(`${cluster.node(0).url}/stories/verdict`);
+
+    const merged = UNSENT_IN_BROWSER + answers.stories.verdict?.text + UNSENT_IN_JAVA;
+    await cleo.shows(merged);
+    await cleo.says("Saved");
+    expect(await new Api(token).text("stories/verdict/text")).toBe(merged);
+    await cleo.button(/^Comments/).click();
+    await cleo.page.getByText(COMMENT).waitFor();
+  });
+
+  test("is restored from its backup", async () => {
+    const { dir, stores, answers } = unpack(release);
+    const restored = join(dir, "restored");
+    execFileSync(LAUNCHER, ["init", "--dir", restored, ...NODE_OPTIONS], { stdio: "pipe" });
+    new Cluster(restored).command("restore", stores.backup);
+
+    await expectEverything(start(restored), answers);
+  });
+});

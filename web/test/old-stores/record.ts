@@ -1,0 +1,136 @@
+// `web/run record-stores LAUNCHER NAME` has a release write every kind of store, and packs them
+// for `old-stores.test.ts`. It uses only that release's commands, HTTP and page.
+import { execFileSync } from "node:child_process";
+import { createHash } from "node:crypto";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
+import { chromium } from "playwright-core";
+import { Cluster } from "../browser/support/cluster";
+import { JavaLaptop } from "../browser/support/java-laptop";
+import {
+  type Answers,
+  Api,
+  archiveOf,
+  COMMENT,
+  NODE_OPTIONS,
+  runNodes,
+  storesIn,
+  UNSENT_IN_BROWSER,
+  UNSENT_IN_JAVA,
+} from "./stores";
+
+const [, launcher, release] = process.argv;
+if (!launcher || !release) throw new Error("Give the release's launcher, and a name for it.");
+
+const dir = mkdtempSync(join(tmpdir(), "quillhouse-stores-"));
+const stores = storesIn(dir);
+execFileSync(launcher, ["init", "--dir", stores.cluster, ...NODE_OPTIONS]);
+const cluster = new Cluster(stores.cluster, launcher);
+const tokenOf = (user: string, role: string) =>
+  cluster.command("token", "--user", user, "--role", role, "--valid-for", "36500d");
+const editor = new Api(tokenOf("eve", "editor"));
+const customer = new Api(tokenOf("customer", "wire"));
+const stopNodes = runNodes(cluster);
+const java = new JavaLaptop(cluster, stores.laptops);
+const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
+const page = await (await browser.newContext()).newPage();
+const body = page.getByRole("textbox", { name: "Story text" });
+const says = (state: RegExp) => page.locator(".save-state", { hasText: state }).waitFor();
+
+async function edit(story: string, action: string, fields: object): Promise<void> {
+  await java.call("open", { story });
+  await java.call(action, { story, ...fields });
+  while ((await java.call("digest", { story })).unsaved !== 0) await sleep(20);
+}
+
+async function signOff(story: string, kind: string, follows?: string): Promise<string> {
+  const { version, text } = JSON.parse(await editor.text(`stories/${story}/proof`));
+  const sha256 = createHash("sha256").update(text).digest("hex");
+  const words = /hold|kill/.test(kind)
+    ? undefined
+    : { version, from: 0, to: [...text].length, sha256 };
+  const request = { kind, follows, words, reason: `For the ${kind}`, signedAt: new Date() };
+  const answer = await editor.text(`stories/${story}/sign-offs`, {
+    method: "POST",
+    headers: { "Content-Type": "application/json" },
+    body: JSON.stringify(request),
+  });
+  return JSON.parse(answer).id;
+}
+
+async function put(story: string, text: string): Promise<void> {
+  const path = `stories/${story}/text`;
+  const tag = (await editor.send(path)).headers.get("ETag");
+  const headers = { "Content-Type": "text/plain; charset=utf-8", ...(tag && { "If-Match": tag }) };
+  await editor.text(path, { method: "PUT", headers, body: text });
+}
+
+async function writeStories(): Promise<void> {
+  await java.call("start", { token: tokenOf("ana", "reporter"), servers: [cluster.node(0).url] });
+  await edit("verdict", "type", { text: "The jury 🧑‍⚖️ found her really not guilty.\nقالت لا." });
+  await edit("verdict", "delete", { after: "her ", count: 7 });
+  // Long enough to be stored as pages, with a log after them.
+  await edit("live", "type", { text: "The count goes on. ".repeat(20_000) });
+  await edit("live", "type", { at: 19, text: "Polls have closed. " });
+  for (const story of ["toll", "rates", "storm"])
+    await edit(story, "type", { text: `On ${story}.` });
+  await edit("rates", "field", { name: "embargo", value: "2099-05-01T09:00:00Z" });
+  await put("tally", "Lee 120\nRuiz 98\n");
+  await put("tally", "Lee 135\nRuiz 98\n");
+
+  await page.goto(`${cluster.node(0).url}/stories/verdict#token=${tokenOf("cleo", "reporter")}`);
+  await says(/^Saved$/);
+  await page.getByRole("textbox", { name: "Headline" }).fill("Jury clears former minister");
+  await body.press("ControlOrMeta+Home");
+  await body.press("Shift+End");
+  await body.press("ControlOrMeta+Alt+m");
+  await page.keyboard.type(`${COMMENT}\n`);
+  await sleep(1_000);
+  await says(/^Saved$/);
+}
+
+async function sendToTheWire(): Promise<Pick<Answers, "usable" | "embargoed" | "kill">> {
+  const held = await signOff("verdict", "hold", await signOff("verdict", "release"));
+  await edit("verdict", "type", { after: "guilty", text: " on Monday" });
+  const corrected = await signOff("verdict", "correction", held);
+  const kill = await signOff("toll", "kill", await signOff("toll", "release"));
+  const embargoed = await signOff("rates", "release");
+  const updated = await signOff("storm", "update", await signOff("storm", "release"));
+  const usable: Answers["usable"] = {};
+  for (const path of [
+    `stories/verdict/sign-offs/${corrected}`,
+    `stories/storm/sign-offs/${updated}`,
+  ])
+    usable[path] = await customer.text(`${path}/text`);
+  return { usable, embargoed, kill };
+}
+
+try {
+  await cluster.ready();
+  await writeStories();
+  const sent = await sendToTheWire();
+  const successor = cluster.command("archive", "storm");
+  const revokedToken = tokenOf("mallory", "reporter");
+  cluster.command("revoke", "mallory");
+  const { cursor } = await customer.feed();
+  const answers: Answers = { ...sent, cursor, revokedToken, stories: {} };
+  for (const story of ["verdict", "live", "toll", "rates", "tally", successor])
+    answers.stories[story] = await editor.story(story);
+  writeFileSync(stores.answers, JSON.stringify(answers));
+  cluster.command("backup", stores.backup);
+  await stopNodes("SIGTERM");
+
+  await java.call("type", { story: "verdict", at: -1, text: UNSENT_IN_JAVA });
+  await java.stop();
+  await body.press("ControlOrMeta+Home");
+  await page.keyboard.type(UNSENT_IN_BROWSER);
+  await says(/on this laptop/);
+  await sleep(1_000);
+  await page.context().storageState({ path: stores.browser, indexedDB: true });
+  execFileSync("tar", ["--sparse", "--exclude=LOG*", "-czf", archiveOf(release), "-C", dir, "."]);
+} finally {
+  await Promise.all([browser.close(), java.stop(), stopNodes("SIGKILL")]);
+  rmSync(dir, { recursive: true });
+}
