@@ -1,6 +1,7 @@
 package org.quillhouse.trials;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static java.util.stream.Collectors.toSet;
@@ -41,6 +42,11 @@ class ModulesTest {
           "sync.node",
           "sync.node.session",
           "sync.node.story",
+          "sync.node.serving",
+          "sync.node.saving",
+          "sync.node.following",
+          "sync.node.copying",
+          "sync.node.memory",
           "sync.node.cluster",
           "sync.node.quorum",
           "sync.node.pacing",
@@ -187,6 +193,22 @@ class ModulesTest {
         .should()
         .onlyHaveDependentClassesThat()
         .resideInAPackage(TEXT)
+        .check(CODE);
+  }
+
+  @Test
+  void thePartsOfAStoryKeepTheirFieldsToThemselves() {
+    fields()
+        .that()
+        .areDeclaredInClassesThat()
+        .resideInAPackage("..sync.node.[story|serving|saving|following|copying|memory]")
+        .and()
+        .areDeclaredInClassesThat()
+        .areTopLevelClasses()
+        .and()
+        .areNotStatic()
+        .should()
+        .bePrivate()
         .check(CODE);
   }
 

@@ -1,7 +1,7 @@
 package org.quillhouse.sync.node.session;
 
+import org.quillhouse.sync.node.memory.StoryMemoryQuota;
 import org.quillhouse.sync.node.pacing.UserRates;
-import org.quillhouse.sync.node.story.StoryMemoryQuota;
 import org.quillhouse.sync.quota.Quotas;
 
 /// The limits that a node keeps for each user, across all that user's connections.

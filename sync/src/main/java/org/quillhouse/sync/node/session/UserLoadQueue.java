@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
 import org.quillhouse.sync.Clock;
-import org.quillhouse.sync.node.story.Subscriber;
+import org.quillhouse.sync.node.serving.LaptopSubscriber;
 
 /// Lets each user load only eight stories into memory at a time.
 ///
@@ -19,7 +19,7 @@ final class UserLoadQueue {
   private static final int LONGEST_TURN_MILLIS = 16;
 
   private static final class UserQueue {
-    final ArrayDeque<Subscriber> waiting = new ArrayDeque<>(1);
+    final ArrayDeque<LaptopSubscriber> waiting = new ArrayDeque<>(1);
     int loading;
   }
 
@@ -30,7 +30,7 @@ final class UserLoadQueue {
     this.clock = clock;
   }
 
-  void add(Subscriber subscriber) {
+  void add(LaptopSubscriber subscriber) {
     UserQueue queue = queues.computeIfAbsent(subscriber.caller(), _ -> new UserQueue());
     queue.waiting.add(subscriber);
     advance(subscriber.caller(), queue);
@@ -38,7 +38,7 @@ final class UserLoadQueue {
 
   private void advance(String user, UserQueue queue) {
     while (queue.loading < AT_ONCE && !queue.waiting.isEmpty()) {
-      Subscriber subscriber = queue.waiting.remove();
+      LaptopSubscriber subscriber = queue.waiting.remove();
       if (subscriber.isOpen()) {
         queue.loading++;
         var turn = new Turn(user, queue);

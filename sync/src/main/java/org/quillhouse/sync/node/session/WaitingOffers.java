@@ -6,7 +6,8 @@ import java.util.List;
 import java.util.function.LongPredicate;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.Freshness;
-import org.quillhouse.sync.node.story.Subscriber;
+import org.quillhouse.sync.node.serving.LaptopSubscriber;
+import org.quillhouse.sync.node.serving.Subscriber;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.sync.quota.Limit;
 
@@ -20,7 +21,10 @@ final class WaitingOffers {
   private static final int ENTRY_BYTES = 100;
 
   private record Entry(
-      Subscriber subscriber, Request.OnSubscription request, int bytes, long newsAsOfMillis) {}
+      LaptopSubscriber subscriber,
+      Request.OnSubscription request,
+      int bytes,
+      long newsAsOfMillis) {}
 
   private final Subscriber.Caller session;
   private final LongPredicate hasNewsAsOf;
@@ -33,7 +37,8 @@ final class WaitingOffers {
   }
 
   /// Passes `request` on, now or later.
-  void add(Subscriber subscriber, Request.OnSubscription request, int bytes, Freshness freshness) {
+  void add(
+      LaptopSubscriber subscriber, Request.OnSubscription request, int bytes, Freshness freshness) {
     long newsAsOfMillis = freshness.since(Authenticator.MAX_NEWS_AGE_MILLIS);
     if (entries.isEmpty() && hasNewsAsOf.test(newsAsOfMillis)) {
       subscriber.onRequest(request, bytes);
@@ -54,8 +59,12 @@ final class WaitingOffers {
   }
 
   /// The open subscriptions that have an offer here.
-  List<Subscriber> subscribers() {
-    return entries.stream().map(Entry::subscriber).distinct().filter(Subscriber::isOpen).toList();
+  List<LaptopSubscriber> subscribers() {
+    return entries.stream()
+        .map(Entry::subscriber)
+        .distinct()
+        .filter(LaptopSubscriber::isOpen)
+        .toList();
   }
 
   boolean isEmpty() {

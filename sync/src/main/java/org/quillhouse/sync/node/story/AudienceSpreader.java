@@ -35,14 +35,14 @@ final class AudienceSpreader {
   }
 
   void sweep(HostedStory story) {
-    if (story.audience.laptops().size() < (story.isHome() ? LEAST_ON_HOME : LEAST_ON_GUEST)) {
+    if (story.audience().laptops().size() < (story.isHome() ? LEAST_ON_HOME : LEAST_ON_GUEST)) {
       return;
     }
     List<Member> members = peers.members();
     String other = members.get(context.random().nextInt(members.size())).name();
     if (!other.equals(context.name())) {
       Peer peer = peers.get(other);
-      String id = story.id;
+      String id = story.id();
       long askedMillis = context.clock().nowMillis();
       peer.countAudience(
           id,
@@ -59,7 +59,7 @@ final class AudienceSpreader {
     if (story == null) {
       return;
     }
-    var laptops = new ArrayList<>(story.audience.laptops());
+    var laptops = new ArrayList<>(story.audience().laptops());
     int difference = laptops.size() - theirs;
     if (difference > laptops.size() / 3) {
       // At random, since some laptops cannot move, and would otherwise be asked every time.

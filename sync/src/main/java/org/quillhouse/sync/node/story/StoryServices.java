@@ -5,6 +5,7 @@ import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.pacing.Pacing;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.LastChangeTimes;
+import org.quillhouse.sync.node.saving.PartialUploads;
 import org.quillhouse.sync.node.storage.GroupCommit;
 import org.quillhouse.sync.quota.Quotas;
 

@@ -1,7 +1,5 @@
-/// One story in a node's memory: admitting its edits (R6, R7), voting for them (R5), acknowledging
-/// them (R8) and streaming them to subscribers. Start at [HostedStory], whose comment has a
-/// diagram.
+/// The stories in a node's memory. [StoryCache] loads and drops them, and each is a [HostedStory],
+/// which joins the packages below this one. Start there: its comment has a diagram.
 ///
-/// Tested by `PartialUploadsTest`, and in the simulator by `SimulationTest`, `PledgeTest`,
-/// `RelayTest`, `EquivocationTest` and `ClonedLaptopTest`.
+/// Tested in the simulator by `SimulationTest`, `UnreadableStoryTest` and `AudienceSpreadTest`.
 package org.quillhouse.sync.node.story;

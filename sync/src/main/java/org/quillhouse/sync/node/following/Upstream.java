@@ -1,0 +1,367 @@
+package org.quillhouse.sync.node.following;
+
+import java.util.List;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.EditLists;
+import org.quillhouse.sync.node.cluster.Peer;
+import org.quillhouse.sync.node.copying.CopyProof;
+import org.quillhouse.sync.node.copying.PeerDownload;
+import org.quillhouse.sync.node.copying.PeerDownloads;
+import org.quillhouse.sync.node.memory.LoadedStory;
+import org.quillhouse.sync.node.quorum.Objections;
+import org.quillhouse.sync.node.quorum.ReadQuorum;
+import org.quillhouse.sync.node.quorum.WriteQuorum;
+import org.quillhouse.sync.node.replica.UserShareLimits;
+import org.quillhouse.sync.protocol.Need;
+import org.quillhouse.sync.protocol.Presence;
+import org.quillhouse.sync.protocol.ReplicationReply;
+import org.quillhouse.sync.protocol.ReplicationReply.Report;
+import org.quillhouse.sync.protocol.ReplicationRequest;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.sync.protocol.Vote;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+
+/// The subscribing end of a subscription: this node following one story on one other node, whose
+/// end is a `NodeSubscriber`. It forwards edits there, and hands each reply on: votes to the
+/// [WriteQuorum], reports to the [ReadQuorum] and the [CopyProof], and saved edits to the
+/// [PeerDownload].
+///
+/// It outlives connections. Each new connection starts from the versions as they are then, and
+/// nothing that the peer said on the last one counts (R15).
+public final class Upstream implements Peer.Listener, PeerDownload.Link {
+  /// A connection or a reopening leads to OPENING, and the first report to REPORTED.
+  private enum State {
+    CLOSED,
+    /// The peer has yet to answer, as it does while it waits for memory.
+    OPENING,
+    REPORTED
+  }
+
+  private final Peer peer;
+  private final Upstreams upstreams;
+  private final HomeListener listener;
+  private final LoadedStory story;
+  private final WriteQuorum writeQuorum;
+  private final ReadQuorum readQuorum;
+  private final Objections objections;
+  private final UserShareLimits spaceLimits;
+  private final PeerDownloads downloads;
+  private final PeerDownload download;
+  private final CopyProof proof;
+
+  /// The peer's index among the homes, or -1 for a former home that is only copied from.
+  private final int slot;
+
+  private State state = State.CLOSED;
+  private int subscriptionId;
+  private boolean inSync;
+  private int laptops;
+  private boolean wantsReport;
+
+  /// A relay was refused or put off, so [#tick] must relay all that lacks the home's vote.
+  private boolean owesRelay;
+
+  Upstream(
+      Peer peer, Upstreams upstreams, HomeListener listener, FollowedStory followed, Clock clock) {
+    this.peer = peer;
+    this.upstreams = upstreams;
+    this.listener = listener;
+    this.story = followed.story();
+    this.writeQuorum = followed.writeQuorum();
+    this.readQuorum = followed.readQuorum();
+    this.objections = followed.objections();
+    this.spaceLimits = followed.spaceLimits();
+    this.downloads = followed.downloads();
+    this.slot = story.shard().slotOf(peer.name());
+    this.proof = new CopyProof(peer.name(), story, followed.sync(), followed.copyRules(), clock);
+    this.download = downloads.add(this);
+  }
+
+  public Peer peer() {
+    return peer;
+  }
+
+  PeerDownload download() {
+    return download;
+  }
+
+  CopyProof proof() {
+    return proof;
+  }
+
+  boolean isHome() {
+    return slot >= 0;
+  }
+
+  boolean isInSync() {
+    return inSync;
+  }
+
+  /// Whether the peer is in sync for the story, and is answering.
+  boolean isHealthy() {
+    return inSync && peer.isAnswering();
+  }
+
+  /// How many had the story open on the peer when it last reported.
+  int laptops() {
+    return laptops;
+  }
+
+  void start() {
+    peer.add(this);
+  }
+
+  void close() {
+    peer.remove(this);
+    closeSubscription();
+    onLost();
+  }
+
+  @Override
+  public void onConnected() {
+    subscriptionId = peer.newSubscription(this);
+    state = State.OPENING;
+    download.onSubscribed();
+    peer.send(new Request.Open(subscriptionId, story.id(), story.replica().received()));
+    story.requestTicks();
+    if (upstreams.isAwaited()) {
+      tellPace();
+    }
+    upstreams.probe(this);
+    spaceLimits.editors().forEach(this::introduceEditor);
+    if (story.hasUnsaved()) {
+      story
+          .dated()
+          .ifPresent(it -> peer.send(new ReplicationRequest.TellDated(subscriptionId, it)));
+    }
+    relay(story.replica().unsaved(_ -> true));
+    listener.onSubscribed();
+  }
+
+  @Override
+  public void onLost() {
+    forgetSubscription();
+    inSync = false;
+    proof.forget();
+    story.requestTicks();
+  }
+
+  @Override
+  public void onSilent() {
+    story.requestTicks();
+  }
+
+  @Override
+  public void onReply(Reply.OnSubscription reply) {
+    switch (reply) {
+      case ReplicationReply.Votes durable -> onVotes(durable);
+      case Reply.Edits edits -> download.onEdits(edits.batch());
+      case ReplicationReply.Flush flush -> {
+        if (isHome()) {
+          listener.onFlush(slot, flush.periodMillis());
+        }
+      }
+      case ReplicationReply.Dated dated -> story.dating().hear(peer.name(), dated.replica());
+      case Reply.Chunk chunk -> download.onChunk(chunk);
+      case Reply.Live live -> download.onLive(live.authors());
+      case Report report -> onReport(report);
+      case Reply.Presences presences -> listener.onPresences(presences.presences());
+      case ReplicationReply.Differs differs -> {
+        // It counts only under this placement. The steps are offered again when the report comes.
+        if (inSync) {
+          listener.onContradicted(slot, differs.author(), differs.number());
+        }
+      }
+      case ReplicationReply.OverLimit over -> {
+        if (story.isHome()) {
+          // The peer has yet to hear that this node is a home, whose edits it does not judge.
+          owesRelay = true;
+          story.requestTicks();
+        } else {
+          listener.onOverLimit(over.author(), over.number(), over.reason());
+        }
+      }
+      case ReplicationReply.Quarantined quarantined -> {
+        if (isHome()) {
+          listener.onQuarantinedBy(slot, quarantined.author(), quarantined.count());
+        }
+      }
+      case Reply.Refused refusal -> {
+        owesRelay |= refusal.retryable();
+        story.requestTicks();
+      }
+      case Reply.Reopen _ -> reopen();
+      case Reply.Homes _,
+          Reply.Saved _,
+          Reply.Progress _,
+          Reply.Forked _,
+          Reply.Lacks _,
+          Reply.Receipt _,
+          Reply.Elsewhere _,
+          Reply.SignedOff _,
+          Reply.Nearer _,
+          Reply.Archived _ ->
+          throw new MalformedException("a reply that is meant for laptops");
+    }
+  }
+
+  void offer(byte[] batch, List<Long> checksums) {
+    if (isHome() && state != State.CLOSED) {
+      peer.send(new ReplicationRequest.Forward(subscriptionId, batch, checksums));
+    }
+  }
+
+  /// Offers those of `edits` that the home has not voted for, or does so once the connection has
+  /// drained: what is queued may be these same edits, and is not counted against memory.
+  void relay(List<Edit> edits) {
+    if (!isHome() || state == State.CLOSED || edits.isEmpty()) {
+      return;
+    }
+    if (peer.isBackedUp()) {
+      owesRelay = true;
+      story.requestTicks();
+    } else {
+      var lacking = edits.stream().filter(e -> !writeQuorum.hasVoted(slot, e.author(), e.end()));
+      EditLists.cut(lacking.toList())
+          .forEach(part -> offer(Batch.encode(part), story.replica().checksumsAfter(part)));
+    }
+  }
+
+  public void askToPledge(List<Vote> votes, byte[] batch) {
+    if (isHome() && state != State.CLOSED) {
+      peer.send(
+          new ReplicationRequest.AskForPledges(
+              subscriptionId, story.shard().fingerprint(), votes, batch));
+    }
+  }
+
+  void tellSaved(List<Vote> saved) {
+    if (isHome() && state != State.CLOSED) {
+      peer.send(new ReplicationRequest.TellSaved(subscriptionId, saved));
+    }
+  }
+
+  void askToQuarantine(Author author) {
+    if (isHome() && state != State.CLOSED) {
+      peer.send(new ReplicationRequest.Quarantine(subscriptionId, author));
+    }
+  }
+
+  boolean hasVoted(Vote vote) {
+    return writeQuorum.hasVoted(slot, vote.author(), vote.count());
+  }
+
+  void introduceEditor(String user) {
+    if (!story.isHome() && state != State.CLOSED) {
+      peer.send(new ReplicationRequest.Editor(subscriptionId, user));
+    }
+  }
+
+  void announce(List<Presence> presences) {
+    if (isHome() && state != State.CLOSED) {
+      peer.send(new ReplicationRequest.Announce(subscriptionId, presences));
+    }
+  }
+
+  void tellPace() {
+    if (state != State.CLOSED) {
+      peer.send(new ReplicationRequest.Pace(subscriptionId, upstreams.isAwaited()));
+    }
+  }
+
+  boolean mayBeLoading() {
+    return state == State.OPENING;
+  }
+
+  void tellNeed(Need need) {
+    if (state != State.CLOSED) {
+      peer.send(new ReplicationRequest.Needed(subscriptionId, need));
+    }
+  }
+
+  void wantReport() {
+    wantsReport = true;
+  }
+
+  void sendProbeIfWanted(long probe, boolean urgent) {
+    if (wantsReport && state != State.CLOSED) {
+      wantsReport = false;
+      peer.send(new ReplicationRequest.Probe(subscriptionId, probe, urgent));
+    }
+  }
+
+  /// Does what is overdue, and says whether anything may still become so.
+  boolean tick() {
+    if (owesRelay && !peer.isBackedUp()) {
+      owesRelay = false;
+      relay(story.replica().unsaved(_ -> true));
+    }
+    download.tick();
+    proof.tick(peer.isAnswering());
+    return owesRelay || download.isParked() || proof.isRepairing();
+  }
+
+  private void onVotes(ReplicationReply.Votes durable) {
+    if (isHome() && durable.placement() == story.shard().fingerprint()) {
+      writeQuorum.setProvisional(slot, durable.provisional());
+      durable.votes().forEach(vote -> writeQuorum.vote(slot, vote, durable.pledged()));
+      story.settle();
+    }
+  }
+
+  private void onReport(Report report) {
+    boolean current = report.placement() == story.shard().fingerprint();
+    if (!inSync && current && report.inSync()) {
+      // A home objects to edits only when it is in sync, so offer them again.
+      relay(story.replica().unsaved(_ -> true));
+    }
+    inSync = current && isHome() && report.inSync();
+    laptops = report.laptops();
+    Report believed = proof.believe(report, current);
+    if (state == State.OPENING) {
+      state = State.REPORTED;
+    }
+    downloads.onReport(report);
+    if (inSync) {
+      readQuorum.hear(slot, report);
+      readQuorum.check();
+    } else {
+      story.requestTicks();
+    }
+    if (current) {
+      proof.catchUpWith(believed);
+    }
+  }
+
+  @Override
+  public void askForMore() {
+    peer.send(new Request.More(subscriptionId));
+  }
+
+  @Override
+  public void reopen() {
+    closeSubscription();
+    forgetSubscription();
+    download.onReopening();
+    onConnected();
+  }
+
+  private void closeSubscription() {
+    if (state != State.CLOSED) {
+      peer.closeSubscription(subscriptionId);
+    }
+  }
+
+  private void forgetSubscription() {
+    state = State.CLOSED;
+    download.onUnsubscribed();
+    if (isHome()) {
+      writeQuorum.forget(slot);
+      objections.forget(slot);
+    }
+  }
+}

@@ -1,0 +1,295 @@
+package org.quillhouse.sync.node.following;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.CoalescingTimer;
+import org.quillhouse.sync.EditLists;
+import org.quillhouse.sync.node.cluster.Peers;
+import org.quillhouse.sync.node.copying.PeerDownloads;
+import org.quillhouse.sync.node.copying.StorySync;
+import org.quillhouse.sync.node.memory.LoadedStory;
+import org.quillhouse.sync.node.quorum.ReadQuorum;
+import org.quillhouse.sync.node.storage.GroupCommit;
+import org.quillhouse.sync.protocol.Need;
+import org.quillhouse.sync.protocol.Presence;
+import org.quillhouse.sync.protocol.Vote;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+
+/// A story's subscriptions to its homes, which are open for as long as the story is in use here.
+///
+/// A guest subscribes to all three, and a home to the other two. Each streams everything, so when
+/// one fails the others are already delivering, and there is nothing to detect or wait for. A home
+/// that is a `PassiveHome` has none.
+public final class Upstreams {
+  /// A report lists every author, which costs each home time that no user is charged for. So probes
+  /// are 1 ms apart for every 64 authors, and reads that come meanwhile share the next probe.
+  private static final int AUTHORS_PER_MILLI_BETWEEN_PROBES = 64;
+
+  private static final int ASK_AGAIN_MILLIS = 300;
+  private static final int ELSEWHERE_MILLIS = 1_000;
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final FollowedStory followed;
+  private final HomeListener listener;
+  private final Clock clock;
+  private final GroupCommit commit;
+  private final Peers peers;
+  private final LoadedStory story;
+  private final ReadQuorum readQuorum;
+  private final StorySync sync;
+  private final PeerDownloads downloads;
+  private final List<Upstream> upstreams = new ArrayList<>(3);
+  private final CoalescingTimer probing;
+  private boolean open;
+  private boolean awaited;
+  private long probe;
+  private boolean probeIsSent = true;
+  private long probedMillis;
+  private long askedMillis;
+  private long toldNeedMillis = Long.MIN_VALUE / 2;
+  private boolean wasSlow;
+  private long withoutQuorumSinceMillis = NEVER;
+
+  public Upstreams(
+      FollowedStory followed, HomeListener listener, Clock clock, GroupCommit commit, Peers peers) {
+    this.followed = followed;
+    this.listener = listener;
+    this.clock = clock;
+    this.commit = commit;
+    this.peers = peers;
+    this.story = followed.story();
+    this.readQuorum = followed.readQuorum();
+    this.sync = followed.sync();
+    this.downloads = followed.downloads();
+    this.probing = new CoalescingTimer(clock, this::sendProbes);
+  }
+
+  public boolean isOpen() {
+    return open;
+  }
+
+  public void open() {
+    if (open || story.isDropped()) {
+      return;
+    }
+    open = true;
+    askedMillis = clock.nowMillis();
+    story.shard().sources().forEach(this::upstreamTo);
+    story.requestTicks();
+  }
+
+  public void close() {
+    var closing = List.copyOf(upstreams);
+    upstreams.clear();
+    downloads.removeAll();
+    sync.removeAll();
+    open = false;
+    closing.forEach(Upstream::close);
+  }
+
+  boolean isAwaited() {
+    return awaited;
+  }
+
+  /// Tells the homes whether anybody is waiting here. Most of a keystroke's messages are for nodes
+  /// where nobody is, and those can share a packet with the next heartbeat.
+  public void setAwaited(boolean nowUrgent) {
+    if (awaited != nowUrgent) {
+      awaited = nowUrgent;
+      upstreams.forEach(Upstream::tellPace);
+    }
+  }
+
+  /// Tells `done` when this node's disk has all that `peer` now has of the story, or that it gave
+  /// up.
+  public void copyFrom(String peer, Consumer<Boolean> done) {
+    open();
+    Upstream source = upstreamTo(peer);
+    sync.awaitRepair(source.proof(), probe(source), done);
+    story.requestTicks();
+  }
+
+  /// How many have the story open on `home`, or nothing unless that is healthy.
+  public OptionalInt laptopsOn(String home) {
+    return upstreams.stream()
+        .filter(upstream -> upstream.peer().name().equals(home) && upstream.isHealthy())
+        .mapToInt(Upstream::laptops)
+        .findFirst();
+  }
+
+  /// Returns the number of a probe that goes to every home after this call.
+  public long probeAll() {
+    upstreams.forEach(Upstream::wantReport);
+    return drawProbe();
+  }
+
+  long probe(Upstream upstream) {
+    upstream.wantReport();
+    return drawProbe();
+  }
+
+  public void offer(List<Edit> edits) {
+    for (List<Edit> part : EditLists.cut(edits)) {
+      byte[] batch = Batch.encode(part);
+      List<Long> checksums = story.replica().checksumsAfter(part);
+      upstreams.forEach(upstream -> upstream.offer(batch, checksums));
+    }
+  }
+
+  /// Tells the homes that do not follow this node that these steps are saved.
+  public void tellSaved(List<Vote> saved, Predicate<String> isFollower) {
+    for (Upstream upstream : upstreams) {
+      if (!isFollower.test(upstream.peer().name())) {
+        upstream.tellSaved(saved);
+      }
+    }
+  }
+
+  public void relay(List<Edit> edits) {
+    upstreams.forEach(upstream -> upstream.relay(edits));
+  }
+
+  public void askToPledge(List<Vote> votes) {
+    byte[] noSteps = Batch.encode(List.of());
+    upstreams.forEach(upstream -> upstream.askToPledge(votes, noSteps));
+  }
+
+  public void askToQuarantine(Author author) {
+    upstreams.forEach(upstream -> upstream.askToQuarantine(author));
+  }
+
+  public List<Upstream> withoutVoteFor(Vote vote) {
+    return upstreams.stream()
+        .filter(upstream -> upstream.isHome() && !upstream.hasVoted(vote))
+        .toList();
+  }
+
+  /// How many homes are in sync for the story and answering, this node included.
+  public int healthyHomes() {
+    int homes = sync.isInSync() ? 1 : 0;
+    for (Upstream upstream : upstreams) {
+      homes += upstream.isHealthy() ? 1 : 0;
+    }
+    return homes;
+  }
+
+  public void introduceEditor(String user) {
+    upstreams.forEach(upstream -> upstream.introduceEditor(user));
+  }
+
+  public void announce(List<Presence> presences) {
+    upstreams.forEach(upstream -> upstream.announce(presences));
+  }
+
+  /// Does what is overdue, and says whether anything may still become so.
+  public boolean tick() {
+    if (!open) {
+      return false;
+    }
+    long now = clock.nowMillis();
+    downloads.tick();
+    sync.check();
+    boolean mustCatchUp = story.isHome() && !sync.isInSync();
+    boolean unfinished = downloads.hasBulkSource() || mustCatchUp;
+    for (Upstream upstream : List.copyOf(upstreams)) {
+      unfinished |= upstream.tick();
+      if (!upstream.isHome() && !upstream.proof().isRepairing() && !mustCatchUp) {
+        upstreams.remove(upstream);
+        downloads.remove(upstream.download());
+        sync.remove(upstream.proof());
+        upstream.close();
+      }
+    }
+    unfinished |= !checkQuorum(now);
+    if (unfinished && now - askedMillis >= ASK_AGAIN_MILLIS) {
+      // A home can become complete or in sync without telling this story.
+      askedMillis = now;
+      probeAll();
+    }
+    return tellNeedIfSlow(now) || unfinished;
+  }
+
+  /// Tells the homes that the story is needed, from the second tick in which it may be waiting for
+  /// memory, here or there. Says whether it may be.
+  private boolean tellNeedIfSlow(long now) {
+    boolean isSlow =
+        downloads.lacksRoom()
+            || downloads.hasBulkSource()
+            || upstreams.stream().anyMatch(Upstream::mayBeLoading);
+    if (isSlow && wasSlow && now - toldNeedMillis >= ASK_AGAIN_MILLIS) {
+      Need need = listener.needHere();
+      if (need != Need.NONE) {
+        toldNeedMillis = now;
+        upstreams.forEach(upstream -> upstream.tellNeed(need));
+      }
+    }
+    wasSlow = isSlow;
+    return isSlow;
+  }
+
+  /// Sends the story's laptops elsewhere each second that it is without two homes (R10).
+  private boolean checkQuorum(long now) {
+    int homes = sync.isInSync() && !commit.isStuck() ? 1 : 0;
+    long silentMillis = 0;
+    for (Upstream upstream : upstreams) {
+      if (upstream.isHealthy()) {
+        homes++;
+      } else if (upstream.isInSync()) {
+        silentMillis = Math.max(silentMillis, upstream.peer().silentMillis());
+      }
+    }
+    if (homes >= 2) {
+      withoutQuorumSinceMillis = NEVER;
+      return true;
+    }
+    if (withoutQuorumSinceMillis == NEVER) {
+      withoutQuorumSinceMillis = now - silentMillis;
+    }
+    if (now - withoutQuorumSinceMillis >= ELSEWHERE_MILLIS) {
+      withoutQuorumSinceMillis = now;
+      listener.onNoQuorum();
+    }
+    return false;
+  }
+
+  private Upstream upstreamTo(String peer) {
+    for (Upstream upstream : upstreams) {
+      if (upstream.peer().name().equals(peer)) {
+        return upstream;
+      }
+    }
+    var upstream = new Upstream(peers.get(peer), this, listener, followed, clock);
+    upstreams.add(upstream);
+    sync.add(upstream.proof());
+    upstream.start();
+    return upstream;
+  }
+
+  private long drawProbe() {
+    if (probeIsSent) {
+      probeIsSent = false;
+      probe++;
+      long gapMillis =
+          story.replica().usage().total().savedAuthors() / AUTHORS_PER_MILLI_BETWEEN_PROBES;
+      probing.runWithin(Math.clamp(probedMillis + gapMillis - clock.nowMillis(), 0, gapMillis));
+    }
+    return probe;
+  }
+
+  private void sendProbes() {
+    probeIsSent = true;
+    probedMillis = clock.nowMillis();
+    if (!open) {
+      return;
+    }
+    boolean urgent = !readQuorum.isEmpty() || listener.hasLaptopsOrGuests();
+    upstreams.forEach(upstream -> upstream.sendProbeIfWanted(probe, urgent));
+    listener.onProbeSent(probe);
+  }
+}

@@ -1,0 +1,251 @@
+package org.quillhouse.sync.node.memory;
+
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.CoalescingTimer;
+import org.quillhouse.sync.EditLists;
+import org.quillhouse.sync.node.cluster.DeskTime;
+import org.quillhouse.sync.node.cluster.Shard;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.replica.AuthorProgress;
+import org.quillhouse.sync.node.replica.ChangeDating;
+import org.quillhouse.sync.node.replica.HeapReservation;
+import org.quillhouse.sync.node.replica.LoadedReplica;
+import org.quillhouse.sync.node.replica.MeasuredParts;
+import org.quillhouse.sync.node.replica.SnapshotPages;
+import org.quillhouse.sync.node.replica.StoryLog;
+import org.quillhouse.sync.node.replica.StoryReplica;
+import org.quillhouse.sync.node.storage.GroupCommit;
+import org.quillhouse.sync.protocol.DatedReplica;
+import org.quillhouse.text.edit.Edit;
+
+/// One story's replica in memory, with its log if this node is a home, and its share of the heap.
+/// It is the data that saving, serving and copying work on, and it knows none of them. For the
+/// node's thread.
+public final class LoadedStory {
+  /// What joins the story's parts.
+  public interface Owner extends StoryLog.Listener {
+    /// See [LoadedStory#settle].
+    void settle();
+
+    /// See [LoadedStory#requestTicks].
+    void requestTicks();
+
+    /// Somebody has a use for the story, so it must follow its homes.
+    void onUse();
+  }
+
+  private final String id;
+  private final Shard shard;
+  private final StoryReplica replica;
+  private final SnapshotPages pages;
+  private final HeapReservation reservation;
+  private final ChangeDating dating;
+  private final Residency residency;
+  private final @Nullable StoryLog log;
+  private final NodeContext context;
+  private final GroupCommit commit;
+  private final DeskTime deskTime;
+  private final Owner owner;
+  private final CoalescingTimer sealing;
+  private long meteredUnsavedBytes;
+  private boolean sealedAny;
+  private boolean dropped;
+
+  public LoadedStory(
+      String id,
+      Shard shard,
+      NodeContext context,
+      GroupCommit commit,
+      DeskTime deskTime,
+      Owner owner,
+      LoadedReplica loaded) {
+    this.id = id;
+    this.shard = shard;
+    this.context = context;
+    this.commit = commit;
+    this.deskTime = deskTime;
+    this.owner = owner;
+    replica = loaded.replica();
+    pages = loaded.pages();
+    reservation = loaded.reservation();
+    dating = new ChangeDating(loaded, shard::wholeUntilEpochMillis, deskTime::latest);
+    log =
+        shard.isHome()
+            ? new StoryLog(id, loaded, shard.digests(), dating, context, commit, owner)
+            : null;
+    residency = new Residency(context.clock(), owner::onUse);
+    sealing = new CoalescingTimer(context.clock(), this::seal);
+    noteActivity();
+  }
+
+  public String id() {
+    return id;
+  }
+
+  public Shard shard() {
+    return shard;
+  }
+
+  public StoryReplica replica() {
+    return replica;
+  }
+
+  public SnapshotPages pages() {
+    return pages;
+  }
+
+  public HeapReservation reservation() {
+    return reservation;
+  }
+
+  public ChangeDating dating() {
+    return dating;
+  }
+
+  public Residency residency() {
+    return residency;
+  }
+
+  public boolean isHome() {
+    return log != null;
+  }
+
+  public boolean isDropped() {
+    return dropped;
+  }
+
+  public boolean hasUnsaved() {
+    return !replica.unsettled().isEmpty();
+  }
+
+  /// When the replica last changed, if this node is a home and knows that.
+  public Optional<DatedReplica> dated() {
+    return isHome() ? dating.current() : Optional.empty();
+  }
+
+  /// This home has come into sync for the story, so any further change is a new one.
+  public void onCaughtUp() {
+    dating.onCaughtUp(deskTime.earliestAt(context.clock().nowMillis()));
+  }
+
+  public void onNewEdit() {
+    dating.onNewEdit(deskTime.earliestAt(context.clock().nowMillis()));
+  }
+
+  /// Takes edits from a home's stream. Returns false if they do not follow from what is here.
+  public boolean addSaved(List<Edit> edits) {
+    return edits.stream().allMatch(replica::addSaved);
+  }
+
+  /// Takes a source's page for the next one here, unless it builds on steps that are on no page. A
+  /// source skips the pages of steps that it sent before it had sealed them. The steps of a page
+  /// that is not taken stay in the tail, and are sealed here.
+  public void offerPage(SnapshotPages.Page page) {
+    if (pages.mayBeFollowedBy(page)) {
+      pages.add(page);
+      if (log != null) {
+        log.snapshot();
+      }
+    }
+  }
+
+  /// Promises, on a home, to give these steps up only for saved ones.
+  public void pledge(AuthorProgress progress, int count) {
+    if (log != null && count > progress.pledged()) {
+      progress.pledge(count);
+      log.pledge(progress);
+    }
+  }
+
+  public boolean hasDisputesOnDisk() {
+    return log == null || log.hasDisputesOnDisk();
+  }
+
+  /// Whether more edits would only pile up in front of this home's disk.
+  public boolean isDiskBehind() {
+    return isHome() && commit.isBehind();
+  }
+
+  public void logApplied(MeasuredParts parts) {
+    if (log != null) {
+      log.append(parts);
+    }
+  }
+
+  public void logSetAside(List<Edit> edits) {
+    if (log != null) {
+      log.setAside(edits);
+    }
+  }
+
+  public void logQuarantine() {
+    if (log != null) {
+      log.quarantine();
+    }
+  }
+
+  /// Whether the disk has all that it needs for the story to leave memory. If not, starts on that.
+  public boolean finishWriting() {
+    return log == null || log.finish();
+  }
+
+  /// Whoever changes the replica or counts a vote calls this afterwards. It saves, acknowledges and
+  /// answers whatever has become possible.
+  public void settle() {
+    owner.settle();
+  }
+
+  /// Has the story's parts ticked ten times a second, until none has anything that may be overdue.
+  public void requestTicks() {
+    owner.requestTicks();
+  }
+
+  /// Counts the memory that the replica now takes, and seals the pages that have filled.
+  public void onSettled() {
+    meterUnsaved(replica.unsavedBytes());
+    reservation.follow(replica);
+    noteActivity();
+    if (pages.maySeal() && !sealedAny) {
+      sealing.runWithin(1);
+    }
+  }
+
+  /// The story has begun to leave memory. [#release] ends that.
+  public void markDropped() {
+    dropped = true;
+  }
+
+  public void release() {
+    if (log != null) {
+      log.abandon();
+    }
+    meterUnsaved(0);
+    reservation.release();
+  }
+
+  /// One page at a time, so that keystrokes get a turn between the pages of a large paste. The
+  /// snapshot waits for the last, or each would write the rest of the paste again as its tail.
+  private void seal() {
+    if (!dropped && pages.maySeal() && pages.seal()) {
+      sealing.runWithin(EditLists.ROUND_MILLIS);
+      sealedAny = true;
+    } else if (sealedAny) {
+      sealedAny = false;
+      if (log != null) {
+        log.snapshot();
+      }
+    }
+  }
+
+  private void meterUnsaved(long bytes) {
+    context.meters().add(Meter.UNSAVED_BYTES, bytes - meteredUnsavedBytes);
+    meteredUnsavedBytes = bytes;
+  }
+
+  private void noteActivity() {
+    residency.noteProgress(replica.saved().steps() + replica.arrivingBytes());
+  }
+}

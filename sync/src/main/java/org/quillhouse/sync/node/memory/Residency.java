@@ -1,0 +1,76 @@
+package org.quillhouse.sync.node.memory;
+
+import org.quillhouse.sync.Clock;
+
+/// How long one story has a claim to stay in memory. For the node's thread.
+public final class Residency {
+  /// How long a story stays in memory, subscribed to its homes, after somebody last used it.
+  public static final int LINGER_MILLIS = 20_000;
+
+  public static final int QUIET_MILLIS = 3_000;
+
+  /// A read waits for 2.5 s, and its caller is told to try again a second later.
+  private static final int RETRY_MILLIS = 8_000;
+
+  private final Clock clock;
+  private final Runnable onUse;
+  private long usedUntilMillis;
+  private long roomWantedUntilMillis = Long.MIN_VALUE;
+  private long retryAwaitedUntilMillis = Long.MIN_VALUE;
+  private long activeAtMillis;
+  private long activeAtProgress = -1;
+
+  Residency(Clock clock, Runnable onUse) {
+    this.clock = clock;
+    this.onUse = onUse;
+  }
+
+  /// Somebody has a use for the story, so it must follow its homes.
+  public void use() {
+    useFor(LINGER_MILLIS);
+  }
+
+  public void useFor(long millis) {
+    usedUntilMillis = Math.max(usedUntilMillis, clock.nowMillis() + millis);
+    onUse.run();
+  }
+
+  public void endUseWithin(long millis) {
+    usedUntilMillis = Math.min(usedUntilMillis, clock.nowMillis() + millis);
+  }
+
+  /// Whether the story has lately been asked to make room, and has not.
+  public boolean isInTheWay() {
+    return clock.nowMillis() < roomWantedUntilMillis;
+  }
+
+  public boolean isInUse() {
+    return clock.nowMillis() < usedUntilMillis;
+  }
+
+  public void expectRetry() {
+    retryAwaitedUntilMillis = clock.nowMillis() + RETRY_MILLIS;
+  }
+
+  public void onReadAnswered() {
+    retryAwaitedUntilMillis = Long.MIN_VALUE;
+  }
+
+  public boolean expectsRetry() {
+    return clock.nowMillis() < retryAwaitedUntilMillis;
+  }
+
+  /// Another story wants this one's room. Says whether this one has been quiet for long enough.
+  public boolean askToMakeRoom(int quietMillis) {
+    roomWantedUntilMillis = clock.nowMillis() + QUIET_MILLIS;
+    return clock.nowMillis() - activeAtMillis > quietMillis;
+  }
+
+  /// @param progress any number that changes as the story loads, saves or downloads
+  void noteProgress(long progress) {
+    if (activeAtProgress != progress) {
+      activeAtProgress = progress;
+      activeAtMillis = clock.nowMillis();
+    }
+  }
+}

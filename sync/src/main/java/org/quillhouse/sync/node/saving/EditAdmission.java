@@ -1,0 +1,319 @@
+package org.quillhouse.sync.node.saving;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.node.copying.CopyRules;
+import org.quillhouse.sync.node.copying.StorySync;
+import org.quillhouse.sync.node.following.FollowedStory;
+import org.quillhouse.sync.node.following.Upstreams;
+import org.quillhouse.sync.node.memory.LoadedStory;
+import org.quillhouse.sync.node.replica.MeasuredParts;
+import org.quillhouse.sync.node.replica.SenderChecksums;
+import org.quillhouse.sync.node.replica.StoryReplica;
+import org.quillhouse.sync.node.replica.UserShareLimits;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.Vote;
+import org.quillhouse.sync.quota.Limit;
+import org.quillhouse.text.HoldBack;
+import org.quillhouse.text.edit.ApplyResult;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.Transactions;
+import org.quillhouse.text.history.PartialTransaction;
+
+/// Admits a story's offered edits, a whole transaction at a time: applies each, holds it (R7) or
+/// refuses it, and passes it on. One that comes in several offers is gathered in [PartialUploads]
+/// first.
+final class EditAdmission {
+  /// A laptop's offer cuts one transaction, at its end. Each upload costs far more than its edit.
+  private static final int MAX_UPLOADS_AN_OFFER = 16;
+
+  private final AdmissionLimits limits;
+  private final Equivocations equivocations;
+  private final PledgeRound pledgeRound;
+  private final PassiveHome passiveHome;
+  private final EditForwarder forwarder;
+  private final Upstreams upstreams;
+  private final EditSenders senders;
+  private final PartialUploads uploads;
+  private final Clock clock;
+  private final LoadedStory story;
+  private final StorySync sync;
+  private final CopyRules copyRules;
+  private final UserShareLimits spaceLimits;
+  private final StoryReplica replica;
+  private final Set<EditSender> holding = new LinkedHashSet<>();
+
+  EditAdmission(
+      AdmissionLimits limits,
+      Equivocations equivocations,
+      PledgeRound pledgeRound,
+      PassiveHome passiveHome,
+      EditForwarder forwarder,
+      Upstreams upstreams,
+      EditSenders senders,
+      PartialUploads uploads,
+      Clock clock,
+      FollowedStory followed) {
+    this.limits = limits;
+    this.equivocations = equivocations;
+    this.pledgeRound = pledgeRound;
+    this.passiveHome = passiveHome;
+    this.forwarder = forwarder;
+    this.upstreams = upstreams;
+    this.senders = senders;
+    this.uploads = uploads;
+    this.clock = clock;
+    this.story = followed.story();
+    this.sync = followed.sync();
+    this.copyRules = followed.copyRules();
+    this.spaceLimits = followed.spaceLimits();
+    this.replica = story.replica();
+  }
+
+  void offer(EditSender sender, List<Edit> edits, SenderChecksums checksums) {
+    passiveHome.onAsked(sender);
+    if (sender instanceof LaptopSender laptop
+        && laptop.isFromEditor()
+        && spaceLimits.addEditor(sender.caller())) {
+      upstreams.introduceEditor(sender.caller());
+    }
+    if (limits.isFullFor(sender)) {
+      sender.refuse(true, "too many edits are waiting to be saved");
+    } else if (sync.isCopying() && (sender.isLaptop() || !copyRules.isTrusted(sender.caller()))) {
+      sender.refuse(true, "this home is still copying the story");
+      if (sender.isLaptop()) {
+        // The other two homes can save it, so any other node will do better.
+        sender.send(new Reply.Elsewhere(sender.id()));
+      }
+    } else if (limits.lacksMemoryFor(sender, edits)) {
+      sender.refuse(true, "this node is short of memory");
+    } else if (limits.isDiskBehindFor(edits)) {
+      sender.refuse(true, "this node's disk is behind");
+    } else {
+      admitAll(sender, edits, checksums);
+      story.settle();
+    }
+  }
+
+  /// The replica has applied or saved more of `author`.
+  void wake(Author author) {
+    if (holding.isEmpty()) {
+      return;
+    }
+    for (EditSender sender : List.copyOf(holding)) {
+      List<Edit> woken =
+          sender.held().wake(author, replica.count(author), replica.saved().count(author));
+      admitAll(
+          sender,
+          woken,
+          sender instanceof NodeSender node ? node.heldChecksums() : new SenderChecksums());
+      if (sender.held().isEmpty()) {
+        holding.remove(sender);
+      }
+    }
+  }
+
+  boolean isHolding() {
+    return !holding.isEmpty();
+  }
+
+  void forget(EditSender sender) {
+    holding.remove(sender);
+    uploads.forget(sender);
+  }
+
+  /// The transactions that a node's consecutive `edits` hold or complete.
+  List<Edit> wholeOf(EditSender sender, List<Edit> edits) {
+    var whole = new ArrayList<Edit>();
+    forEachWhole(
+        sender,
+        edits,
+        parts -> {
+          whole.addAll(parts.edits());
+          return OfferOutcome.TAKEN;
+        });
+    return whole;
+  }
+
+  private void admitAll(EditSender sender, List<Edit> edits, SenderChecksums checksums) {
+    // A transaction's first part may already show that it is in dispute.
+    boolean isDisputed =
+        !edits.isEmpty()
+            && !Transactions.isWhole(edits.subList(0, Transactions.endIndex(edits, 0)))
+            && equivocations.objectTo(sender, replica.measure(edits.subList(0, 1)));
+    if (!isDisputed || !sender.isLaptop()) {
+      forEachWhole(
+          sender, edits, parts -> admit(sender, parts, checksums.remove(parts.edits().getLast())));
+    }
+  }
+
+  /// Gives `take` each transaction that `edits` hold or complete. A laptop's first refusal ends it.
+  /// A node that must offer an edit again is told so once, and not for each that follows from it.
+  private void forEachWhole(
+      EditSender sender, List<Edit> edits, Function<MeasuredParts, OfferOutcome> take) {
+    OfferOutcome outcome = OfferOutcome.TAKEN;
+    int begun = 0;
+    for (int from = 0, to;
+        from < edits.size() && (outcome == OfferOutcome.TAKEN || !sender.isLaptop());
+        from = to) {
+      PartialUploads.Upload upload = uploads.continuedBy(sender, edits.get(from));
+      to =
+          upload == null
+              ? Transactions.endIndex(edits, from)
+              : Transactions.endIndex(edits, from, upload.transaction.end());
+      List<Edit> parts = edits.subList(from, to);
+      if (upload == null && !Transactions.isWhole(parts)) {
+        if (++begun > MAX_UPLOADS_AN_OFFER && sender.isLaptop()) {
+          sender.refuse(true, "too many of this user's large edits are unfinished");
+          return;
+        }
+        upload = uploads.begin(sender, story.id(), parts.getFirst());
+      }
+      outcome =
+          upload == null ? take.apply(replica.measure(parts)) : gather(sender, upload, parts, take);
+      while (outcome == OfferOutcome.NOT_NOW && to < edits.size() && follows(edits, to)) {
+        to++;
+      }
+    }
+  }
+
+  private static boolean follows(List<Edit> edits, int index) {
+    Edit before = edits.get(index - 1);
+    Edit edit = edits.get(index);
+    return edit.number() == before.end() && edit.author().equals(before.author());
+  }
+
+  private OfferOutcome gather(
+      EditSender sender,
+      PartialUploads.Upload upload,
+      List<Edit> parts,
+      Function<MeasuredParts, OfferOutcome> take) {
+    if (!uploads.add(upload, parts)) {
+      return OfferOutcome.REFUSED;
+    }
+    replica.compareWithSaved(upload.parts);
+    PartialTransaction transaction = upload.transaction;
+    if (sender.isLaptop()) {
+      sender.send(
+          new Reply.Receipt(
+              sender.id(),
+              transaction.first().author().nonce(),
+              Math.min(transaction.reached(), transaction.end()),
+              StoryReplica.graceMillis(transaction.sizeBytes())));
+    }
+    if (!transaction.isComplete()) {
+      return OfferOutcome.TAKEN;
+    }
+    OfferOutcome outcome = take.apply(upload.parts);
+    // A laptop that is told to try again need then offer only the first part.
+    if (outcome != OfferOutcome.NOT_NOW || !sender.isLaptop()) {
+      uploads.finish(upload);
+    }
+    return outcome;
+  }
+
+  /// @param whole one transaction
+  /// @param sendersContent what the node that passed them on has of their author, up to their end
+  private OfferOutcome admit(
+      EditSender sender, MeasuredParts whole, @Nullable Vote sendersContent) {
+    List<Edit> parts = whole.edits();
+    Author author = parts.getFirst().author();
+    if (sender instanceof LaptopSender laptop && !laptop.tryKeepAuthor(author)) {
+      laptop.refuse(Limit.KEPT_BYTES);
+      return OfferOutcome.NOT_NOW;
+    }
+    if (equivocations.objectTo(sender, whole)) {
+      return OfferOutcome.REFUSED;
+    }
+    if (sender instanceof LaptopSender laptop
+        && laptop.verified().followsUnverified(parts.getFirst())
+        && parts.getFirst().number() <= replica.count(author)) {
+      sender.refuse(true, "earlier edits have not been taken");
+      return OfferOutcome.NOT_NOW;
+    }
+    if (!sender.isLaptop() && wouldMixContents(whole, sendersContent)) {
+      // The sender is told where the two differ when its earlier steps are verified.
+      return OfferOutcome.REFUSED;
+    }
+    OfferOutcome refusal = limits.refuseIfOver(sender, whole);
+    if (refusal != null) {
+      return refusal;
+    }
+    ApplyResult result = replica.addUnsaved(whole, clock.nowMillis(), sender.isLaptop());
+    if (result instanceof ApplyResult.Applied(Edit fresh)) {
+      if (sender instanceof LaptopSender laptop) {
+        // The last part may have been here in part.
+        laptop.chargeWritten(whole.weight() - parts.getLast().weight() + fresh.weight());
+      }
+      if (!(sender instanceof NodeSender node && node.mayOfferOldEdits())) {
+        story.onNewEdit();
+      }
+    }
+    return switch (result) {
+      case ApplyResult.Applied _, ApplyResult.Duplicate _ -> {
+        if (sender instanceof LaptopSender laptop) {
+          onTakenFromLaptop(laptop, parts);
+        }
+        // A guest counts the votes on its own offers, but misses any that were cast before.
+        if (sender.isLaptop()
+            || (!sender.isFromStorer() && result instanceof ApplyResult.Duplicate)) {
+          pledgeRound.markAwaited(replica.get(author));
+        }
+        yield OfferOutcome.TAKEN;
+      }
+      case ApplyResult.Missing(Id missing) -> hold(sender, parts, missing, sendersContent);
+      case ApplyResult.Invalid(String reason) -> {
+        sender.refuse(false, reason);
+        yield OfferOutcome.REFUSED;
+      }
+    };
+  }
+
+  /// Whether `parts` would add steps on top of other ones than their sender has before them.
+  private boolean wouldMixContents(MeasuredParts parts, @Nullable Vote sendersContent) {
+    Edit first = parts.edits().getFirst();
+    int count = replica.count(first.author());
+    return first.number() <= count
+        && count < parts.edits().getLast().end()
+        && (sendersContent == null || !replica.leadsTo(sendersContent, parts));
+  }
+
+  private void onTakenFromLaptop(LaptopSender laptop, List<Edit> parts) {
+    Edit last = parts.getLast();
+    laptop.verified().onCompared(last);
+    int saved = replica.saved().count(last.author());
+    if (parts.getFirst().number() < saved) {
+      senders.onSavedAgain(last.author());
+    }
+    // A duplicate goes on too: the node that first took it may have died before telling all homes.
+    if (last.end() > saved) {
+      forwarder.forwardSoon(parts);
+    }
+  }
+
+  private OfferOutcome hold(
+      EditSender sender, List<Edit> parts, Id missing, @Nullable Vote sendersContent) {
+    // There is no need to ask for what is missing: the homes stream all that is saved, unasked.
+    if (sender.held().holdAll(parts, missing) == HoldBack.Outcome.FULL) {
+      sender.refuse(true, "too many edits are waiting for others that have not come");
+      return OfferOutcome.NOT_NOW;
+    }
+    if (sender instanceof LaptopSender laptop) {
+      laptop.verified().onSkipped();
+    } else if (sender instanceof NodeSender node && sendersContent != null) {
+      node.heldChecksums().add(sendersContent);
+    }
+    holding.add(sender);
+    // Its author waits for this node's vote, so the votes that would free it must not be deferred.
+    passiveHome.wake();
+    upstreams.setAwaited(true);
+    return OfferOutcome.TAKEN;
+  }
+}

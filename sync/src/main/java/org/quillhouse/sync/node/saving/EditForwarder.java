@@ -1,0 +1,82 @@
+package org.quillhouse.sync.node.saving;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.quillhouse.sync.CoalescingTimer;
+import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.EditLists;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.following.Upstreams;
+import org.quillhouse.sync.node.replica.AuthorProgress;
+import org.quillhouse.sync.node.replica.StoryReplica;
+import org.quillhouse.text.edit.Edit;
+
+/// Passes a story's unsaved edits on to its homes.
+///
+/// The node that a laptop is connected to sends its edits to every home at once, so normally each
+/// home hears of an edit once. If that node dies halfway, whoever has the edit finds it still
+/// unsaved a moment later, and relays it.
+final class EditForwarder {
+  /// A vote may be as late as this without anything being wrong.
+  private static final int RELAY_AFTER_MILLIS = Connection.MAX_DEFERRAL_MILLIS + 150;
+
+  private final StoryReplica replica;
+  private final Upstreams upstreams;
+  private final SavedNotices savedNotices;
+  private final NodeContext context;
+  private final List<Edit> outbox = new ArrayList<>();
+  private final CoalescingTimer forwarding;
+  private long relayedBeforeMillis = Long.MIN_VALUE;
+
+  EditForwarder(
+      StoryReplica replica, Upstreams upstreams, SavedNotices savedNotices, NodeContext context) {
+    this.replica = replica;
+    this.upstreams = upstreams;
+    this.savedNotices = savedNotices;
+    this.context = context;
+    this.forwarding = new CoalescingTimer(context.clock(), this::forward);
+  }
+
+  /// Forwards `parts` at the end of this turn of the loop, with whatever else has come by then.
+  void forwardSoon(List<Edit> parts) {
+    outbox.addAll(parts);
+    forwarding.runSoon();
+  }
+
+  void forwardNow(List<Edit> edits) {
+    savedNotices.beforeForwarding(edits);
+    upstreams.offer(edits);
+  }
+
+  /// Relays what has stayed unsaved for too long, once. Says whether more may need it.
+  boolean relayOverdue() {
+    if (replica.unsettled().isEmpty()) {
+      return false;
+    }
+    long from = relayedBeforeMillis;
+    long to =
+        Math.max(from, context.clock().nowMillis() - RELAY_AFTER_MILLIS - context.slackMillis());
+    relayedBeforeMillis = to;
+    ToLongFunction<AuthorProgress.Unsaved> since =
+        entry -> entry.arrivedMillis() + entry.graceMillis();
+    upstreams.relay(
+        replica.unsaved(
+            entry -> from <= since.applyAsLong(entry) && since.applyAsLong(entry) < to));
+    return replica.unsettled().stream()
+        .flatMap(progress -> progress.unsaved().stream())
+        .anyMatch(entry -> since.applyAsLong(entry) >= to);
+  }
+
+  private void forward() {
+    List<Edit> round = EditLists.round(outbox);
+    // Some may have been saved or taken back while they waited.
+    var unsaved = new ArrayList<>(round);
+    unsaved.removeIf(edit -> !replica.endsUnsaved(edit));
+    forwardNow(unsaved);
+    round.clear();
+    if (!outbox.isEmpty()) {
+      forwarding.runWithin(EditLists.ROUND_MILLIS);
+    }
+  }
+}

@@ -1,0 +1,210 @@
+package org.quillhouse.sync.node.saving;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.CoalescingTimer;
+import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.EditLists;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.node.copying.CopyRules;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.following.FollowedStory;
+import org.quillhouse.sync.node.following.Upstream;
+import org.quillhouse.sync.node.following.Upstreams;
+import org.quillhouse.sync.node.memory.LoadedStory;
+import org.quillhouse.sync.node.pacing.ThirdVoteTimeout;
+import org.quillhouse.sync.node.quorum.WriteQuorum;
+import org.quillhouse.sync.node.replica.AuthorProgress;
+import org.quillhouse.sync.node.replica.MeasuredParts;
+import org.quillhouse.sync.node.replica.StoryReplica;
+import org.quillhouse.sync.protocol.Vote;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Transactions;
+
+/// The second round of a save (R5), for steps that have two votes and whose third is late. It asks
+/// the homes to pledge them, and on a home it pledges what it is asked to.
+///
+/// Every home sees the same two votes, so only a node where somebody waits asks quickly. The others
+/// ask only for steps that are overdue, and then again until those are saved.
+final class PledgeRound {
+  /// A vote may be as late as this without anything being wrong.
+  private static final int OVERDUE_MILLIS = Connection.MAX_DEFERRAL_MILLIS + 150;
+
+  /// @param isTimed whether the steps came from a laptop on this node, so that the wait says
+  ///   something about how late third votes are
+  private record Wait(AuthorProgress progress, int count, long untilMillis, boolean isTimed) {}
+
+  private final Upstreams upstreams;
+  private final LoadedStory story;
+  private final CopyRules copyRules;
+  private final WriteQuorum writeQuorum;
+  private final StoryReplica replica;
+  private final Clock clock;
+  private final ThirdVoteTimeout delay;
+  private final NodeContext context;
+  private final Queue<Wait> waits =
+      new PriorityQueue<>(1, Comparator.comparingLong(Wait::untilMillis));
+  private final CoalescingTimer timer;
+  private long repeatAtMillis = Long.MIN_VALUE;
+
+  PledgeRound(
+      Upstreams upstreams, FollowedStory followed, NodeContext context, ThirdVoteTimeout delay) {
+    this.upstreams = upstreams;
+    this.story = followed.story();
+    this.copyRules = followed.copyRules();
+    this.writeQuorum = followed.writeQuorum();
+    this.replica = story.replica();
+    this.clock = context.clock();
+    this.delay = delay;
+    this.context = context;
+    this.timer = new CoalescingTimer(clock, this::askForLate);
+  }
+
+  /// Somebody is waiting for all the steps that this author has now.
+  void markAwaited(AuthorProgress progress) {
+    int withTwoVotes = writeQuorum.withTwoVotes(progress.author);
+    if (Math.max(progress.awaited(), progress.saved()) < withTwoVotes) {
+      awaitThirdVote(progress, withTwoVotes, false);
+    }
+    progress.awaitAll();
+  }
+
+  /// The author's steps from `from` up to `to` have just got their second vote.
+  void onSecondVote(AuthorProgress progress, int from, int to) {
+    if (from < progress.awaited()) {
+      AuthorProgress.Unsaved first = progress.at(from);
+      if (first.isTimed()) {
+        delay.onTwoVotes(clock.nowMillis(), clock.nowMillis() - first.arrivedMillis());
+      }
+      awaitThirdVote(progress, to, first.isTimed());
+    }
+  }
+
+  /// Asks for what is overdue. Says whether anything may still become so.
+  boolean tick() {
+    long now = clock.nowMillis();
+    boolean any = false;
+    var overdue = new ArrayList<Vote>();
+    boolean passesOnPledges = copyRules.passesOnPledges();
+    for (AuthorProgress progress : replica.unsettled()) {
+      int pledged = passesOnPledges ? progress.pledged() : 0;
+      int count = Math.max(writeQuorum.withTwoVotes(progress.author), pledged);
+      if (count > progress.saved()) {
+        any = true;
+        AuthorProgress.Unsaved next = progress.next();
+        long dueMillis = Math.max(repeatAtMillis, next.arrivedMillis() + OVERDUE_MILLIS);
+        if (now >= dueMillis + next.graceMillis() + context.slackMillis()) {
+          overdue.add(progress.voteAt(count));
+        }
+      }
+    }
+    if (!overdue.isEmpty()) {
+      repeatAtMillis = now + OVERDUE_MILLIS;
+      ask(overdue);
+      overdue.forEach(this::sendSteps);
+    }
+    return any;
+  }
+
+  /// Pledges those of `votes` for which this home has the very steps.
+  void pledge(List<Vote> votes) {
+    for (Vote vote : votes) {
+      if (replica.has(vote)
+          && !replica.hasSaved(vote)
+          && replica.get(vote.author()).isBoundary(vote.count())) {
+        story.pledge(replica.get(vote.author()), vote.count());
+      }
+    }
+  }
+
+  /// Takes steps that another home has pledged, in place of any that are neither pledged nor saved
+  /// here. Each is pledged as it is taken, so that it cannot get a plain vote.
+  ///
+  /// @param edits whole transactions, consecutive and ending where `vote` does
+  void adopt(Vote vote, List<Edit> edits) {
+    if (edits.isEmpty() || !replica.leadsTo(vote, replica.measure(edits))) {
+      return;
+    }
+    for (int from = 0, to; from < edits.size(); from = to) {
+      to = Transactions.endIndex(edits, from);
+      MeasuredParts parts = replica.measure(edits.subList(from, to));
+      Edit edit = edits.get(to - 1);
+      int different = replica.firstDifference(parts);
+      if (different >= 0) {
+        if (different < replica.get(edit.author()).bound()) {
+          return;
+        }
+        replica.setAside(edit.author(), different);
+      }
+      replica.addUnsaved(parts, clock.nowMillis(), false);
+      if (replica.count(edit.author()) < edit.end()) {
+        return;
+      }
+      story.pledge(replica.get(edit.author()), edit.end());
+    }
+  }
+
+  /// The votes that the waits were for no longer count.
+  void forget() {
+    waits.clear();
+  }
+
+  /// Some of the author's steps have been taken back.
+  void forget(AuthorProgress progress) {
+    waits.removeIf(wait -> wait.progress() == progress);
+  }
+
+  private void awaitThirdVote(AuthorProgress progress, int count, boolean isTimed) {
+    boolean mayCome = upstreams.healthyHomes() == Placement.HOMES;
+    long waitMillis = mayCome ? delay.millis() + context.slackMillis() : 0;
+    waits.add(new Wait(progress, count, clock.nowMillis() + waitMillis, isTimed && mayCome));
+    timer.runWithin(waitMillis);
+  }
+
+  private void askForLate() {
+    var late = new ArrayList<Vote>();
+    while (!waits.isEmpty() && waits.element().untilMillis() <= clock.nowMillis()) {
+      Wait wait = waits.remove();
+      boolean isLate = wait.count() > wait.progress().saved();
+      if (wait.isTimed()) {
+        delay.onWaited(isLate);
+      }
+      if (isLate) {
+        late.add(wait.progress().voteAt(wait.count()));
+      }
+    }
+    if (!waits.isEmpty()) {
+      timer.runWithin(waits.element().untilMillis() - clock.nowMillis());
+    }
+    if (!late.isEmpty() && !story.isDropped()) {
+      ask(late);
+    }
+  }
+
+  private void ask(List<Vote> votes) {
+    context.meters().count(Meter.PLEDGE_ROUNDS_TOTAL);
+    pledge(votes);
+    upstreams.askToPledge(votes);
+  }
+
+  /// A home that has not voted for these steps may have others, and then needs to be given them.
+  /// One whose connection is backed up is left for a later [#tick].
+  private void sendSteps(Vote vote) {
+    List<Upstream> lacking =
+        upstreams.withoutVoteFor(vote).stream().filter(home -> !home.peer().isBackedUp()).toList();
+    if (!lacking.isEmpty()) {
+      AuthorProgress progress = replica.get(vote.author());
+      for (List<Edit> part : EditLists.cut(progress.unsavedUpTo(vote.count()))) {
+        List<Vote> end = List.of(progress.voteAt(part.getLast().end()));
+        byte[] batch = Batch.encode(part);
+        lacking.forEach(home -> home.askToPledge(end, batch));
+      }
+    }
+  }
+}

@@ -1,0 +1,269 @@
+package org.quillhouse.sync.node.saving;
+
+import java.util.List;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.node.copying.CopyRules;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.following.FollowedStory;
+import org.quillhouse.sync.node.following.Upstreams;
+import org.quillhouse.sync.node.memory.HeavyWriters;
+import org.quillhouse.sync.node.memory.LoadedStory;
+import org.quillhouse.sync.node.pacing.ThirdVoteTimeout;
+import org.quillhouse.sync.node.quorum.WriteQuorum;
+import org.quillhouse.sync.node.replica.AuthorProgress;
+import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.sync.node.replica.SenderChecksums;
+import org.quillhouse.sync.node.replica.StoryReplica;
+import org.quillhouse.sync.node.replica.UserShareLimits;
+import org.quillhouse.sync.node.storage.GroupCommit;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.protocol.ReplicationReply.Report;
+import org.quillhouse.sync.protocol.Vote;
+import org.quillhouse.sync.quota.Quotas;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+
+/// Takes one story's edits from offered to saved (R5). It builds the parts that do so, and is all
+/// that other packages call.
+///
+/// ```text
+/// EditSender ─> EditAdmission ─> StoryReplica (unsaved) ─> EditForwarder ─> the other homes
+///                                     │                                          │ votes
+///                                     v                                          v
+///                                  StoryLog ─> Voter ─────── own vote ───> WriteQuorum ─> saved
+///                                                                                │ a vote is late
+///                                                                                v
+///                                                                           PledgeRound
+/// ```
+///
+/// A guest has no log, and counts votes only for its own laptops' edits. For the node's thread.
+public final class StorySaver {
+  /// The parts of a node that saving needs, and that all its stories share.
+  public record Services(
+      NodeContext context,
+      GroupCommit commit,
+      ThirdVoteTimeout thirdVoteTimeout,
+      HeapBudget heapBudget,
+      HeavyWriters heavyWriters,
+      Quotas quotas,
+      PartialUploads uploads) {}
+
+  private final EditSenders senders;
+  private final LoadedStory story;
+  private final CopyRules copyRules;
+  private final WriteQuorum writeQuorum;
+  private final UserShareLimits spaceLimits;
+  private final StoryReplica replica;
+  private final Clock clock;
+  private final Voter voter;
+  private final PledgeRound pledgeRound;
+  private final Equivocations equivocations;
+  private final PassiveHome passiveHome;
+  private final SavedNotices savedNotices;
+  private final EditForwarder forwarder;
+  private final EditAdmission admission;
+
+  public StorySaver(
+      EditSenders senders, Upstreams upstreams, FollowedStory followed, Services services) {
+    this.senders = senders;
+    this.story = followed.story();
+    this.copyRules = followed.copyRules();
+    this.writeQuorum = followed.writeQuorum();
+    this.spaceLimits = followed.spaceLimits();
+    NodeContext context = services.context();
+    replica = story.replica();
+    clock = context.clock();
+    voter = new Voter(upstreams, senders, followed);
+    pledgeRound = new PledgeRound(upstreams, followed, context, services.thirdVoteTimeout());
+    equivocations = new Equivocations(upstreams, senders, services.commit(), followed, context);
+    passiveHome =
+        new PassiveHome(story, followed.sync(), upstreams, senders, this::isHolding, context);
+    savedNotices = new SavedNotices(story, upstreams, senders);
+    forwarder = new EditForwarder(replica, upstreams, savedNotices, context);
+    var limits =
+        new AdmissionLimits(
+            story,
+            spaceLimits,
+            services.heapBudget(),
+            services.heavyWriters(),
+            services.quotas(),
+            context.meters());
+    admission =
+        new EditAdmission(
+            limits,
+            equivocations,
+            pledgeRound,
+            passiveHome,
+            forwarder,
+            upstreams,
+            senders,
+            services.uploads(),
+            clock,
+            followed);
+  }
+
+  // What laptops and other nodes ask.
+
+  public void offer(EditSender sender, List<Edit> edits, SenderChecksums checksums) {
+    admission.offer(sender, edits, checksums);
+  }
+
+  /// Takes an edit that this node has made itself, and offers it to the homes.
+  public void addOwn(Edit edit) {
+    story.residency().use();
+    replica.addUnsaved(edit, clock.nowMillis(), false);
+    forwarder.forwardNow(List.of(edit));
+    story.settle();
+  }
+
+  /// @param batch the steps of the one vote, or no edits
+  public void onAskedToPledge(NodeSender node, List<Vote> votes, byte[] batch) {
+    passiveHome.onAsked(node);
+    List<Edit> steps = Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT);
+    if (!steps.isEmpty() && story.shard().isBoundBy(node.caller())) {
+      story.residency().use();
+    }
+    if (!steps.isEmpty() && copyRules.takesPledgesFrom(node.caller())) {
+      pledgeRound.adopt(votes.getFirst(), admission.wholeOf(node, steps));
+    }
+    pledgeRound.pledge(votes);
+    voter.repeatPledges(node, votes);
+    story.settle();
+  }
+
+  public void onAskedToQuarantine(NodeSender node, Author author) {
+    equivocations.onAskedToQuarantine(node, author);
+  }
+
+  public void onSavedNotice(NodeSender node, List<Vote> saved) {
+    passiveHome.onNotice(node, saved);
+  }
+
+  /// A guest says that `user` has an editor's token.
+  public void onEditor(String user) {
+    spaceLimits.addEditor(user);
+  }
+
+  public void onSubscribed(NodeSender node) {
+    voter.repeatVotes(node);
+  }
+
+  /// What the subscription held goes with it. Its sender still has that (R7).
+  public void forget(EditSender sender) {
+    admission.forget(sender);
+  }
+
+  public void onNodeLeft() {
+    passiveHome.onSenderLeft();
+  }
+
+  /// A read is waiting for all that is unsaved now, so a late third vote must not hold that up.
+  public void hurry() {
+    replica.unsettled().forEach(pledgeRound::markAwaited);
+  }
+
+  public Report report(int subscriptionId, long probe) {
+    return voter.report(subscriptionId, probe);
+  }
+
+  public void reportToSelf(long probe) {
+    voter.reportToSelf(probe);
+  }
+
+  // What the homes say.
+
+  public void onSecondVote(AuthorProgress progress, int from, int to) {
+    pledgeRound.onSecondVote(progress, from, to);
+  }
+
+  public void onContradicted(int slot, Author author, int step) {
+    equivocations.onContradicted(slot, author, step);
+  }
+
+  public void onQuarantinedBy(int slot, Author author, int count) {
+    equivocations.onQuarantinedBy(slot, author, count);
+  }
+
+  /// A home has refused, for good, steps that this guest took before it knew the story well enough.
+  /// They stay on their laptop. If another home took them, they will still come back as saved.
+  public void withdraw(Author author, int number, String reason) {
+    AuthorProgress progress = replica.find(author);
+    if (progress != null
+        && !replica.takeBack(progress, Math.max(number, progress.saved())).isEmpty()) {
+      writeQuorum.forget(progress);
+      pledgeRound.forget(progress);
+      senders.onTakenBack(author, reason);
+      story.settle();
+    }
+  }
+
+  /// No vote so far counts any more.
+  public void forgetVotes() {
+    writeQuorum.clear();
+    pledgeRound.forget();
+  }
+
+  // What happens on this node.
+
+  /// This node's disk now has these authors this far, and these pledges.
+  public void onDurable(List<Vote> reached, List<Vote> pledged) {
+    for (Vote vote : reached) {
+      AuthorProgress progress = replica.find(vote.author());
+      if (progress != null) {
+        progress.markDurable(vote.count());
+      }
+    }
+    pledged.forEach(vote -> replica.get(vote.author()).markPledgeDurable(vote.count()));
+    voter.vote(reached);
+    voter.pledge(pledged);
+    story.settle();
+  }
+
+  /// The replica has applied or saved more of `author`, which may free votes and held edits.
+  public void onProgress(Author author) {
+    writeQuorum.onProgress(author);
+    equivocations.onProgress(author);
+    admission.wake(author);
+  }
+
+  public void saveWhatTheVotesAllow() {
+    writeQuorum.settle();
+  }
+
+  public void onSaved(Author author) {
+    savedNotices.onSaved(replica.get(author));
+  }
+
+  public void onSetAside(Author author) {
+    copyRules.onSetAside(author);
+    forgetVotes();
+  }
+
+  /// This home has come into sync, or must show again that it is.
+  public void onSyncChanged() {
+    voter.announceAll();
+  }
+
+  /// Whether any edit waits for others (R7).
+  public boolean isHolding() {
+    return admission.isHolding();
+  }
+
+  /// Whether steps that another home forwarded are still unsaved or held.
+  public boolean hasForwardedWork() {
+    return passiveHome.hasWork();
+  }
+
+  /// Does what is overdue, and says whether anything may still become so.
+  public boolean tick() {
+    boolean relaying = forwarder.relayOverdue();
+    return pledgeRound.tick() || relaying;
+  }
+
+  /// Called each second.
+  public void sweep() {
+    savedNotices.send();
+    passiveHome.sweep();
+  }
+}

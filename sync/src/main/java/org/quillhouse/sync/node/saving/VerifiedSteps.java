@@ -1,0 +1,70 @@
+package org.quillhouse.sync.node.saving;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.KnownSteps;
+import org.quillhouse.text.history.Version;
+
+/// How far one laptop's subscription is known to have the same steps of its user's authors as this
+/// node. No acknowledgement goes further (R8): a clone of the laptop may have used the same ids for
+/// other words, and a count alone would tell this one that its own were saved.
+///
+/// It starts from the version of the Open, which leaves out what the laptop has yet to get
+/// acknowledged, and rises with each edit that the node has compared with its own replica.
+public final class VerifiedSteps {
+  private Map<Author, Integer> counts = new LinkedHashMap<>();
+  private boolean hasSkipped;
+
+  public void onOpened(String user, Version has) {
+    has.stream()
+        .filter(steps -> steps.getKey().user().equals(user))
+        .forEach(steps -> counts.put(steps.getKey(), steps.getValue()));
+  }
+
+  /// Forgets the authors that this node has no steps of, since a laptop could make up any number.
+  public void keepOnly(KnownSteps known) {
+    counts.keySet().removeIf(author -> known.count(author) == 0);
+    // A map's table never shrinks.
+    counts = new LinkedHashMap<>(counts);
+  }
+
+  public void clear() {
+    counts = new LinkedHashMap<>();
+  }
+
+  public int size() {
+    return counts.size();
+  }
+
+  public List<Author> authors() {
+    return List.copyOf(counts.keySet());
+  }
+
+  public int count(Author author) {
+    return counts.getOrDefault(author, 0);
+  }
+
+  /// The node's replica now has `last`, and all that the subscription offered before it.
+  void onCompared(Edit last) {
+    counts.merge(last.author(), last.end(), Math::max);
+  }
+
+  /// The node's replica no longer has the later steps, and others may take their place.
+  public void lowerTo(Author author, int count) {
+    counts.computeIfPresent(author, (_, compared) -> Math.min(compared, count));
+  }
+
+  /// Something that the subscription offered was refused or held, and so has not been verified.
+  public void onSkipped() {
+    hasSkipped = true;
+  }
+
+  /// Whether steps before `edit` may have been offered and not verified. Otherwise the laptop
+  /// answers for whatever precedes its offers.
+  boolean followsUnverified(Edit edit) {
+    return hasSkipped && edit.number() > count(edit.author());
+  }
+}

@@ -1,0 +1,134 @@
+package org.quillhouse.sync.node.saving;
+
+import static org.quillhouse.text.edit.Preconditions.checkState;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.quillhouse.sync.node.cluster.Shard;
+import org.quillhouse.sync.node.copying.CopyRules;
+import org.quillhouse.sync.node.copying.StorySync;
+import org.quillhouse.sync.node.following.FollowedStory;
+import org.quillhouse.sync.node.following.Upstreams;
+import org.quillhouse.sync.node.memory.LoadedStory;
+import org.quillhouse.sync.node.quorum.ReadQuorum;
+import org.quillhouse.sync.node.quorum.WriteQuorum;
+import org.quillhouse.sync.node.replica.AuthorProgress;
+import org.quillhouse.sync.protocol.ReplicationReply.Report;
+import org.quillhouse.sync.protocol.Vote;
+
+/// This home's voter for one story. It sends the votes and pledges that save edits (R5), and the
+/// reports that reads wait for (R10). Until [StorySync] says that the home is in sync, it casts no
+/// votes and its reports do not count.
+final class Voter {
+  private final Upstreams upstreams;
+  private final EditSenders senders;
+  private final LoadedStory story;
+  private final StorySync sync;
+  private final CopyRules copyRules;
+  private final WriteQuorum writeQuorum;
+  private final ReadQuorum readQuorum;
+  private final Shard shard;
+
+  Voter(Upstreams upstreams, EditSenders senders, FollowedStory followed) {
+    this.upstreams = upstreams;
+    this.senders = senders;
+    this.story = followed.story();
+    this.sync = followed.sync();
+    this.copyRules = followed.copyRules();
+    this.writeQuorum = followed.writeQuorum();
+    this.readQuorum = followed.readQuorum();
+    this.shard = story.shard();
+  }
+
+  /// Votes for how far this node's disk has these authors.
+  void vote(List<Vote> reached) {
+    if (sync.isInSync()) {
+      announce(plainVotes(reached), false);
+    }
+  }
+
+  /// Announces pledges that are on this node's disk.
+  void pledge(List<Vote> pledged) {
+    if (sync.isInSync()) {
+      announce(pledged, true);
+    }
+  }
+
+  /// A home that has just subscribed has missed the votes for what is still unsaved.
+  void repeatVotes(NodeSender node) {
+    if (sync.isInSync()) {
+      tell(node, plainVotes(story.replica().openVotes()), false);
+      tell(node, story.replica().openPledges(), true);
+    }
+  }
+
+  /// Answers at once for those of `asked` that need no write, since they are saved or pledged.
+  void repeatPledges(NodeSender node, List<Vote> asked) {
+    var pledges = new ArrayList<Vote>();
+    for (Vote vote : asked) {
+      AuthorProgress progress = story.replica().find(vote.author());
+      int count = progress == null ? 0 : Math.max(progress.saved(), progress.pledgedOnDisk());
+      if (sync.isInSync() && progress != null && count >= vote.count()) {
+        pledges.add(progress.voteAt(Math.max(progress.saved(), vote.count())));
+      }
+    }
+    tell(node, pledges, true);
+  }
+
+  Report report(int subscriptionId, long probe) {
+    return new Report(
+        subscriptionId,
+        probe,
+        shard.fingerprint(),
+        copyRules.claim(),
+        sync.isInSync(),
+        senders.laptops().size(),
+        story.replica().saved().version(),
+        story.replica().openVotes(),
+        copyRules.passesOnPledges() ? story.replica().openPledges() : List.of(),
+        copyRules.quarantinesToPassOn());
+  }
+
+  /// This node may be one of the two homes that it must hear.
+  void reportToSelf(long probe) {
+    if (sync.isInSync() && !readQuorum.isEmpty()) {
+      readQuorum.hear(shard.slot(), report(0, probe));
+      readQuorum.check();
+    }
+  }
+
+  /// The home has come into sync, or must show again that it is.
+  void announceAll() {
+    vote(story.replica().openVotes());
+    pledge(story.replica().openPledges());
+    reportToAll();
+    story.settle();
+  }
+
+  private void reportToAll() {
+    senders.nodes().forEach(NodeSender::report);
+    if (!readQuorum.isEmpty()) {
+      upstreams.probeAll();
+    }
+  }
+
+  private List<Vote> plainVotes(List<Vote> reached) {
+    var votes = new ArrayList<>(reached);
+    // A pledge may have taken the place of other content, and so must not pass for a first vote.
+    votes.removeIf(vote -> vote.count() <= story.replica().get(vote.author()).pledged());
+    return votes;
+  }
+
+  private void announce(List<Vote> votes, boolean pledged) {
+    checkState(sync.isInSync() && story.isHome(), "only a home that is in sync votes");
+    if (!votes.isEmpty()) {
+      senders.nodes().forEach(node -> tell(node, votes, pledged));
+      writeQuorum.setProvisional(shard.slot(), shard.votesProvisionally());
+      votes.forEach(vote -> writeQuorum.vote(shard.slot(), vote, pledged));
+    }
+  }
+
+  private void tell(NodeSender node, List<Vote> votes, boolean pledged) {
+    node.tellVotes(shard.fingerprint(), votes, pledged, shard.votesProvisionally());
+  }
+}

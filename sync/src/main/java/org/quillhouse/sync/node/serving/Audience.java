@@ -1,0 +1,246 @@
+package org.quillhouse.sync.node.serving;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.node.env.Meters;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.following.Upstreams;
+import org.quillhouse.sync.node.memory.LoadedStory;
+import org.quillhouse.sync.node.pacing.FanOut;
+import org.quillhouse.sync.node.pacing.FanOutTimer;
+import org.quillhouse.sync.node.pacing.Pacing;
+import org.quillhouse.sync.node.saving.EditSenders;
+import org.quillhouse.sync.node.saving.NodeSender;
+import org.quillhouse.sync.protocol.Need;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+
+/// All the subscribers of one story on this node. When an edit is saved, its author gets an
+/// acknowledgement at once, and every subscriber gets the edit through a [FanOut].
+public final class Audience implements FanOutTimer.Readers, EditSenders {
+  private final Standbys standbys;
+  private final LoadedStory story;
+  private final Meters meters;
+  private final Set<NodeSubscriber> nodes = new LinkedHashSet<>();
+  private final Set<LaptopSubscriber> laptops = new LinkedHashSet<>();
+  private final Map<String, List<LaptopSubscriber>> laptopsByUser = new HashMap<>();
+  private final Set<Author> toAcknowledge = new LinkedHashSet<>();
+
+  // Nodes have their own fan-out, because some edits are not sent to them.
+  private final FanOut toNodes;
+  private final FanOut toLaptops;
+  private final FanOutTimer timer;
+  private boolean nodesHaveIt;
+
+  public Audience(LoadedStory story, Upstreams upstreams, NodeContext context, Pacing pacing) {
+    this.story = story;
+    this.meters = context.meters();
+    this.standbys = new Standbys(story, upstreams, context.clock());
+    this.toNodes = new FanOut(meters);
+    this.toLaptops = new FanOut(meters);
+    this.timer = new FanOutTimer(context.clock(), pacing.fanOutDelay(), this);
+  }
+
+  @Override
+  public Collection<NodeSubscriber> nodes() {
+    return nodes;
+  }
+
+  @Override
+  public Collection<LaptopSubscriber> laptops() {
+    return laptops;
+  }
+
+  public boolean isEmpty() {
+    return nodes.isEmpty() && laptops.isEmpty() && standbys.isEmpty();
+  }
+
+  @Override
+  public boolean hasNode(String name) {
+    for (Subscriber subscriber : nodes) {
+      if (subscriber.caller().equals(name)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /// Whether anyone but another home has the story open.
+  public boolean hasLaptopsOrGuests() {
+    return !laptops.isEmpty()
+        || standbys.isWaiting()
+        || nodes.stream().anyMatch(subscriber -> !subscriber.isFromHome());
+  }
+
+  public boolean isWaiting() {
+    return !laptops.isEmpty()
+        || standbys.isWaiting()
+        || nodes.stream().anyMatch(NodeSubscriber::isAwaited);
+  }
+
+  /// The greatest need that another node has told this one of.
+  public Need needOfNodes() {
+    return nodes.stream().map(NodeSubscriber::need).reduce(Need.NONE, Need::max);
+  }
+
+  public boolean hasNeedyLaptop() {
+    return laptops.stream().anyMatch(laptop -> laptop.need() == Need.LAPTOP);
+  }
+
+  Standbys standbys() {
+    return standbys;
+  }
+
+  void add(LaptopSubscriber subscriber) {
+    laptops.add(subscriber);
+    laptopsByUser.computeIfAbsent(subscriber.caller(), _ -> new ArrayList<>(1)).add(subscriber);
+    acknowledge(subscriber, subscriber.verified().authors());
+  }
+
+  void add(NodeSubscriber subscriber) {
+    nodes.add(subscriber);
+  }
+
+  void goLive(Subscriber subscriber) {
+    // Live tells a laptop that it has had every acknowledgement so far.
+    acknowledge();
+    fanOutFor(subscriber).add(subscriber);
+  }
+
+  void remove(LaptopSubscriber subscriber) {
+    toLaptops.remove(subscriber);
+    if (laptops.remove(subscriber)) {
+      laptopsByUser.computeIfPresent(
+          subscriber.caller(),
+          (_, subscribers) ->
+              subscribers.remove(subscriber) && subscribers.isEmpty() ? null : subscribers);
+    }
+    standbys.remove(subscriber);
+  }
+
+  void remove(NodeSubscriber subscriber) {
+    toNodes.remove(subscriber);
+    nodes.remove(subscriber);
+  }
+
+  @Override
+  public void withoutEchoTo(NodeSender source, Runnable saving) {
+    nodesHaveIt = nodes.size() == 1 && nodes.contains(source);
+    saving.run();
+    nodesHaveIt = false;
+  }
+
+  void publish(List<Edit> parts) {
+    Author author = parts.getFirst().author();
+    boolean hadUnsent = hasUnsent();
+    if (!nodesHaveIt) {
+      toNodes.publish(parts);
+    }
+    toLaptops.publish(parts);
+    if (!hadUnsent && hasUnsent()) {
+      timer.onUnsent();
+    }
+    standbys.onSaved(parts.size());
+    if (laptopsByUser.containsKey(author.user())) {
+      toAcknowledge.add(author);
+    }
+  }
+
+  /// The home in `slot` has told this node to flush. Of two homes that both lead, the later one
+  /// gives way.
+  public void onFlush(int slot, int periodMillis) {
+    if (!story.isHome() || slot < story.shard().slot()) {
+      meters.count(Meter.FLUSHES_TOTAL);
+      timer.onFlush(periodMillis);
+    }
+  }
+
+  @Override
+  public int count() {
+    return Math.max(toNodes.readers(), toLaptops.readers());
+  }
+
+  @Override
+  public boolean hasUnsent() {
+    return toNodes.hasUnsent() || toLaptops.hasUnsent();
+  }
+
+  @Override
+  public void send() {
+    toNodes.send();
+    toLaptops.send();
+  }
+
+  @Override
+  public void lead(int periodMillis) {
+    if (story.isHome()) {
+      nodes.forEach(subscriber -> subscriber.tellToFlush(periodMillis));
+    }
+  }
+
+  @Override
+  public void onSavedAgain(Author author) {
+    toAcknowledge.add(author);
+  }
+
+  @Override
+  public void onTakenBack(Author author, String reason) {
+    var ofUser = List.copyOf(laptopsByUser.getOrDefault(author.user(), List.of()));
+    ofUser.forEach(laptop -> laptop.verified().lowerTo(author, story.replica().count(author)));
+    ofUser.forEach(laptop -> laptop.refuse(false, reason));
+  }
+
+  public void acknowledge() {
+    for (Author author : toAcknowledge) {
+      for (LaptopSubscriber subscriber : laptopsByUser.getOrDefault(author.user(), List.of())) {
+        acknowledge(subscriber, List.of(author));
+      }
+    }
+    toAcknowledge.clear();
+  }
+
+  public void sendElsewhere() {
+    laptops.forEach(subscriber -> subscriber.send(new Reply.Elsewhere(subscriber.id())));
+  }
+
+  public void tellSignedOff() {
+    List.copyOf(laptops)
+        .forEach(subscriber -> subscriber.send(new Reply.SignedOff(subscriber.id())));
+  }
+
+  public void tellHomes() {
+    laptops.forEach(LaptopSubscriber::tellHomes);
+  }
+
+  public void reopenAll() {
+    List.copyOf(laptops).forEach(Subscriber::reopen);
+    List.copyOf(nodes).forEach(Subscriber::reopen);
+    standbys.reopenAll();
+  }
+
+  private void acknowledge(LaptopSubscriber subscriber, List<Author> authors) {
+    var acks = new ArrayList<Reply.Ack>(authors.size());
+    for (Author author : authors) {
+      // The version of an Open may end inside a transaction that the laptop is downloading.
+      int count =
+          story.replica().saved().wholeStepsWithin(author, subscriber.verified().count(author));
+      if (count > 0) {
+        acks.add(new Reply.Ack(author.nonce(), count));
+      }
+    }
+    if (!acks.isEmpty()) {
+      subscriber.send(new Reply.Saved(subscriber.id(), acks));
+    }
+  }
+
+  private FanOut fanOutFor(Subscriber subscriber) {
+    return subscriber instanceof LaptopSubscriber ? toLaptops : toNodes;
+  }
+}

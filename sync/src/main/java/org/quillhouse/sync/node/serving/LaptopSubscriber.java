@@ -1,0 +1,469 @@
+package org.quillhouse.sync.node.serving;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.memory.StoryNeeds;
+import org.quillhouse.sync.node.memory.StorySubscription;
+import org.quillhouse.sync.node.pacing.HomeAffinity;
+import org.quillhouse.sync.node.pacing.OfflineEditThrottle;
+import org.quillhouse.sync.node.replica.CatchUp;
+import org.quillhouse.sync.node.replica.SenderChecksums;
+import org.quillhouse.sync.node.saving.LaptopSender;
+import org.quillhouse.sync.node.saving.VerifiedSteps;
+import org.quillhouse.sync.protocol.Need;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.protocol.ReplicationRequest;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.ReplyCodec;
+import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.sync.quota.Limit;
+import org.quillhouse.sync.quota.Quotas;
+import org.quillhouse.text.codec.AuthorTable;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.history.Version;
+
+/// A laptop's subscription to one story on this node. Its stream waits for the read quorum (R10),
+/// and all that it costs is charged to its user (R17). One of the [Standbys] has no stream.
+public final class LaptopSubscriber extends Subscriber implements LaptopSender, StorySubscription {
+  /// A download goes on only while there is this much room, which leaves some for live edits.
+  private static final int DOWNLOAD_ROOM_BYTES = 8 << 20;
+
+  /// A subscription that was declined is asked for again after this, or up to three times as long.
+  private static final int DECLINED_MILLIS = 500;
+
+  /// What a decoded author takes beyond its bytes in a message, and what one in a table may take.
+  private static final int AUTHOR_BYTES = 72;
+
+  private static final int TABLE_AUTHOR_BYTES = 256;
+
+  /// A subscription may verify the steps of so many authors uncounted, so that typing never depends
+  /// on the quota.
+  private static final int UNCOUNTED_AUTHORS = 4;
+
+  /// A laptop sends standalone offers long before its table has this many.
+  private static final int MAX_TABLE_AUTHORS = 10_000;
+
+  /// A laptop's connection, and the accounting of what its user takes of the node.
+  public interface LaptopCaller extends Caller {
+    boolean isEditor();
+
+    /// Says whether the edits may be taken in, and if not refuses them on `subscriber`.
+    boolean mayOffer(LaptopSubscriber subscriber, List<Edit> edits);
+
+    /// Whether this much more may wait for the caller to read it.
+    boolean hasRoomFor(long bytes);
+
+    /// Counts work done for the caller, in the units of an edit's weight.
+    void charge(long weight);
+
+    /// The same, for the caller's edits that have crossed the line before.
+    void chargeRepeat(long weight);
+
+    /// Counts new edits, which will stay on three disks.
+    void chargeWritten(long weight);
+
+    /// The rate that the caller has exceeded, if any.
+    @Nullable Limit exceededLimit();
+
+    /// Asks for memory that a subscription needs for what the caller has sent.
+    boolean tryKeep(long bytes);
+
+    void release(long keptBytes);
+  }
+
+  private final boolean isStandby;
+  private final LaptopCaller session;
+  private final NodeContext context;
+  private final Quotas quotas;
+  private final StoryNeeds needs;
+  private final VerifiedSteps verified = new VerifiedSteps();
+  private final AuthorTable offerAuthors = new AuthorTable();
+
+  /// The last step of each author that the laptop had at opening, if that was not saved here.
+  private List<Id> unknownSteps = List.of();
+
+  private long stepsAtOpening;
+  private boolean hasOffered;
+  private long versionBytes;
+  private long tableBytes;
+  private long verifiedBytes;
+  private long uploadFingerprint;
+  private Runnable whenCurrent = () -> {};
+  private Runnable cancelWait = () -> {};
+  private @Nullable OfflineEditThrottle offlineEditThrottle;
+
+  /// It does nothing until it is told to load its story.
+  public LaptopSubscriber(
+      Request.Open open,
+      boolean isStandby,
+      LaptopCaller session,
+      Stories stories,
+      NodeContext context,
+      Quotas quotas,
+      StoryNeeds needs) {
+    super(open, session, stories, context);
+    this.isStandby = isStandby;
+    this.session = session;
+    this.context = context;
+    this.quotas = quotas;
+    this.needs = needs;
+  }
+
+  @Override
+  public boolean isLaptop() {
+    return true;
+  }
+
+  @Override
+  public boolean isFromStorer() {
+    return false;
+  }
+
+  public boolean isStandby() {
+    return isStandby;
+  }
+
+  @Override
+  public long uploadFingerprint() {
+    return uploadFingerprint;
+  }
+
+  @Override
+  public boolean isFromEditor() {
+    return session.isEditor();
+  }
+
+  @Override
+  public VerifiedSteps verified() {
+    return verified;
+  }
+
+  @Override
+  Need need() {
+    return needs.isNeedy(this) ? Need.LAPTOP : Need.NONE;
+  }
+
+  @Override
+  public boolean isWaitingForStory() {
+    ServedStory story = story();
+    boolean hasEdits =
+        hasOffered && (story == null || story.loaded().hasUnsaved() || !held().isEmpty());
+    boolean mayLack =
+        !isStandby && state() != State.LIVE && needs.mayLack(storyId(), stepsAtOpening);
+    return isOpen() && (hasEdits || mayLack);
+  }
+
+  /// Counts the version of the Open until the subscription is live, or else declines the
+  /// subscription.
+  public boolean tryKeepVersion(int messageBytes) {
+    Version version = versionAtOpening();
+    long bytes = version.isEmpty() ? 0 : messageBytes + AUTHOR_BYTES * version.stream().count();
+    if (bytes > 0 && !session.tryKeep(bytes)) {
+      decline(Limit.KEPT_BYTES);
+      return false;
+    }
+    stepsAtOpening = version.stream().mapToLong(Map.Entry::getValue).sum();
+    versionBytes = bytes;
+    return true;
+  }
+
+  /// Has the story brought into memory, and runs `whenCurrent` once the subscription may be sent
+  /// it.
+  public void load(Runnable whenCurrent) {
+    this.whenCurrent = whenCurrent;
+    load();
+  }
+
+  @Override
+  void onLoaded(ServedStory story) {
+    verified.onOpened(caller(), versionAtOpening());
+    if (isStandby) {
+      become(State.WATCHING);
+      story.audience().standbys().add(this);
+      story.loaded().residency().use();
+      whenCurrent.run();
+    } else {
+      become(State.AWAITING_QUORUM);
+      story.audience().add(this);
+      tellHomes();
+      cancelWait = story.reads().whenCurrent(() -> onReadQuorum(story));
+    }
+  }
+
+  private void onReadQuorum(ServedStory story) {
+    unknownSteps =
+        versionAtOpening().stream()
+            .filter(steps -> steps.getValue() > story.replica().saved().count(steps.getKey()))
+            .map(steps -> new Id(steps.getKey(), steps.getValue() - 1))
+            .toList();
+    whenCurrent.run();
+    startCatchUp(story);
+  }
+
+  @Override
+  boolean maySendChunk() {
+    return !session.isBehind()
+        && session.exceededLimit() == null
+        && session.hasRoomFor(DOWNLOAD_ROOM_BYTES);
+  }
+
+  @Override
+  void sendChunk(ServedStory story, CatchUp catchUp) {
+    send(catchUp.next(id()));
+    if (hasOffered) {
+      // It is likely to be sent its own unacknowledged edits, to compare (R8).
+      session.chargeRepeat(catchUp.packedWeight());
+    } else {
+      session.charge(catchUp.packedWeight());
+    }
+  }
+
+  @Override
+  void onCaughtUp(ServedStory story) {
+    session.release(versionBytes);
+    versionBytes = 0;
+    verified.keepOnly(story.replica());
+    if (!tryKeepAuthors(0)) {
+      decline(Limit.KEPT_BYTES);
+      return;
+    }
+    tellWhatIsLost(story);
+    story.audience().goLive(this);
+    // At a random moment, so that laptops that failed over together do not all move again together.
+    long waitMillis =
+        context.random().nextLong(HomeAffinity.AFTER_MILLIS, 2L * HomeAffinity.AFTER_MILLIS);
+    context.clock().schedule(waitMillis, this::suggestNearerHome);
+  }
+
+  @Override
+  public boolean deliver(byte[] batch) {
+    if (session.isBehind() || !session.hasRoomFor(batch.length)) {
+      return false;
+    }
+    send(new Reply.Edits(id(), batch));
+    return true;
+  }
+
+  @Override
+  public void onRequest(Request.OnSubscription request, int bytes) {
+    hasOffered |= request instanceof Request.Offer;
+    super.onRequest(request, bytes);
+  }
+
+  @Override
+  void handle(ServedStory story, Request.OnSubscription request) {
+    switch (request) {
+      case Request.Offer offer -> onOffer(story, offer);
+      case Request.Upload upload -> uploadFingerprint = upload.fingerprint();
+      case Request.More _ when isStandby -> story.audience().standbys().tell(this);
+      case Request.More _ -> onMore();
+      case Request.Here here -> story.presenceTable().onHere(this, here.presenceBytes());
+      case Request.Open _, Request.Watch _, Request.Close _, ReplicationRequest _ ->
+          throw new IllegalStateException("the session handles it");
+    }
+  }
+
+  private void onOffer(ServedStory story, Request.Offer offer) {
+    // An offer that adds to the subscription's table must be decoded even to be refused.
+    Limit exceededLimit = offer.standalone() ? session.exceededLimit() : null;
+    if (exceededLimit != null) {
+      refuse(exceededLimit);
+      return;
+    }
+    List<Edit> edits =
+        offer.standalone()
+            ? Batch.decode(offer.batch(), Protocol.MAX_BATCH_WEIGHT)
+            : Batch.decode(offer.batch(), offerAuthors, Protocol.MAX_BATCH_WEIGHT);
+    if (offerAuthors.size() > MAX_TABLE_AUTHORS) {
+      throw new MalformedException("too many authors on one subscription");
+    }
+    if (!tryKeepTable() || !session.mayOffer(this, edits)) {
+      return;
+    }
+    if (isStandby) {
+      story.audience().standbys().onTrouble();
+    }
+    if (offlineEditThrottle == null && edits.size() >= OfflineEditThrottle.LEAST_EDITS) {
+      offlineEditThrottle =
+          new OfflineEditThrottle(
+              context.clock(),
+              context.random(),
+              story.typingActivity(),
+              session.holdBudget(),
+              slice -> story.saver().offer(this, slice, new SenderChecksums()),
+              story.replica()::awaitsSave);
+    }
+    if (offlineEditThrottle == null) {
+      story.saver().offer(this, edits, new SenderChecksums());
+    } else {
+      offlineEditThrottle.offer(edits);
+    }
+  }
+
+  /// The weight of those of `edits` whose steps the story has already.
+  public long weightAlreadyHere(List<Edit> edits) {
+    ServedStory story = story();
+    long weight = 0;
+    for (Edit edit : edits) {
+      if (story != null && edit.end() <= story.replica().count(edit.author())) {
+        weight += edit.weight();
+      }
+    }
+    return weight;
+  }
+
+  @Override
+  public void chargeWritten(long weight) {
+    session.chargeWritten(weight);
+  }
+
+  /// The reader is charged for its size.
+  @Override
+  void sendShared(byte[] reply) {
+    session.charge(reply.length / 8);
+    super.sendShared(reply);
+  }
+
+  @Override
+  public void refuse(boolean retryable, String reason) {
+    verified.onSkipped();
+    dropBacklog();
+    super.refuse(retryable, reason);
+  }
+
+  @Override
+  public void refuse(Limit limit) {
+    refuse(true, quotas.refuse(limit, caller()));
+  }
+
+  @Override
+  public void decline(Limit limit) {
+    decline(quotas.refuse(limit, caller()));
+  }
+
+  @Override
+  public void declineAsGuest() {
+    if (isOpen()) {
+      send(new Reply.Elsewhere(id()));
+      decline(Limit.STORY_BYTES);
+    }
+  }
+
+  /// Ends the subscription with a reason, and only after a while has the laptop open another.
+  public void decline(String reason) {
+    if (isOpen()) {
+      refuse(true, reason);
+      close();
+      long waitMillis = context.random().nextLong(DECLINED_MILLIS, 3L * DECLINED_MILLIS);
+      // The timer must not keep the subscription, and with it the story, in memory.
+      Caller asker = session;
+      byte[] reopen = ReplyCodec.encode(new Reply.Reopen(id()));
+      context.clock().schedule(waitMillis, () -> asker.send(reopen, true));
+    }
+  }
+
+  void tellHomes() {
+    ServedStory story = story();
+    if (story != null) {
+      send(new Reply.Homes(id(), story.preferredHomes()));
+    }
+  }
+
+  @Override
+  void onClosed() {
+    session.release(versionBytes + tableBytes + verifiedBytes);
+    verified.clear();
+    dropBacklog();
+    offlineEditThrottle = null;
+  }
+
+  @Override
+  void leave(ServedStory story) {
+    story.audience().remove(this);
+    story.saver().forget(this);
+    cancelWait.run();
+    cancelWait = () -> {};
+    story.withPresence(presenceTable -> presenceTable.onLeft(this));
+    story.loaded().residency().use();
+  }
+
+  /// The first author is part of what any subscription costs, so that typing never depends on the
+  /// quota.
+  private boolean tryKeepTable() {
+    long more = TABLE_AUTHOR_BYTES * (offerAuthors.size() - 1L) - tableBytes;
+    if (more > 0 && !session.tryKeep(more)) {
+      decline(Limit.KEPT_BYTES);
+      return false;
+    }
+    tableBytes += Math.max(0, more);
+    return true;
+  }
+
+  @Override
+  public boolean tryKeepAuthor(Author author) {
+    return tryKeepAuthors(verified.count(author) > 0 ? 0 : 1);
+  }
+
+  private boolean tryKeepAuthors(int newcomers) {
+    long authors = (long) verified.size() + newcomers - UNCOUNTED_AUTHORS;
+    long more = TABLE_AUTHOR_BYTES * authors - verifiedBytes;
+    if (more > 0 && isOpen()) {
+      if (!session.tryKeep(more)) {
+        return false;
+      }
+      verifiedBytes += more;
+    }
+    return true;
+  }
+
+  private void dropBacklog() {
+    if (offlineEditThrottle != null) {
+      offlineEditThrottle.clear();
+    }
+  }
+
+  /// A laptop names only steps that were once saved, and the read quorum has brought all that still
+  /// are (R10). So a node that is merely behind never says this.
+  private void tellWhatIsLost(ServedStory story) {
+    var firstLacked = new ArrayList<Id>(0);
+    for (Id last : unknownSteps) {
+      int saved = story.replica().saved().count(last.author());
+      if (saved <= last.number()) {
+        firstLacked.add(new Id(last.author(), saved));
+      }
+    }
+    unknownSteps = List.of();
+    if (!firstLacked.isEmpty()) {
+      send(new Reply.Lacks(id(), firstLacked));
+    }
+    if (firstLacked.stream().anyMatch(step -> !step.author().user().equals(caller()))) {
+      context.clock().schedule(Protocol.HOLD_FOR_LOST_STEPS_MILLIS, this::stopHolding);
+    }
+  }
+
+  /// The laptop will soon make again what waits for lost steps. If its connection had died
+  /// unnoticed, and those steps came back after all, its words would be saved twice.
+  private void stopHolding() {
+    if (isOpen()) {
+      if (!held().isEmpty()) {
+        held().clear();
+        refuse(true, "these edits build on others that the cluster has lost");
+      }
+      context.clock().schedule(Protocol.HOLD_FOR_LOST_STEPS_MILLIS, this::stopHolding);
+    }
+  }
+
+  private void suggestNearerHome() {
+    ServedStory story = story();
+    if (isOpen() && story != null) {
+      story.nearerHome().ifPresent(home -> send(new Reply.Nearer(id(), home)));
+    }
+  }
+}

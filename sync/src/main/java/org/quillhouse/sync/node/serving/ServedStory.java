@@ -1,0 +1,137 @@
+package org.quillhouse.sync.node.serving;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.node.copying.StorySync;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.following.Upstreams;
+import org.quillhouse.sync.node.memory.LoadedStory;
+import org.quillhouse.sync.node.pacing.HomeAffinity;
+import org.quillhouse.sync.node.pacing.TypingActivity;
+import org.quillhouse.sync.node.replica.StoryReplica;
+import org.quillhouse.sync.node.saving.StorySaver;
+import org.quillhouse.sync.quota.Quotas;
+import org.quillhouse.text.edit.Edit;
+
+/// A story in memory as its [Subscriber]s see it: the parts that their requests go to, who is
+/// present, and which node would serve a laptop best.
+public final class ServedStory {
+  private final LoadedStory loaded;
+  private final StorySync sync;
+  private final Upstreams upstreams;
+  private final StorySaver saver;
+  private final Audience audience;
+  private final QuorumReads reads;
+  private final NodeContext context;
+  private final Quotas quotas;
+  private final TypingActivity typingActivity = new TypingActivity();
+  private @Nullable PresenceTable presenceTable;
+
+  public ServedStory(
+      LoadedStory loaded,
+      StorySync sync,
+      Upstreams upstreams,
+      StorySaver saver,
+      Audience audience,
+      QuorumReads reads,
+      NodeContext context,
+      Quotas quotas) {
+    this.loaded = loaded;
+    this.sync = sync;
+    this.upstreams = upstreams;
+    this.saver = saver;
+    this.audience = audience;
+    this.reads = reads;
+    this.context = context;
+    this.quotas = quotas;
+  }
+
+  /// These parts of one transaction have just been saved.
+  public void publish(List<Edit> parts) {
+    audience.publish(parts);
+    long now = context.clock().nowMillis();
+    // No more are needed to tell a streak from a keystroke.
+    for (int i = 0; i < Math.min(parts.size(), TypingActivity.STREAK_EDITS); i++) {
+      typingActivity.onSaved(parts.getFirst().author(), now);
+    }
+  }
+
+  /// Who has the story open, or nothing if nobody has ever said so.
+  public Optional<List<String>> users() {
+    return Optional.ofNullable(presenceTable).map(PresenceTable::users);
+  }
+
+  public PresenceTable presenceTable() {
+    if (presenceTable == null) {
+      presenceTable = new PresenceTable(audience, upstreams, context, quotas);
+    }
+    return presenceTable;
+  }
+
+  /// Does nothing unless somebody has sent their presence, which scripts never do.
+  public void withPresence(Consumer<PresenceTable> action) {
+    if (presenceTable != null) {
+      action.accept(presenceTable);
+    }
+  }
+
+  LoadedStory loaded() {
+    return loaded;
+  }
+
+  StorySync sync() {
+    return sync;
+  }
+
+  Upstreams upstreams() {
+    return upstreams;
+  }
+
+  StorySaver saver() {
+    return saver;
+  }
+
+  Audience audience() {
+    return audience;
+  }
+
+  QuorumReads reads() {
+    return reads;
+  }
+
+  TypingActivity typingActivity() {
+    return typingActivity;
+  }
+
+  StoryReplica replica() {
+    return loaded.replica();
+  }
+
+  /// A better node than this one for a laptop that has the story open.
+  Optional<String> nearerHome() {
+    int laptops = audience.laptops().size();
+    return HomeAffinity.nearerHome(
+        loaded.id(),
+        context.name(),
+        laptops,
+        loaded.shard().placement().names(),
+        home ->
+            home.equals(context.name()) && sync.isInSync()
+                ? OptionalInt.of(laptops)
+                : upstreams.laptopsOn(home));
+  }
+
+  /// Where a laptop that has the story open here should keep its standby.
+  List<String> preferredHomes() {
+    int guests = (int) audience.nodes().stream().filter(NodeSubscriber::isAwaited).count();
+    return HomeAffinity.forStandby(
+        loaded.id(),
+        loaded.isHome(),
+        audience.laptops().size(),
+        guests,
+        loaded.shard().placement().names());
+  }
+}
