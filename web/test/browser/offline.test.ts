@@ -110,7 +110,7 @@ test("a crash of the whole browser loses nothing that was said to be on this lap
 test("a token that expires on the train loses nothing", async () => {
   const machine = await Machine.start();
   // A link is refused once it has expired, so this one lasts as long as a page may take to open.
-  const [brief] = cluster.tokens(["ana"], "--valid-for", "20s");
+  const [brief] = cluster.tokens(["ana"], "--role", "editor", "--valid-for", "20s");
   const expired = sleep(20_000);
   const ana = await machine.open(brief);
   await ana.says("Nothing written");
@@ -260,7 +260,9 @@ test("with no storage, a user whose token expires is not told that this laptop h
   expect(notices.join()).not.toContain("on this laptop");
   isExpired = false;
   await ana.button("Sign in again").click();
-  await ana.page.getByLabel("Sign-in link or token").fill(cluster.tokens(["ana"]).join());
+  await ana.page
+    .getByLabel("Sign-in link or token")
+    .fill(cluster.tokens(["ana"], "--role", "editor").join());
   await ana.press("Enter");
   await expect.poll(() => savedText()).toBe("Polls close");
 });

@@ -206,7 +206,7 @@ test("they are saved too if the gap is filled while the log is being read", asyn
 });
 
 test("edits outlast a token that expires, and are saved with the next", async () => {
-  const [token] = cluster.tokens(["ana"], "--valid-for", "3s");
+  const [token] = cluster.tokens(["ana"], "--role", "editor", "--valid-for", "3s");
   const tab = await machineOf("ana").tab(undefined, { token });
   const editor = await tab.open(id);
   editor.type("Markets");

@@ -29,9 +29,10 @@ final class TokenCommand implements Runnable {
 
   @Option(
       names = "--role",
+      required = true,
       paramLabel = "ROLE",
-      description = "wire (a customer), reader, reporter, editor (the default) or admin.")
-  UserRole role = UserRole.EDITOR;
+      description = "wire (a customer), reader, reporter, editor or admin.")
+  UserRole role;
 
   @Option(
       names = "--valid-for",

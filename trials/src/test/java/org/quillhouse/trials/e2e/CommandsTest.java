@@ -98,11 +98,13 @@ final class CommandsTest {
 
   @Test
   void tokensComeInTheOrderOfTheUsersWithNoNodeRunning() {
-    assertFails(run("token --dir DIR --user ana"), "holds no cluster");
+    assertFails(run("token --dir DIR --user ana --role wire"), "holds no cluster");
     run("init --dir DIR " + THREE).orThrow();
+    assertThat(run("token --dir DIR --user ana").status()).as("with no role").isEqualTo(2);
 
     // Through a shell, since this JVM's own locale may be unable to spell the name.
-    String script = "LC_ALL=C \"$0\" token --dir \"$1\" --user $'zo\\xc3\\xab' ana --user ben";
+    String script =
+        "LC_ALL=C \"$0\" token --dir \"$1\" --user $'zo\\xc3\\xab' ana --user ben --role editor";
     String launcher = Launcher.root().resolve("quillhouse").toString();
     var claims =
         Launcher.run(new ProcessBuilder("bash", "-c", script, launcher, dir.toString()))

@@ -113,7 +113,7 @@ class ScriptsTest {
   @Test
   void revokingAMistypedNameFails() {
     String dir = cluster.dir().toString();
-    Launcher.run("token", "--dir", dir, "--user", "mallory").orThrow();
+    Launcher.run("token", "--dir", dir, "--user", "mallory", "--role", "editor").orThrow();
 
     Result mistyped = Launcher.run("revoke", "malory", "--dir", dir);
 
