@@ -505,3 +505,8 @@ The reader wrote none of these changes.
 
 A second reader found that 1fb16eba only added tests to `exact-deletes.test.ts` and `editor.test.ts`. Every earlier test in them is as strict as before.
 Their helper `undoAfterChange` now also hands Ben's tab to the move, and checks what it did before.
+
+## The ledger
+
+- The simulator's `SIGN_OFF` fault now also starts three racing appends to a ledger, which `LedgerOracle` judges. No check was
+  removed, but the seeds with that fault take other paths. ("Agree on a list of entries, on top of saved statements")

@@ -290,6 +290,7 @@ final class FaultInjector {
       case SIGN_OFF -> {
         world.signOffs.signOff(story, server);
         world.signOffs.check(story, aimAt(story), () -> {});
+        world.ledgers.race(story, random);
       }
       case FLOOD -> hostileClient.flood(story, server);
       case COSTLY_EDITS ->

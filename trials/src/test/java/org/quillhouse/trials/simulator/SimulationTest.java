@@ -45,6 +45,7 @@ class SimulationTest {
     // A run that passes shows nothing about the paths that it never took.
     assertThat(seedRunner.seedsWith())
         .containsKeys(
+            "checked: a ledger takes an entry",
             "checked: a long paste is read while it is sealed",
             "checked: a sign-off is confirmed",
             "checked: nodes fall idle",

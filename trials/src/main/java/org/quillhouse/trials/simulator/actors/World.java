@@ -19,6 +19,7 @@ public final class World {
   public final Coverage coverage = new Coverage();
   public final List<ClonedLaptop> clones = new ArrayList<>();
   public final SimSignOffClient signOffs = new SimSignOffClient(this);
+  public final SimLedgerClient ledgers = new SimLedgerClient(this);
   public final Oracle oracle;
   public final SimCluster cluster;
 

@@ -1,0 +1,29 @@
+package org.quillhouse.node.ledger;
+
+import java.util.List;
+import org.quillhouse.node.api.TextRenderer;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.text.edit.Edit;
+
+/// The statements as this node's core has them. For any thread but the core's.
+public record CoreStatementStore(CoreLoop core, Node node) implements StatementStore {
+  @Override
+  public List<Edit.SignOff> read(String story) throws InterruptedException, CoreBusyException {
+    ReadResult<List<Edit.SignOff>> result = core.await(answer -> node.readSignOffs(story, answer));
+    return TextRenderer.contentOf(result).orElse(List.of());
+  }
+
+  @Override
+  public void enterAll(String story, List<String> statements)
+      throws InterruptedException, CoreBusyException {
+    for (String statement : statements) {
+      if (!core.<Boolean>await(answer -> node.signOff(story, statement, answer))) {
+        throw HttpProblem.notNow("This may or may not be saved. Send the same request again.");
+      }
+    }
+  }
+}
