@@ -510,3 +510,13 @@ Their helper `undoAfterChange` now also hands Ben's tab to the move, and checks 
 
 - The simulator's `SIGN_OFF` fault now also starts three racing appends to a ledger, which `LedgerOracle` judges. No check was
   removed, but the seeds with that fault take other paths. ("Agree on a list of entries, on top of saved statements")
+- "Have a script's write name its text, and take the story's turn":
+  - `PutAttemptTest`, `RepeatedPutTest`, `AbandonedPutTest`, `TaggedPutTest`, `LatePutTest` and `PutMemoryTest` tested stored plans, votes and times of arrival,
+    which are gone. `TurnTakerTest` replaces them, with two users and any call failing or landing late, and `TurnModelTest` and `ScriptFaultsTest` are new.
+    One thing is no longer promised or tested: a PUT that changes nothing does not stop an earlier, unanswered one against the same text.
+  - The planted bug `put-ignores-earlier-plan` became `slow-write-is-not-cancelled` and `patch-counts-in-the-present-text`.
+  - `HttpPutTest`: PUTs over a text now send its tag. Three tests of a request that was held up in different places became one, since no answer depends on that.
+  - `PutScript` (the fault run) sends the new form of tag. Its workload and `PutCheck` are as they were.
+  - `trials/promises`: the script that sent no tag now sends PATCH, and all scripts of `abandoned-puts` send tags. The judge has lost its allowance of 250 ms
+    for a late PUT. D2 checks that a tag begins with the text's hash, and that a PUT's equals a read's of the same text.
+  - The eight expected failures of `TableDiffTest`, `RewordedPutTest` and `CrowdedPutStampTest` became the recorded stories of `MisplacedWordsTest`, and `PatchTest`'s check of stamps.

@@ -2,7 +2,7 @@
 const https = require('node:https');
 const { request } = require('./cluster');
 const { record } = require('./record');
-const { tagOf } = require('./scripts');
+const { naming } = require('./scripts');
 const { Random, now, range, sleep, within } = require('./util');
 
 const SCRIPTS = 24;
@@ -14,21 +14,21 @@ function abandoned(desk) {
   const { cluster } = desk;
   const random = new Random('abandoned');
 
-  /** Every third script uses If-Match. Half keep their connection, as long as it answers. */
+  /** Half of the scripts keep their connection, as long as it answers. */
   function script(user, token, i) {
     const agent = new https.Agent({ keepAlive: i % 2 === 0 });
-    let text = '';
+    let tag;
     return async next => {
       const put = { story: user, section: 'text', how: 'balanced', text: next, sent: now(), attempts: [] };
       record.puts.push(put);
-      const headers = i % 3 === 2 ? { 'if-match': tagOf(text) } : {};
+      const headers = naming(tag);
       await within(60_000, async () => {
-        const { status, asked, answered } = await request(desk.balancerUrl, `/api/stories/${user}/text`, { method: 'PUT', token, ca: cluster.ca, agent, headers, body: next, timeout: PATIENCE_MS, counted: false });
+        const { status, asked, answered, headers: given } = await request(desk.balancerUrl, `/api/stories/${user}/text`, { method: 'PUT', token, ca: cluster.ca, agent, headers, body: next, timeout: PATIENCE_MS, counted: false });
         put.attempts.push({ node: 'the balancer', sent: asked, answered, status: status >= 500 ? 503 : status });
         Object.assign(put, { status, ended: answered });
+        if (status === 200) tag = given.etag;
         return status > 0 && status < 500;
       }, 50);
-      text = next;
     };
   }
 

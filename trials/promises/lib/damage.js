@@ -3,6 +3,7 @@ const fs = require('node:fs');
 const path = require('node:path');
 const { run, scratch } = require('./processes');
 const { fact, record } = require('./record');
+const { naming } = require('./scripts');
 const { Random, now, sleep, within } = require('./util');
 
 function newestLog(node) {
@@ -37,7 +38,12 @@ function damage(desk) {
     const [, lost, behind] = (desk.harmed = homes);
     const frozen = cluster.nodes.filter(node => node !== lost && node !== behind);
     const stories = await cluster.storiesAt(`damaged${record.rounds.length}-`, 6, found => found.every(node => homes.includes(node)));
-    const put = async (story, body) => (await lost.insist(`/api/stories/${story}/text`, { method: 'PUT', body }, 8000)).status === 200;
+    const tags = {};
+    const put = async (story, body) => {
+      const { status, headers } = await lost.insist(`/api/stories/${story}/text`, { method: 'PUT', headers: naming(tags[story]), body }, 8000);
+      tags[story] = headers?.etag;
+      return status === 200;
+    };
     for (const story of stories) await put(story, 'The verdict:');
     await sleep(500);
     await behind.kill();

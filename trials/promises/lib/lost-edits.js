@@ -1,6 +1,7 @@
 // A restore loses a script's edit, which laptops had seen before they typed. Their own words must come back (promises 3, 7 and 24).
 const { startLaptops } = require('./laptops');
 const { fact } = require('./record');
+const { naming } = require('./scripts');
 const { sleep, within } = require('./util');
 
 const [BACKED_UP, LOST] = ['The jury is back.\nTally: none', 'The jury is back.\nTally: seven to five'];
@@ -13,7 +14,9 @@ const CASES = [
 ].map((each, i) => ({ ...each, story: `recount${i}` }));
 
 async function put(cluster, token, story, body) {
-  const { status, text } = await cluster.nodes[0].insist(`/api/stories/${story}/text`, { method: 'PUT', token, body });
+  const target = `/api/stories/${story}/text`;
+  const headers = naming((await cluster.nodes[0].insist(target)).headers?.etag);
+  const { status, text } = await cluster.nodes[0].insist(target, { method: 'PUT', token, headers, body });
   fact(21, `a PUT to ${story}`, status === 200 || `${status} ${text}`, true);
 }
 

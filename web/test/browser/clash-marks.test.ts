@@ -541,7 +541,10 @@ test("a Java laptop's offline edits are marked and shown too, and a put in its t
   await replace(ana, "gilty", "guilty");
   await ana.says("Saved");
   const wanted = (await savedText()).replace("May", "June");
-  execFileSync(LAUNCHER, ["put", story, "--dir", cluster.dir], { input: wanted, stdio: "pipe" });
+  execFileSync(LAUNCHER, ["put", story, "--overwrite", "--dir", cluster.dir], {
+    input: wanted,
+    stdio: "pipe",
+  });
   await ben.shows(wanted);
   await (await arrive("dev")).marks([GARBLED]);
 });

@@ -58,6 +58,12 @@ async function expectEverything(cluster: Cluster, answers: Answers): Promise<voi
   expect((await customer.feed()).ids).not.toContain(answers.embargoed);
   for (const [path, words] of Object.entries(answers.usable))
     expect(await customer.text(`${path}/text`)).toBe(words);
+
+  // The old release left its log of puts in this story.
+  const tally = "stories/tally/text";
+  const headers = { "If-Match": String((await editor.send(tally)).headers.get("ETag")) };
+  await editor.text(tally, { method: "PUT", headers, body: "Lee 140\nRuiz 98\n" });
+  expect(await editor.text(tally)).toBe("Lee 140\nRuiz 98\n");
 }
 
 describe.each([

@@ -66,8 +66,14 @@ async function remove(editor: Editor, words: string): Promise<void> {
 
 async function putAsScript(text: string): Promise<void> {
   const headers = { authorization: `Bearer ${tokens.dev}`, "content-type": "text/plain" };
-  const put = { method: "PUT", headers, body: text };
-  expect((await fetch(`${url}/api/stories/${idAtCluster}/text`, put)).status).toBe(200);
+  const address = `${url}/api/stories/${idAtCluster}/text`;
+  const tag = (await fetch(address, { method: "HEAD", headers })).headers.get("etag");
+  const put = {
+    method: "PUT",
+    headers: tag ? { ...headers, "if-match": tag } : headers,
+    body: text,
+  };
+  expect((await fetch(address, put)).status).toBe(200);
 }
 
 /** Every tab is offline afterwards. */

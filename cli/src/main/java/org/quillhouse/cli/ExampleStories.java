@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import org.quillhouse.node.config.ClusterFolder;
-import org.quillhouse.node.http.EntityTags;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.UserRole;
@@ -113,7 +112,7 @@ final class ExampleStories {
         HttpRequest.newBuilder(URI.create(url))
             .timeout(TIMEOUT)
             .header("Authorization", "Bearer " + token)
-            .header("If-Match", EntityTags.of(new byte[0]))
+            .header("If-None-Match", "*")
             .PUT(BodyPublishers.ofString(text))
             .build();
     for (int tried = 0; tried < TRIES; tried++) {

@@ -8,14 +8,11 @@ import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 
-/// Whether a story with saved edits is there for its readers. A put saves its plan and its votes in
-/// the story before its text, and may never get further. Those alone make no story, or a reader
-/// would be given an empty text that nobody sent.
+/// Whether a story with saved edits is there for its readers. A script's write saves a step in the
+/// [PutField] before its text, and may never get further. Such steps alone make no story, or a
+/// reader would be given an empty text that nobody sent.
 public final class StoryExistence {
-  /// The field in which puts keep their plans and votes.
-  public static final String PUT_FIELD = "put";
-
-  // As `PutLog` spells them, after the name of a section if that is not the body.
+  // As release 0.1.0 stored them, after the name of a section if that is not the body.
   private static final Pattern CHANGE = Pattern.compile("(?:[a-z]+ )?change ");
   private static final Pattern ARRIVAL = Pattern.compile("(?:[a-z]+ )?arrived ");
 
@@ -27,10 +24,11 @@ public final class StoryExistence {
       return true;
     }
     List<Edit.Field> fields = story.fieldChanges();
-    return fields.stream().anyMatch(it -> !it.name().equals(PUT_FIELD)) || hasEmptyPut(fields);
+    return fields.stream().anyMatch(it -> !it.name().equals(PutField.NAME) || PutField.isRecord(it))
+        || hasEmptyPut(fields);
   }
 
-  /// A put of the empty text has no edits to send. Its arrival does not follow a change.
+  /// Release 0.1.0 stored a put of the empty text as an arrival that does not follow a change.
   private static boolean hasEmptyPut(List<Edit.Field> fields) {
     Set<Id> afterChanges = new HashSet<>();
     fields.stream()

@@ -7,48 +7,66 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.edit.Side;
 import org.quillhouse.text.history.AuthorLog;
+import org.quillhouse.text.history.AuthorLogs;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Piece;
 import org.quillhouse.text.history.TextBuilder;
+import org.quillhouse.text.history.Version;
 import org.quillhouse.text.order.Tombstones;
 import org.quillhouse.text.order.TreeWalk;
 
-/// A view of a history that no longer changes, such as a [History#frozen] one. Unlike a [Replica],
-/// it keeps the order of only the visible text, so what has been deleted costs it one [TreeWalk]
-/// and nothing afterwards. It walks when it is first asked about a section. For one thread.
-public final class FrozenStory implements StoryView {
+/// One version of a history that no longer changes, such as a [History#frozen] one, from which a
+/// new author's edits can be worked out. Unlike a [Replica], it keeps the order of only the visible
+/// text, so what has been deleted costs it one [TreeWalk] and nothing afterwards. It walks when it
+/// is first asked about a section. For one thread.
+public final class FrozenStory {
   private static final int BYTES_PER_PIECE = 2 * Long.BYTES + Integer.BYTES;
   private static final long NO_KEY = -1;
 
   private final History history;
+  private final AuthorLogs logs;
   private final LongConsumer loan;
+  private @Nullable Tombstones tombstones;
   private @Nullable VisiblePieces walked;
 
+  /// @param version one that a replica can have had: see [TextSnapshot#at]
   /// @param loan is told how many bytes are needed in all, and throws if there is no such room
-  public FrozenStory(History history, LongConsumer loan) {
+  public FrozenStory(History history, Version version, LongConsumer loan) {
     this.history = history;
     this.loan = loan;
+    logs = history.logs.frozenAt(log -> version.count(log.author));
   }
 
-  @Override
+  /// All of it, also what came after this version.
   public History history() {
     return history;
   }
 
-  @Override
+  /// The authors' last steps that no stamp names. An edit that names them builds on the whole
+  /// version. O(spans).
+  public List<Id> heads() {
+    return history.causalIndex.headsOf(logs);
+  }
+
+  /// Whether none of these characters is deleted.
+  public boolean shows(IdRange characters) {
+    AuthorLog log = history.logs.of(characters.author());
+    int from = Piece.slot(log.key(characters.from()));
+    return tombstones().areVisible(log.index, from, from + characters.length());
+  }
+
   public int length(Section section) {
     VisiblePieces visible = piecesOf(section);
     return visible.ends[visible.last];
   }
 
-  @Override
+  /// The length that [#text] would have, found without making it.
   public long utf16Length(Section section) {
     VisiblePieces visible = piecesOf(section);
     long units = 0;
@@ -60,7 +78,6 @@ public final class FrozenStory implements StoryView {
     return units;
   }
 
-  @Override
   public String text(Section section) {
     var text = new TextBuilder(length(section));
     VisiblePieces visible = piecesOf(section);
@@ -72,7 +89,7 @@ public final class FrozenStory implements StoryView {
     return text.toString();
   }
 
-  @Override
+  /// The identities of the characters from `from` up to `to`, in the order of the text.
   public List<IdRange> idsBetween(Section section, int from, int to) {
     checkArgument(0 <= from && from <= to && to <= length(section), "outside the text");
     VisiblePieces visible = piecesOf(section);
@@ -91,10 +108,8 @@ public final class FrozenStory implements StoryView {
     return ranges;
   }
 
-  /// Rule R1, for an author who has no characters here.
-  @Override
-  public Edit.Insert draftInsert(
-      Id first, @Nullable CausalStamp stamp, Section section, int at, String text) {
+  /// The edit that would type `text` at `at` (R1), for an author who has no characters here.
+  public Edit.Insert draftInsert(Id first, Section section, int at, String text) {
     checkArgument(0 <= at && at <= length(section), "outside the text");
     checkArgument(history.count(first.author()) == 0, "the author is not new");
     VisiblePieces visible = piecesOf(section);
@@ -104,28 +119,34 @@ public final class FrozenStory implements StoryView {
     Id parent =
         below != NO_KEY ? idOf(below) : at == 0 ? null : idOf(Piece.last(visible.pieces[index]));
     Section root = parent == null ? section : null;
-    return new Edit.Insert(first.author(), first.number(), stamp, parent, root, side, text);
+    return new Edit.Insert(first.author(), first.number(), null, parent, root, side, text);
   }
 
   private VisiblePieces piecesOf(Section section) {
     if (walked == null || walked.section != section) {
       walked = null;
       long walkBytes = TextSnapshot.of(history).bytesToWalk();
-      loan.accept(walkBytes);
-      var tombstones = new Tombstones(history.logs);
       // A span makes a piece and cuts another, or cuts two. So does the end of each block of slots.
       long mostPieces = 2L * history.spanCount() + (history.slotCount() >> Piece.BLOCK_BITS);
-      int capacity = 1 + (int) Math.min(tombstones.visibleCount(), mostPieces);
+      int capacity = 1 + (int) Math.min(tombstones().visibleCount(), mostPieces);
       loan.accept(walkBytes + (long) BYTES_PER_PIECE * capacity);
       var visible = new VisiblePieces(section, capacity);
-      TreeWalk.visit(history.logs, tombstones, visible);
+      TreeWalk.visit(logs, tombstones(), visible);
       walked = visible;
     }
     return walked;
   }
 
+  private Tombstones tombstones() {
+    if (tombstones == null) {
+      loan.accept(TextSnapshot.of(history).bytesToWalk());
+      tombstones = new Tombstones(logs);
+    }
+    return tombstones;
+  }
+
   private AuthorLog logOf(long key) {
-    return history.logs.get(Piece.author(key));
+    return logs.get(Piece.author(key));
   }
 
   private Id idOf(long key) {

@@ -4,9 +4,7 @@ import static org.quillhouse.text.edit.Preconditions.checkArgument;
 import static org.quillhouse.text.edit.Preconditions.checkState;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -39,7 +37,7 @@ import org.quillhouse.text.order.TextOrder;
 ///
 /// An edit or a look-up costs O(log n) and its own length. Edits applied with no listener are put
 /// in order by the next call that reads the text, so even reading is for one thread.
-public final class Replica implements StoryView {
+public final class Replica {
   /// How far a typist's stamp looks each way, in characters and in pieces. A browser's does the
   /// same.
   private static final int REVIEW_REACH = 400;
@@ -80,7 +78,6 @@ public final class Replica implements StoryView {
     return Batch.pack(history.lacking(Version.EMPTY, Integer.MAX_VALUE));
   }
 
-  @Override
   public History history() {
     return history;
   }
@@ -232,7 +229,6 @@ public final class Replica implements StoryView {
     return length(Section.BODY);
   }
 
-  @Override
   public int length(Section section) {
     return order.pieces().length(section);
   }
@@ -245,18 +241,6 @@ public final class Replica implements StoryView {
     return text(Section.BODY, from, to);
   }
 
-  @Override
-  public long utf16Length(Section section) {
-    var units = new long[1];
-    forEachVisible(
-        section,
-        0,
-        length(section),
-        (log, start, end) -> units[0] += log.characters.utf16Length(start, end));
-    return units[0];
-  }
-
-  @Override
   public String text(Section section) {
     return text(section, 0, length(section));
   }
@@ -279,7 +263,6 @@ public final class Replica implements StoryView {
     return idsBetween(Section.BODY, from, to);
   }
 
-  @Override
   public List<IdRange> idsBetween(Section section, int from, int to) {
     checkRange(section, from, to);
     var ranges = new ArrayList<IdRange>(1);
@@ -297,30 +280,6 @@ public final class Replica implements StoryView {
           ranges.add(new IdRange(log.author, adjoins ? ranges.removeLast().from() : start, end));
         });
     return ranges;
-  }
-
-  /// Who typed the text, deleted or not, within about `reach` characters and 256 pieces of a place.
-  public Set<Author> typistsNear(Section section, int position, int reach) {
-    checkRange(section, position, position);
-    var typists = new LinkedHashSet<Author>();
-    if (length(section) > 0) {
-      // The search starts from the character on the left, which must be in this section.
-      int from = order.pieces().start(section) + Math.max(1, position);
-      LongConsumer visitor =
-          piece -> typists.add(history.logs.get(Piece.author(Piece.last(piece))).author);
-      order.pieces().forEachNear(from, reach, MAX_PIECES_NEAR, visitor);
-    }
-    return typists;
-  }
-
-  @Override
-  public Edit.Insert draftInsert(
-      Id first, @Nullable CausalStamp stamp, Section section, int at, String text) {
-    checkRange(section, at, at);
-    TextOrder.Anchor anchor = order.anchorAt(first.author(), section, at);
-    Section root = anchor.parent() == null ? section : null;
-    return new Edit.Insert(
-        first.author(), first.number(), stamp, anchor.parent(), root, anchor.side(), text);
   }
 
   public Caret caretAt(int position) {

@@ -2,11 +2,11 @@ package org.quillhouse.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.Version;
@@ -20,23 +20,25 @@ class FrozenStoryTest {
     for (int seed = 0; seed < 300; seed++) {
       var random = new Random(seed * 0x9E3779B97F4A7C15L);
       Replica story = typed(random);
-      var frozen = new FrozenStory(story.history().frozen(), _ -> {});
+      var frozen = new FrozenStory(story.history().frozen(), story.history().version(), _ -> {});
+      byte[] snapshot = story.snapshot();
       for (Section section : Section.values()) {
-        assertThat(answersOf(frozen, section))
-            .as("seed %d", seed)
-            .isEqualTo(answersOf(story, section));
+        assertThat(frozen.text(section)).as("seed %d", seed).isEqualTo(story.text(section));
+        for (int at = 0, length = story.length(section); at <= length; at++) {
+          int to = Math.min(length, at + at % 9);
+          Edit.Insert typed =
+              Replica.load(List.of(snapshot)).insert(FIRST.author(), section, at, "!", 0);
+          assertThat(frozen.draftInsert(FIRST, section, at, "!"))
+              .as("seed %d", seed)
+              .isEqualTo(
+                  new Edit.Insert(
+                      FIRST.author(), 0, null, typed.parent(), typed.root(), typed.side(), "!"));
+          assertThat(frozen.idsBetween(section, at, to))
+              .as("seed %d", seed)
+              .isEqualTo(story.idsBetween(section, at, to));
+        }
       }
     }
-  }
-
-  private static List<Object> answersOf(StoryView story, Section section) {
-    var answers = new ArrayList<Object>(List.of(story.text(section)));
-    for (int at = 0, length = story.length(section); at <= length; at++) {
-      answers.add(story.draftInsert(FIRST, null, section, at, "!"));
-      answers.add(story.idsBetween(section, at, Math.min(length, at + at % 9)));
-    }
-    answers.add(story.history().causalIndex.newWholeStamp(FIRST.author(), 0, List.of()));
-    return answers;
   }
 
   private static Replica typed(Random random) {

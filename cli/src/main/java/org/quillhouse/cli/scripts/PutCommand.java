@@ -1,29 +1,22 @@
 package org.quillhouse.cli.scripts;
 
 import java.io.IOException;
-import java.security.SecureRandom;
-import java.time.InstantSource;
+import java.util.Optional;
 import java.util.concurrent.Callable;
-import org.quillhouse.laptop.Laptop;
-import org.quillhouse.laptop.Story;
-import org.quillhouse.laptop.TokenUser;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.http.HttpProblem;
-import org.quillhouse.node.put.PutAttempt;
 import org.quillhouse.node.put.TextFile;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/// Makes a story's text equal to the input, and can be repeated however the last try ended.
-///
-/// A diff alone is not idempotent. An interrupted try may have left its edits on one home, where
-/// the next try does not see them, and both would be saved in the end. So the command runs a laptop
-/// that takes the steps which [PutAttempt] chooses.
+/// Makes a story's text equal to the input, by HTTP's PUT, and can be repeated however the last try
+/// ended. Unless it is told otherwise, it replaces only what its own user wrote.
 @Command(name = "put", description = "Makes a story's text equal to stdin. Safe to repeat.")
 public final class PutCommand implements Callable<Integer> {
-  private static final int PAUSE_MILLIS = 250;
-
   @Mixin TargetOptions options;
 
   /// Lets a script empty a story. It is off because a command that fails before a pipe also gives
@@ -32,46 +25,56 @@ public final class PutCommand implements Callable<Integer> {
   @Option(names = "--allow-empty", description = "Takes empty input, and empties the story.")
   boolean allowEmpty;
 
+  @ArgGroup OthersWords othersWords = new OthersWords();
+
+  static final class OthersWords {
+    /// Lets a script replace what colleagues wrote. It is off because that takes a saved correction
+    /// away unread. Turn it on only if the input is the sole authority for the story. See
+    /// journal/decisions/script-writes.md.
+    @Option(names = "--overwrite", description = "Also replaces what others have written.")
+    boolean overwrite;
+
+    @Option(
+        names = "--if-match",
+        paramLabel = "TAG",
+        description = "Replaces the text with this tag, whoever wrote it, and no other.")
+    @Nullable String tag;
+  }
+
   @Override
   public Integer call() throws InterruptedException, IOException {
     StoryTarget target = options.target();
-    String user = TokenUser.of(target.options().token());
-    String input = readInput();
-    if (input.isBlank() && !allowEmpty) {
+    // A shell takes the quotation marks off a tag that is pasted.
+    Optional<String> tag =
+        Optional.ofNullable(othersWords.tag).map(it -> '"' + it.strip().replace("\"", "") + '"');
+    boolean onlyOwn = tag.isEmpty() && !othersWords.overwrite;
+    String path = "text?allow-empty=" + allowEmpty + "&only-own=" + onlyOwn;
+    var put = new RepeatedPut(target, path, readInput(), options.timeout);
+    StoryTarget.Answer answer;
+    do {
+      answer = put.send(tag);
+    } while (answer.status() == 412 && tag.isEmpty());
+    if (answer.status() == 409) {
       throw new SetupException(
-          "the input is empty, so nothing was changed; --allow-empty empties the story");
+          "others have written in this story, so nothing was changed; take in their words with"
+              + " `cat --save-tag` and put with --if-match, or drop them with --overwrite");
+    } else if (answer.status() != 200) {
+      throw answer.asFailure();
     }
-    var attempt = new PutAttempt(user, input, new SecureRandom(), InstantSource.system());
-    try (var script = new ScriptLaptop(target, options.timeout)) {
-      Laptop laptop = script.laptop();
-      Story story = script.story();
-      attempt.arriveNow();
-      while (true) {
-        script.awaitSettled();
-        // Connecting again is how a laptop makes a fresh read.
-        laptop.offline();
-        switch (story.read(attempt::next)) {
-          case PutAttempt.LookAgain _ -> {}
-          case PutAttempt.Write write ->
-              write.values().forEach(it -> story.setField(PutAttempt.FIELD, it));
-          case PutAttempt.Send send -> story.take(send.edits());
-          case PutAttempt.Wait _ -> Thread.sleep(PAUSE_MILLIS);
-          // Whoever ran the command is still waiting for it, and so still wants this text.
-          case PutAttempt.Overtaken _ -> attempt.arriveNow();
-          case PutAttempt.Conflict _ -> throw new IllegalStateException("it has no precondition");
-          case PutAttempt.Done done -> {
-            System.err.println(done.changed() ? "Saved." : "Unchanged.");
-            return 0;
-          }
-        }
-        laptop.online();
-      }
-    }
+    boolean changed = Json.MAPPER.readTree(answer.body()).path("changed").asBoolean();
+    System.err.println(changed ? "Saved." : "Unchanged.");
+    return 0;
   }
 
-  private static String readInput() throws IOException {
+  /// A node would refuse the same files, but only once they had been sent.
+  private byte[] readInput() throws IOException {
+    byte[] file = System.in.readNBytes(TextFile.MAX_BYTES + 1);
     try {
-      return TextFile.read(System.in.readNBytes(TextFile.MAX_BYTES + 1));
+      if (TextFile.read(file).isBlank() && !allowEmpty) {
+        throw new SetupException(
+            "the input is empty, so nothing was changed; --allow-empty empties the story");
+      }
+      return file;
     } catch (HttpProblem refusal) {
       throw new SetupException(refusal.detail());
     }

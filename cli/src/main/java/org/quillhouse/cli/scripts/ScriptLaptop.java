@@ -16,15 +16,16 @@ import org.quillhouse.sync.laptop.LaptopListener;
 public final class ScriptLaptop implements AutoCloseable {
   private final Deadline deadline;
   private final LaptopPool pool;
-  private final Laptop laptop;
   private final Story story;
   private volatile @Nullable String refusal;
 
-  ScriptLaptop(StoryTarget target, Duration timeout) throws InterruptedException, IOException {
+  private ScriptLaptop(StoryTarget target, Duration timeout)
+      throws InterruptedException, IOException {
     deadline = new Deadline(target::trouble, timeout, "not known to be saved; run it again");
     pool = target.newPool();
     try {
-      laptop = deadline.await(pool.start(TempFolder.folder(), target.options(), new Refusals()));
+      Laptop laptop =
+          deadline.await(pool.start(TempFolder.folder(), target.options(), new Refusals()));
       story = deadline.await(laptop.open(target.story()));
     } catch (RuntimeException e) {
       pool.close();
@@ -40,10 +41,6 @@ public final class ScriptLaptop implements AutoCloseable {
 
   public Story story() {
     return story;
-  }
-
-  Laptop laptop() {
-    return laptop;
   }
 
   /// Waits until the story is up to date, and none of this laptop's edits is unsaved.

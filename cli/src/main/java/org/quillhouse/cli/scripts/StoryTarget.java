@@ -17,6 +17,7 @@ import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
@@ -41,9 +42,20 @@ record StoryTarget(String story, LaptopOptions options, @Nullable Path ca) {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   /// A story's text or other document, as a node gave it.
-  record Answer(int status, String body) {
+  record Answer(String server, int status, Optional<String> tag, String body) {
+    static Answer of(String server, HttpResponse<?> response, String body) {
+      return new Answer(server, response.statusCode(), response.headers().firstValue("ETag"), body);
+    }
+
+    /// A balancer's own refusal is not JSON.
+    String detail() {
+      return body.startsWith("{")
+          ? Json.MAPPER.readTree(body).path("detail").asString(body)
+          : server + " answered " + status;
+    }
+
     SetupException asFailure() {
-      return new SetupException(Json.MAPPER.readTree(body).path("detail").asString(body));
+      return new SetupException(detail());
     }
   }
 
@@ -73,22 +85,40 @@ record StoryTarget(String story, LaptopOptions options, @Nullable Path ca) {
   /// Asks each server in turn for `/api/stories/STORY/what`, until one answers with a status below
   /// 500.
   Optional<Answer> ask(String what) throws InterruptedException {
-    return ask(what, _ -> {});
+    return ask("GET", what, _ -> {});
+  }
+
+  /// The same, with no body.
+  Optional<Answer> askForHeaders(String what) throws InterruptedException {
+    return ask("HEAD", what, _ -> {});
+  }
+
+  /// The same story, for which the server with this index is asked first. The list is a ring.
+  StoryTarget startingAt(int index) {
+    var servers = new ArrayList<>(options.servers());
+    Collections.rotate(servers, -index);
+    return new StoryTarget(story, LaptopOptions.of(options.token(), servers), ca);
+  }
+
+  HttpRequest.Builder request(String server, String what) {
+    return HttpRequest.newBuilder(URI.create(server + "/api/stories/" + story + "/" + what))
+        .header("Authorization", "Bearer " + options.token());
   }
 
   /// Tells `troubles` what was wrong with each server that gave no answer.
-  private Optional<Answer> ask(String what, Consumer<String> troubles) throws InterruptedException {
+  private Optional<Answer> ask(String method, String what, Consumer<String> troubles)
+      throws InterruptedException {
     int misconfigured = 0;
     HttpClient http = NodeClient.builder(ca).build();
     try {
       for (String server : options.servers()) {
-        var request =
-            HttpRequest.newBuilder(URI.create(server + "/api/stories/" + story + "/" + what))
+        HttpRequest request =
+            request(server, what)
                 .timeout(TIMEOUT)
-                .header("Authorization", "Bearer " + options.token())
+                .method(method, HttpRequest.BodyPublishers.noBody())
                 .build();
         try {
-          Answer answer = fetch(http, request);
+          Answer answer = fetch(http, server, request);
           if (answer.status() < 500) {
             return Optional.of(answer);
           }
@@ -111,7 +141,7 @@ record StoryTarget(String story, LaptopOptions options, @Nullable Path ca) {
 
   /// A request's own timeout covers only the headers. A long text on a slow line may take any time,
   /// so long as some of it keeps coming.
-  private static Answer fetch(HttpClient http, HttpRequest request)
+  private static Answer fetch(HttpClient http, String server, HttpRequest request)
       throws IOException, InterruptedException {
     var body = new ByteArrayOutputStream();
     var answer =
@@ -122,8 +152,8 @@ record StoryTarget(String story, LaptopOptions options, @Nullable Path ca) {
     while (true) {
       int before = body.size();
       try {
-        return new Answer(
-            answer.get(TIMEOUT.toMillis(), MILLISECONDS).statusCode(), body.toString(UTF_8));
+        return Answer.of(
+            server, answer.get(TIMEOUT.toMillis(), MILLISECONDS), body.toString(UTF_8));
       } catch (TimeoutException _) {
         if (body.size() == before) {
           throw new HttpTimeoutException("nothing has come for " + TIMEOUT.toSeconds() + " s");
@@ -145,7 +175,7 @@ record StoryTarget(String story, LaptopOptions options, @Nullable Path ca) {
   /// @throws SetupException if waiting cannot help
   String trouble(Consumer<String> onEach) throws InterruptedException {
     var troubles = new ArrayList<String>();
-    Optional<Answer> answer = ask("homes", onEach.andThen(troubles::add));
+    Optional<Answer> answer = ask("GET", "homes", onEach.andThen(troubles::add));
     failIfSignedOut(answer);
     return answer.isPresent() ? "" : String.join("; ", troubles.stream().limit(3).toList());
   }

@@ -22,7 +22,10 @@ final class StoryTargetTest {
       var target =
           StoryTarget.at(List.of(urlOf(stalled), urlOf(healthy)), null, "verdict", "token");
 
-      assertThat(target.ask("text")).contains(new StoryTarget.Answer(200, "Not guilty"));
+      assertThat(target.ask("text"))
+          .get()
+          .returns(200, StoryTarget.Answer::status)
+          .returns("Not guilty", StoryTarget.Answer::body);
     }
   }
 

@@ -65,7 +65,7 @@ public final class StoryRoutes {
       }
     }
     Function<TextSnapshot, ApiResponse> text =
-        snapshot -> renderer.answers().plain(request.user(), snapshot.body(0, Integer.MAX_VALUE));
+        snapshot -> renderer.answers().plain(request.user(), snapshot, Section.BODY);
     if (!local) {
       return saved(request, text);
     }
@@ -81,7 +81,7 @@ public final class StoryRoutes {
 
   private ApiResponse headline(ApiRequest request) throws InterruptedException, CoreBusyException {
     return saved(
-        request, story -> renderer.answers().plain(request.user(), story.pieces(Section.HEADLINE)));
+        request, story -> renderer.answers().plain(request.user(), story, Section.HEADLINE));
   }
 
   private ApiResponse saved(ApiRequest request, Function<TextSnapshot, ApiResponse> reader)

@@ -10,10 +10,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.TextHash;
 import org.quillhouse.node.http.ApiResponse;
-import org.quillhouse.node.http.EntityTags;
 import org.quillhouse.node.http.LongBody;
 import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.TextPieces;
 
 /// Makes HTTP answers of a story's text. A text can take more bytes than its story does, so a long
@@ -31,10 +33,11 @@ public final class TextAnswers {
     this.heapBudget = heapBudget;
   }
 
-  ApiResponse plain(String user, TextPieces text) {
+  ApiResponse plain(String user, TextSnapshot story, Section section) {
+    TextPieces text = story.pieces(section);
     ApiResponse answer = of(user, ApiResponse.TEXT, text, text::utf8Slices, text.utf8Length());
     Iterable<byte[]> utf8 = answer.longBody() == null ? List.of(answer.body()) : text::utf8Slices;
-    return answer.with("ETag", EntityTags.of(utf8));
+    return answer.with("ETag", TextTag.of(TextHash.sha256(utf8), section, story.fieldChanges()));
   }
 
   /// The JSON object `others`, which must have a member, with one more that is named `text`.

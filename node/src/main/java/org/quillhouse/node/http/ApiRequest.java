@@ -10,6 +10,7 @@ import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.quota.Quotas;
 import tools.jackson.core.JacksonException;
+import tools.jackson.databind.json.JsonMapper;
 
 /// A request that has matched a [Route].
 ///
@@ -68,8 +69,12 @@ public record ApiRequest(
   }
 
   public <T> T json(Class<T> type) {
+    return json(Json.MAPPER, type);
+  }
+
+  public <T> T json(JsonMapper mapper, Class<T> type) {
     try {
-      T value = Json.MAPPER.readValue(body(), type);
+      T value = mapper.readValue(body(), type);
       if (value == null) {
         throw HttpProblem.badRequest("The body is null.");
       }

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 /// The entity tags in a request's `If-Match` and `If-None-Match`, and what RFC 9110 (13.1) makes of
 /// them. A list is empty if the request has no such header. A blank header matches nothing.
 public record Conditions(List<String> ifMatch, List<String> ifNoneMatch) {
+  public static final Conditions NONE = new Conditions(List.of(), List.of());
+
   private static final List<String> ANY = List.of("*");
 
   public static Conditions of(ApiRequest request) {

@@ -22,10 +22,9 @@ final class Cors {
   /// The answer to a preflight request.
   static ApiResponse permission() {
     return allowing(API, ApiResponse.text(""))
-        .with("Access-Control-Allow-Methods", "GET, POST, PUT")
+        .with("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH")
         .with(
-            "Access-Control-Allow-Headers",
-            "Authorization, Content-Type, If-Match, If-None-Match, X-Request-Start")
+            "Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match, If-None-Match")
         .with("Access-Control-Max-Age", "7200");
   }
 

@@ -115,7 +115,6 @@ final class HttpHandler extends SimpleChannelInboundHandler<BodyAggregator.Event
             head.headers(),
             request.body(),
             request.from(),
-            request.headMillis(),
             context.channel()::isActive);
     enqueue(
         context,

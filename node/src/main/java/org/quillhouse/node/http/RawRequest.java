@@ -8,8 +8,6 @@ import org.quillhouse.node.net.ClientAddress;
 
 /// A request as it arrived, before the [Router] has judged it.
 ///
-/// @param headMillis the time of day at which this node read its headers or, for a connection's
-///   first request, accepted that
 /// @param isConnected whether the caller is still there, as far as this node knows
 public record RawRequest(
     String method,
@@ -17,7 +15,6 @@ public record RawRequest(
     HttpHeaders headers,
     byte[] body,
     ClientAddress from,
-    long headMillis,
     BooleanSupplier isConnected) {
   @Nullable String authorization() {
     return headers.get(HttpHeaderNames.AUTHORIZATION);

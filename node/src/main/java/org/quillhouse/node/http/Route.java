@@ -42,6 +42,10 @@ public record Route(
     return new Route("POST", pattern, role, false, handler);
   }
 
+  public static Route patch(String pattern, UserRole role, Handler handler) {
+    return new Route("PATCH", pattern, role, false, handler);
+  }
+
   public static Route put(String pattern, UserRole role, Handler handler) {
     return new Route("PUT", pattern, role, false, handler);
   }

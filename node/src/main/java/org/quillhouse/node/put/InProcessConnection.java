@@ -11,10 +11,10 @@ import org.quillhouse.node.net.FairQueue;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Receiver;
 
-/// A laptop's connection to the node in whose process it runs. The core cannot tell it from a
-/// WebSocket, and its messages wait for their user's turn in the [FairQueue].
+/// A laptop's connection to the node in whose process it runs. As a WebSocket's do, its messages
+/// wait for their user's turn in the [FairQueue].
 ///
-/// It is called on the laptop's thread. The laptop's window of offers bounds what waits here.
+/// It is called on the laptop's thread. The pace of its [OfferSession] bounds what waits here.
 final class InProcessConnection implements Connection {
   private final CoreLoop core;
   private final Function<Connection, Receiver> accept;
@@ -99,6 +99,11 @@ final class InProcessConnection implements Connection {
       if (end() && session != null) {
         session.onClosed();
       }
+    }
+
+    @Override
+    public boolean isFromThisNode() {
+      return true;
     }
 
     @Override

@@ -37,11 +37,6 @@ final class MemoryLoans {
     return new Loan(user);
   }
 
-  /// Whether a replica of this size would leave a PUT less than a quarter of what it may borrow.
-  boolean isTooHeavyToCopy(long replicaBytes) {
-    return replicaBytes > held.capacity() / 8 * 3;
-  }
-
   private synchronized void charge(String user, long bytes) {
     tick();
     borrowed.charge(user, bytes);
@@ -75,7 +70,7 @@ final class MemoryLoans {
         throw new HttpProblem(
             413,
             "Too large: this change to this story needs more memory than this node gives one user."
-                + " Use quillhouse put, or give the node a larger heap.");
+                + " Change less of it at once, by PATCH, or give the node a larger heap.");
       }
       if (!held.tryTake(user, more)) {
         throw HttpProblem.notNow("This user's other PUTs have taken their share of memory.");

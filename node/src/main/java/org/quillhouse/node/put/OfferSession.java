@@ -29,9 +29,6 @@ import org.quillhouse.text.edit.Edit;
 final class OfferSession implements Receiver, AutoCloseable {
   private static final int SUBSCRIPTION = 1;
 
-  /// A little under what a node allows one user by default.
-  private static final int WEIGHT_PER_MILLI = 800;
-
   record Refusal(boolean retryable, String reason) {}
 
   /// What the node has sent, which is little, and is handled while this thread waits.
@@ -39,6 +36,7 @@ final class OfferSession implements Receiver, AutoCloseable {
 
   private final Connection connection;
   private Optional<Refusal> refusal = Optional.empty();
+  private boolean isForked;
 
   OfferSession(CoreLoop core, Function<Connection, Receiver> accept, ApiRequest request) {
     connection = new InProcessConnection(core, accept, request.user(), deliveries::add, this);
@@ -49,13 +47,13 @@ final class OfferSession implements Receiver, AutoCloseable {
   /// Stops early if it is refused.
   ///
   /// @param check runs before each message, and throws if the edits are no longer wanted
-  void offer(List<Edit> edits, Runnable check) throws InterruptedException {
+  void offer(List<Edit> edits, int weightPerMilli, Runnable check) throws InterruptedException {
     var parts = new ArrayList<Edit>();
     edits.forEach(edit -> cutInto(parts, edit));
     for (List<Edit> some : EditLists.cut(parts)) {
       check.run();
       send(new Request.Offer(SUBSCRIPTION, true, Batch.encode(some)));
-      if (listenFor(Duration.ofMillis(EditLists.weight(some) / WEIGHT_PER_MILLI)).isPresent()) {
+      if (listenFor(Duration.ofMillis(EditLists.weight(some) / weightPerMilli)).isPresent()) {
         return;
       }
     }
@@ -71,13 +69,21 @@ final class OfferSession implements Receiver, AutoCloseable {
     return refusal;
   }
 
+  /// Whether the node has said that what was offered can never be saved.
+  boolean isForked() {
+    return isForked;
+  }
+
   @Override
   public void onMessage(byte[] message) {
     Reply reply = ReplyCodec.decode(message);
     if (reply instanceof Reply.Refused refused) {
       note(refused.retryable(), refused.reason());
     } else if (reply instanceof Reply.Rejected rejected) {
-      note(rejected.retryable(), rejected.reason());
+      // The next try may have another token.
+      note(true, rejected.reason());
+    } else if (reply instanceof Reply.Forked) {
+      isForked = true;
     } else if (reply instanceof Reply.Archived) {
       note(false, "the story is archived");
     } else if (reply instanceof Reply.Reopen) {

@@ -2,77 +2,69 @@ package org.quillhouse.node.put;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.protocol.Protocol;
-import org.quillhouse.text.Replica;
-import org.quillhouse.text.StoryView;
+import org.quillhouse.text.FrozenStory;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.edit.Section;
-import org.quillhouse.text.history.UnnamedForms;
 
 /// Turns splices into one transaction by a new author. It neither changes the story nor copies it,
 /// so its memory depends on the change alone. Used once.
+///
+/// The transaction begins with field changes whose stamps build on all of the story's version, and
+/// on nothing else. So the editor's review knows exactly which words the script had seen.
 final class PlanBuilder {
   /// The ids of so many characters are looked up at a time, and then memory is asked for.
   private static final int CHARACTERS_A_LOOK = 4096;
 
-  private final StoryView story;
+  private final FrozenStory story;
+  private final WriteRecord record;
   private final Section section;
   private final Author author;
+  private final long epochSeconds;
   private final PutMemory memory;
   private final List<Edit> edits = new ArrayList<>();
-  private final UnnamedForms forms;
 
-  /// Null if one stamp can build on the whole story, or the order of what is deleted is not at
-  /// hand.
-  private final @Nullable NearbyAuthors nearby;
-
-  /// Those whom the next stamp should name for the present splice.
-  private List<Author> near = List.of();
-
-  private int steps;
-  private long epochSeconds;
-
-  PlanBuilder(StoryView story, Section section, Author author, PutMemory memory) {
+  PlanBuilder(FrozenStory story, WriteRecord record, Planner planner) {
     this.story = story;
-    this.section = section;
-    this.author = author;
-    this.memory = memory;
-    forms = new UnnamedForms(story.history(), author);
-    int needed = story.history().causalIndex.newWholeStamp(author, 0, List.of()).saw().size();
-    nearby =
-        needed >= CausalStamp.MAX_SAW && story instanceof Replica replica
-            ? new NearbyAuthors(replica, section)
-            : null;
+    this.record = record;
+    section = record.section();
+    author = planner.author();
+    epochSeconds = planner.epochSeconds();
+    memory = planner.memory();
   }
 
   /// @param splices from the end backwards, as [TextDiff] gives them
-  List<Edit> build(List<Splice> splices, long epochSeconds) {
-    this.epochSeconds = epochSeconds;
-    steps =
-        splices.stream()
-            .mapToInt(it -> it.deleted() + it.inserted().codePointCount(0, it.inserted().length()))
-            .sum();
+  List<Edit> build(List<Splice> splices) {
+    begin(splices.stream().mapToInt(it -> it.deleted() + it.insertedLength()).sum());
     for (Splice splice : withOneForEachGap(splices)) {
-      near = nearby == null ? List.of() : nearby.unnamedNear(splice);
       delete(splice.at(), splice.at() + splice.deleted());
       if (!splice.inserted().isEmpty()) {
-        add(
-            story.draftInsert(
-                new Id(author, number()),
-                stamp(List.of()),
-                section,
-                splice.at(),
-                splice.inserted()));
+        add(story.draftInsert(new Id(author, number()), section, splice.at(), splice.inserted()));
       }
     }
     return edits;
+  }
+
+  /// The record comes last, so that it is later than every record which the write has seen.
+  private void begin(int textSteps) {
+    List<Id> heads = story.heads();
+    int stamps = Math.max(1, Math.ceilDiv(heads.size(), CausalStamp.MAX_SAW));
+    for (int index = 0; index < stamps; index++) {
+      int from = index * CausalStamp.MAX_SAW;
+      int to = Math.min(heads.size(), from + CausalStamp.MAX_SAW);
+      CausalStamp stamp =
+          new CausalStamp(epochSeconds, heads.subList(from, to))
+              .covering(index == 0 ? stamps + textSteps : 0);
+      String value = index == stamps - 1 ? record.spelled() : "";
+      add(new Edit.Field(author, number(), stamp, PutField.NAME, value));
+    }
   }
 
   /// Anchors are found in the text as it was. That is right only if no two inserts share one.
@@ -106,13 +98,13 @@ final class PlanBuilder {
 
   private void delete(@Nullable IdRange ids) {
     if (ids != null) {
-      add(new Edit.Delete(author, number(), stamp(forms.take(ids.author().user())), ids, false));
+      add(new Edit.Delete(author, number(), null, ids, false));
     }
   }
 
   private void add(Edit edit) {
     if (edits.size() == Protocol.MAX_TRANSACTION_RANGES) {
-      throw new SetupException("one put changes at most 300,000 separately typed pieces");
+      throw new HttpProblem(413, "One write changes at most 300,000 separately typed pieces.");
     }
     edits.add(edit);
     if (edits.size() % CHARACTERS_A_LOOK == 0) {
@@ -121,23 +113,6 @@ final class PlanBuilder {
   }
 
   private int number() {
-    return edits.isEmpty() ? 0 : edits.getLast().end();
-  }
-
-  private @Nullable CausalStamp stamp(List<Author> required) {
-    if (!edits.isEmpty() && required.isEmpty() && near.isEmpty()) {
-      return null;
-    }
-    List<Author> first =
-        Stream.concat(required.stream(), near.stream())
-            .distinct()
-            .limit(CausalStamp.MAX_SAW)
-            .toList();
-    near = List.of();
-    CausalStamp stamp = story.history().causalIndex.newWholeStamp(author, epochSeconds, first);
-    if (nearby != null) {
-      nearby.onStamped(stamp);
-    }
-    return edits.isEmpty() ? stamp.covering(steps) : stamp;
+    return edits.isEmpty() ? PutField.DECIDING_STEP : edits.getLast().end();
   }
 }

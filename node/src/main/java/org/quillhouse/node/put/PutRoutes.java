@@ -7,28 +7,26 @@ import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.archive.ArchivedStories;
-import org.quillhouse.node.config.SetupException;
-import org.quillhouse.node.config.TextHash;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.Conditions;
-import org.quillhouse.node.http.EntityTags;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
-import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.ledger.CoreStatementStore;
+import org.quillhouse.node.ledger.Ledgers;
 import org.quillhouse.node.net.CoreLoop;
-import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Section;
-import org.quillhouse.text.history.History;
 
 /// The HTTP routes with which a script writes a story's text or its headline.
 public final class PutRoutes {
@@ -37,43 +35,40 @@ public final class PutRoutes {
 
   private static final Pattern CHARSET = Pattern.compile("(?i);\\s*charset=\"?([^\\s\";]+)");
 
-  /// Milliseconds since 1970, as HAProxy writes them, or seconds and a fraction, as nginx does.
-  private static final Pattern START = Pattern.compile("(?:t=)?(\\d{10})\\.?(\\d{3})\\d{0,3}");
-
   private record Saved(boolean changed) {}
 
-  /// What a story's text takes to read, and what a replica of it takes. One that does not exist may
-  /// still have plans and votes.
-  private record Size(boolean exists, long readBytes, long replicaBytes) {
-    static Size of(History history) {
-      var story = TextSnapshot.of(history);
-      return new Size(
-          StoryExistence.exists(story), story.bytesToRead(), PutMemory.bytesFor(history));
-    }
+  private interface Handler {
+    ApiResponse answer(ApiRequest request, Planner planner, TurnTaker turns)
+        throws InterruptedException;
   }
 
-  private final CoreLoop core;
-  private final Node node;
-  private final String nodeUrl;
-  private final ArchivedStories archived;
+  private final NodeWriteTarget.Ports ports;
+  private final long cluster;
   private final ConcurrencyLimit puts = new ConcurrencyLimit(MAX_PUTS);
   private final MemoryLoans loans;
-  private final StallWatch stalls;
   private final SecureRandom random = new SecureRandom();
+  private final InstantSource clock = InstantSource.system();
 
-  public PutRoutes(CoreLoop core, Node node, String nodeUrl, ArchivedStories archived) {
-    this.core = core;
-    this.node = node;
-    this.nodeUrl = nodeUrl;
-    this.archived = archived;
-    stalls = new StallWatch(core);
-    core.execute(stalls::keepSampling);
+  /// @param cluster the issuer of this cluster's tokens
+  public PutRoutes(CoreLoop core, Node node, long cluster, ArchivedStories archived) {
+    this.cluster = cluster;
+    ports =
+        new NodeWriteTarget.Ports(
+            core,
+            node,
+            node::acceptLaptop,
+            new Ledgers(new CoreStatementStore(core, node)),
+            archived);
     long heapBytes = Runtime.getRuntime().maxMemory();
     loans = new MemoryLoans(node.heapBudget(), heapBytes, () -> System.nanoTime() / 1_000_000);
   }
 
   public List<Route> routes() {
-    return List.of(route("text", Section.BODY), route("headline", Section.HEADLINE));
+    String text = "/api/stories/{story}/text";
+    return List.of(
+        Route.put(text, UserRole.REPORTER, replacing(Section.BODY)),
+        Route.patch(text, UserRole.REPORTER, writing(Section.BODY, PutRoutes::patch)),
+        Route.put("/api/stories/{story}/headline", UserRole.REPORTER, replacing(Section.HEADLINE)));
   }
 
   /// Puts that are under way or waiting to be let in. Any thread may ask.
@@ -81,99 +76,62 @@ public final class PutRoutes {
     return puts.inFlight();
   }
 
-  private Route route(String name, Section section) {
-    return Route.put(
-        "/api/stories/{story}/" + name,
-        UserRole.REPORTER,
-        request -> {
-          Arrival arrival = stalls.arrivalNow().sentBy(sentMillis(request));
-          return puts.serve(
-              request,
-              () -> {
-                try (var loan = loans.open(request.user())) {
-                  return put(request, section, arrival, loan);
-                }
-              });
-        });
+  private Route.Handler replacing(Section section) {
+    return writing(section, (request, planner, turns) -> put(section, request, planner, turns));
   }
 
-  /// The earliest time at which the script, a balancer or this node is known to have had it.
-  private static long sentMillis(ApiRequest request) {
-    long earliest = request.raw().headMillis();
-    for (String header : request.headers("X-Request-Start")) {
-      for (String value : header.split(",", -1)) {
-        Matcher start = START.matcher(value.strip());
-        if (start.matches()) {
-          earliest = Math.min(earliest, Long.parseLong(start.group(1) + start.group(2)));
-        }
-      }
-    }
-    return earliest;
+  private Route.Handler writing(Section section, Handler handler) {
+    return puts.serving(request -> onOwnThread(() -> answer(request, section, handler)));
   }
 
-  private ApiResponse put(
-      ApiRequest request, Section section, Arrival arrival, MemoryLoans.Loan loan)
-      throws InterruptedException, CoreBusyException {
-    String story = request.name("story");
-    archived.refuseIfArchived(story);
-    loan.growTo(PutMemory.bytesToDecode(request.body()));
-    String wanted = inputOf(request, section);
-    EntityTags expected = EntityTags.in(request, "If-Match");
-    Conditions conditions = Conditions.of(request);
-    Size size = sizeOf(request.user(), story);
-    if (expected.isWildcard() && !size.exists()) {
-      throw new HttpProblem(412, "There is no such story.");
-    }
-    Predicate<String> mayReplace =
-        text ->
-            (expected.isAbsent() || expected.isWildcard() || expected.lists(text))
-                && (conditions.wantsNone()
-                    ? text.isEmpty()
-                    : !conditions.failsIfNoneMatch('"' + TextHash.sha256(text) + '"'));
-    boolean isHeavy = loans.isTooHeavyToCopy(Math.max(size.readBytes(), size.replicaBytes()));
-    if (!isHeavy) {
-      // A download makes room for all of a long story at once.
-      loan.growTo(size.readBytes());
-    }
-    var clock = InstantSource.system();
-    var attempt =
-        new PutAttempt(request.user(), section, wanted, mayReplace, loan::growTo, random, clock);
-    attempt.setArrival(arrival);
-    return switch (run(request, attempt, isHeavy, loan)) {
-      // The tag is of what was sent, so it never vouches for words that the caller has not seen.
-      case PutAttempt.Done done ->
-          ApiResponse.json(new Saved(done.changed()))
-              .with("ETag", EntityTags.of(wanted.getBytes(UTF_8)));
-      case PutAttempt.Conflict _ ->
-          throw new HttpProblem(412, "It is not the text that the request expects. Read it again.");
-      case PutAttempt.Overtaken _ ->
-          throw HttpProblem.notNow(
-              "Another PUT of this user came between. If this text is still wanted, send it again."
-                  + " If this goes on, check the clock behind X-Request-Start.");
-    };
-  }
-
-  private Size sizeOf(String user, String story) throws InterruptedException, CoreBusyException {
-    Optional<History> saved =
-        TextRenderer.contentOf(core.await(answer -> node.readHistoryFor(user, story, answer)));
-    return Size.of(saved.orElseGet(History::new));
-  }
-
-  private PutAttempt.Outcome run(
-      ApiRequest request, PutAttempt attempt, boolean isHeavy, MemoryLoans.Loan loan)
+  private ApiResponse answer(ApiRequest request, Section section, Handler handler)
       throws InterruptedException {
-    try {
-      return isHeavy
-          ? new SharedHistoryPut(core, node, archived, request, attempt, loan).run()
-          : new InProcessPut(core, node::acceptLaptop, nodeUrl, request, attempt)
-              .run(PutAttempt.TIMEOUT);
-    } catch (SetupException tooLarge) {
-      throw new HttpProblem(413, "Too large: " + tooLarge.getMessage() + ".");
-    } catch (HttpProblem refusal) {
-      // If the token was revoked meanwhile, the answer is 401.
-      request.checkTokenAgain().run();
-      throw refusal;
+    ports.archived().refuseIfArchived(request.name("story"));
+    try (var loan = loans.open(request.user())) {
+      var planner =
+          new Planner(
+              new Author(request.user(), random.nextLong()),
+              clock.instant().getEpochSecond(),
+              new PutMemory(request.body().length, loan::growTo));
+      var target = new NodeWriteTarget(ports, request, section, loan);
+      return handler.answer(request, planner, new TurnTaker(target, cluster, clock));
     }
+  }
+
+  private static ApiResponse put(
+      Section section, ApiRequest request, Planner planner, TurnTaker turns)
+      throws InterruptedException {
+    String wanted = inputOf(request, section);
+    var put =
+        new Replacement(
+            section, wanted, Conditions.of(request), isOn(request, "only-own"), planner);
+    TurnTaker.Done done = turns.land(put);
+    return ApiResponse.json(new Saved(done.changed())).with("ETag", put.tagIn(done.story()));
+  }
+
+  private static ApiResponse patch(ApiRequest request, Planner planner, TurnTaker turns)
+      throws InterruptedException {
+    // A condition that was passed over would give a script a false sense of safety.
+    if (!Conditions.of(request).equals(Conditions.NONE)) {
+      throw HttpProblem.badRequest(
+          "A PATCH names its text by the version, and takes no If-Match or If-None-Match.");
+    }
+    var patch = new Patch(request.json(PatchBody.MAPPER, PatchBody.class), planner);
+    return ApiResponse.json(new Saved(turns.land(patch).changed()));
+  }
+
+  /// A write walks the whole story, which is too long a computation for a virtual thread.
+  private static ApiResponse onOwnThread(Callable<ApiResponse> write) throws InterruptedException {
+    try (ExecutorService thread =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name("put").daemon().factory())) {
+      return thread.submit(write).get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : new IllegalStateException(e);
+    }
+  }
+
+  private static boolean isOn(ApiRequest request, String parameter) {
+    return List.of("true").equals(request.query().get(parameter));
   }
 
   private static String inputOf(ApiRequest request, Section section) {
@@ -191,7 +149,7 @@ public final class PutRoutes {
             "The body must be UTF-8, and its Content-Type says otherwise.");
       }
     }
-    if (text.isBlank() && !List.of("true").equals(request.query().get("allow-empty"))) {
+    if (text.isBlank() && !isOn(request, "allow-empty")) {
       throw HttpProblem.badRequest("The body is empty. To empty it, add ?allow-empty=true.");
     }
     Optional<String> problem =

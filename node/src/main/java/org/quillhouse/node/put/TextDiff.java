@@ -3,14 +3,9 @@ package org.quillhouse.node.put;
 import com.github.difflib.algorithm.Change;
 import com.github.difflib.algorithm.myers.MyersDiffWithLinearSpace;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /// The few splices that turn one text into another, so that what stays keeps its author, and what
 /// others are typing there keeps its place.
@@ -22,19 +17,16 @@ import java.util.stream.Stream;
 /// in each part after 100 million comparisons. After 50,000 splices it compares only sentences, and
 /// after 60,000 nothing. These limits bound its memory too, to about 20 MB and two copies of what
 /// differs.
+///
+/// **It is frozen: add no case to it.** Two texts do not say which row became which, so any diff is
+/// a guess. Where this one misplaces a colleague's words, the editor opens a card on them. A script
+/// that knows what it changed sends a PATCH.
 final class TextDiff {
   private static final int MAX_WORD_SPLICES = 50_000;
   private static final int MAX_SPLICES = 60_000;
 
   /// For the sentences of the whole text, as many again for all that follows, and for trying pairs.
   private static final int MAX_COMPARISONS = 50_000_000;
-
-  /// A shorter sentence, such as a row of a table, never counts as reworded.
-  private static final int MIN_REWORDED_WORDS = 4;
-
-  /// A name or a longer word, which says what a sentence is about. "The" and "with" do not.
-  private static final Pattern KEY_WORD =
-      Pattern.compile("(?<!\\p{L})(?:\\p{Lu}\\p{L}{3,}+|\\p{L}{5,}+)");
 
   enum Granularity {
     SENTENCES(100_000),
@@ -92,17 +84,6 @@ final class TextDiff {
 
     Range through(Range later) {
       return new Range(text, from, later.to);
-    }
-
-    /// Those of its first 4,096 units, which bounds their memory.
-    Stream<MatchResult> keyWords() {
-      return KEY_WORD.matcher(text).region(from, Math.min(to, from + 4096)).results();
-    }
-
-    /// Whether it neither holds nor touches the end of a sentence.
-    boolean isInsideASentence() {
-      return IntStream.rangeClosed(from, to)
-          .noneMatch(at -> Granularity.SENTENCES.isBoundary(text, at));
     }
 
     boolean isOneSentence() {
@@ -223,8 +204,7 @@ final class TextDiff {
 
   private void compareWords(Stretch sentences) {
     if (found.size() < MAX_WORD_SPLICES) {
-      withRewordedSentencesWhole(sentences, differing(sentences, Granularity.WORDS))
-          .forEach(this::add);
+      differing(sentences, Granularity.WORDS).forEach(this::add);
     } else {
       add(sentences);
     }
@@ -253,96 +233,6 @@ final class TextDiff {
     parts.add(rest);
     parts.removeIf(Stretch::isEmpty);
     return parts;
-  }
-
-  /// Joins the changes within sentences that keep under half of their letters, if `sentences` has
-  /// several. What those keep is mostly spaces and small words, often of another old sentence. A
-  /// colleague's change would land there too, and the editor would mark the wrong sentence.
-  private static List<Stretch> withRewordedSentencesWhole(Stretch sentences, List<Stretch> words) {
-    Range next = sentences.next();
-    if (words.size() < 2 || (sentences.old().isOneSentence() && next.isOneSentence())) {
-      return words;
-    }
-    var added = new BitSet();
-    words.forEach(it -> added.set(it.next().from() - next.from(), it.next().to() - next.from()));
-    BitSet settled = outsideRewordedSentences(next, added);
-    settled.andNot(inDoubtfulSentences(next, words, added, settled));
-    var joined = new ArrayList<Stretch>();
-    for (Stretch stretch : words) {
-      if (joined.isEmpty()
-          || !settled
-              .get(joined.getLast().next().to() - next.from(), stretch.next().from() - next.from())
-              .isEmpty()) {
-        joined.add(stretch);
-      } else {
-        Stretch last = joined.removeLast();
-        joined.add(
-            new Stretch(last.old().through(stretch.old()), last.next().through(stretch.next())));
-      }
-    }
-    return joined;
-  }
-
-  /// The sentences that mostly stay, but have lost a key word to a reworded neighbour: it was cut
-  /// here and typed there, or it was left there when one old sentence was split in two. Either of
-  /// the two may be what the old sentence has become. All sets hold offsets in `next`.
-  private static BitSet inDoubtfulSentences(
-      Range next, List<Stretch> words, BitSet added, BitSet settled) {
-    var splitting = new BitSet();
-    for (Stretch stretch : words) {
-      if (stretch.old().isInsideASentence()) {
-        splitting.set(stretch.next().from() - next.from(), stretch.next().to() - next.from() + 1);
-      }
-    }
-    var doubtful = new BitSet();
-    List<Integer> ends =
-        next.boundaries(Granularity.SENTENCES, Granularity.WORDS.maxPieces).orElse(List.of());
-    int change = 0;
-    for (int index = 1; index < ends.size(); index++) {
-      var sentence = new Range(next.text(), ends.get(index - 1), ends.get(index));
-      var cut = new HashSet<String>();
-      for (; change < words.size() && words.get(change).next().from() < sentence.to(); change++) {
-        words.get(change).old().keyWords().forEach(it -> cut.add(it.group()));
-      }
-      sentence.keyWords().forEach(it -> cut.remove(it.group()));
-      for (int other : new int[] {index - 1, index + 1}) {
-        if (other == 0 || other == ends.size() || settled.get(ends.get(other - 1) - next.from())) {
-          continue;
-        }
-        boolean isSplit = splitting.get(ends.get(Math.min(index, other)) - next.from());
-        if (new Range(next.text(), ends.get(other - 1), ends.get(other))
-            .keyWords()
-            .anyMatch(
-                it -> added.get(it.start() - next.from()) ? cut.contains(it.group()) : isSplit)) {
-          doubtful.set(sentence.from() - next.from(), sentence.to() - next.from());
-        }
-      }
-    }
-    return doubtful;
-  }
-
-  /// New figures reword nothing, so a tally keeps its rows. Both sets hold offsets in `next`.
-  private static BitSet outsideRewordedSentences(Range next, BitSet added) {
-    var outside = new BitSet();
-    for (int start = next.from(), at = start; start < next.to(); start = at) {
-      int words = 0;
-      int addedLessKept = 0;
-      do {
-        if (!Granularity.isSeparator(next.text().charAt(at))) {
-          words += Granularity.WORDS.isBoundary(next.text(), at) ? 1 : 0;
-          if (!added.get(at - next.from())) {
-            addedLessKept--;
-          } else if (Character.isLetter(next.text().codePointAt(at))) {
-            addedLessKept++;
-          }
-        }
-        at++;
-      } while (at < next.to() && !Granularity.SENTENCES.isBoundary(next.text(), at));
-      if (words < MIN_REWORDED_WORDS || addedLessKept <= 0) {
-        outside.set(start - next.from(), at - next.from());
-      }
-    }
-    return outside;
   }
 
   private List<Stretch> differing(Stretch untrimmed, Granularity granularity) {

@@ -1,6 +1,7 @@
-/// A *put* makes a story's text or headline equal to a given one, and can be repeated however the
-/// last try ended. `quillhouse put` runs one on its own laptop, and HTTP's PUT on one in the node.
+/// Scripts' writes: PUT, which replaces a text, and PATCH, which makes exact changes. Each names
+/// the text that it was made against, and can be repeated at any node however the last try ended.
 ///
-/// Start at [PutAttempt]. It is idempotent, by a protocol ([PutLog]) that relies only on R5 and
-/// R10. [PutRoutes] is the HTTP side. Tests: `PutAttemptTest`, `TextDiffTest` and `HttpPutTest`.
+/// Start at [TurnTaker], which has one story's writes land one at a time. [Replacement] and [Patch]
+/// hold the rules of the two kinds, and [PutRoutes] is the HTTP side. Tests: `TurnTakerTest`,
+/// `PatchTest`, `ReplacementTest` and `HttpPutTest`.
 package org.quillhouse.node.put;

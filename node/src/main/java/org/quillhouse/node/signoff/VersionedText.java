@@ -1,18 +1,15 @@
 package org.quillhouse.node.signoff;
 
-import java.util.Base64;
 import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.api.TextAnswers;
+import org.quillhouse.node.api.VersionName;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.signoff.feed.ExcerptAnchors;
 import org.quillhouse.node.signoff.feed.SignedText;
 import org.quillhouse.text.TextSnapshot;
-import org.quillhouse.text.codec.ByteReader;
-import org.quillhouse.text.codec.ByteWriter;
-import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.TextPieces;
 import org.quillhouse.text.history.Version;
@@ -20,7 +17,7 @@ import org.quillhouse.text.history.Version;
 /// Some of a story as it stood at one version, rebuilt from its saved edits. An answer has the text
 /// beside these members.
 ///
-/// @param version the bytes of a [Version], in base64url
+/// @param version as [VersionName] spells it
 public record VersionedText(String version, SortedMap<String, String> fields) {
   /// The fields that go on the wire. A laptop may set any others.
   private static final List<String> FIELDS =
@@ -31,9 +28,7 @@ public record VersionedText(String version, SortedMap<String, String> fields) {
       SortedMap<String, String> fields, String text, @Nullable ExcerptAnchors excerpt) {}
 
   static ApiResponse whole(String user, TextSnapshot story, TextAnswers answers) {
-    var out = new ByteWriter();
-    story.version().write(out);
-    String version = Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+    String version = VersionName.of(story.version());
     TextPieces text = story.body(0, Integer.MAX_VALUE);
     return answers.json(user, new VersionedText(version, fieldsOf(story)), text);
   }
@@ -42,7 +37,7 @@ public record VersionedText(String version, SortedMap<String, String> fields) {
   ///
   /// @param maxBytes of UTF-8, beyond which a node could not load and serve the signed words
   static Range of(SignedText words, TextSnapshot saved, long maxBytes) {
-    Version version = parse(words.version());
+    Version version = VersionName.parse(words.version());
     if (!saved.version().covers(version)) {
       throw notSaved();
     }
@@ -106,16 +101,5 @@ public record VersionedText(String version, SortedMap<String, String> fields) {
                 .ifPresent(problem -> {
                   throw new HttpProblem(422, "It cannot be sent, because " + problem + ".");
                 }));
-  }
-
-  private static Version parse(String version) {
-    try {
-      var in = new ByteReader(Base64.getUrlDecoder().decode(version));
-      Version parsed = Version.read(in);
-      in.expectEnd();
-      return parsed;
-    } catch (IllegalArgumentException | MalformedException _) {
-      throw HttpProblem.badRequest("That is not a version.");
-    }
   }
 }

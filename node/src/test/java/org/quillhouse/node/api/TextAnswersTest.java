@@ -9,14 +9,14 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.TextHash;
 import org.quillhouse.node.http.ApiResponse;
-import org.quillhouse.node.http.EntityTags;
 import org.quillhouse.node.http.LongBody;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
-import org.quillhouse.text.history.TextPieces;
+import org.quillhouse.text.edit.Section;
 
 class TextAnswersTest {
   private static final int HEAP_BYTES = 4 << 20;
@@ -28,12 +28,13 @@ class TextAnswersTest {
   @Test
   void aTextIsTheSameWholeAndInSlices() {
     for (String text : new String[] {"", LINE, LINE.repeat(5_000), LINE.repeat(20_000)}) {
-      ApiResponse plain = answers.plain("ana", visible(text));
-      ApiResponse json = answers.json("ana", Map.of("version", "AA"), visible(text));
+      ApiResponse plain = answers.plain("ana", storyOf(text), Section.BODY);
+      ApiResponse json =
+          answers.json("ana", Map.of("version", "AA"), storyOf(text).pieces(Section.BODY));
 
       assertThat(plain.longBody() != null).isEqualTo(text.length() > HEAP_BYTES / 16);
       assertThat(bodyOf(plain)).isEqualTo(text);
-      assertThat(plain.headers()).containsEntry("ETag", EntityTags.of(text.getBytes(UTF_8)));
+      assertThat(plain.headers()).containsEntry("ETag", '"' + TextHash.sha256(text) + "-0\"");
       assertThat(Json.MAPPER.readTree(bodyOf(json)))
           .isEqualTo(Json.MAPPER.valueToTree(Map.of("version", "AA", "text", text)));
     }
@@ -41,7 +42,8 @@ class TextAnswersTest {
 
   @Test
   void aSlowReaderKeepsOnlyOneStoryInMemoryAndItIsCounted() {
-    LongBody body = requireNonNull(answers.plain("ana", visible(LINE.repeat(20_000))).longBody());
+    LongBody body =
+        requireNonNull(answers.plain("ana", storyOf(LINE.repeat(20_000)), Section.BODY).longBody());
 
     Runnable release = body.tryHold().get().orElseThrow();
     assertThat(body.tryHold().get()).isEmpty();
@@ -56,7 +58,7 @@ class TextAnswersTest {
 
   @Test
   void oneSlowReaderKeepsNobodyElseOutButTwoDo() {
-    TextPieces text = visible("x".repeat(HEAP_BYTES / 16 + 1));
+    TextSnapshot text = storyOf("x".repeat(HEAP_BYTES / 16 + 1));
     Runnable release = tryHold("slow", text).orElseThrow();
 
     assertThat(tryHold("slow", text)).isEmpty();
@@ -66,16 +68,16 @@ class TextAnswersTest {
     assertThat(tryHold("ben", text)).isPresent();
   }
 
-  private Optional<Runnable> tryHold(String user, TextPieces text) {
-    return requireNonNull(answers.plain(user, text).longBody()).tryHold().get();
+  private Optional<Runnable> tryHold(String user, TextSnapshot text) {
+    return requireNonNull(answers.plain(user, text, Section.BODY).longBody()).tryHold().get();
   }
 
-  private static TextPieces visible(String text) {
+  private static TextSnapshot storyOf(String text) {
     var story = new Replica();
     if (!text.isEmpty()) {
       story.insert(new Author("ana", 1), 0, text, 0);
     }
-    return TextSnapshot.of(story.history()).body(0, Integer.MAX_VALUE);
+    return TextSnapshot.of(story.history());
   }
 
   private static String bodyOf(ApiResponse answer) {

@@ -21,18 +21,8 @@ class TextDiffTest {
         .containsExactly(new Splice(33, 0, " long"), new Splice(14, 3, "back"));
   }
 
-  /// Or a colleague's delete of "not" would land in the first new sentence, and mark only that.
   @Test
-  void rewordedSentencesAreReplacedTogether() {
-    String old = "Smith was held. He is not a suspect in the theft, said the police";
-    String wanted = "Officers arrested Smith at home early on Monday. No charge has been brought";
-
-    assertThat(TextDiff.between("Urgent.\n" + old + ".\nEnds", "Urgent.\n" + wanted + ".\nEnds"))
-        .containsExactly(new Splice(8, old.length(), wanted));
-  }
-
-  @Test
-  void butNotTheRowsOfATableOrSentencesThatMostlyStay() {
+  void soItIsInATableAndInSeveralSentences() {
     assertThat(TextDiff.between("Lee 1200\nKim 1300\n", "Lee 1250\nKim 1390\n"))
         .containsExactly(new Splice(13, 4, "1390"), new Splice(4, 4, "1250"));
     assertThat(
@@ -44,7 +34,7 @@ class TextDiffTest {
 
   /// Or a colleague's note on Ohio would land in Utah's row.
   @Test
-  void norRowsThatAreMostlyFigures() {
+  void andInRowsThatAreMostlyFigures() {
     assertThat(
             TextDiff.between(
                 "Ohio: Lee 120300, Kim 110400\nUtah: Lee 220300, Kim 210400\n",
@@ -54,7 +44,7 @@ class TextDiffTest {
   }
 
   @Test
-  void norASentenceThatIsCorrectedAsAnotherIsAdded() {
+  void andInASentenceThatIsCorrectedAsAnotherIsAdded() {
     assertThat(
             TextDiff.between(
                 "Smith was at the bank on Monday.\nEnds",

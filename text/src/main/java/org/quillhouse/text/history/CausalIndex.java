@@ -191,24 +191,26 @@ public final class CausalIndex {
     return new CausalStamp(epochSeconds, saw);
   }
 
-  /// The same, for an edit that does not look for the words near it. The review takes whatever a
-  /// stamp with room left does not build on for unseen, so this one builds on all, or is full.
-  public CausalStamp newWholeStamp(Author author, long epochSeconds, List<Author> first) {
-    var saw = new LinkedHashSet<>(newStampNaming(author, epochSeconds, first).saw());
-    var unnamed = new ArrayList<Author>();
-    int end = Math.min(logs.size(), latestSeconds.length);
-    for (int i = Math.max(0, logs.size() - AUTHORS_SEARCHED); i < end; i++) {
-      AuthorLog other = logs.get(i);
-      if (latest[i * STRIDE + NAMED] < other.count() && other.lastBurst() != NONE) {
-        unnamed.add(other.author);
+  /// The last step of each log in `version` that none of the stamps in it names. O(spans).
+  ///
+  /// @param version this story's logs, each cut short or whole
+  public List<Id> headsOf(AuthorLogs version) {
+    var named = new int[version.size()];
+    for (int index = 0; index < version.size(); index++) {
+      AuthorLog log = version.get(index);
+      for (int span = 0; span < log.spanCount(); span++) {
+        if (log.opensBurst(span)) {
+          for (Id seen : stamp(log.burst(span)).saw()) {
+            int other = logs.of(seen.author()).index;
+            named[other] = Math.max(named[other], seen.number() + 1);
+          }
+        }
       }
     }
-    for (Author other : leadingTo(unnamed)) {
-      if (saw.size() < CausalStamp.MAX_SAW && !other.equals(author)) {
-        saw.add(new Id(other, logs.of(other).count() - 1));
-      }
-    }
-    return new CausalStamp(epochSeconds, List.copyOf(saw));
+    return version.stream()
+        .filter(log -> named[log.index] < log.count())
+        .map(log -> new Id(log.author, log.count() - 1))
+        .toList();
   }
 
   /// Authors whose latest steps build on all the steps of `authors`: the frontier, and those whose

@@ -47,6 +47,11 @@ public final class Tombstones {
     return visibleCount;
   }
 
+  /// Whether none of an author's slots from `from` up to `to` is deleted.
+  public boolean areVisible(int author, int from, int to) {
+    return !isDeleted(author, from) && stretchEnd(author, from, to) == to;
+  }
+
   boolean isDeleted(int author, int slot) {
     return (bits[author][slot / Long.SIZE] & (1L << slot)) != 0;
   }

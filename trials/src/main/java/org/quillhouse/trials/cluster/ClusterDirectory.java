@@ -130,6 +130,13 @@ public class ClusterDirectory implements AutoCloseable {
     return get(node, "/api/stories/" + story + "/text").join();
   }
 
+  /// A PUT that replaces whatever `node` gives for `path` now.
+  public final HttpRequest.Builder putOver(Node node, String path, String text) {
+    var put = request(node, path).PUT(HttpRequest.BodyPublishers.ofString(text, UTF_8));
+    Answer present = send(request(node, path).HEAD(), adminToken).join();
+    return present.headers().firstValue("ETag").map(tag -> put.header("If-Match", tag)).orElse(put);
+  }
+
   /// The node's own copy, read without starting any repair.
   public final Answer localText(Node node, String story) {
     return get(node, "/api/stories/" + story + "/text?copy=local").join();

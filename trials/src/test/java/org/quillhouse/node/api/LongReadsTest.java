@@ -9,7 +9,7 @@ import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
-import org.quillhouse.text.history.TextPieces;
+import org.quillhouse.text.edit.Section;
 import org.quillhouse.trials.KnownBug;
 
 /// What reads of the largest stories do to a node's memory.
@@ -23,7 +23,7 @@ class LongReadsTest {
   @Test
   @KnownBug("a text beside a slow reader's")
   void aSlowReaderOfAFullStoryKeepsNobodyFromALongText() {
-    TextPieces wanted = textOf(125 * UNIT);
+    TextSnapshot wanted = textOf(125 * UNIT);
     // Stands for the wanted story itself, which is in memory.
     assertThat(heap.tryBorrow(wanted.keptBytes())).isTrue();
     tryToSend("ana", wanted).orElseThrow().run();
@@ -47,16 +47,16 @@ class LongReadsTest {
         .isFalse();
   }
 
-  private Optional<Runnable> tryToSend(String user, TextPieces text) {
-    return requireNonNull(answers.plain(user, text).longBody()).tryHold().get();
+  private Optional<Runnable> tryToSend(String user, TextSnapshot text) {
+    return requireNonNull(answers.plain(user, text, Section.BODY).longBody()).tryHold().get();
   }
 
-  private static TextPieces textOf(int letters) {
+  private static TextSnapshot textOf(int letters) {
     var story = new Replica();
     String paste = "x".repeat(UNIT);
     for (int at = 0; at < letters; at += UNIT) {
       story.insert(new Author("ana", 1), at, paste, 0);
     }
-    return TextSnapshot.of(story.history()).body(0, Integer.MAX_VALUE);
+    return TextSnapshot.of(story.history());
   }
 }

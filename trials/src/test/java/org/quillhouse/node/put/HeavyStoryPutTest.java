@@ -1,10 +1,16 @@
 package org.quillhouse.node.put;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.time.InstantSource;
-import java.util.SplittableRandom;
+import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.node.api.TextTag;
+import org.quillhouse.node.api.VersionName;
+import org.quillhouse.node.config.TextHash;
+import org.quillhouse.node.http.Conditions;
+import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
@@ -53,6 +59,22 @@ class HeavyStoryPutTest {
     put("Two");
   }
 
+  @Test
+  void aPatchCanReplaceEvenThat() {
+    story.insert(mallory, 0, "x".repeat(4_000_000), 0);
+    String version = VersionName.of(story.history().version());
+    var body = new PatchBody(version, List.of(new Splice(0, 4_000_000, "Two")));
+
+    write("Two", planner -> new Patch(body, planner));
+  }
+
+  @Test
+  void aCharacterOfTwoUnitsIsCountedTwiceBeforeItIsCopied() {
+    story.insert(mallory, 0, "😀".repeat(2_000_000), 0);
+
+    assertThatThrownBy(() -> put("Two")).hasMessageContaining("needs more memory");
+  }
+
   private void typeApart(int letters) {
     for (int pieces = 0; pieces < letters; pieces++) {
       story.insert(mallory, 0, "x", 0);
@@ -64,26 +86,24 @@ class HeavyStoryPutTest {
     story.apply(new Edit.Delete(mallory, count, null, new IdRange(mallory, 0, count - 4), false));
   }
 
-  /// Takes the steps as [SharedHistoryPut] does, beside the node's own copy.
   private void put(String wanted) {
+    String tag = TextTag.of(TextHash.sha256(story.text()), Section.BODY, List.of());
+    var conditions = new Conditions(List.of(tag), List.of());
+
+    write(wanted, planner -> new Replacement(Section.BODY, wanted, conditions, false, planner));
+  }
+
+  /// Plans the write beside the node's own copy of the story.
+  private void write(String wanted, Function<Planner, ScriptWrite> request) {
     var heap = new HeapBudget(HEAP_BYTES);
     assertThat(heap.tryBorrow(story.history().sizeBytes())).isTrue();
     var eve = new Author("eve", 1);
     try (var loan = new MemoryLoans(heap, HEAP_BYTES, () -> 0).open("eve")) {
-      var random = new SplittableRandom(1);
-      var attempt =
-          new PutAttempt(
-              "eve", Section.BODY, wanted, _ -> true, loan::growTo, random, InstantSource.system());
-      PutAttempt.Step step;
-      do {
-        loan.keep(story.history().sizeBytes());
-        step = attempt.nextIn(story.history().frozen());
-        if (step instanceof PutAttempt.Write write) {
-          write.values().forEach(it -> story.setField(eve, PutAttempt.FIELD, it, 0));
-        } else if (step instanceof PutAttempt.Send send) {
-          send.edits().forEach(story::apply);
-        }
-      } while (!(step instanceof PutAttempt.Outcome));
+      loan.keep(story.history().sizeBytes());
+      var planner = new Planner(eve, 0, new PutMemory(wanted.length(), loan::growTo));
+      List<Edit> plan = request.apply(planner).planFor(story.history().frozen());
+      story.setField(eve, PutField.NAME, "", 0);
+      plan.forEach(story::apply);
     }
     assertThat(story.text()).isEqualTo(wanted);
   }

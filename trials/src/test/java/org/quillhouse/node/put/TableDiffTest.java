@@ -10,9 +10,9 @@ import java.util.Random;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.quillhouse.trials.KnownBug;
 
 /// A colleague's note after the name of a row stays there, whatever figures a robot puts.
+/// [MisplacedWordsTest] has the tables in which it does not.
 class TableDiffTest {
   private final Random random = new Random(1);
 
@@ -50,50 +50,6 @@ class TableDiffTest {
     expectNamesToStay(
         "Ward 1: Lee 196, Kim 85\nWard 2: Lee 673, Kim 313 final\n",
         "Ward 1: Lee 867, Kim 680 final\nWard 2: Lee 344, Kim 853\n");
-  }
-
-  /// The rows are too many to compare at once, so nothing shows that the pair is wrong.
-  @Test
-  @KnownBug("changes that touch a name")
-  void inALongTableOfSuchRows() {
-    expectNamesToStay(wardsWhereKimLeadsIn(500), wardsWhereKimLeadsIn(501));
-  }
-
-  /// Two phrases that are now a row further down have more letters than the names between them.
-  @Test
-  @KnownBug("changes that touch a name")
-  void inNamedRowsThatTakeOnTheLongPhrasesOfTheirNeighbours() {
-    expectNamesToStay(
-        """
-        Ohio: 77606 63330 called for Lee
-        Iowa: 363 41785 too close to call
-        Utah: 42391 2874 called for Lee
-        """,
-        """
-        Ohio: 49084 90419 still counting
-        Iowa: 62756 27041 called for Lee
-        Utah: 7157 77751 too close to call
-        """);
-  }
-
-  /// It looks exactly like a list that has lost its first row and gained a last one.
-  @Test
-  @KnownBug("changes that touch a name")
-  void inRowsThatHaveNoNameOfTheirOwn() {
-    expectNamesToStay("Lee: 5 2\nLee: 7 3\n", "Lee: 7 3\nLee: 9 4\n");
-  }
-
-  @Test
-  @KnownBug("changes that touch a name")
-  void inOneWithOver50000NewFigures() {
-    expectNamesToStay(40_000, row -> name(row) + ": Lee " + votes() + ", Kim " + votes());
-  }
-
-  /// An edit cannot move words, so one of the two rows is deleted and typed again.
-  @Test
-  @KnownBug("changes that touch a name")
-  void inRowsThatChangePlaces() {
-    expectNamesToStay("Ohio: 12\nUtah: 11\n", "Utah: 15\nOhio: 13\n");
   }
 
   @Test
@@ -152,10 +108,6 @@ class TableDiffTest {
       }
       expectExact(from, String.join("", rows), "seed " + seed);
     }
-  }
-
-  private String wardsWhereKimLeadsIn(int ward) {
-    return table(2_000, row -> "Ward " + row + (row == ward ? ": Kim " : ": Lee ") + votes());
   }
 
   private String anyRow(int row) {

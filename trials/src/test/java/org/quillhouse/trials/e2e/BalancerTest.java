@@ -29,13 +29,11 @@ class BalancerTest {
   /// Less than the 30 s after which the balancer gives up on a node by itself.
   private static final int HANG_UP_MILLIS = 20_000;
 
-  private static final String START = "x-request-start: t=";
-
   private final CompletableFuture<List<String>> headers = new CompletableFuture<>();
   private final CompletableFuture<Boolean> sawHangUp = new CompletableFuture<>();
 
   @Test
-  void aNodeIsToldWhenAPutWasSentAndThatItsCallerHasHungUp() throws Exception {
+  void aNodeIsToldThatTheCallerOfAPutHasHungUp() throws Exception {
     assumeTrue(LoadBalancer.isInstalled(), "haproxy is not installed");
     try (var cluster = LocalCluster.brief(3).init();
         var node =
@@ -44,7 +42,6 @@ class BalancerTest {
       Thread.startVirtualThread(() -> accept(node));
       eventually(() ->
           assertThat(cluster.get(balancer.asNode(), "/ready").join().status()).isEqualTo(200));
-      long beforeMillis = System.currentTimeMillis();
 
       try (var script = new Socket(InetAddress.getLoopbackAddress(), portOf(balancer.asNode()))) {
         String put =
@@ -54,11 +51,6 @@ class BalancerTest {
       }
 
       assertThat(sawHangUp.get()).as("the node saw the caller hang up").isTrue();
-      assertThat(headers.get())
-          .filteredOn(it -> it.startsWith(START))
-          .map(it -> Long.parseLong(it.substring(START.length())))
-          .singleElement()
-          .satisfies(it -> assertThat(it).isBetween(beforeMillis - 60_000, beforeMillis + 60_000));
     }
   }
 

@@ -29,7 +29,6 @@ import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
-import org.quillhouse.trials.faults.history.Sha256;
 
 /// Scripts that write over HTTP, to real nodes that pause and die. `UserLimitsTest` has the quotas.
 @Timeout(300)
@@ -51,15 +50,13 @@ class HttpPutTest {
     assertThat(put(n1, "verdict/text", "The jury 😀 is out.").body())
         .isEqualTo("{\"changed\":true}");
     put(n1, "verdict/headline", "Jury out");
-    Answer saved = put(n1, "verdict/text", "The jury 😀 is back.");
-    put(n2, "verdict/headline", "Jury back");
+    Answer saved = replace(n1, "verdict/text", "The jury 😀 is back.");
+    replace(n2, "verdict/headline", "Jury back");
 
     assertThat(put(n2, "verdict/text", "The jury 😀 is back.").body())
         .isEqualTo("{\"changed\":false}");
     assertThat(get("verdict/text").body()).isEqualTo("The jury 😀 is back.");
-    assertThat(tagOf(get("verdict/text")))
-        .isEqualTo(tagOf(saved))
-        .isEqualTo('"' + Sha256.of("The jury 😀 is back.") + '"');
+    assertThat(tagOf(get("verdict/text"))).isEqualTo(tagOf(saved));
     assertThat(get("verdict/headline").body()).isEqualTo("Jury back");
     String history =
         Launcher.run("history", "verdict", "--dir", cluster.dir().toString()).orThrow();
@@ -106,14 +103,14 @@ class HttpPutTest {
     assertThat(LaptopUsers.savedText(cluster, n2, "blank")).isEmpty();
   }
 
-  /// A laptop writes the vote, which is all that a PUT leaves if it gets no further.
+  /// A laptop sets the field, which is all that a PUT leaves if it gets no further.
   @Test
   void norDoesAHomeShowACopyOfIt() throws InterruptedException {
     try (LocalCluster own = LocalCluster.brief(3).start();
         var users = new LaptopUsers(own, scratch)) {
       Node home = own.node("n1");
       users.startLaptop("ana", home, "planned");
-      users.laptops.call("ana", "field", "story", "planned", "name", "put", "value", "vote 1 1 7");
+      users.laptops.call("ana", "field", "story", "planned", "name", "put", "value", "cancelled");
       users.laptops.awaitSaved("ana", "planned", 1);
       eventually(() -> assertThat(own.metric(home, "quillhouse_unwritten_bytes")).isZero());
 
@@ -131,7 +128,7 @@ class HttpPutTest {
     try (var users = new LaptopUsers(cluster, scratch)) {
       users.startLaptop("ana", n2, "toll");
       var wanted = "At least 14 died. More soon. Police said 14 died.";
-      var answer = send(n1, "toll/text", wanted, robot);
+      var answer = send(n1, "toll/text", wanted, robot, "If-Match", tagOf("toll/text"));
       while (!answer.isDone()) {
         assertThat(users.text("ana", "toll")).matches("At least (1[24]) died.*said \\1 died.");
       }
@@ -159,11 +156,18 @@ class HttpPutTest {
   }
 
   @Test
-  void ofOneUsersDifferentTextsWithOneTagOnlyOneIsTaken() {
+  void ofSeveralUsersTextsWithOneTagExactlyOneIsTaken() {
     String tag = tagOf(put(n1, "race/text", "Winner: none."));
     var answers =
         cluster.nodes().stream()
-            .map(it -> send(it, "race/text", "Winner: " + it.name() + ".", robot, "If-Match", tag))
+            .map(it ->
+                send(
+                    it,
+                    "race/text",
+                    "Winner: " + it.name() + ".",
+                    cluster.token(it.name(), "reporter"),
+                    "If-Match",
+                    tag))
             .toList();
 
     var statuses = answers.stream().map(it -> it.join().status()).toList();
@@ -175,11 +179,11 @@ class HttpPutTest {
   @Test
   void oneLongTextThroughEveryNodeAtOnceIsThereOnce() {
     String words = new Random(1).ints(20_000).mapToObj(Integer::toString).collect(joining(" "));
-    put(n1, "tally/text", "Declared: none.");
+    String tag = tagOf(put(n1, "tally/text", "Declared: none."));
     var answers = new ArrayList<CompletableFuture<Answer>>();
     for (Node node : cluster.nodes()) {
-      answers.add(send(node, "tally/text", "Declared: " + words + ".", robot));
-      answers.add(send(node, "tally/text", "Declared: " + words + ".", robot));
+      answers.add(send(node, "tally/text", "Declared: " + words + ".", robot, "If-Match", tag));
+      answers.add(send(node, "tally/text", "Declared: " + words + ".", robot, "If-Match", tag));
     }
 
     assertThat(answers).map(it -> it.join().status()).containsOnly(200);
@@ -196,7 +200,11 @@ class HttpPutTest {
       cluster.kill(n1);
       for (Feed feed : writers) {
         feed.thread.join();
-        assertThat(send(n2, feed.path, feed.text, feed.token).join().status()).isEqualTo(200);
+        assertThat(
+                send(n2, feed.path, feed.text, feed.token, feed.condition.toArray(String[]::new))
+                    .join()
+                    .status())
+            .isEqualTo(200);
       }
       // What the first tries left on its disk is saved now.
       cluster.start(n1);
@@ -213,18 +221,18 @@ class HttpPutTest {
 
   @Test
   void aTryThatANodeSleptThroughDoesNotUndoALaterText() throws IOException {
-    put(n1, "late/text", "Toll: 10.");
+    String tag = tagOf(put(n1, "late/text", "Toll: 10."));
     cluster.pause(n1);
     try {
       try (var socket =
           new Socket(InetAddress.getLoopbackAddress(), URI.create(n1.url()).getPort())) {
         String request =
-            "PUT /api/stories/late/text HTTP/1.1\r\nHost: desk\r\nAuthorization: Bearer %s\r\nContent-Length: 9\r\n\r\nToll: 11."
-                .formatted(robot);
+            "PUT /api/stories/late/text HTTP/1.1\r\nHost: desk\r\nAuthorization: Bearer %s\r\nIf-Match: %s\r\nContent-Length: 9\r\n\r\nToll: 11."
+                .formatted(robot, tag);
         socket.getOutputStream().write(request.getBytes(UTF_8));
       }
-      put(n2, "late/text", "Toll: 11.");
-      put(n2, "late/text", "Toll: 12.");
+      replace(n2, "late/text", "Toll: 11.");
+      replace(n2, "late/text", "Toll: 12.");
     } finally {
       cluster.resume(n1);
     }
@@ -236,98 +244,87 @@ class HttpPutTest {
 
   /// As behind a balancer that keeps its own connection to the node open.
   @Test
-  void norDoesOneWhoseConnectionStaysOpen() throws IOException, InterruptedException {
-    put(n1, "later/text", "Toll: 10.");
+  void norDoesOneWhoseConnectionStaysOpenThoughTheOldTextIsBack() throws IOException {
+    String tag = tagOf(put(n1, "later/text", "Toll: 10."));
     try (var socket =
         new Socket(InetAddress.getLoopbackAddress(), URI.create(n1.url()).getPort())) {
       cluster.pause(n1);
       try {
         String request =
-            "PUT /api/stories/later/text HTTP/1.1\r\nHost: desk\r\nAuthorization: Bearer %s\r\nContent-Length: 9\r\n\r\nToll: 11."
-                .formatted(robot);
+            "PUT /api/stories/later/text HTTP/1.1\r\nHost: desk\r\nAuthorization: Bearer %s\r\nIf-Match: %s\r\nContent-Length: 9\r\n\r\nToll: 11."
+                .formatted(robot, tag);
         socket.getOutputStream().write(request.getBytes(UTF_8));
-        // The script's timeout.
-        Thread.sleep(1_500);
-        put(n2, "later/text", "Toll: 12.");
+        replace(n2, "later/text", "Toll: 12.");
+        replace(n2, "later/text", "Toll: 10.");
       } finally {
         cluster.resume(n1);
       }
 
       assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
-          .isEqualTo("HTTP/1.1 503");
+          .isIn("HTTP/1.1 412", "HTTP/1.1 503");
     }
-    assertThat(get("later/text").body()).isEqualTo("Toll: 12.");
-    assertThat(put(n1, "later/text", "Toll: 13.").status()).isEqualTo(200);
+    assertThat(get("later/text").body()).isEqualTo("Toll: 10.");
+    assertThat(replace(n1, "later/text", "Toll: 13.").status()).isEqualTo(200);
   }
 
+  /// However it was held up, it arrives after the later text.
   @Test
-  void norDoesOneThatWasHeldUpAfterABalancerHadIt() {
-    long sentMillis = System.currentTimeMillis() - 2_000;
-    put(n2, "held/text", "Toll: 12.");
+  void norDoesOneThatWasHeldUpOnItsWay() {
+    String tag = tagOf(put(n1, "held/text", "Toll: 10."));
+    replace(n2, "held/text", "Toll: 12.");
 
-    for (String start :
-        List.of("t=" + sentMillis, "t=%d.000, t=9999999999999".formatted(sentMillis / 1000))) {
-      Answer late = send(n1, "held/text", "Toll: 11.", robot, "X-Request-Start", start).join();
-      assertThat(late.status()).isEqualTo(503);
-    }
-
+    assertThat(put(n1, "held/text", "Toll: 10.").status()).isEqualTo(428);
+    assertThat(put(n1, "held/text", "Toll: 11.", "If-Match", tag).status()).isEqualTo(412);
     assertThat(get("held/text").body()).isEqualTo("Toll: 12.");
   }
 
   @Test
-  void norDoesOneWhoseBodyCameLate() throws IOException, InterruptedException {
-    try (var socket =
-        new Socket(InetAddress.getLoopbackAddress(), URI.create(n1.url()).getPort())) {
-      String head =
-          "PUT /api/stories/slow/text HTTP/1.1\r\nHost: desk\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: 9\r\n\r\n"
-              .formatted(robot);
-      socket.getOutputStream().write(head.getBytes(UTF_8));
-      assertThat(new String(socket.getInputStream().readNBytes(25), UTF_8)).contains("100");
-      // The script's timeout.
-      Thread.sleep(500);
-      put(n2, "slow/text", "Toll: 12.");
-
-      socket.getOutputStream().write("Toll: 11.".getBytes(UTF_8));
-
-      // A body that took over 10 s gets no answer.
-      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
-          .isIn("HTTP/1.1 503", "");
+  void aPatchIsTakenBesideTypingButNotOverACorrectionOfItsFigure() throws InterruptedException {
+    put(n1, "count/text", "😀 Dead: 12. Hurt: 30.");
+    String version = versionOf("count");
+    try (var users = new LaptopUsers(cluster, scratch)) {
+      users.startLaptop("ana", n2, "count");
+      users.laptops.call("ana", "delete", "story", "count", "after", "Hurt: 3", "count", 1);
+      users.laptops.call("ana", "type", "story", "count", "at", 0, "text", "Urgent. ");
+      users.laptops.awaitSaved("ana", "count", 2);
     }
-    assertThat(get("slow/text").body()).isEqualTo("Toll: 12.");
-  }
 
-  /// As when a node that has just started is slow over its TLS handshake.
-  @Test
-  void norDoesOneWhoseConnectionWasSlowToBegin() throws IOException, InterruptedException {
-    put(n2, "handshake/text", "Toll: 10.");
-    try (var socket =
-        new Socket(InetAddress.getLoopbackAddress(), URI.create(n1.url()).getPort())) {
-      // Connections are accepted in turn, so this one has been once a later one is answered.
-      try (var later = new RawSocket(n1, 0)) {
-        later.write("GET /nothing HTTP/1.1\r\nHost: desk\r\nConnection: close\r\n\r\n");
-        later.readToEnd();
-      }
-      Thread.sleep(500);
-      put(n2, "handshake/text", "Toll: 12.");
+    Answer clash = patch("count", version, "{'at':18,'deleted':2,'inserted':'31'}");
+    Answer taken = patch("count", version, "{'at':8,'deleted':2,'inserted':'13'}");
+    Answer repeat = patch("count", version, "{'at':8,'deleted':2,'inserted':'13'}");
 
-      String request =
-          "PUT /api/stories/handshake/text HTTP/1.1\r\nHost: desk\r\nAuthorization: Bearer %s\r\nContent-Length: 9\r\n\r\nToll: 11."
-              .formatted(robot);
-      socket.getOutputStream().write(request.getBytes(UTF_8));
-
-      assertThat(new String(socket.getInputStream().readNBytes(12), UTF_8))
-          .isIn("HTTP/1.1 503", "");
-    }
-    assertThat(get("handshake/text").body()).isEqualTo("Toll: 12.");
+    assertThat(clash.status()).isEqualTo(412);
+    assertThat(taken.body() + repeat.body()).isEqualTo("{\"changed\":true}{\"changed\":false}");
+    assertThat(get("count/text").body()).isEqualTo("Urgent. 😀 Dead: 13. Hurt: 3.");
   }
 
   @Test
-  void aTextThatIsRepeatedAgainAndAgainCanStillBeChanged() {
-    for (int repeats = 0; repeats < 5; repeats++) {
-      assertThat(put(n1, "same/text", "Toll: 10.").status()).isEqualTo(200);
-    }
+  void aPatchThatDoesNotFitChangesNothing() {
+    put(n1, "unfit/text", "Dead: 12");
+    put(n1, "unrelated/text", "Dead: 12");
+    String version = versionOf("unfit");
+    String good = "{'at':6,'deleted':2,'inserted':'13'}";
 
-    assertThat(put(n2, "same/text", "Toll: 11.").body()).isEqualTo("{\"changed\":true}");
+    for (String bad :
+        List.of(
+            good,
+            "null",
+            "{'at':9,'deleted':0,'inserted':'x'}",
+            "{'at':8,'deleted':2147483647,'inserted':''}",
+            "{'at':-1,'deleted':0,'inserted':'x'}",
+            "{'at':0.5,'deleted':0,'inserted':'x'}",
+            "{'at':null,'deleted':0,'inserted':'x'}",
+            "{'at':'','deleted':0,'inserted':'x'}",
+            "{'deleted':0,'inserted':'x'}",
+            "{'at':0,'deleted':1,'inserted':null}",
+            "{'at':0,'deleted':0,'inserted':'\\ud83d'}")) {
+      assertThat(patch("unfit", version, good + "," + bad).status()).as(bad).isEqualTo(400);
+    }
+    assertThat(patch("unfit", "?", good).status()).isEqualTo(400);
+    assertThat(patch("unfit", versionOf("unrelated"), good).status()).isEqualTo(412);
+    assertThat(patch("unwritten", version, good).status()).isEqualTo(404);
+    assertThat(patch("unfit", version, "").body()).isEqualTo("{\"changed\":false}");
+    assertThat(versionOf("unfit")).isEqualTo(version);
   }
 
   @Test
@@ -372,11 +369,12 @@ class HttpPutTest {
 
   @Test
   void aNodeThatIsAloneNeverSaysSaved() {
-    put(n1, "alone/text", "Before.");
+    String tag = tagOf(put(n1, "alone/text", "Before."));
     List<Node> others = cluster.nodes().subList(1, 3);
     cluster.pause(others);
     try {
-      assertThat(send(n1, "alone/text", "After.", robot).join().status()).isEqualTo(503);
+      assertThat(send(n1, "alone/text", "After.", robot, "If-Match", tag).join().status())
+          .isEqualTo(503);
     } finally {
       cluster.resume(others);
     }
@@ -394,13 +392,14 @@ class HttpPutTest {
 
     assertThat(send(n1, "kept/text", "Not guilty.", reader).join().status()).isEqualTo(403);
     assertThat(cluster.send(broken, robot).join().status()).isEqualTo(400);
+    assertThat(put(n1, "kept/text", "Not guilty.").status()).isEqualTo(428);
     assertThat(put(n1, "kept/text", "\n").status()).isEqualTo(400);
     assertThat(put(n1, "kept/text", "\uFEFF\r\n").status()).isEqualTo(400);
     assertThat(put(n1, "kept/headline", "Two\nlines").status()).isEqualTo(400);
     assertThat(put(n1, "kept/text", "x".repeat(4_000_001)).status()).isEqualTo(413);
 
     assertThat(get("kept/text").body()).isEqualTo("Guilty.");
-    assertThat(put(n1, "kept/text?allow-empty=true", "").status()).isEqualTo(200);
+    assertThat(replace(n1, "kept/text?allow-empty=true", "").status()).isEqualTo(200);
     assertThat(get("kept/text").body()).isEmpty();
   }
 
@@ -451,7 +450,11 @@ class HttpPutTest {
     String lines = "\n".repeat(3_999_999) + "x";
 
     assertThat(send(n1, "tiny/text", lines, token).join().status()).isEqualTo(200);
-    assertThat(send(n2, "tiny/text", "a ".repeat(2_000_000), token).join().status()).isEqualTo(200);
+    assertThat(
+            send(n2, "tiny/text", "a ".repeat(2_000_000), token, "If-Match", tagOf("tiny/text"))
+                .join()
+                .status())
+        .isEqualTo(200);
   }
 
   /// As 600,000 pieces would be with the default heap.
@@ -468,18 +471,11 @@ class HttpPutTest {
       SignOffFixture.awaitSaved(story);
       small.kill(small.node("n1"));
       small.start(small.node("n1"), List.of("-Xmx96m"));
-      var request =
-          small
-              .request(small.node("n1"), "/api/stories/results/text")
-              .PUT(BodyPublishers.ofString("Two"));
 
-      Answer answer =
-          SignOffFixture.firstAnswer(() -> small.send(request.copy(), desk.editorToken).join());
+      Answer answer = replaceResults(small, "Two");
 
       assertThat(answer.status()).as(answer.body()).isEqualTo(200);
-      request.PUT(BodyPublishers.ofString("Three"));
-      Answer next =
-          SignOffFixture.firstAnswer(() -> small.send(request.copy(), desk.editorToken).join());
+      Answer next = replaceResults(small, "Three");
       assertThat(next.status()).as(next.body()).isEqualTo(200);
     }
   }
@@ -504,10 +500,7 @@ class HttpPutTest {
       new Random(1).ints(60_000, 0x1F600, 0x1F640).forEach(longText::appendCodePoint);
 
       for (String text : List.of("Two dead.", "Three dead.", "Three dead.", longText.toString())) {
-        var request =
-            small.request(node, "/api/stories/results/text").PUT(BodyPublishers.ofString(text));
-        Answer answer =
-            SignOffFixture.firstAnswer(() -> small.send(request.copy(), desk.editorToken).join());
+        Answer answer = replaceResults(small, text);
 
         assertThat(answer.status()).as(answer.body()).isEqualTo(200);
         assertThat(LaptopUsers.savedText(small, small.node("n2"), "results")).isEqualTo(text);
@@ -534,6 +527,7 @@ class HttpPutTest {
     final String token;
     final Thread thread;
     volatile String text = "";
+    volatile List<String> condition = List.of();
     volatile int lines;
 
     Feed(String user) {
@@ -542,12 +536,48 @@ class HttpPutTest {
     }
 
     private void run() {
-      for (int line = 1, status = -1; status != 0; lines = line++) {
+      for (int line = 1, status = -1; status != 0; ) {
         text =
             IntStream.rangeClosed(1, line).mapToObj(it -> "Line " + it + ".\n").collect(joining());
-        status = send(n1, path, text, token).join().status();
+        Answer answer = send(n1, path, text, token, condition.toArray(String[]::new)).join();
+        status = answer.status();
+        condition = status == 200 ? List.of("If-Match", tagOf(answer)) : condition;
+        lines = status == 200 ? line++ : lines;
       }
     }
+  }
+
+  private static Answer replaceResults(LocalCluster small, String text) {
+    String path = "/api/stories/results/text";
+    String tag = tagOf(SignOffFixture.firstAnswer(() -> small.get(small.node("n2"), path).join()));
+    var put =
+        small
+            .request(small.node("n1"), path)
+            .header("If-Match", tag)
+            .PUT(BodyPublishers.ofString(text));
+    return SignOffFixture.firstAnswer(
+        () -> small.send(put.copy(), small.token("eve", "editor")).join());
+  }
+
+  private static Answer replace(Node node, String path, String text) {
+    return put(node, path, text, "If-Match", tagOf(path));
+  }
+
+  private static String tagOf(String path) {
+    return tagOf(SignOffFixture.firstAnswer(() -> get(path)));
+  }
+
+  private static String versionOf(String story) {
+    return SignOffFixture.json(SignOffFixture.firstAnswer(() -> get(story + "/proof")))
+        .get("version")
+        .asString();
+  }
+
+  /// @param changes JSON, with apostrophes for quotation marks
+  private static Answer patch(String story, String version, String changes) {
+    String body = "{'version':'%s','changes':[%s]}".formatted(version, changes).replace('\'', '"');
+    var patch = request(n1, story + "/text").method("PATCH", BodyPublishers.ofString(body));
+    return SignOffFixture.firstAnswer(() -> cluster.send(patch.copy(), robot).join());
   }
 
   /// Asks until the answer is not "not now", as a script would.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
 
 import java.io.IOException;
-import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -154,13 +153,14 @@ class JavaLibraryTest {
   }
 
   private static void put(LocalCluster cluster, String text) {
-    var request =
-        cluster
-            .request(cluster.nodes().getFirst(), "/api/stories/" + STORY + "/text")
-            .header("Content-Type", "text/plain")
-            .PUT(BodyPublishers.ofString(text));
+    String path = "/api/stories/" + STORY + "/text";
     String token = cluster.token("robot", "reporter");
-    eventually(
-        () -> assertThat(cluster.send(request.copy(), token).join().status()).isEqualTo(200));
+    eventually(() ->
+        assertThat(
+                cluster
+                    .send(cluster.putOver(cluster.nodes().getFirst(), path, text), token)
+                    .join()
+                    .status())
+            .isEqualTo(200));
   }
 }

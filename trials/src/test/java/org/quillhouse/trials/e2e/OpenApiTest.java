@@ -68,6 +68,9 @@ class OpenApiTest {
     var release = Map.of("kind", "release", "signedAt", Instant.now().toString(), "words", words);
     signOff = call("post /api/stories/{story}/sign-offs", release, 200).get("id").asString();
     eventually(() -> assertThat(call("get /api/stories", "", 200).get("stories")).isNotEmpty());
+    call("put /api/stories/{story}/text", "Not guilty.", 428);
+    var changes = List.of(Map.of("at", 0, "deleted", 1, "inserted", "Not g"));
+    call("patch /api/stories/{story}/text", Map.of("version", version, "changes", changes), 200);
     call("put /api/stories/{story}/text", "Not guilty.", 200);
     call("put /api/stories/{story}/headline", "Verdict", 200);
     call("post /api/revocations", Map.of("user", "mallory"), 200);
@@ -140,7 +143,7 @@ class OpenApiTest {
   }
 
   private JsonNode call(String operation, Object body, int status) {
-    if (operation.startsWith("post ")) {
+    if (operation.matches("(post|patch) .*")) {
       JsonNode schema = describe(operation).at("/requestBody/content/application~1json/schema");
       check(operation, schema, JSON.valueToTree(body));
     }

@@ -55,7 +55,7 @@ class ScriptsTest {
   void aRepeatOfATryThatWasRefusedMakesTheChangeOnce() throws IOException {
     Result refused = put("flash", "Guilty.", "ben", "reader");
     assertThat(refused.status()).isEqualTo(1);
-    assertThat(refused.stderr()).contains("a reader may not edit");
+    assertThat(refused.stderr()).contains("needs the role reporter");
     assertThat(cat("flash")).isEqualTo(new Result(1, "", "quillhouse: There is no such story.\n"));
 
     Result repeat = put("flash", "Guilty.", "ben", "reporter");
@@ -81,6 +81,32 @@ class ScriptsTest {
         .forEach(result -> result.join().orThrow());
 
     assertThat(cat("tally").orThrow().equals("Declared: " + words + ".")).isTrue();
+  }
+
+  @Test
+  void whatOthersWroteIsReplacedOnlyByItsTagOrOnPurpose() throws IOException {
+    put("shared", "He is not guilty.", "ana", "reporter").orThrow();
+    Path tagFile = scratch.resolve("tag");
+    Launcher.run("cat", "shared", "--dir=" + cluster.dir(), "--save-tag=" + tagFile).orThrow();
+    String ifMatch = "--if-match=" + Files.readString(tagFile).strip();
+
+    Result refused = put("shared", "He is guilty.", "robot", "reporter");
+
+    assertThat(refused.status()).isEqualTo(1);
+    assertThat(refused.stderr()).contains("others have written", "--overwrite");
+    putAsRobot("He is not guilty. Ends.", ifMatch).orThrow();
+    assertThat(putAsRobot("He is guilty.", ifMatch).status()).isEqualTo(1);
+    assertThat(cat("shared").orThrow()).isEqualTo("He is not guilty. Ends.");
+    var anas = cluster.putOver(cluster.node("n1"), "/api/stories/shared/text", "Spiked.");
+    assertThat(cluster.send(anas, cluster.token("ana", "reporter")).join().status()).isEqualTo(200);
+    putAsRobot("Acquitted.", "--overwrite").orThrow();
+    assertThat(cat("shared").orThrow()).isEqualTo("Acquitted.");
+  }
+
+  private Result putAsRobot(String text, String option) throws IOException {
+    ProcessBuilder put = put(cluster.urls().getFirst(), "shared", text, "robot", "reporter");
+    put.command().add(option);
+    return Launcher.run(put);
   }
 
   @Test

@@ -20,7 +20,6 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -225,9 +224,9 @@ final class UserLimitsTest {
 
   @Test
   void whatIsPutOverHttpCountsTowardsItsUsersDay() {
-    assertThat(put("script", "Final").status()).isEqualTo(200);
+    assertThat(put("script", "x".repeat(50_500)).status()).isEqualTo(200);
 
-    Answer tooMuch = put("script", new Random(1).ints(10_000).boxed().toList().toString());
+    Answer tooMuch = put("script", "Final");
 
     assertThat(tooMuch.status()).isEqualTo(503);
     assertThat(tooMuch.body()).contains("this user has written more than a node allows in a day");
@@ -238,10 +237,7 @@ final class UserLimitsTest {
   }
 
   private Answer put(String user, String text) {
-    var request =
-        cluster
-            .request(strict, "/api/stories/" + user + "/text")
-            .PUT(BodyPublishers.ofString(text));
+    var request = cluster.putOver(strict, "/api/stories/scripted/text", text);
     return cluster.send(request, cluster.token(user, "reporter")).join();
   }
 

@@ -123,7 +123,10 @@ class WholeSearchTest {
 
   private static void put(String story, String text) {
     String path = "/api/stories/" + story + "/text";
-    eventually(() -> assertThat(send(n1, "PUT", path, text).status()).isEqualTo(200));
+    eventually(() ->
+        assertThat(
+                cluster.send(cluster.putOver(n1, path, text), cluster.adminToken()).join().status())
+            .isEqualTo(200));
   }
 
   private static List<String> firstWholeAnswer(String parameters) {

@@ -140,8 +140,7 @@ class QueuedReadsTest {
         new StoryRoutes(core, node, renderer, handler -> handler)
             .routes().stream().filter(it -> it.pattern().endsWith("/headline")).findAny().get();
     var from = new ClientAddress("", "");
-    var raw =
-        new RawRequest("GET", "", EmptyHttpHeaders.INSTANCE, new byte[0], from, 0, () -> true);
+    var raw = new RawRequest("GET", "", EmptyHttpHeaders.INSTANCE, new byte[0], from, () -> true);
     var request = new ApiRequest(Map.of("story", "long"), Map.of(), raw, null, () -> {});
     var read = new FutureTask<>(() -> route.handler().answer(request));
     try {

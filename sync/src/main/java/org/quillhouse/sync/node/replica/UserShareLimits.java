@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quotas;
 import org.quillhouse.text.edit.Edit;
@@ -58,6 +59,10 @@ public final class UserShareLimits {
     int known = replica.count(last.author());
     // Only nodes make sign-offs, and a full story must still be able to go out.
     if (last.end() <= known || last instanceof Edit.SignOff) {
+      return null;
+    }
+    // Other users' scripts wait for this step. An author that has been paid for has only one.
+    if (parts.edits().size() == 1 && PutField.isCancellation(last)) {
       return null;
     }
     StoryUsageByUser.Account own = replica.usage().of(last.author().user());

@@ -20,7 +20,8 @@ public enum CallKind {
   /// `quillhouse put` with the request's `text`. The status is that of its exit.
   PUT,
 
-  /// An HTTP PUT of the request's `text`, if the story's text has the request's `tag`.
+  /// An HTTP PUT of the request's `text`, if the story's text has the request's `tag`, or is empty
+  /// if there is none.
   HTTP_PUT,
 
   /// A read of a story that only `put` or PUT writes.

@@ -41,7 +41,9 @@ public record RecordingClient(
       if (purpose.posts()) {
         http.POST(HttpRequest.BodyPublishers.ofString(request.toString(), UTF_8));
       } else if (purpose == CallKind.HTTP_PUT) {
-        http.header("If-Match", request.path("tag").asString())
+        http.header(
+                request.has("tag") ? "If-Match" : "If-None-Match",
+                request.path("tag").asString("*"))
             .PUT(HttpRequest.BodyPublishers.ofString(request.path("text").asString(), UTF_8));
       }
       long sentMicros = recorder.nowMicros();

@@ -29,6 +29,7 @@ final class PutScript {
   private final Random random;
   private final List<String> words = new ArrayList<>();
   private int wordCount;
+  private int httpPuts;
 
   PutScript(RecordingClient client, String story, Path dir, Random random) {
     this.client = client;
@@ -45,10 +46,15 @@ final class PutScript {
     client.askWithRetries(CallKind.PUT_TEXT, story, RecordingClient.object());
   }
 
-  /// Each try goes to any node.
+  /// Each try goes to any node. The tag is worked out and not read, so it fits only if each earlier
+  /// PUT has landed exactly once.
   void putNextOverHttp() {
-    String tag = '"' + Sha256.of(String.join(" ", words)) + '"';
-    var request = RecordingClient.object().put("tag", tag).put("text", nextText());
+    var request = RecordingClient.object();
+    if (httpPuts > 0) {
+      request.put("tag", '"' + Sha256.of(String.join(" ", words)) + "-" + httpPuts + '"');
+    }
+    httpPuts++;
+    request.put("text", nextText());
     while (client.ask(CallKind.HTTP_PUT, story, request).wasUnavailable()) {
       client.recorder().sleep(0.2);
     }

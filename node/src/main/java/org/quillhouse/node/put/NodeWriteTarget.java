@@ -1,0 +1,189 @@
+package org.quillhouse.node.put;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.quillhouse.node.archive.ArchivedStories;
+import org.quillhouse.node.http.ApiRequest;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.ledger.Ledgers;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.Names;
+import org.quillhouse.sync.Receiver;
+import org.quillhouse.sync.ledger.Ledger;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.quota.Limit;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.history.History;
+
+/// One request's story, as this node reaches it. It reads the node's own history and copies none.
+/// For one thread, which it blocks.
+final class NodeWriteTarget implements WriteTarget {
+  /// A node answers a write within this time.
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration RETRY = Duration.ofMillis(250);
+  private static final int FIRST_POLL_MILLIS = 2;
+  private static final int LONGEST_POLL_MILLIS = 40;
+
+  /// A first try counts on the burst that a node allows one user.
+  private static final int FIRST_WEIGHT_PER_MILLI = 16_000;
+
+  /// A little under the steady rate that a node allows one user by default.
+  private static final int LATER_WEIGHT_PER_MILLI = 800;
+
+  /// What all requests use of the node.
+  record Ports(
+      CoreLoop core,
+      Node reads,
+      Function<Connection, Receiver> acceptLaptop,
+      Ledgers ledgers,
+      ArchivedStories archived) {}
+
+  private final Ports node;
+  private final ApiRequest request;
+  private final MemoryLoans.Loan loan;
+  private final String story;
+  private final String ledger;
+  private final long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+  private String whyWaiting = "too few of its homes answer";
+
+  NodeWriteTarget(Ports node, ApiRequest request, Section section, MemoryLoans.Loan loan) {
+    this.node = node;
+    this.request = request;
+    this.loan = loan;
+    story = request.name("story");
+    ledger = Names.attachedTo(story, section.fieldName() + "-turns");
+  }
+
+  @Override
+  public History read() throws InterruptedException {
+    History saved = readSaved();
+    checkIsAllowed();
+    return saved;
+  }
+
+  /// Offering an edit twice does no harm, so each try offers all of them.
+  @Override
+  public History offer(List<Edit> transaction) throws InterruptedException {
+    Edit first = transaction.getFirst();
+    History saved = readSaved();
+    int weightPerMilli = FIRST_WEIGHT_PER_MILLI;
+    while (saved.count(first.author()) <= first.number()) {
+      // A node takes a step only from a sender that has shown it the same earlier ones.
+      var edits = new ArrayList<>(saved.editsOf(first.author(), 0, first.number()));
+      edits.addAll(transaction);
+      try (var session = new OfferSession(node.core(), node.acceptLaptop(), request)) {
+        session.offer(edits, weightPerMilli, this::checkDeadline);
+        weightPerMilli = LATER_WEIGHT_PER_MILLI;
+        for (int millis = FIRST_POLL_MILLIS; ; millis = Math.min(2 * millis, LONGEST_POLL_MILLIS)) {
+          Optional<OfferSession.Refusal> refusal = session.listenFor(Duration.ofMillis(millis));
+          saved = readSaved();
+          if (saved.count(first.author()) > first.number() || session.isForked()) {
+            return saved;
+          }
+          checkIsAllowed();
+          if (refusal.isPresent()) {
+            awaitRetry(refusal.get());
+            break;
+          }
+        }
+      }
+    }
+    return saved;
+  }
+
+  @Override
+  public Optional<WriteTurn> lastTurn() throws InterruptedException {
+    checkCallerIsThere();
+    try {
+      return node.ledgers().read(ledger).last().map(WriteTurn::parse);
+    } catch (CoreBusyException _) {
+      throw notSaved("this node is too busy");
+    }
+  }
+
+  @Override
+  public boolean takeTurn(Optional<WriteTurn> last, WriteTurn next) throws InterruptedException {
+    checkCallerIsThere();
+    String entry = next.spelled();
+    try {
+      Ledger turns =
+          node.ledgers()
+              .append(
+                  ledger,
+                  it ->
+                      Optional.of(entry)
+                          .filter(_ -> it.last().equals(last.map(WriteTurn::spelled))));
+      return turns.entries().reversed().stream().anyMatch(it -> it.value().equals(entry));
+    } catch (CoreBusyException _) {
+      throw notSaved("this node is too busy");
+    }
+  }
+
+  @Override
+  public void pause() throws InterruptedException {
+    checkCallerIsThere();
+    whyWaiting = "another write to this story is under way";
+    Thread.sleep(LONGEST_POLL_MILLIS / 2);
+  }
+
+  private void awaitRetry(OfferSession.Refusal refusal) throws InterruptedException {
+    whyWaiting = refusal.reason();
+    if (!refusal.retryable()) {
+      throw new HttpProblem(403, "Refused: " + refusal.reason() + ".");
+    } else if (refusal.reason().equals(Limit.WRITTEN_BYTES_PER_DAY.refusal())) {
+      // The other quotas recover within seconds, and are waited for.
+      throw notSaved(whyWaiting);
+    }
+    Thread.sleep(RETRY);
+  }
+
+  private History readSaved() throws InterruptedException {
+    while (true) {
+      checkDeadline();
+      try {
+        ReadResult<History> result =
+            node.core().await(it -> node.reads().readHistoryFor(request.user(), story, it));
+        if (result instanceof ReadResult.Found<History>(History saved)) {
+          loan.keep(saved.sizeBytes());
+          return saved;
+        } else if (result instanceof ReadResult.NoSuchStory<History>) {
+          return new History();
+        }
+      } catch (CoreBusyException _) {
+        whyWaiting = "this node is too busy";
+      }
+      Thread.sleep(RETRY);
+    }
+  }
+
+  /// A read may have brought the news of a revocation or an archiving.
+  private void checkIsAllowed() {
+    request.checkTokenAgain().run();
+    node.archived().refuseIfArchived(story);
+  }
+
+  private void checkDeadline() {
+    if (System.nanoTime() - deadlineNanos >= 0) {
+      throw notSaved(whyWaiting);
+    }
+  }
+
+  /// A write that has its turn goes on without its caller, since others wait for it.
+  private void checkCallerIsThere() {
+    if (request.isAbandoned()) {
+      throw notSaved("the caller hung up");
+    }
+  }
+
+  private static HttpProblem notSaved(String reason) {
+    return HttpProblem.notNow("Not known to be saved: " + reason + ". Send it again.");
+  }
+}

@@ -1,0 +1,105 @@
+package org.quillhouse.node.put;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.quillhouse.node.api.TextTag;
+import org.quillhouse.node.config.TextHash;
+import org.quillhouse.node.http.Conditions;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.sync.StoryExistence;
+import org.quillhouse.text.FrozenStory;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.history.History;
+
+/// A PUT. It replaces the text whose tag it has, or an empty one, and no other.
+final class Replacement implements ScriptWrite {
+  private final Section section;
+  private final String wanted;
+  private final Conditions conditions;
+  private final boolean onlyOwnWords;
+  private final Planner planner;
+  private final WriteRecord record;
+  private List<Edit> plan = List.of();
+
+  /// @param onlyOwnWords whether it refuses a text in which somebody else has had the last word
+  Replacement(
+      Section section,
+      String wanted,
+      Conditions conditions,
+      boolean onlyOwnWords,
+      Planner planner) {
+    this.section = section;
+    this.wanted = wanted;
+    this.conditions = conditions;
+    this.onlyOwnWords = onlyOwnWords;
+    this.planner = planner;
+    String request =
+        WriteRecord.hashOfRequest(
+            Stream.of(conditions.ifMatch(), conditions.ifNoneMatch())
+                .map(tags -> String.join(",", tags)));
+    record = new WriteRecord(section, request, TextHash.sha256(wanted));
+  }
+
+  @Override
+  public List<Edit> planFor(History history) {
+    FrozenStory story = planner.view(history, history.version());
+    planner.memory().reserveForComparing(story.utf16Length(section), 0);
+    String text = story.text(section);
+    boolean exists = StoryExistence.exists(TextSnapshot.of(history));
+    boolean holds = conditionsHold(text, exists, history);
+    boolean namesTheText = !conditions.ifMatch().isEmpty() && !conditions.wantsAny();
+    if (holds && exists && text.equals(wanted)) {
+      return List.of();
+    } else if (holds && (namesTheText || text.isEmpty())) {
+      return planFrom(text, story);
+    } else if (record.isLatestBy(planner.user(), history)) {
+      return List.of();
+    }
+    throw holds
+        ? new HttpProblem(
+            428, "There is a text already. To replace it, read it, and send its ETag in If-Match.")
+        : new HttpProblem(412, "It is not the text that the request expects. Read it again.");
+  }
+
+  /// The tag is of what was sent, so it never vouches for words that the caller has not seen.
+  String tagIn(History story) {
+    return TextTag.of(record.text(), section, story.fieldChanges());
+  }
+
+  /// For `If-None-Match: *` an empty text is none, since a story has both texts once it has either.
+  private boolean conditionsHold(String text, boolean exists, History history) {
+    String tag = TextTag.of(TextHash.sha256(text), section, history.fieldChanges());
+    boolean failsIfMatch = exists ? conditions.failsIfMatch(tag) : !conditions.ifMatch().isEmpty();
+    boolean failsIfNoneMatch =
+        conditions.wantsNone() ? !text.isEmpty() : conditions.failsIfNoneMatch(tag);
+    return !failsIfMatch && !failsIfNoneMatch;
+  }
+
+  private List<Edit> planFrom(String text, FrozenStory story) {
+    if (plan.isEmpty()) {
+      if (onlyOwnWords && !text.isEmpty() && !isUsersOwn(text, story.history())) {
+        throw new HttpProblem(409, "Somebody else has changed the text since this user put it.");
+      }
+      List<Splice> splices = TextDiff.between(text, wanted);
+      planner.memory().reserveForComparing(text.length(), splices.size());
+      plan = planner.plan(story, splices, record);
+    }
+    return plan;
+  }
+
+  /// Whether the user last put this text, or it would read the same without anybody else's edits.
+  private boolean isUsersOwn(String text, History history) {
+    String user = planner.user();
+    if (WriteRecord.latestBy(user, section, history)
+        .filter(it -> it.text().equals(TextHash.sha256(text)))
+        .isPresent()) {
+      return true;
+    }
+    return TextSnapshot.of(history)
+        .borrowingFrom(planner.memory()::reserveMore)
+        .textKeeping(section, author -> author.user().equals(user) ? history.count(author) : 0)
+        .equals(text);
+  }
+}

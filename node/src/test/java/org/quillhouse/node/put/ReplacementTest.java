@@ -1,0 +1,113 @@
+package org.quillhouse.node.put;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.node.http.Conditions;
+import org.quillhouse.sync.PutField;
+import org.quillhouse.sync.StoryExistence;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Section;
+
+/// Which text a PUT may replace.
+class ReplacementTest {
+  private static final Author ANA = new Author("ana", 1);
+
+  private final MemoryTarget desk = new MemoryTarget();
+
+  @Test
+  void withNoTagItOnlyFillsAStoryOrRepeatsItself() {
+    assertThat(put("robot", "He is guilty.")).isEqualTo(200);
+    assertThat(put("other", "He is guilty.")).isEqualTo(200);
+    desk.story.insert(ANA, 6, "not ", 0);
+
+    assertThat(put("robot", "He is guilty.")).isEqualTo(200);
+    assertThat(put("other", "He is guilty.")).isEqualTo(428);
+    assertThat(put("robot", "He is guilty!")).isEqualTo(428);
+    assertThat(put("robot", "He is guilty!", "*")).isEqualTo(428);
+    assertThat(desk.story.text()).isEqualTo("He is not guilty.");
+
+    desk.story.delete(ANA, 0, desk.story.length(), 0);
+    assertThat(put("robot", "Acquitted.")).isEqualTo(200);
+    assertThat(desk.story.text()).isEqualTo("Acquitted.");
+  }
+
+  @Test
+  void aLateCopyDoesNotLandOnceTheOldTextIsBack() {
+    put("robot", "Dead: 12");
+    String tag = desk.tag();
+    put("robot", "Dead: 13", tag);
+    put("robot", "Dead: 12", desk.tag());
+
+    assertThat(put("robot", "Dead: 13", tag)).isEqualTo(412);
+    assertThat(desk.story.text()).isEqualTo("Dead: 12");
+  }
+
+  @Test
+  void oneThatChangesNothingOrIsRefusedStoresNothingAndSpoilsNoTag() {
+    put("robot", "Dead: 12");
+    String tag = desk.tag();
+    String version = desk.version();
+
+    assertThat(put("robot", "Dead: 12", tag)).isEqualTo(200);
+    assertThat(put("robot", "Dead: 13", "\"other\"")).isEqualTo(412);
+
+    assertThat(desk.version()).isEqualTo(version);
+    assertThat(desk.turns).hasSize(1);
+    assertThat(put("robot", "Dead: 13", tag)).isEqualTo(200);
+  }
+
+  @Test
+  void theCommandReplacesOnlyATextInWhichItsUserHadTheLastWord() {
+    desk.story.insert(new Author("robot", 99), 0, "He is not guilty.", 0);
+    assertThat(putOverOwnWords("He is not guilty!")).isEqualTo(200);
+
+    desk.story.delete(ANA, 6, 10, 0);
+    assertThat(putOverOwnWords("He is not guilty?")).isEqualTo(409);
+
+    desk.story.insert(ANA, 0, "Jury: ", 0);
+    put("robot", "Jury: He is guilty.", desk.tag());
+    assertThat(putOverOwnWords("Jury: He is guilty. More soon.")).isEqualTo(200);
+
+    put("other", "Jury: He is guilty. Ends.", desk.tag());
+    assertThat(putOverOwnWords("Jury: He is guilty. More later.")).isEqualTo(409);
+  }
+
+  @Test
+  void whatTheFirstReleaseStoredOfAnUnfinishedPutMakesNoStoryAndStopsNoOther() {
+    store("part 7 AAAA", "change 7 5 abc", "arrived 1", "vote 1 1 7", "vote 1 2 7");
+    assertThat(exists()).isFalse();
+
+    assertThat(put("robot", "Dead: 12")).isEqualTo(200);
+    assertThat(desk.story.text()).isEqualTo("Dead: 12");
+  }
+
+  @Test
+  void butItsPutOfAnEmptyTextStillMakesOne() {
+    store("arrived 1", "vote 1 1 7");
+
+    assertThat(exists()).isTrue();
+  }
+
+  private void store(String... values) {
+    for (String value : values) {
+      desk.story.setField(new Author("robot", 99), PutField.NAME, value, 0);
+    }
+  }
+
+  private boolean exists() {
+    return StoryExistence.exists(TextSnapshot.of(desk.read()));
+  }
+
+  private int put(String user, String text, String... ifMatch) {
+    return desk.statusOf(desk.put(user, text, ifMatch));
+  }
+
+  private int putOverOwnWords(String text) {
+    var conditions = new Conditions(List.of(desk.tag()), List.of());
+    return desk.statusOf(
+        new Replacement(Section.BODY, text, conditions, true, desk.plannerFor("robot")));
+  }
+}

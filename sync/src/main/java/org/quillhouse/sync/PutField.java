@@ -1,0 +1,44 @@
+package org.quillhouse.sync;
+
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Section;
+
+/// The story's field in which scripts' writes leave the steps that are not text.
+///
+/// Each write has an author of its own. Step 0 *opens* the write. Step 1 either begins its one
+/// transaction, which has a *record* of the write, or *cancels* it. Only one content is ever saved
+/// under an id (R5), so a write that was cancelled can never land.
+public final class PutField {
+  public static final String NAME = "put";
+
+  /// The step that either begins a write's transaction or cancels the write.
+  public static final int DECIDING_STEP = 1;
+
+  private static final String CANCELLED = "cancelled";
+  private static final String RECORD = "wrote ";
+
+  private PutField() {}
+
+  /// It is the same wherever it is made, so two nodes may cancel one write.
+  public static Edit cancellationOf(Author write) {
+    return new Edit.Field(write, DECIDING_STEP, null, NAME, CANCELLED);
+  }
+
+  public static boolean isCancellation(Edit edit) {
+    return edit instanceof Edit.Field && edit.equals(cancellationOf(edit.author()));
+  }
+
+  /// How the record of a write to `section` begins.
+  public static String recordPrefix(Section section) {
+    return RECORD + section.fieldName() + " ";
+  }
+
+  public static boolean isRecord(Edit.Field change, Section section) {
+    return change.name().equals(NAME) && change.value().startsWith(recordPrefix(section));
+  }
+
+  static boolean isRecord(Edit.Field change) {
+    return change.name().equals(NAME) && change.value().startsWith(RECORD);
+  }
+}

@@ -1,0 +1,110 @@
+package org.quillhouse.trials.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.e2e.Eventually.eventually;
+
+import java.net.http.HttpRequest.BodyPublishers;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.LocalCluster;
+
+/// Three users' scripts each read one story and PUT it back with one more word, as fast as they
+/// can, while real nodes are killed and paused in their turns.
+@Timeout(300)
+class ScriptFaultsTest {
+  private static final String PATH = "/api/stories/roll/text";
+
+  private final LocalCluster cluster = LocalCluster.brief(3).start();
+  private final List<String> saved = new CopyOnWriteArrayList<>();
+  private volatile List<Node> inUse = cluster.nodes();
+  private volatile boolean isOver;
+
+  @AfterEach
+  void stop() {
+    isOver = true;
+    cluster.close();
+  }
+
+  @Test
+  void theStoryIsExactlyTheWritesThatGot200EachMadeAgainstTheOneBefore() {
+    saved.add(answerTo("ana", "If-None-Match", "*", "Roll:").status() == 200 ? "Roll:" : "");
+    var scripts =
+        Stream.of("ana", "ben", "cy")
+            .map(user -> CompletableFuture.runAsync(() -> run(user), Thread::startVirtualThread))
+            .toList();
+    for (Node node : cluster.nodes()) {
+      awaitMoreWrites();
+      cluster.kill(node);
+      awaitMoreWrites();
+      cluster.start(node);
+      cluster.awaitReady(node);
+      awaitMoreWrites();
+      cluster.pause(node);
+      inUse = cluster.nodes().stream().filter(it -> !it.equals(node)).toList();
+      // The three scripts may all be waiting for the paused node.
+      eventually(() -> assertThat(addWord("dee", "dee-" + node.name())).isTrue());
+      cluster.resume(node);
+      inUse = cluster.nodes();
+    }
+    isOver = true;
+    scripts.forEach(CompletableFuture::join);
+
+    String text = LaptopUsers.savedText(cluster, cluster.node("n1"), "roll");
+    assertThat(saved).hasSameSizeAs(text.split(" ", -1)).allMatch(text::startsWith);
+    for (Node node : cluster.nodes()) {
+      eventually(() -> assertThat(cluster.localText(node, "roll").body()).isEqualTo(text));
+    }
+  }
+
+  private void awaitMoreWrites() {
+    int before = saved.size();
+    eventually(() -> assertThat(saved.size()).isGreaterThan(before + 5));
+  }
+
+  private void run(String user) {
+    for (int count = 0; !isOver; count++) {
+      addWord(user, user + count);
+    }
+  }
+
+  private boolean addWord(String user, String word) {
+    Answer read = cluster.get(anyNode(), PATH).join();
+    if (read.status() != 200) {
+      return false;
+    }
+    String wanted = read.body() + " " + word + ".";
+    String tag = read.headers().firstValue("ETag").orElseThrow();
+    Answer answer = answerTo(user, "If-Match", tag, wanted);
+    assertThat(answer.status()).as(answer.body()).isIn(200, 412);
+    return answer.status() == 200 && saved.add(wanted);
+  }
+
+  private Answer answerTo(String user, String condition, String tag, String text) {
+    while (true) {
+      var put =
+          cluster
+              .request(anyNode(), PATH)
+              .header(condition, tag)
+              .PUT(BodyPublishers.ofString(text));
+      Answer answer = cluster.send(put, cluster.token(user, "reporter")).join();
+      if (answer.status() != 0 && answer.status() != 503) {
+        return answer;
+      }
+      LockSupport.parkNanos(20_000_000);
+    }
+  }
+
+  private Node anyNode() {
+    List<Node> nodes = inUse;
+    return nodes.get(new Random().nextInt(nodes.size()));
+  }
+}
