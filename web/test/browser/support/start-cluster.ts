@@ -32,7 +32,10 @@ export default async function start(project: TestProject): Promise<() => Promise
 
   const cluster = new Cluster(dir);
   const users = ["ana", "ben", "cleo"];
-  const issued = [...cluster.tokens(users), ...cluster.tokens(["rui"], "--role", "reader")];
+  const issued = [
+    ...cluster.tokens(users, "--role", "editor"),
+    ...cluster.tokens(["rui"], "--role", "reader"),
+  ];
   const tokens = Object.fromEntries([...users, "rui"].map((user, i) => [user, String(issued[i])]));
   tokens.dev = String(cluster.tokens(["dev"], "--role", "reporter")[0]);
   tokens.customer = String(cluster.tokens(["customer"], "--role", "wire")[0]);
