@@ -520,3 +520,13 @@ Their helper `undoAfterChange` now also hands Ben's tab to the move, and checks 
   - `trials/promises`: the script that sent no tag now sends PATCH, and all scripts of `abandoned-puts` send tags. The judge has lost its allowance of 250 ms
     for a late PUT. D2 checks that a tag begins with the text's hash, and that a PUT's equals a read's of the same text.
   - The eight expected failures of `TableDiffTest`, `RewordedPutTest` and `CrowdedPutStampTest` became the recorded stories of `MisplacedWordsTest`, and `PatchTest`'s check of stamps.
+
+
+## Return the original edits after a restore
+
+- `trials/promises/lib/lost-edits.js` expected a script's lost PUT to stay lost. It now expects it back, and exactly twice if the script
+  ran again first. The script now only appends, so that the doubled text does not depend on the diff.
+- The simulator's `MessageTap` also calls `Fetch` and `Returned` violations, since it restores nothing.
+- The tests of remaking and mending went with that code: `RecoveryTest`, `CrossingRecoveriesTest`, `RemakesTest`, `recovery*.test.ts`,
+  `mending.test.ts` and `restored-cluster.test.ts`. Their tests of other desks stay, in `LaptopKnowsItsDeskTest` and
+  `another-desk.test.ts`. `RestoreIsAMergeTest` and `restore.test.ts` replace the rest, on real nodes in place of stand-ins.

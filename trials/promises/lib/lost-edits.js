@@ -1,11 +1,11 @@
-// A restore loses a script's edit, which laptops had seen before they typed. Their own words must come back (promises 3, 7 and 24).
+// A restore loses a script's edit, which laptops had seen before they typed. It must come back, and so must their own words (promises 3, 7 and 24).
 const { startLaptops } = require('./laptops');
 const { fact } = require('./record');
 const { naming } = require('./scripts');
 const { sleep, within } = require('./util');
 
-const [BACKED_UP, LOST] = ['The jury is back.\nTally: none', 'The jury is back.\nTally: seven to five'];
-/** Where each reporter types, whether that is saved before the restore, and whether the script is run again after it. */
+const [BACKED_UP, LOST] = ['The jury is back.\nTally: ', 'The jury is back.\nTally: seven to five'];
+/** Where each reporter types, whether that is saved before the restore, and whether the script is run again before the laptop returns, which gives its words twice. */
 const CASES = [
   { after: 'is back', saved: true, again: true },
   { after: 'is back', saved: false, again: false },
@@ -56,7 +56,7 @@ async function writeAfterRestore(cluster, laptops) {
     const times = word => saved.split(word).length - 1;
     fact(24, `${what} copies of the reporter's earlier word in ${JSON.stringify(saved)}`, times('EARLIER'), 1);
     fact(3, `${what} copies of the reporter's later word in ${JSON.stringify(saved)}`, times('LATER'), 1);
-    fact(24, `${what} the rest`, saved.replace(' EARLIER', '').replace('LATER ', ''), again ? LOST : BACKED_UP);
+    fact(24, `${what} the rest`, saved.replace(' EARLIER', '').replace('LATER ', ''), again ? LOST + LOST.slice(BACKED_UP.length) : LOST);
     fact(7, `${what} the laptop's text`, own, saved);
   }));
 }

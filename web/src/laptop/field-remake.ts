@@ -2,45 +2,37 @@ import type { Author, Field, History, Id, Replica } from "../text";
 import { isHandIn, STATE_FIELD, standingHandIns, takeBack } from "./story-state";
 
 /**
- * Which withdrawn changes to fields a rebase or a recovery makes again, and how: the twin of Java's
+ * Which withdrawn changes to fields a rebase makes again, and how: the twin of Java's
  * `FieldRemake`.
  *
- * Of each field it is the last withdrawn change, if that is the user's. Its copy replaces only a value
+ * Of each field it is the last withdrawn change. Its copy replaces only a value
  * that it had seen. Any other value stands, and the copy is kept as one that lost to it, which the
  * review marks. It costs O(n log n) in the story's edits that are not text.
  */
 export class FieldRemake {
   /** These had seen the value that is left. Hand-ins come last, so that none is undone by another. */
   readonly replacing: Field[] = [];
-  /** Of each other author, the last withdrawn change that a copied one had seen. */
-  readonly replaced: Field[] = [];
   readonly #losing: Field[] = [];
 
-  /** @param isOwn whether a withdrawn change is for this laptop to make again */
-  constructor(
-    history: History,
-    isWithdrawn: (step: Id) => boolean,
-    isOwn: (change: Field) => boolean,
-  ) {
+  constructor(history: History, isWithdrawn: (step: Id) => boolean) {
     const arrivals = new Map(history.nonTextEdits.map((edit, index) => [edit, index]));
     const arrivalOf = (change: Field) => arrivals.get(change) as number;
     for (const changes of history.changesByField()) {
       if (changes[0]?.name === STATE_FIELD) {
         // Each takes back only the hand-in that it names, so none replaces another.
-        for (const it of changes)
-          if (isWithdrawn(it) && isOwn(it) && !isHandIn(it)) this.replacing.push(it);
+        for (const it of changes) if (isWithdrawn(it) && !isHandIn(it)) this.replacing.push(it);
         // But any change ends its own author's last hand-in, and a copy has another author.
         const before = new Map<Author, Field>();
         for (const it of changes) {
           const last = before.get(it.author);
-          if (last && isHandIn(last) && !isWithdrawn(last) && isWithdrawn(it) && isOwn(it))
+          if (last && isHandIn(last) && !isWithdrawn(last) && isWithdrawn(it))
             this.replacing.push({ ...it, value: takeBack(last) });
           before.set(it.author, it);
         }
         continue;
       }
       const last = changes.findLast(isWithdrawn);
-      if (!last || !isOwn(last)) continue;
+      if (!last) continue;
       const seen = changes
         .slice(0, changes.indexOf(last))
         .filter((change) => arrivalOf(change) < arrivalOf(last));
@@ -49,10 +41,8 @@ export class FieldRemake {
       const isSeen = ({ author, value }: Field) =>
         seen.some((change) => change.author.user === author.user && change.value === value);
       (!left || isSeen(left) ? this.replacing : this.#losing).push(last);
-      const others = seen.filter((it) => isWithdrawn(it) && it.author.user !== last.author.user);
-      this.replaced.push(...new Map(others.map((change) => [change.author, change])).values());
     }
-    this.replacing.push(...standingHandIns(history).filter((it) => isWithdrawn(it) && isOwn(it)));
+    this.replacing.push(...standingHandIns(history).filter(isWithdrawn));
   }
 
   get losingSteps(): number {

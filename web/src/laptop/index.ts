@@ -27,7 +27,7 @@ export { type Network, webSockets } from "./connection/network";
 export { Laptop, type LaptopOptions } from "./laptop";
 export { REVIEW_REACH } from "./local-story";
 export type { Person } from "./presence";
-export { isRemake, Remakes } from "./recovery/remakes";
+export { isRemake, Remakes } from "./remakes";
 export { parseId, spellId } from "./spelled-id";
 export { letOtherTabsStore } from "./store/database";
 export { IndexedDbStorage } from "./store/indexed-db-storage";

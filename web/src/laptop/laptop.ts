@@ -379,7 +379,7 @@ export class Laptop {
     return this.#localStories.size - this.#open.size < MAX_BACKGROUND_STORIES;
   }
 
-  /** After a restore, any story that the user has written in may have words that were lost. */
+  /** After a restore, any story on this laptop may have words that were lost. */
   async #findUnchecked(): Promise<string[]> {
     const headers = await this.#headers("all").catch(() => []);
     return headers.filter((each) => isFromAnotherCluster(each, this.#issuer)).map(({ id }) => id);

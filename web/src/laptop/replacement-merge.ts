@@ -1,8 +1,7 @@
 import { Author, type Edit, type Replica, type SectionChange, slice, type Version } from "../text";
 import { firstDifference, Rebase, RebaseMismatch } from "./rebase";
-import { Recovery } from "./recovery/recovery";
-import { Withdrawal } from "./recovery/withdrawal";
 import type { Replacement } from "./store/storage";
+import { Withdrawal } from "./withdrawal";
 
 /** For a `Replacement`. `had` is the version from before the steps were withdrawn. */
 export function withdrawnRanges(withdrawn: Version, had: Version): Replacement["withdrawn"] {
@@ -12,11 +11,10 @@ export function withdrawnRanges(withdrawn: Version, had: Version): Replacement["
 }
 
 /**
- * Merges a replica with a log that another tab has replaced, by a recovery, a mending or a rebase. That
- * tab lacked the keys that this one had yet to store, and may have withdrawn the steps that they build on.
+ * Merges a replica with a log that another tab has replaced by a rebase. That tab lacked the keys that
+ * this one had yet to store, and may have withdrawn the steps that they build on.
  *
- * The result has all of the new log, none of the withdrawn steps, and the effect of those keys. After a
- * recovery they are made again as a second laptop of the user's would make them. After a rebase they are
+ * The result has all of the new log, none of the withdrawn steps, and the effect of those keys. They are
  * made again at the same positions, since a rebase does not change the text. It costs O(story).
  */
 export class ReplacementMerge {
@@ -24,8 +22,8 @@ export class ReplacementMerge {
   readonly changes: SectionChange[] = [];
   /** The log's edits that were new. */
   readonly shown: Edit[] = [];
-  /** What made the keys again, unless nothing had to be withdrawn. */
-  remake: Recovery | Rebase | undefined;
+  /** What made the keys again. */
+  remake: Rebase | undefined;
   readonly #draft: Replica;
 
   private constructor(replica: Replica) {
@@ -45,28 +43,10 @@ export class ReplacementMerge {
     own: { unacknowledged: Version; successor: Author; epochSeconds: number },
   ): ReplacementMerge | undefined {
     const merge = new ReplacementMerge(replica);
-    const isMerged = replacement.rebase
-      ? merge.#afterRebase(log, replacement.withdrawn, replacement.rebase, own)
-      : merge.#afterRecovery(log, replacement.withdrawn, own.successor.user);
-    if (!isMerged) return undefined;
+    const { withdrawn, rebase } = replacement;
+    if (!rebase || !merge.#afterRebase(log, withdrawn, rebase, own)) return undefined;
     replica.become(merge.#draft);
     return merge;
-  }
-
-  #afterRecovery(log: Replica, withdrawn: Replacement["withdrawn"], ownUser: string): boolean {
-    const lost = new Map<Author, number>();
-    for (const { user, nonce } of withdrawn) {
-      const author = Author.of(user, nonce);
-      // Some of them may have come back since.
-      const from = log.history.count(author);
-      if (from < this.#draft.history.count(author)) lost.set(author, from);
-    }
-    if (!this.#apply(editsIn(log), ownUser)) return false;
-    if (lost.size === 0) return true;
-    const recovery = new Recovery(this.#draft, lost, ownUser);
-    for (const change of recovery.changes) this.changes.push(change);
-    this.remake = recovery;
-    return true;
   }
 
   #afterRebase(

@@ -24,6 +24,13 @@ test("requests are written byte for byte as Java writes them", () => {
     { kind: "upload", subscriptionId: 1, fingerprint: "0000000000000007" },
     { kind: "here", subscriptionId: 1, presenceBytes: Uint8Array.of(1, 2, 3) },
     { kind: "watch", subscriptionId: 1, story: "budget" },
+    {
+      kind: "showReceipts",
+      subscriptionId: 1,
+      more: true,
+      receipts: [{ issuer: "0000000000000007", author: last, count: 300, tag: "0000000000000009" }],
+    },
+    { kind: "return", subscriptionId: 1, batch },
   ];
 
   expect(requests.map(encodeRequest)).toEqual(golden("sync", "requests.hex"));
@@ -41,9 +48,9 @@ test("replies are read as Java means them", () => {
     { kind: "incompatible", protocols: { oldest: 2, newest: 3 } },
     { kind: "pong", id: 0 },
     { kind: "homes", subscriptionId: 1, names: ["n1", "n2"] },
-    { kind: "chunk", subscriptionId: 1, remainingWeight: 2 ** 33, page: true, batch },
+    { kind: "chunk", subscriptionId: 1, remainingWeight: 2 ** 33, page: true, batch, tags: [] },
     { kind: "live", subscriptionId: 1, authors: [last] },
-    { kind: "edits", subscriptionId: 128, batch },
+    { kind: "edits", subscriptionId: 128, batch, tags: ["0000000000000009", "fffffffffffffff7"] },
     { kind: "saved", subscriptionId: 1, acks: [{ nonce: "8000000000000001", count: 300 }] },
     { kind: "refused", subscriptionId: 1, retryable: true, reason: "busy" },
     { kind: "reopen", subscriptionId: 1 },
@@ -51,7 +58,7 @@ test("replies are read as Java means them", () => {
     { kind: "signedOff", subscriptionId: 1 },
     { kind: "presences", subscriptionId: 1, presences },
     { kind: "nearer", subscriptionId: 1, node: "n2" },
-    { kind: "receipt", subscriptionId: 1, nonce: "0000000000000007", count: 300, graceMillis: 2 },
+    { kind: "uploaded", subscriptionId: 1, nonce: "0000000000000007", count: 300, graceMillis: 2 },
     { kind: "forked", subscriptionId: 1, nonce: "0000000000000007", number: 300 },
     { kind: "archived", subscriptionId: 1, successor: "a.2", readable: false },
     { kind: "members", members },
@@ -59,6 +66,13 @@ test("replies are read as Java means them", () => {
     { kind: "progress", subscriptionId: 1, savedSteps: 300, withholding: false },
     { kind: "progress", subscriptionId: 1, savedSteps: 300, withholding: true },
     { kind: "lacks", subscriptionId: 1, firstLacked: [{ author: last, number: 300 }] },
+    { kind: "fetch", subscriptionId: 1, from: [{ author: last, number: 300 }] },
+    {
+      kind: "returned",
+      subscriptionId: 1,
+      firstUnsaved: [{ author: last, number: 300 }],
+      differing: [last],
+    },
   ];
 
   expect(golden("sync", "replies.hex").map(decodeReply)).toEqual(replies);

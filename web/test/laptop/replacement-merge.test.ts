@@ -1,7 +1,6 @@
 import fc from "fast-check";
 import { expect, test } from "vitest";
 import { Rebase } from "../../src/laptop/rebase";
-import { Recovery } from "../../src/laptop/recovery/recovery";
 import { ReplacementMerge, withdrawnRanges } from "../../src/laptop/replacement-merge";
 import type { Replacement } from "../../src/laptop/store/storage";
 import { takeBack } from "../../src/laptop/story-state";
@@ -74,29 +73,6 @@ test("after another tab's rebase, the text is as it was, with the twin's words",
       expect(merge(tab, log, replacement, saved.length)).toBe(true);
 
       expect([tab.text().replace("twin", ""), tab.length]).toEqual([typed, typed.length + 4]);
-    }),
-    { numRuns: Number(process.env.RUNS ?? 300) },
-  );
-});
-
-test("after another tab's recovery, the text is as it was, less a colleague's lost words", () => {
-  fc.assert(
-    fc.property(keys(0), fc.nat(), keys(0), keys(1), (saved, at, lost, unstored) => {
-      const tab = new Replica();
-      press(tab, ANA, saved);
-      tab.insert(BEN, at % (tab.length + 1), "ben", 0);
-      press(tab, ANA, lost);
-      const log = copyOf(tab);
-      press(tab, ANA, unstored);
-      const typed = tab.text();
-      const had = log.history.version();
-      const { withdrawal } = new Recovery(log, new Map([[BEN, 0]]), "ana");
-
-      expect(merge(tab, log, { withdrawn: withdrawnRanges(withdrawal.firstSteps, had) })).toBe(
-        true,
-      );
-
-      expect(tab.text()).toBe(typed.replace(/[ben]/g, ""));
     }),
     { numRuns: Number(process.env.RUNS ?? 300) },
   );

@@ -160,19 +160,23 @@ knownBug(
   },
 );
 
-knownBug("spare writes outlive another tab's recovery of the story", /lost keys/, async () => {
-  const machine = new Machine();
-  const storage = new IndexedDbStorage(machine.storageName);
-  onTestFinished(() => storage.close());
-  await (await lockedOut(machine, "He is ")).crash();
-  // What a recovery leaves if it withdraws nothing.
-  await storage.write("budget", (header) => {
-    const replaced = header && { ...header, timesSetAside: 1, replacement: { withdrawn: [] } };
-    return replaced && { header: replaced, removeBelow: 0, entries: [] };
-  });
+knownBug(
+  "spare writes outlive another tab's rebase of a cloned laptop's story",
+  /lost keys/,
+  async () => {
+    const machine = new Machine();
+    const storage = new IndexedDbStorage(machine.storageName);
+    onTestFinished(() => storage.close());
+    await (await lockedOut(machine, "He is ")).crash();
+    // What a rebase leaves if it withdraws nothing.
+    await storage.write("budget", (header) => {
+      const replaced = header && { ...header, timesSetAside: 1, replacement: { withdrawn: [] } };
+      return replaced && { header: replaced, removeBelow: 0, entries: [] };
+    });
 
-  await restoreSpareWrites(storage);
+    await restoreSpareWrites(storage);
 
-  const { shown } = await (await machine.offlineTab()).open("budget");
-  expect(shown, "lost keys").toBe("He is not guilty");
-});
+    const { shown } = await (await machine.offlineTab()).open("budget");
+    expect(shown, "lost keys").toBe("He is not guilty");
+  },
+);

@@ -296,7 +296,7 @@ test("a key that is too late for the file stays in its tab, which says so", asyn
   expect((await afterReload(machine)).shown).toBe("");
 });
 
-/** Ana types in one tab. The other wants to replace the log, as after a restore, during a key's write. */
+/** Ana types in one tab. The other wants to replace the log, as on a clone, during a key's write. */
 async function rebaseDuringAKey(pauseMillis: number, times = 1) {
   const machine = new Machine();
   const tab = await machine.offlineTab();
@@ -316,11 +316,15 @@ async function rebaseDuringAKey(pauseMillis: number, times = 1) {
   await idleLog.read();
   time.skippedMillis += pauseMillis;
 
+  // A rebase that begins after her last step, and so takes nothing out.
+  const [nonce = ""] = Object.keys((await other.storage.read("budget", 0)).header?.tallies ?? {});
+  const withdrawn = [{ user: "ana", nonce, from: 6, to: 6 }];
+  const rebase = { fork: { nonce, number: 6 }, successor: "0".repeat(16), steps: 0 };
   const writing = vi.spyOn(other.storage, "write");
   tab.storage.beforeWrite = async () => {
     tab.storage.beforeWrite = async () => {};
     for (let time = 0; time < times; time++) {
-      idleLog.rebase(() => ({ withdrawn: [] }));
+      idleLog.rebase(() => ({ withdrawn, rebase }));
       await until(() => expect(writing.mock.settledResults[time]?.type).toBe("fulfilled"));
     }
   };

@@ -8,7 +8,6 @@ import {
   MAX_COMMENT_LENGTH,
   MAX_QUOTE_LENGTH,
 } from "../../src/laptop";
-import { spellNotes } from "../../src/laptop/recovery/remakes";
 import { type Thread, Threads } from "../../src/page/comments/threads";
 import { Replica } from "../../src/text";
 
@@ -82,8 +81,8 @@ function remadeComment() {
   ben.threads.reply(thread, 0, "No. There is a court order.");
   ben.threads.resolve(thread, 1);
   anaAgain.threads.start("Can we name him?", undefined);
-  const steps = { author: ana.author, from: 0, to: 1 };
-  for (const body of spellNotes([{ steps, fate: "copied", step: 0 }])) anaAgain.annotate(body);
+  // As release 0.1 noted that step 0 of Ana's first author was made again as step 0 of this one.
+  anaAgain.annotate("remade AQNhbmEAAAAAAAAAAAABAQA=");
   return {
     lost: ana.annotations,
     bens: ben.annotations.slice(1),

@@ -6,8 +6,6 @@ export interface FormatRange {
 
 /** The protocol's fixed numbers, which laptops and nodes must agree on. See `docs/protocol.md`. */
 export const Protocol = {
-  /** The longest that a node holds an edit of a laptop which has others' lost steps. */
-  HOLD_FOR_LOST_STEPS_MILLIS: 2_000,
   /** The versions that this editor speaks. `Formats.java` has the nodes'. */
   VERSIONS: { oldest: 2, newest: 2 },
   SOCKET_PATH: "/sync",
@@ -24,6 +22,8 @@ export const Protocol = {
   MAX_TRANSACTION_RANGES: 300_000,
   /** A laptop whose version is larger gives a part of it in Open, and is sent some edits again. */
   MAX_OPEN_VERSION_BYTES: 512 << 10,
+  /** So many receipts fit in one request, whatever their users' names. */
+  RECEIPTS_PER_MESSAGE: 4_096,
   /** No batch may decode to more than this. */
   MAX_BATCH_WEIGHT: 1 << 20,
   MAX_SUBSCRIPTIONS_PER_LAPTOP: 1024,

@@ -63,18 +63,20 @@ export interface Refusal {
 
 export type SubscriptionReply =
   | { kind: "homes"; names: string[] }
-  | { kind: "chunk"; remainingWeight: number; page: boolean; batch: Uint8Array }
+  | { kind: "chunk"; remainingWeight: number; page: boolean; batch: Uint8Array; tags: string[] }
   | { kind: "live"; authors: Author[] }
-  | { kind: "edits"; batch: Uint8Array }
+  | { kind: "edits"; batch: Uint8Array; tags: string[] }
   | { kind: "saved"; acks: { nonce: string; count: number }[] }
   | { kind: "progress"; savedSteps: number; withholding: boolean }
   | ({ kind: "refused" } & Refusal)
   | { kind: "reopen" }
   | { kind: "elsewhere" }
   | { kind: "signedOff" }
-  | { kind: "receipt"; nonce: string; count: number; graceMillis: number }
+  | { kind: "uploaded"; nonce: string; count: number; graceMillis: number }
   | { kind: "forked"; nonce: string; number: number }
   | { kind: "lacks"; firstLacked: Id[] }
+  | { kind: "fetch"; from: Id[] }
+  | { kind: "returned"; firstUnsaved: Id[]; differing: Author[] }
   | { kind: "nearer"; node: string }
   | ({ kind: "archived" } & Archived)
   | { kind: "presences"; presences: Presence[] };
@@ -96,13 +98,15 @@ export const ReplyTag = {
   NEARER: 13,
   MEMBERS: 14,
   BUSY: 15,
-  RECEIPT: 16,
+  UPLOADED: 16,
   FORKED: 17,
   LACKS: 18,
   ARCHIVED: 19,
   SIGNED_OFF: 20,
   PROGRESS: 21,
   PROGRESS_WITHHOLDING: 22,
+  FETCH: 23,
+  RETURNED: 24,
   INCOMPATIBLE: 31,
 } as const;
 
@@ -146,11 +150,12 @@ function readSubscriptionReply(tag: number, input: ByteReader): SubscriptionRepl
         remainingWeight: input.readVarint(),
         page: input.readBoolean(),
         batch: input.readBytes(),
+        tags: readTags(input),
       };
     case ReplyTag.LIVE:
       return { kind: "live", authors: input.readList(() => input.readAuthor()) };
     case ReplyTag.EDITS:
-      return { kind: "edits", batch: input.readBytes() };
+      return { kind: "edits", batch: input.readBytes(), tags: readTags(input) };
     case ReplyTag.SAVED:
       return {
         kind: "saved",
@@ -166,9 +171,9 @@ function readSubscriptionReply(tag: number, input: ByteReader): SubscriptionRepl
       return { kind: "presences", presences: input.readList(() => readPresence(input)) };
     case ReplyTag.NEARER:
       return { kind: "nearer", node: input.readString() };
-    case ReplyTag.RECEIPT:
+    case ReplyTag.UPLOADED:
       return {
-        kind: "receipt",
+        kind: "uploaded",
         nonce: input.readLong(),
         count: input.readInt(),
         graceMillis: input.readInt(),
@@ -178,12 +183,14 @@ function readSubscriptionReply(tag: number, input: ByteReader): SubscriptionRepl
     case ReplyTag.FORKED:
       return { kind: "forked", nonce: input.readLong(), number: input.readInt() };
     case ReplyTag.LACKS:
+      return { kind: "lacks", firstLacked: readIds(input) };
+    case ReplyTag.FETCH:
+      return { kind: "fetch", from: readIds(input) };
+    case ReplyTag.RETURNED:
       return {
-        kind: "lacks",
-        firstLacked: input.readList(() => ({
-          author: input.readAuthor(),
-          number: input.readInt(),
-        })),
+        kind: "returned",
+        firstUnsaved: readIds(input),
+        differing: input.readList(() => input.readAuthor()),
       };
     case ReplyTag.ARCHIVED:
       return { kind: "archived", successor: input.readString(), readable: input.readBoolean() };
@@ -215,6 +222,17 @@ function readWelcome(input: ByteReader): Welcome {
   };
   if (input.hasMore) welcome.cluster = { issuer: input.readLong(), deskId: input.readLong() };
   return welcome;
+}
+
+/** They fill the rest of the message, which spares each keystroke a count. */
+function readTags(input: ByteReader): string[] {
+  const tags: string[] = [];
+  while (input.hasMore) tags.push(input.readLong());
+  return tags;
+}
+
+function readIds(input: ByteReader): Id[] {
+  return input.readList(() => ({ author: input.readAuthor(), number: input.readInt() }));
 }
 
 function readMembers(input: ByteReader): Member[] {

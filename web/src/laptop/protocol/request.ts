@@ -1,5 +1,6 @@
 import { ByteWriter, type Version, writeVersion } from "../../text";
 import type { FormatRange } from "./protocol";
+import { type Receipt, writeReceipts } from "./receipt";
 
 /** What a laptop says to a node. `docs/protocol.md` gives the meaning of each. */
 export type Request =
@@ -11,6 +12,8 @@ export type Request =
   | { kind: "more"; subscriptionId: number }
   | { kind: "offer"; subscriptionId: number; standalone: boolean; batch: Uint8Array }
   | { kind: "upload"; subscriptionId: number; fingerprint: string }
+  | { kind: "showReceipts"; subscriptionId: number; more: boolean; receipts: readonly Receipt[] }
+  | { kind: "return"; subscriptionId: number; batch: Uint8Array }
   | { kind: "here"; subscriptionId: number; presenceBytes: Uint8Array };
 
 /** The first byte of each request. A laptop's family of messages has 1 to 31, and 128 to 191. */
@@ -24,6 +27,8 @@ export const RequestTag = {
   OFFER_STANDALONE: 7,
   HERE: 8,
   WATCH: 9,
+  SHOW_RECEIPTS: 10,
+  RETURN: 11,
   UPLOAD: 12,
 } as const;
 
@@ -57,6 +62,13 @@ function written(request: Request): ByteWriter {
       ).writeBytes(request.batch);
     case "upload":
       return begin(RequestTag.UPLOAD, request.subscriptionId).writeLong(request.fingerprint);
+    case "showReceipts":
+      return writeReceipts(
+        begin(RequestTag.SHOW_RECEIPTS, request.subscriptionId).writeByte(Number(request.more)),
+        request.receipts,
+      );
+    case "return":
+      return begin(RequestTag.RETURN, request.subscriptionId).writeBytes(request.batch);
     case "here":
       return begin(RequestTag.HERE, request.subscriptionId).writeBytes(request.presenceBytes);
   }

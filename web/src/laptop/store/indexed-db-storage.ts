@@ -1,6 +1,7 @@
 import type { ClusterIdentity, Member } from "../protocol/reply";
 import { Database, type Schema, type Stores } from "./database";
 import {
+  hasUserSteps,
   isFromAnotherCluster,
   type LogHeader,
   type Revision,
@@ -106,7 +107,8 @@ export class IndexedDbStorage implements Storage {
       (store) => store("covers").index("unsaved").getAll(0),
       (saved: LogHeader[], store) => {
         for (const header of saved) {
-          if (continued.has(header.id) || isFromAnotherCluster(header, issuer)) continue;
+          if (continued.has(header.id)) continue;
+          if (isFromAnotherCluster(header, issuer) && hasUserSteps(header)) continue;
           store("batches").delete(entries(header.id, 0, Infinity));
           store("covers").delete(header.id);
         }

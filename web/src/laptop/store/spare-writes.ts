@@ -1,8 +1,9 @@
-import { decodeRows, MalformedError, Replica } from "../../text";
+import { MalformedError, Replica } from "../../text";
 import { CoalescingTimer } from "../coalescing-timer";
 import type { LaptopContext } from "../laptop-context";
 import { firstDifference } from "../rebase";
 import { owedIn } from "./owed-steps";
+import { storedRows } from "./receipts";
 import type { LogHeader, Revision, SpareWrite, Storage } from "./storage";
 import { mergeStepCounts, type StepCounts, unsavedIn } from "./unsaved-edits";
 
@@ -171,7 +172,7 @@ function continues(log: readonly Uint8Array[], more: readonly Uint8Array[]): boo
   if (!replica) return false;
   try {
     return more.every((batch) => {
-      const rows = decodeRows(batch, Infinity);
+      const rows = storedRows(batch);
       const differs = rows.edits().some((edit) => firstDifference(edit, replica.history));
       return !differs && !replica.load(rows);
     });
@@ -202,7 +203,7 @@ function revisionFor({ header, batches }: SpareWrite, present: LogHeader | undef
 export function replicaOf(batches: readonly Uint8Array[]): Replica | undefined {
   const replica = new Replica();
   try {
-    return batches.some((batch) => replica.load(decodeRows(batch, Infinity))) ? undefined : replica;
+    return batches.some((batch) => replica.load(storedRows(batch))) ? undefined : replica;
   } catch (cause) {
     if (cause instanceof MalformedError) return undefined;
     throw cause;

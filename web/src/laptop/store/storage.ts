@@ -49,16 +49,21 @@ export interface LogHeader extends StorySummary {
 export interface Replacement {
   /** The steps that were taken out. */
   withdrawn: { user: string; nonce: string; from: number; to: number }[];
-  /** For a clone's rebase: the step that it began at, and the author and the steps that it made. */
+  /** The step that the rebase began at, and the author and steps that it made. 0.1 may have stored none. */
   rebase?: { fork: { nonce: string; number: number }; successor: string; steps: number };
 }
 
-/** Whether the story has steps of the user's that only another cluster is known to have saved. */
+/** Whether the copy may have steps that only another cluster has saved. */
 export function isFromAnotherCluster(header: LogHeader, issuer: string): boolean {
-  return (header.issuer ?? issuer) !== issuer && Object.keys(header.userSteps ?? {}).length > 0;
+  return (header.issuer ?? issuer) !== issuer;
 }
 
-/** Others' words that a recovery took out. This may be their last copy. */
+/** Whether the copy has steps of the user's. */
+export function hasUserSteps({ userSteps = {} }: LogHeader): boolean {
+  return Object.keys(userSteps).length > 0;
+}
+
+/** Others' words that release 0.1 took out after a restore. This may be their last copy. */
 export interface LeftOut {
   words: string;
   atMillis: number;
@@ -69,7 +74,7 @@ export interface Revision {
   header: LogHeader;
   /** Entries with lower numbers are removed first. */
   removeBelow: number;
-  /** Each entry is some standalone batches. */
+  /** Each entry is some standalone batches, and records of their `Receipts`. */
   entries: { number: number; batches: readonly Uint8Array[] }[];
 }
 

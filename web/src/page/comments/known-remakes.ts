@@ -1,9 +1,9 @@
 import { type Annotation, isRemake, Remakes, type Story } from "../../laptop";
 
-/** For each story's annotations, how many have been read, and the recoveries' notes among them. */
+/** For each story's annotations, how many have been read, and the notes of remade edits among them. */
 const notesRead = new WeakMap<readonly Annotation[], { count: number; remakes: Remakes }>();
 
-/** The notes of a story's recoveries. They are read again only if there is a new one. */
+/** The notes of a story's remade edits. They are read again only if there is a new one. */
 export function remakesOf(story: Pick<Story, "annotations">): Remakes {
   const { annotations } = story;
   const read = notesRead.get(annotations);

@@ -30,7 +30,7 @@ export function quoteOf(doc: Text, { from, to }: Range): string {
  * Where a passage is now: from its first character to its last, with all that has been typed
  * between them. It is empty if the words are gone, and undefined if they have yet to arrive.
  *
- * It follows words that a recovery or a mending has typed again, by their notes.
+ * It follows words that release 0.1 typed again after a restore, by its notes.
  * An undo, a restore and a cut and paste all make new characters too. So if the old ones are gone, the
  * same words are taken in their place, provided that they are nearby and cannot be mistaken.
  */

@@ -53,8 +53,10 @@ export function askToSetAside(story: Story, reason: string): void {
     element(
       "p",
       {},
-      `The desk refused ${count(story.unsaved, "edit")}: ${reason}. `,
-      "You can move them into a file, which lists each of them and has the story as you see it. ",
+      story.unsaved > 0
+        ? `The desk refused ${count(story.unsaved, "edit")}: ${reason}. `
+        : `This copy has edits that the desk lacks: ${reason}. `,
+      "You can move them into a file, which lists each of yours and has the story as you see it. ",
       "The story then goes back to what the desk has saved.",
     ),
     element(

@@ -20,12 +20,12 @@ import { followIfArchived } from "./archived-story";
 import { download } from "./download";
 import { waitForFirstLoad } from "./first-load";
 import { Following } from "./following";
-import { reportLeftOutWords } from "./left-out-words";
 import { copyLinkButton, followPassageLink } from "./passage-link";
 import { PeoplePane } from "./people-pane";
 import { printWhole } from "./print";
 import { keepReadingPosition } from "./reading-position";
 import { askToSetAside } from "./refused-edits-dialog";
+import { reportRestoredDesk } from "./restored-desk";
 import { SaveIndicator } from "./save-indicator";
 import { SidePanel } from "./side-panel";
 import { StateControls } from "./state-controls";
@@ -174,10 +174,9 @@ function keepNamed(story: Story, heading: HTMLElement): void {
 function guardUnsavedWork(laptop: Laptop, story: Story, notices: Notices): void {
   const rescue = { "Download a copy": () => download(story) };
   reportLaptopTrouble(laptop, notices, rescue, () => story.isSetAside);
-  reportLeftOutWords(story, notices);
+  reportRestoredDesk(story, notices);
   story.onStatus(() => {
-    // After a recovery, the review's marks must be worked out again from the new history.
-    if ((story.isSetAside || story.isRecovered) && story.unstored === 0) location.reload();
+    if (story.isSetAside && story.unstored === 0) location.reload();
   });
   const report = () => {
     const { refusal } = story;

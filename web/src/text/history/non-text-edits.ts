@@ -13,9 +13,6 @@ interface Settings {
   readonly unreplaced: Set<Setting>;
 }
 
-/** How the body of a recovery's notes begins (R8). */
-export const REMAKE_PREFIX = "remade ";
-
 /**
  * One story's edits that are not text: field changes, sign-offs and annotations, kept whole.
  * Of two changes to a field, the one with the higher Lamport time wins, and then the higher id.
@@ -23,17 +20,11 @@ export const REMAKE_PREFIX = "remade ";
 export class NonTextEdits {
   readonly all: (Field | SignOff | Annotation)[] = [];
   readonly annotations: Annotation[] = [];
-  /** By user, the authors that have written a recovery's notes. */
-  readonly writersOfNotes = new Map<string, Set<Author>>();
   readonly #fields = new Map<string, Settings>();
 
   add(edit: Field | SignOff | Annotation, lamport: number): void {
     this.all.push(edit);
     if (edit.kind === "annotation") this.annotations.push(edit);
-    if (edit.kind === "annotation" && edit.body.startsWith(REMAKE_PREFIX)) {
-      const writers = this.writersOfNotes.get(edit.author.user) ?? new Set();
-      this.writersOfNotes.set(edit.author.user, writers.add(edit.author));
-    }
     if (edit.kind !== "field") return;
     const setting = { field: edit, lamport };
     const settings: Settings = this.#fields.get(edit.name) ?? {

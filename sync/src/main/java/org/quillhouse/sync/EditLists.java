@@ -2,7 +2,10 @@ package org.quillhouse.sync;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Transactions;
 
@@ -23,6 +26,13 @@ public final class EditLists {
       weight += edit.weight();
     }
     return weight;
+  }
+
+  /// How far `edits` take each of their authors.
+  public static SortedMap<Author, Integer> ends(List<Edit> edits) {
+    var ends = new TreeMap<Author, Integer>();
+    edits.forEach(edit -> ends.merge(edit.author(), edit.end(), Math::max));
+    return ends;
   }
 
   /// A view of as many of `edits` as to send in one turn. A large transaction is applied at once,

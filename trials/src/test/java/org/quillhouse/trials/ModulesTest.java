@@ -47,6 +47,7 @@ class ModulesTest {
           "sync.node.following",
           "sync.node.copying",
           "sync.node.memory",
+          "sync.node.returns",
           "sync.node.cluster",
           "sync.node.quorum",
           "sync.node.pacing",
@@ -124,7 +125,7 @@ class ModulesTest {
 
   @Test
   void theProtocolUsesOnlyTheText() {
-    usesOnly(SYNC, SYNC, TEXT, JDK, NULLNESS);
+    usesOnly(SYNC, SYNC, TEXT, JDK, "javax.crypto..", NULLNESS);
   }
 
   @Test

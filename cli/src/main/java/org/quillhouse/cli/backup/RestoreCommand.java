@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.cli.common.Plurals;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.config.ClusterFile;
@@ -30,6 +31,7 @@ import org.quillhouse.node.signoff.RestoredWire;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.env.ReceiptKey;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.codec.MalformedException;
 import picocli.CommandLine.Command;
@@ -54,6 +56,9 @@ public final class RestoreCommand implements Runnable {
   @Option(names = "--dir", required = true, paramLabel = "DIR", description = "From init.")
   Path dir;
 
+  @Option(names = "--receipt-keys", paramLabel = "KEYS", description = "From backup (FILE.keys).")
+  @Nullable Path keysPath;
+
   @Parameters(paramLabel = "FILE", description = "From backup.")
   Path path;
 
@@ -63,6 +68,7 @@ public final class RestoreCommand implements Runnable {
   public void run() {
     var folder = new ClusterFolder(dir);
     List<ClusterFile.Entry> nodes = folder.clusterFile().nodes();
+    List<ReceiptKey> earlierKeys = readKeys();
     try (var lock = FileChannel.open(folder.path().resolve("restore.lock"), CREATE, WRITE)) {
       // A command that fails makes the nodes startable again, so no other may be writing.
       if (lock.tryLock() == null) {
@@ -101,7 +107,11 @@ public final class RestoreCommand implements Runnable {
         throw e;
       }
       BackupFile.Summary backup = load(configOf(nodes.getFirst()));
-      folder.continueDesk(backup.deskId().orElse(folder.secret().issuer()));
+      folder.continueDesk(backup.deskId().orElse(folder.secret().issuer()), earlierKeys);
+      if (earlierKeys.isEmpty()) {
+        System.err.println(
+            "There are no receipt keys, so laptops can return only their own user's edits.");
+      }
       if (backup.deskId().isEmpty()) {
         System.err.println(
             "This backup names no desk, so laptops will keep their newer edits from this cluster. To get them, copy the old desk.id into each folder that has one.");
@@ -117,6 +127,11 @@ public final class RestoreCommand implements Runnable {
     } finally {
       disks.values().forEach(BulkLoader::close);
     }
+  }
+
+  private List<ReceiptKey> readKeys() {
+    Path file = keysPath != null ? keysPath : ReceiptKeysFile.beside(path);
+    return keysPath == null && Files.notExists(file) ? List.of() : ReceiptKeysFile.read(file);
   }
 
   private void claimAll(ClusterFolder folder, List<ClusterFile.Entry> nodes) throws IOException {

@@ -20,6 +20,7 @@ import java.util.function.Supplier;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.Triples;
+import org.quillhouse.sync.node.env.ReceiptKey;
 
 /// The folder that `init` fills, from which an operator runs a cluster:
 ///
@@ -116,8 +117,8 @@ public final class ClusterFolder {
   }
 
   /// Makes this cluster, whose nodes must not have run, carry on the desk `deskId`.
-  public void continueDesk(long deskId) throws IOException {
-    String secretText = secret().asRestored(List.of()).fileText();
+  public void continueDesk(long deskId, List<ReceiptKey> earlierKeys) throws IOException {
+    String secretText = secret().asRestored(earlierKeys).fileText();
     var folders = new ArrayList<>(List.of(dir));
     clusterFile().nodes().forEach(node -> folders.add(Path.of(node.config()).resolveSibling("")));
     for (Path folder : folders) {

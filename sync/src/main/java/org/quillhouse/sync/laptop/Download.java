@@ -25,7 +25,7 @@ final class Download {
   private final NodeConnection connection;
   private final int subscriptionId;
   private final LocalStory localStory;
-  private final ArrayDeque<byte[]> waiting = new ArrayDeque<>(0);
+  private final ArrayDeque<Reply.Chunk> waiting = new ArrayDeque<>(0);
 
   /// What is left of the first waiting chunk, once that has been begun.
   private List<Edit> unapplied = List.of();
@@ -47,11 +47,11 @@ final class Download {
     bytes += chunk.batch().length;
     if (waiting.isEmpty() && !localStory.isWatched()) {
       askForMore();
-      localStory.applyPage(chunk.batch());
+      localStory.applyPage(chunk.batch(), chunk.tags());
       localStory.stored().replica().history().expect(chunk.remainingWeight());
       return;
     }
-    waiting.add(chunk.batch());
+    waiting.add(chunk);
     if (waiting.size() == 1) {
       applyNextSlice();
     } else if (waiting.size() > MAX_WAITING_CHUNKS) {
@@ -66,10 +66,15 @@ final class Download {
     }
   }
 
-  /// The next subscription will ask for whatever has not been applied.
+  /// The next subscription will ask for the chunks that have not been begun. One that has is
+  /// finished, since its receipts are good only for all of it.
   void abandon() {
+    List<Edit> rest = unapplied;
     waiting.clear();
     unapplied = List.of();
+    if (!rest.isEmpty() && localStory.stored().findFork(rest) == null) {
+      connection.guard(() -> localStory.apply(rest));
+    }
   }
 
   private void applyNextSlice() {
@@ -94,10 +99,12 @@ final class Download {
   }
 
   private void applySlice() {
-    byte[] batch = waiting.element();
+    Reply.Chunk chunk = waiting.element();
+    byte[] batch = chunk.batch();
     if (unapplied.isEmpty()) {
       askForMore();
       unapplied = Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT);
+      localStory.stored().expectReceipts(connection.cluster().issuer(), unapplied, chunk.tags());
     }
     if (localStory.rebaseIfForked(unapplied)) {
       return;

@@ -1,9 +1,7 @@
 package org.quillhouse.sync.laptop;
 
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.function.Function;
@@ -11,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.laptop.connection.NodeConnection;
 import org.quillhouse.sync.laptop.store.PersistentReplica;
-import org.quillhouse.sync.laptop.store.Remakes;
-import org.quillhouse.sync.laptop.store.TextSplice;
 import org.quillhouse.sync.laptop.store.UnsavedEdits;
 import org.quillhouse.sync.protocol.Presence;
 import org.quillhouse.sync.protocol.Protocol;
@@ -62,8 +58,6 @@ final class LocalStory {
   private final PersistentReplica stored;
 
   private final UnsavedEdits unsavedEdits;
-  private final LostSteps lostSteps;
-  private final MendingWatch mendingWatch;
 
   /// Each is moved by itself, so their order does not matter.
   private final Set<MovingCaret> carets = Collections.newSetFromMap(new WeakHashMap<>(2));
@@ -91,10 +85,6 @@ final class LocalStory {
             () -> owner.onChange(this));
 
     unsavedEdits = stored.unsavedEdits();
-    lostSteps =
-        new LostSteps(
-            context.settings().user(), context.clock(), context.random(), this::resubscribe);
-    mendingWatch = new MendingWatch(context, stored, this::resubscribe);
   }
 
   String story() {
@@ -132,16 +122,23 @@ final class LocalStory {
   boolean isLive() {
     return subscription != null
         && subscription.isLive()
-        && lostSteps.phase() == LostSteps.Phase.NONE;
+        && !subscription.lostEdits().areLacked()
+        && !subscription.lostEdits().differs();
+  }
+
+  /// Whether the node is still checking receipts or fetching lost edits.
+  boolean isReturning() {
+    return subscription != null && subscription.isLive() && subscription.lostEdits().isReturning();
+  }
+
+  /// Whether it has caught up, and has lost edits that this laptop can do no more about.
+  boolean isStranded() {
+    return subscription != null && subscription.isLive() && !isReturning() && !isLive();
   }
 
   /// The cluster that it is subscribed at, once that has welcomed the laptop.
   ClusterIdentity cluster() {
     return subscription == null ? ClusterIdentity.NONE : subscription.connection().cluster();
-  }
-
-  boolean mayOffer() {
-    return lostSteps.phase().mayOffer();
   }
 
   @Nullable String whyNotSaving() {
@@ -165,11 +162,6 @@ final class LocalStory {
   boolean hasEditsToSend() {
     return unsavedEdits.unsavedCount() > 0
         || (subscription != null && subscription.unacknowledgedBytes() > 0);
-  }
-
-  /// Whether a recovery that was sent may yet turn out to have crossed with another.
-  boolean mayNeedMending() {
-    return mendingWatch.isWaiting() && whyNotSaving() == null && whyClosed() == null;
   }
 
   long unchangedSinceMillis() {
@@ -258,16 +250,14 @@ final class LocalStory {
     }
   }
 
-  void onEdits(byte[] batch, AuthorTable table) {
+  void onEdits(byte[] batch, List<Long> tags, AuthorTable table) {
     List<Edit> edits = stored.decodeStreamed(batch, table);
     if (!rebaseIfForked(edits)) {
+      stored.expectReceipts(cluster().issuer(), edits, tags);
       stored.recordStreamed(batch);
       apply(edits);
-      for (Edit edit : edits) {
-        if (mendingWatch.mayMatter(edit)) {
-          mendIfNeeded();
-          return;
-        }
+      if (subscription != null) {
+        subscription.onStreamed(edits);
       }
     }
   }
@@ -294,78 +284,23 @@ final class LocalStory {
     Author author = current.forNextEdit(stored::stepsOf);
     Replica before = stored.replica();
     stored.rebase(step, author, this::offerNow);
-    carets.forEach(caret -> caret.follow(before, stored.replica(), List.of()));
+    carets.forEach(caret -> caret.follow(before, stored.replica()));
     current.onMade(stored.stepsOf(author));
     subscribe(connection);
     return true;
   }
 
-  /// Takes in what the cluster has lost, just before the subscription goes live. That may replace
-  /// the subscription.
-  void onCaughtUp(List<Id> firstLacked) {
-    mendingWatch.onCaughtUp();
+  /// The user's own steps among these are unsaved again.
+  void onLacked(List<Id> firstLacked) {
     History history = stored.replica().history();
-    var lacked = new HashMap<Author, Integer>();
-    firstLacked.forEach(step -> lacked.put(step.author(), step.number()));
-    List<Author> own =
-        lacked.keySet().stream()
-            .filter(by -> by.user().equals(context.settings().user()))
-            .filter(by -> lacked.getOrDefault(by, 0) < history.count(by))
-            .toList();
-    stored.recordLost(own);
+    stored.recordLost(
+        firstLacked.stream()
+            .filter(step -> step.number() < history.count(step.author()))
+            .map(Id::author)
+            .filter(author -> author.user().equals(context.settings().user()))
+            .toList());
     if (unsavedEdits.unsavedCount() > 0) {
       context.folderIndex().markUnsaved(copy);
-    }
-    // Such an author's steps build on nothing, so they can always be sent as they are.
-    own.stream()
-        .filter(
-            by -> history.firstEditOf(by, 0, 1) instanceof Edit.Annotation it && it.privileged())
-        .forEach(lacked::remove);
-    boolean isRemade = !lacked.isEmpty() && new Remakes(history).speakOf(lacked, history);
-    if (lostSteps.onLive(lacked, isRemade)) {
-      if (!isRemade) {
-        // The user's steps that need none of the others' are sent as they are. Beside words that
-        // were made again, they would land in the wrong order.
-        own.forEach(lacked::remove);
-      }
-      recover(lacked);
-    } else {
-      mendIfNeeded();
-    }
-  }
-
-  private void mendIfNeeded() {
-    if (lostSteps.phase() == LostSteps.Phase.NONE && mendingWatch.look()) {
-      recover(Map.of());
-    }
-  }
-
-  private void recover(Map<Author, Integer> lost) {
-    // Its steps may be withdrawn, and an author's edits must all come together.
-    owner.authorOf(story).giveUp();
-    Replica before = stored.replica();
-    List<TextSplice> changes = stored.recover(lost, context.settings().user(), this::offerNow);
-    carets.forEach(caret -> caret.follow(before, stored.replica(), changes));
-    if (unsavedEdits.unsavedCount() > 0) {
-      context.folderIndex().markUnsaved(copy);
-    }
-    noteChange();
-    resubscribe();
-    for (int i = 0; watcher != null && i < changes.size(); i++) {
-      TextSplice change = changes.get(i);
-      if (i < changes.size() - 1) {
-        watcher.changedInPart(change.at(), change.deleted(), change.inserted());
-      } else {
-        watcher.changed(change.at(), change.deleted(), change.inserted());
-      }
-    }
-  }
-
-  private void resubscribe() {
-    if (subscription != null) {
-      NodeConnection connection = subscription.connection();
-      unsubscribe(true);
-      subscribe(connection);
     }
   }
 
@@ -389,7 +324,6 @@ final class LocalStory {
     if (stored.settle()) {
       context.listener().onSaved(story, unsavedEdits.saved());
     }
-    mendingWatch.onProgress();
     owner.onChange(this);
   }
 
@@ -399,13 +333,13 @@ final class LocalStory {
   }
 
   /// Quicker than [#apply], for a story that nobody watches.
-  void applyPage(byte[] batch) {
+  void applyPage(byte[] batch, List<Long> tags) {
     if (unsavedEdits.unsavedCount() > 0
         && rebaseIfForked(Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT))) {
       return;
     }
     long steps = stored.replica().history().steps();
-    stored.applyPage(batch);
+    stored.applyPage(batch, cluster().issuer(), tags);
     assignTo(cluster());
     if (stored.replica().history().steps() != steps) {
       noteChange();

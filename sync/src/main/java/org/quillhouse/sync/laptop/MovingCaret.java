@@ -1,7 +1,5 @@
 package org.quillhouse.sync.laptop;
 
-import java.util.List;
-import org.quillhouse.sync.laptop.store.TextSplice;
 import org.quillhouse.text.Caret;
 import org.quillhouse.text.Replica;
 
@@ -23,17 +21,8 @@ public final class MovingCaret {
     caret = story.replica().caretAt(position);
   }
 
-  /// @param changes what turns the text of `before` into that of `after`
-  void follow(Replica before, Replica after, List<TextSplice> changes) {
-    int position = before.positionOf(caret);
-    for (TextSplice change : changes) {
-      if (position > change.at()) {
-        position =
-            position < change.at() + change.deleted()
-                ? change.at()
-                : position - change.deleted() + change.insertedCharacters();
-      }
-    }
-    caret = after.caretAt(position);
+  /// @param after has the same text as `before`
+  void follow(Replica before, Replica after) {
+    caret = after.caretAt(before.positionOf(caret));
   }
 }

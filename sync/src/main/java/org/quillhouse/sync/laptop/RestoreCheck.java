@@ -1,12 +1,11 @@
 package org.quillhouse.sync.laptop;
 
-import java.util.List;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.quillhouse.sync.ClusterIdentity;
 
-/// After a restore, any story in the folder may have words of the user's that the cluster has lost.
-/// This has each loaded, a few at a time, and kept in memory until the new cluster has those words.
+/// After a restore, any story in the folder may have edits that the cluster has lost. This has each
+/// loaded, a few at a time, and kept in memory until the new cluster has those edits.
 ///
 /// The folder names each story's old cluster until that story is done, so a restart goes on.
 /// Another desk's stories are left alone, until a cluster of that desk is reached again.
@@ -40,18 +39,20 @@ final class RestoreCheck {
   boolean keeps(LocalStory localStory) {
     String story = localStory.story();
     boolean isHere = !cluster.equals(ClusterIdentity.NONE) && localStory.cluster().equals(cluster);
-    boolean isLive = isHere && localStory.isLive();
+    boolean isLive = isHere && localStory.isLive() && !localStory.isReturning();
     boolean isSaved = isLive && !localStory.hasEditsToSend();
-    List<ClusterIdentity> recorded = context.folderIndex().savedAt(localStory.copy());
-    boolean isNews = recorded.isEmpty() ? isHere : isSaved && !recorded.equals(List.of(cluster));
-    if (isNews && hasWritten(localStory)) {
+    boolean hasEdits = localStory.stored().replica().history().steps() > 0;
+    if (isSaved && hasEdits && !context.folderIndex().isSavedAt(localStory.copy(), cluster)) {
       context.folderIndex().recordCluster(localStory.copy(), cluster);
     }
     if (!awaits(story) || localStory.isOfAnotherDesk()) {
       return false;
     }
-    boolean isSettled = isSaved || (isLive && localStory.whyNotSaving() != null);
-    if (hasWritten(localStory) && !isSettled && localStory.whyClosed() == null) {
+    boolean isSettled =
+        isSaved
+            || (isLive && localStory.whyNotSaving() != null)
+            || (isHere && localStory.isStranded());
+    if (hasEdits && !isSettled && localStory.whyClosed() == null) {
       return true;
     }
     finish(story);
@@ -67,10 +68,6 @@ final class RestoreCheck {
     if (unchecked.remove(story)) {
       advance();
     }
-  }
-
-  private boolean hasWritten(LocalStory localStory) {
-    return !localStory.stored().replica().history().authorsOf(context.settings().user()).isEmpty();
   }
 
   private void advance() {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.laptop.connection.HedgeBudget;
@@ -64,9 +65,11 @@ final class Subscription implements NodeConnection.Stream {
   private static final int REMINDER_MILLIS = 1_000;
 
   private static final String BUSY = "the desk is busy";
+  private static final String COPY_DIFFERS =
+      "the desk was restored, and now has other edits in place of some in this copy";
 
   /// @param dueAtMillis when it has surely arrived, behind all that went up before it
-  /// @param isPart whether it ends inside a transaction, and so is answered by a receipt
+  /// @param isPart whether it ends inside a transaction, and so is answered by Uploaded
   /// @param stalledMillis the [StallMeter]'s reading when it was sent
   private record Offer(
       Version ends,
@@ -84,6 +87,7 @@ final class Subscription implements NodeConnection.Stream {
   private final History history;
   private final int number;
   private final Download download;
+  private final LostEdits lostEdits;
   private final CoalescingTimer afterGap;
   private final StallMeter stalls;
   private final AuthorTable offerTable = new AuthorTable();
@@ -102,7 +106,7 @@ final class Subscription implements NodeConnection.Stream {
   /// Where each author's latest transaction of several edits ends.
   private final Map<Author, Integer> transactionEnds = new HashMap<>();
 
-  /// The first part of a transaction, while its receipt is awaited. The node may have much more.
+  /// The first part of a transaction, while its answer is awaited. The node may have much more.
   private @Nullable Offer opening;
 
   private @Nullable AuthorTable editsTable;
@@ -132,6 +136,7 @@ final class Subscription implements NodeConnection.Stream {
     history = localStory.stored().replica().history();
     number = connection.add(this);
     download = new Download(clock, connection, number, localStory);
+    lostEdits = new LostEdits(context.settings().user(), history, number, connection::send);
     afterGap = new CoalescingTimer(clock, this::offer);
     stalls = new StallMeter(clock, this::remindIfBusy);
     progressAtMillis = clock.nowMillis();
@@ -155,6 +160,10 @@ final class Subscription implements NodeConnection.Stream {
   @Override
   public int number() {
     return number;
+  }
+
+  LostEdits lostEdits() {
+    return lostEdits;
   }
 
   NodeConnection connection() {
@@ -293,9 +302,11 @@ final class Subscription implements NodeConnection.Stream {
       refuseUnsaved(archived);
       return;
     }
+    if (lostEdits.differs()) {
+      onRefused(false, COPY_DIFFERS);
+    }
     while (!ended
         && !refused
-        && localStory.mayOffer()
         && opening == null
         && inFlightWeight <= windowWeight - Protocol.OFFER_WEIGHT) {
       if (connection.failover().isReturningToParts() && isInsideTransaction()) {
@@ -314,7 +325,10 @@ final class Subscription implements NodeConnection.Stream {
       }
       int weight = context.settings().offerWeight();
       List<Edit> edits = history.lackingOf(ready, weight);
-      if (isSmall(edits) && mustHoldSmallOffer()) {
+      if (lostEdits.areLacked()) {
+        edits = edits.stream().takeWhile(edit -> !lostEdits.holdsUp(edit)).toList();
+      }
+      if (edits.isEmpty() || (isSmall(edits) && mustHoldSmallOffer())) {
         return;
       }
       send(edits);
@@ -324,19 +338,21 @@ final class Subscription implements NodeConnection.Stream {
   @Override
   public void onReply(Reply.OnSubscription reply) {
     switch (reply) {
-      case Reply.Edits(_, byte[] batch) -> {
+      case Reply.Edits(_, byte[] batch, var tags) -> {
         if (editsTable == null) {
           throw new MalformedException("edits came before the catch-up ended");
         }
-        localStory.onEdits(batch, editsTable);
+        localStory.onEdits(batch, tags, editsTable);
       }
       case Reply.Saved(_, var acks) -> onSaved(acks);
-      case Reply.Receipt receipt -> onReceipt(receipt);
+      case Reply.Uploaded uploaded -> onUploaded(uploaded);
       case Reply.Chunk chunk -> {
         download.onChunk(chunk);
         catchUpAtMillis = clock.nowMillis();
       }
       case Reply.Lacks lacks -> firstLacked = lacks.firstLacked();
+      case Reply.Fetch(_, var from) -> lostEdits.onFetch(from);
+      case Reply.Returned returned -> onReturned(returned);
       case Reply.Live(_, var authors) -> onLive(authors);
       case Reply.Homes(_, var names) -> connection.onHomes(names);
       case Reply.Progress _ -> throw new MalformedException("a reply that is meant for a watch");
@@ -499,10 +515,10 @@ final class Subscription implements NodeConnection.Stream {
     localStory.settle();
   }
 
-  /// A receipt opens the window as an acknowledgement does, but saves nothing.
-  private void onReceipt(Reply.Receipt receipt) {
-    var author = new Author(context.settings().user(), receipt.nonce());
-    int count = receipt.count();
+  /// This opens the window as an acknowledgement does, but saves nothing.
+  private void onUploaded(Reply.Uploaded uploaded) {
+    var author = new Author(context.settings().user(), uploaded.nonce());
+    int count = uploaded.count();
     int end = transactionEnds.getOrDefault(author, 0);
     if (count > end || count <= acknowledged(author)) {
       return;
@@ -523,9 +539,9 @@ final class Subscription implements NodeConnection.Stream {
         inFlight.add(new Offer(received, 0, 0, now, now, false, stalls.stalledMillis()));
       }
     }
-    progressAtMillis = Math.max(progressAtMillis, now + receipt.graceMillis());
+    progressAtMillis = Math.max(progressAtMillis, now + uploaded.graceMillis());
     refusals = count < end ? 0 : refusals;
-    connection.onReceipt(count < end);
+    connection.onUploaded(count < end);
     offer();
     connection.failover().onProgress();
   }
@@ -544,7 +560,7 @@ final class Subscription implements NodeConnection.Stream {
     download.finish();
     // An archived story takes no edits, so what its laptops have is left as it is.
     if (!ended && archived == null) {
-      localStory.onCaughtUp(firstLacked);
+      returnLostEdits();
     }
     if (ended) {
       return;
@@ -557,7 +573,7 @@ final class Subscription implements NodeConnection.Stream {
     elsewhereUntilMillis = Long.MIN_VALUE;
     // R8: whatever of this user's the cluster lacks is sent, even if it was once acknowledged.
     believedSaved.entrySet().removeIf(entry -> entry.getValue() <= acknowledged(entry.getKey()));
-    if (!believedSaved.isEmpty()) {
+    if (!believedSaved.isEmpty() || lostEdits.areLacked()) {
       offered.putAll(believedSaved);
       offerAgain();
     } else {
@@ -565,6 +581,39 @@ final class Subscription implements NodeConnection.Stream {
     }
     connection.failover().reviewBy(clock.nowMillis());
     localStory.onLive(download.bytes());
+    tellWhoIsAwaited();
+  }
+
+  private void returnLostEdits() {
+    localStory.onLacked(firstLacked);
+    ClusterIdentity cluster = connection.cluster();
+    if (!firstLacked.isEmpty() || !context.folderIndex().isSavedAt(localStory.copy(), cluster)) {
+      lostEdits.begin(firstLacked, localStory.stored().receipts(), cluster.issuer());
+    }
+  }
+
+  /// These have been saved, and may be what the user's own edits were waiting for.
+  void onStreamed(List<Edit> edits) {
+    if (lostEdits.areLacked()) {
+      edits.forEach(edit -> lostEdits.onSaved(edit.author(), edit.end()));
+      offer();
+      localStory.settle();
+    }
+  }
+
+  private void onReturned(Reply.Returned returned) {
+    lostEdits.onReturned(returned.firstUnsaved(), returned.differing());
+    tellWhoIsAwaited();
+    offer();
+    localStory.settle();
+  }
+
+  private void tellWhoIsAwaited() {
+    List<String> users = lostEdits.awaitedUsers();
+    if (!users.isEmpty() && !lostEdits.differs()) {
+      String reason = "the desk was restored, and awaits edits by " + String.join(", ", users);
+      context.listener().onRefused(localStory.story(), true, reason);
+    }
   }
 
   private void onArchived(Reply.Archived notice) {

@@ -15,9 +15,6 @@ public final class Protocol {
   /// The largest message from a laptop.
   public static final int MAX_REQUEST_BYTES = 1 << 20;
 
-  /// The longest that a node holds an edit of a laptop which has others' lost steps.
-  public static final int HOLD_FOR_LOST_STEPS_MILLIS = 2_000;
-
   /// A laptop whose version is larger gives a part of it in Open, and is sent some edits again.
   public static final int MAX_OPEN_VERSION_BYTES = 512 << 10;
 
@@ -37,6 +34,9 @@ public final class Protocol {
   public static final int MAX_TRANSACTION_CHARACTERS = 4_000_000;
 
   public static final int MAX_TRANSACTION_RANGES = 300_000;
+
+  /// So many receipts fit in one request, whatever their users' names.
+  public static final int RECEIPTS_PER_MESSAGE = 4_096;
 
   /// No batch may decode to more than this.
   public static final int MAX_BATCH_WEIGHT = 1 << 20;

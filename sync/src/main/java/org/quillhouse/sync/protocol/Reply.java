@@ -60,14 +60,18 @@ public sealed interface Reply {
   ///
   /// @param remainingWeight roughly how much is still to come, for a progress bar
   /// @param page whether `batch` is one of the sender's pages, which a node may keep as its own
-  record Chunk(int subscriptionId, long remainingWeight, boolean page, byte[] batch)
+  /// @param tags as in [Edits]
+  record Chunk(
+      int subscriptionId, long remainingWeight, boolean page, byte[] batch, List<Long> tags)
       implements OnSubscription {}
 
   /// The asker has caught up. From here on it gets [Edits], whose table starts as `authors`.
   record Live(int subscriptionId, List<Author> authors) implements OnSubscription {}
 
   /// Edits that have just been saved.
-  record Edits(int subscriptionId, byte[] batch) implements OnSubscription {}
+  ///
+  /// @param tags of a [Receipt] for each author in `batch`, in their order. A node gets none.
+  record Edits(int subscriptionId, byte[] batch, List<Long> tags) implements OnSubscription {}
 
   /// Answers a [Request.Watch], now and after each change: how many steps of the story this node
   /// knows to be saved. It is only for comparing nodes, and acknowledges nothing.
@@ -87,7 +91,7 @@ public sealed interface Reply {
   /// one offer. They are only in its memory, so this says where to go on, and nothing about saving.
   ///
   /// @param graceMillis how much longer than usual a transaction this large may take to be saved
-  record Receipt(int subscriptionId, long nonce, int count, int graceMillis)
+  record Uploaded(int subscriptionId, long nonce, int count, int graceMillis)
       implements OnSubscription {}
 
   /// Some offered edits were not taken. The sender still has them.
@@ -120,6 +124,19 @@ public sealed interface Reply {
   ///
   /// @param firstLacked the first such step of each author
   record Lacks(int subscriptionId, List<Id> firstLacked) implements OnSubscription {}
+
+  /// Asks for one [Request.Return], with the next of the steps that the laptop has of some authors.
+  ///
+  /// @param from the first step of each, or nothing to go on from the last answer
+  record Fetch(int subscriptionId, List<Id> from) implements OnSubscription {}
+
+  /// The node has saved all that it can on the strength of the laptop's receipts. It fetches again
+  /// if others bring what the rest builds on.
+  ///
+  /// @param firstUnsaved of each author that it fetched
+  /// @param differing the authors whose receipts do not fit the steps here and on the laptop
+  record Returned(int subscriptionId, List<Id> firstUnsaved, List<Author> differing)
+      implements OnSubscription {}
 
   /// Who has come, moved or gone.
   record Presences(int subscriptionId, List<Presence> presences) implements OnSubscription {}

@@ -5,7 +5,9 @@ import static org.quillhouse.sync.protocol.ValueCodecs.readEnum;
 import static org.quillhouse.sync.protocol.ValueCodecs.readList;
 import static org.quillhouse.sync.protocol.ValueCodecs.writeList;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.protocol.Reply.Ack;
@@ -14,6 +16,7 @@ import org.quillhouse.sync.protocol.Reply.Busy;
 import org.quillhouse.sync.protocol.Reply.Chunk;
 import org.quillhouse.sync.protocol.Reply.Edits;
 import org.quillhouse.sync.protocol.Reply.Elsewhere;
+import org.quillhouse.sync.protocol.Reply.Fetch;
 import org.quillhouse.sync.protocol.Reply.Forked;
 import org.quillhouse.sync.protocol.Reply.Homes;
 import org.quillhouse.sync.protocol.Reply.Incompatible;
@@ -24,12 +27,13 @@ import org.quillhouse.sync.protocol.Reply.Nearer;
 import org.quillhouse.sync.protocol.Reply.Pong;
 import org.quillhouse.sync.protocol.Reply.Presences;
 import org.quillhouse.sync.protocol.Reply.Progress;
-import org.quillhouse.sync.protocol.Reply.Receipt;
 import org.quillhouse.sync.protocol.Reply.Refused;
 import org.quillhouse.sync.protocol.Reply.Rejected;
 import org.quillhouse.sync.protocol.Reply.Reopen;
+import org.quillhouse.sync.protocol.Reply.Returned;
 import org.quillhouse.sync.protocol.Reply.Saved;
 import org.quillhouse.sync.protocol.Reply.SignedOff;
+import org.quillhouse.sync.protocol.Reply.Uploaded;
 import org.quillhouse.sync.protocol.Reply.Welcome;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
@@ -53,13 +57,15 @@ public final class ReplyCodec {
   private static final int NEARER = 13;
   private static final int MEMBERS = 14;
   private static final int BUSY = 15;
-  private static final int RECEIPT = 16;
+  private static final int UPLOADED = 16;
   private static final int FORKED = 17;
   private static final int LACKS = 18;
   private static final int ARCHIVED = 19;
   private static final int SIGNED_OFF = 20;
   private static final int PROGRESS = 21;
   private static final int PROGRESS_WITHHOLDING = 22;
+  private static final int FETCH = 23;
+  private static final int RETURNED = 24;
   private static final int INCOMPATIBLE = 31;
 
   /// The roles in the order of their encoding. A `WIRE` token is never welcomed, so it has none.
@@ -85,9 +91,10 @@ public final class ReplyCodec {
     switch (reply) {
       case ReplicationReply replication -> ReplicationReplyCodec.write(out, replication);
       case ClusterReply cluster -> ClusterReplyCodec.write(out, cluster);
-      case Edits(int subscriptionId, byte[] batch) -> {
+      case Edits(int subscriptionId, byte[] batch, var tags) -> {
         begin(out, EDITS, subscriptionId);
         out.writeBytes(batch);
+        tags.forEach(out::writeLong);
       }
       case Saved(int subscriptionId, var acks) -> {
         begin(out, SAVED, subscriptionId);
@@ -133,11 +140,17 @@ public final class ReplyCodec {
         begin(out, HOMES, subscriptionId);
         writeList(out, names, ByteWriter::writeString);
       }
-      case Chunk(int subscriptionId, long remainingWeight, boolean page, byte[] batch) -> {
+      case Chunk(
+              int subscriptionId,
+              long remainingWeight,
+              boolean page,
+              byte[] batch,
+              var tags) -> {
         begin(out, CHUNK, subscriptionId);
         out.writeVarint(remainingWeight);
         out.writeBoolean(page);
         out.writeBytes(batch);
+        tags.forEach(out::writeLong);
       }
       case Live(int subscriptionId, var authors) -> {
         begin(out, LIVE, subscriptionId);
@@ -160,8 +173,8 @@ public final class ReplyCodec {
         begin(out, NEARER, subscriptionId);
         out.writeString(node);
       }
-      case Receipt(int subscriptionId, long nonce, int count, int graceMillis) -> {
-        begin(out, RECEIPT, subscriptionId);
+      case Uploaded(int subscriptionId, long nonce, int count, int graceMillis) -> {
+        begin(out, UPLOADED, subscriptionId);
         out.writeLong(nonce);
         out.writeVarint(count);
         out.writeVarint(graceMillis);
@@ -169,6 +182,15 @@ public final class ReplyCodec {
       case Lacks(int subscriptionId, var firstLacked) -> {
         begin(out, LACKS, subscriptionId);
         writeList(out, firstLacked, ValueCodecs::writeId);
+      }
+      case Fetch(int subscriptionId, var from) -> {
+        begin(out, FETCH, subscriptionId);
+        writeList(out, from, ValueCodecs::writeId);
+      }
+      case Returned(int subscriptionId, var firstUnsaved, var differing) -> {
+        begin(out, RETURNED, subscriptionId);
+        writeList(out, firstUnsaved, ValueCodecs::writeId);
+        writeList(out, differing, ByteWriter::writeAuthor);
       }
       case Forked(int subscriptionId, long nonce, int number) -> {
         begin(out, FORKED, subscriptionId);
@@ -214,9 +236,10 @@ public final class ReplyCodec {
       case REJECTED -> new Rejected(in.readBoolean(), in.readString());
       case PONG -> new Pong(in.readVarint());
       case HOMES -> new Homes(in.readInt(), readList(in, ByteReader::readString));
-      case CHUNK -> new Chunk(in.readInt(), in.readVarint(), in.readBoolean(), in.readBytes());
+      case CHUNK ->
+          new Chunk(in.readInt(), in.readVarint(), in.readBoolean(), in.readBytes(), readTags(in));
       case LIVE -> new Live(in.readInt(), readList(in, ByteReader::readAuthor));
-      case EDITS -> new Edits(in.readInt(), in.readBytes());
+      case EDITS -> new Edits(in.readInt(), in.readBytes(), readTags(in));
       case SAVED -> new Saved(in.readInt(), readList(in, ReplyCodec::readAck));
       case REFUSED -> new Refused(in.readInt(), in.readBoolean(), in.readString());
       case REOPEN -> new Reopen(in.readInt());
@@ -225,9 +248,15 @@ public final class ReplyCodec {
       case NEARER -> new Nearer(in.readInt(), in.readString());
       case MEMBERS -> new Members(readList(in, ValueCodecs::readMember));
       case BUSY -> new Busy(in.readInt());
-      case RECEIPT -> new Receipt(in.readInt(), in.readLong(), in.readInt(), in.readInt());
+      case UPLOADED -> new Uploaded(in.readInt(), in.readLong(), in.readInt(), in.readInt());
       case FORKED -> new Forked(in.readInt(), in.readLong(), in.readInt());
       case LACKS -> new Lacks(in.readInt(), readList(in, ValueCodecs::readId));
+      case FETCH -> new Fetch(in.readInt(), readList(in, ValueCodecs::readId));
+      case RETURNED ->
+          new Returned(
+              in.readInt(),
+              readList(in, ValueCodecs::readId),
+              readList(in, ByteReader::readAuthor));
       case ARCHIVED -> new Archived(in.readInt(), in.readString(), in.readBoolean());
       case SIGNED_OFF -> new SignedOff(in.readInt());
       case PROGRESS -> new Progress(in.readInt(), in.readVarint(), false);
@@ -235,6 +264,15 @@ public final class ReplyCodec {
       case INCOMPATIBLE -> new Incompatible(ValueCodecs.readRange(in));
       default -> throw new MalformedException("unknown kind of reply: " + tag);
     };
+  }
+
+  /// They fill the rest of the message, which spares each keystroke a count.
+  private static List<Long> readTags(ByteReader in) {
+    var tags = new ArrayList<Long>(1);
+    while (in.hasMore()) {
+      tags.add(in.readLong());
+    }
+    return tags;
   }
 
   private static void writeAck(ByteWriter out, Ack ack) {

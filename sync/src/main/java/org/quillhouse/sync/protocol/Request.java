@@ -1,5 +1,6 @@
 package org.quillhouse.sync.protocol;
 
+import java.util.List;
 import org.quillhouse.sync.FormatRange;
 import org.quillhouse.text.history.Version;
 
@@ -49,6 +50,16 @@ public sealed interface Request {
   ///   upload is resumed only with the same one, since its parts are then not sent again to be
   ///   compared.
   record Upload(int subscriptionId, long fingerprint) implements OnSubscription {}
+
+  /// Offers to return the steps that these receipts cover, and asks whether they fit those that are
+  /// saved. The node answers with each [Reply.Fetch] that it needs, and then [Reply.Returned].
+  ///
+  /// @param more whether another such request follows, with more receipts
+  record ShowReceipts(int subscriptionId, boolean more, List<Receipt> receipts)
+      implements OnSubscription {}
+
+  /// Answers a [Reply.Fetch] with a standalone batch, which is empty if there are no more steps.
+  record Return(int subscriptionId, byte[] batch) implements OnSubscription {}
 
   /// Says where the user is in the story, and asks to hear where the others are.
   record Here(int subscriptionId, byte[] presenceBytes) implements OnSubscription {}

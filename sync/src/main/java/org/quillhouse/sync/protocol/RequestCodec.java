@@ -9,6 +9,8 @@ import org.quillhouse.sync.protocol.Request.More;
 import org.quillhouse.sync.protocol.Request.Offer;
 import org.quillhouse.sync.protocol.Request.Open;
 import org.quillhouse.sync.protocol.Request.Ping;
+import org.quillhouse.sync.protocol.Request.Return;
+import org.quillhouse.sync.protocol.Request.ShowReceipts;
 import org.quillhouse.sync.protocol.Request.Upload;
 import org.quillhouse.sync.protocol.Request.Watch;
 import org.quillhouse.text.codec.ByteReader;
@@ -28,6 +30,8 @@ public final class RequestCodec {
   private static final int OFFER_STANDALONE = 7;
   private static final int HERE = 8;
   private static final int WATCH = 9;
+  private static final int SHOW_RECEIPTS = 10;
+  private static final int RETURN = 11;
   private static final int UPLOAD = 12;
 
   private RequestCodec() {}
@@ -61,6 +65,15 @@ public final class RequestCodec {
       case Upload(int subscriptionId, long fingerprint) -> {
         begin(out, UPLOAD, subscriptionId);
         out.writeLong(fingerprint);
+      }
+      case ShowReceipts(int subscriptionId, boolean more, var receipts) -> {
+        begin(out, SHOW_RECEIPTS, subscriptionId);
+        out.writeBoolean(more);
+        ValueCodecs.writeList(out, receipts, Receipt::write);
+      }
+      case Return(int subscriptionId, byte[] batch) -> {
+        begin(out, RETURN, subscriptionId);
+        out.writeBytes(batch);
       }
       case Here(int subscriptionId, byte[] presenceBytes) -> {
         begin(out, HERE, subscriptionId);
@@ -97,6 +110,9 @@ public final class RequestCodec {
           new Offer(in.readInt(), tag == OFFER_STANDALONE, in.readBytes());
       case HERE -> new Here(in.readInt(), in.readBytes());
       case WATCH -> new Watch(in.readInt(), in.readString());
+      case SHOW_RECEIPTS ->
+          new ShowReceipts(in.readInt(), in.readBoolean(), ValueCodecs.readList(in, Receipt::read));
+      case RETURN -> new Return(in.readInt(), in.readBytes());
       case UPLOAD -> new Upload(in.readInt(), in.readLong());
       default -> throw new MalformedException("unknown kind of request: " + tag);
     };

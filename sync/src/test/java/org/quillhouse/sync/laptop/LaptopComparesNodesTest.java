@@ -55,7 +55,7 @@ class LaptopComparesNodesTest {
     var ben = new Replica().insert(new Author("ben", 1), 0, "Hi", 0);
     standby.say(new Reply.Progress(1, ben.end(), false));
     fixture.pass(30);
-    current.say(new Reply.Edits(1, Batch.encode(List.of(ben), new AuthorTable())));
+    current.say(new Reply.Edits(1, Batch.encode(List.of(ben), new AuthorTable()), List.of()));
 
     fixture.pass(500);
 

@@ -90,8 +90,8 @@ final class LaptopFixture implements Clock, Storage, LaptopListener {
       say(new Reply.Saved(1, List.of(new Reply.Ack(last.author().nonce(), last.end()))));
     }
 
-    void giveReceipt(int count) {
-      say(new Reply.Receipt(1, offered.getLast().author().nonce(), count, 0));
+    void confirmUpload(int count) {
+      say(new Reply.Uploaded(1, offered.getLast().author().nonce(), count, 0));
     }
 
     @Override

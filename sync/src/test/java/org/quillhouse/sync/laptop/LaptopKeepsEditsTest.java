@@ -51,7 +51,7 @@ class LaptopKeepsEditsTest {
     for (int nonce = 0; nonce < 10_000; nonce++) {
       var author = new Author("m".repeat(Author.MAX_USER_BYTES), nonce);
       var edit = new Edit.Insert(author, 0, null, null, Side.RIGHT, "many");
-      node.say(new Reply.Edits(1, Batch.encode(List.of(edit), table)));
+      node.say(new Reply.Edits(1, Batch.encode(List.of(edit), table), List.of()));
     }
 
     node.say(new Reply.Reopen(1));
@@ -74,7 +74,9 @@ class LaptopKeepsEditsTest {
       var table = new AuthorTable();
       var textAfter = new ArrayList<>(List.of(""));
       for (int keys = cut.random.nextInt(1, 150); keys > 0; keys--) {
-        node.say(new Reply.Edits(1, Batch.encode(List.of(bens.insert(BEN, 0, "b", 0)), table)));
+        node.say(
+            new Reply.Edits(
+                1, Batch.encode(List.of(bens.insert(BEN, 0, "b", 0)), table), List.of()));
         story.insert(1, "a");
         textAfter.add(story.replica().text());
         cut.pass(cut.random.nextInt(2));
@@ -156,10 +158,10 @@ class LaptopKeepsEditsTest {
       assertThat(node.offered.stream().skip(received).mapToInt(Edit::weight).sum())
           .isLessThanOrEqualTo(Protocol.WINDOW_WEIGHT);
       received = node.offered.size();
-      node.giveReceipt(node.offered.getLast().end());
+      node.confirmUpload(node.offered.getLast().end());
     }
     assertThat(node.offered.getLast().end()).isEqualTo(1_000_000);
-    node.giveReceipt(1_000_000);
+    node.confirmUpload(1_000_000);
     assertThat(fixture.events).containsExactly("link a1");
     node.acknowledge();
 
@@ -227,8 +229,8 @@ class LaptopKeepsEditsTest {
     fixture.pass(1);
     Edit twins = new Replica().insert(node.offered.getFirst().author(), 0, "He is guilty.", 0);
 
-    node.say(new Reply.Edits(1, Batch.encode(List.of(twins), new AuthorTable())));
-    node.say(new Reply.Chunk(2, 0, false, Batch.pack(List.of(twins))));
+    node.say(new Reply.Edits(1, Batch.encode(List.of(twins), new AuthorTable()), List.of()));
+    node.say(new Reply.Chunk(2, 0, false, Batch.pack(List.of(twins)), List.of()));
     story.insert(caret.position(), "is out]");
 
     assertThat(story.replica().text()).contains("[The jury is out]", "He is guilty.");
@@ -252,7 +254,7 @@ class LaptopKeepsEditsTest {
     for (int key = 0; key < 100; key++) {
       story.insert(0, "a");
     }
-    node.say(new Reply.Chunk(1, 0, false, Batch.pack(edits)));
+    node.say(new Reply.Chunk(1, 0, false, Batch.pack(edits), List.of()));
     assertThat(story.replica().length()).isBetween(101, 5_000);
     fixture.pass(100);
     story.insert(100 + 30_000 - 1, "!");
@@ -271,7 +273,7 @@ class LaptopKeepsEditsTest {
     fixture.start(false).open("budget", _ -> {}, _ -> {});
     fixture.pass(0);
     fixture.calls.getFirst().welcome();
-    fixture.calls.getFirst().say(new Reply.Chunk(1, 100, false, chunk));
+    fixture.calls.getFirst().say(new Reply.Chunk(1, 100, false, chunk, List.of()));
     fixture.pass(300);
     fixture.sync(FolderIndex.fileOf("budget"), () -> {});
     fixture.pass(1);

@@ -84,7 +84,7 @@ class LaptopNamesNearbyWordsTest {
   }
 
   private Edit arrive(Edit edit) {
-    fixture.calls.getFirst().say(new Reply.Edits(1, Batch.encode(List.of(edit), table)));
+    fixture.calls.getFirst().say(new Reply.Edits(1, Batch.encode(List.of(edit), table), List.of()));
     return edit;
   }
 

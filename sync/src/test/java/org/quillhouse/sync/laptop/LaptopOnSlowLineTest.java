@@ -178,7 +178,7 @@ class LaptopOnSlowLineTest {
         int count = edits.getLast().end();
         call.say(
             count < pasteEnd
-                ? new Reply.Receipt(id, nonce, count, 0)
+                ? new Reply.Uploaded(id, nonce, count, 0)
                 : new Reply.Saved(id, List.of(new Reply.Ack(nonce, count))));
       }
     }

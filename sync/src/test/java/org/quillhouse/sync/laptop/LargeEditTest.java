@@ -35,7 +35,7 @@ class LargeEditTest {
     for (int part = 0; part < node.offered.size(); part++) {
       fixture.passWithHealthyOthers(50);
       node.answerPing();
-      node.giveReceipt(node.offered.get(part).end());
+      node.confirmUpload(node.offered.get(part).end());
     }
     assertThat(fixture.nowMillis()).isGreaterThan(3_000);
     assertThat(fixture.links()).containsExactly(node.node);
@@ -52,7 +52,7 @@ class LargeEditTest {
     fixture.open(fixture.start(false), "budget").insert(0, PASTE);
     Call first = fixture.calls.getFirst();
     fixture.pass(1);
-    first.giveReceipt(first.offered.getLast().end());
+    first.confirmUpload(first.offered.getLast().end());
 
     first.laptop.onClosed();
     fixture.pass(10);
@@ -62,7 +62,7 @@ class LargeEditTest {
     again.welcome();
     assertThat(again.node).isEqualTo(first.node);
     assertThat(again.offered).containsExactly(first.offered.getFirst());
-    again.giveReceipt(900_000);
+    again.confirmUpload(900_000);
 
     assertThat(again.offered.get(1).number()).isEqualTo(900_000);
     again.acknowledge();
@@ -76,7 +76,7 @@ class LargeEditTest {
     Call standby = fixture.awaitStandby();
     story.insert(0, PASTE);
     fixture.pass(1);
-    first.giveReceipt(first.offered.getLast().end());
+    first.confirmUpload(first.offered.getLast().end());
 
     first.laptop.onClosed();
     fixture.pass(1);
@@ -97,14 +97,14 @@ class LargeEditTest {
     fixture.open(fixture.start(false), "budget").insert(0, PASTE);
     Call first = fixture.calls.getFirst();
     fixture.pass(1);
-    first.giveReceipt(first.offered.getLast().end());
+    first.confirmUpload(first.offered.getLast().end());
     first.laptop.onClosed();
     fixture.pass(10);
     Call other = fixture.calls.getLast();
     other.welcome();
     Call again = fixture.calls.getLast();
 
-    other.giveReceipt(other.offered.getLast().end());
+    other.confirmUpload(other.offered.getLast().end());
     fixture.pass(50);
     assertThat(other.offered).hasSize(1);
 
@@ -161,7 +161,9 @@ class LargeEditTest {
     Call node = fixture.calls.getFirst();
     var table = new AuthorTable();
     Version before = bens.history().version();
-    node.say(new Reply.Edits(1, Batch.encode(bens.history().lacking(Version.EMPTY, 999), table)));
+    node.say(
+        new Reply.Edits(
+            1, Batch.encode(bens.history().lacking(Version.EMPTY, 999), table), List.of()));
     var heard = new ArrayList<String>();
     story.watch(
         new StoryWatcher() {
@@ -182,7 +184,7 @@ class LargeEditTest {
     bens.insert(BEN, 9, "s", 0);
     for (Edit edit : bens.history().lacking(before, 999)) {
       assertThat(heard).isEmpty();
-      node.say(new Reply.Edits(1, Batch.encode(List.of(edit), table)));
+      node.say(new Reply.Edits(1, Batch.encode(List.of(edit), table), List.of()));
     }
 
     assertThat(heard).containsExactly("3 -13 +lied...", "9 -0 +s");
@@ -199,11 +201,11 @@ class LargeEditTest {
     Call node = fixture.calls.getFirst();
     var table = new AuthorTable();
     List<Edit> typed = bens.history().lacking(Version.EMPTY, Integer.MAX_VALUE);
-    node.say(new Reply.Edits(1, Batch.encode(typed, table)));
+    node.say(new Reply.Edits(1, Batch.encode(typed, table), List.of()));
     var heard = new ArrayList<String>();
     story.watch((at, deleted, _) -> heard.add(at + " -" + deleted));
 
-    node.say(new Reply.Edits(1, Batch.encode(bens.delete(BEN, 10, 34_990, 0), table)));
+    node.say(new Reply.Edits(1, Batch.encode(bens.delete(BEN, 10, 34_990, 0), table), List.of()));
 
     assertThat(heard).containsExactly("10 -34980");
   }
@@ -221,7 +223,7 @@ class LargeEditTest {
     var table = new AuthorTable();
     for (int from = 0; from < edits.size(); from += 1_000) {
       List<Edit> some = edits.subList(from, Math.min(edits.size(), from + 1_000));
-      node.say(new Reply.Edits(1, Batch.encode(some, table)));
+      node.say(new Reply.Edits(1, Batch.encode(some, table), List.of()));
     }
 
     assertThatIllegalArgumentException()
@@ -236,6 +238,6 @@ class LargeEditTest {
   }
 
   private static Reply.Chunk chunk(Edit part) {
-    return new Reply.Chunk(1, 1, true, Batch.encode(List.of(part)));
+    return new Reply.Chunk(1, 1, true, Batch.encode(List.of(part)), List.of());
   }
 }

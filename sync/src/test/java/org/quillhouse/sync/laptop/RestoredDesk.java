@@ -23,13 +23,12 @@ import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Transactions;
 import org.quillhouse.text.history.Version;
 
-/// Real laptops, and a stand-in for a cluster whose one story can be put back to a backup. The
-/// simulator's oracle would call that a loss.
+/// Real laptops, and a stand-in for a cluster whose one story can be put back to a backup. It
+/// issues no receipts.
 final class RestoredDesk {
   private static final String STORY = "verdict";
 
   private final List<Person> people = new ArrayList<>();
-  private final long seed;
   private Replica saved = new Replica();
   private byte[] backup = saved.snapshot();
   private ClusterIdentity identity = new ClusterIdentity(1, 1);
@@ -39,13 +38,9 @@ final class RestoredDesk {
   /// Where laptops that start from now on are told to dial.
   String address = "a1";
 
-  RestoredDesk(long seed) {
-    this.seed = seed;
-  }
-
   /// One laptop, whose screen follows its watcher's events and its own edits.
   final class Person {
-    final LaptopFixture fixture = new LaptopFixture(seed * 100 + people.size());
+    final LaptopFixture fixture = new LaptopFixture(100 + people.size());
     final StringBuilder screen = new StringBuilder();
     private final String user;
     private final Map<Call, Session> sessions = new HashMap<>();
@@ -68,27 +63,6 @@ final class RestoredDesk {
       assertThat(screen.toString()).contains(before);
       type(screen.indexOf(before) + before.length(), text);
       pass(20);
-    }
-
-    void delete(int from, int to) {
-      story.delete(from, to);
-      screen.delete(from, to);
-    }
-
-    void delete(String words) {
-      delete(screen.indexOf(words), screen.indexOf(words) + words.length());
-      pass(20);
-    }
-
-    /// Is online just until a recovery has taken `lostWords` off the screen.
-    void recoverWithoutSending(String lostWords) {
-      fixture.syncMillis = 100;
-      laptop.online();
-      for (int waited = 0; waited < 10_000 && screen.indexOf(lostWords) >= 0; waited += 5) {
-        pass(5);
-      }
-      laptop.offline();
-      pass(500);
     }
 
     /// It starts again offline.
@@ -245,7 +219,7 @@ final class RestoredDesk {
         tried = state;
         List<Edit> edits = news();
         if (!edits.isEmpty()) {
-          call.say(new Reply.Edits(subscription, Batch.encode(edits, editsTable)));
+          call.say(new Reply.Edits(subscription, Batch.encode(edits, editsTable), List.of()));
         }
       }
     }
@@ -265,7 +239,7 @@ final class RestoredDesk {
       acknowledge();
       List<Edit> edits = news();
       if (!edits.isEmpty()) {
-        call.say(new Reply.Chunk(subscription, 0, false, Batch.pack(edits)));
+        call.say(new Reply.Chunk(subscription, 0, false, Batch.pack(edits), List.of()));
       }
       if (!lacked.isEmpty()) {
         call.say(new Reply.Lacks(subscription, lacked));

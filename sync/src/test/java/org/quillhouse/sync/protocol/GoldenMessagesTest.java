@@ -38,7 +38,10 @@ class GoldenMessagesTest {
             new Request.Offer(1, true, EMPTY_BATCH),
             new Request.Upload(1, 7),
             new Request.Here(1, new byte[] {1, 2, 3}),
-            new Request.Watch(1, "budget"));
+            new Request.Watch(1, "budget"),
+            new Request.ShowReceipts(
+                1, true, List.of(new Receipt(7, new Author("ana", -1), 300, 9))),
+            new Request.Return(1, EMPTY_BATCH));
     List<byte[]> golden = read("requests.hex");
 
     assertThat(requests.stream().map(RequestCodec::encode)).containsExactlyElementsOf(golden);
@@ -50,6 +53,7 @@ class GoldenMessagesTest {
   void repliesAreWrittenAndReadByteForByte() throws IOException {
     List<Presence> company =
         List.of(new Presence(7, 2, "ana", new byte[] {1}), new Presence(-2, 3, "ben", new byte[0]));
+    List<Id> steps = List.of(new Id(new Author("ana", -1), 300));
     List<Reply> replies =
         List.of(
             new Reply.Welcome(
@@ -63,9 +67,9 @@ class GoldenMessagesTest {
             new Reply.Incompatible(new FormatRange(2, 3)),
             new Reply.Pong(0),
             new Reply.Homes(1, List.of("n1", "n2")),
-            new Reply.Chunk(1, 1L << 33, true, EMPTY_BATCH),
+            new Reply.Chunk(1, 1L << 33, true, EMPTY_BATCH, List.of()),
             new Reply.Live(1, List.of(new Author("ana", -1))),
-            new Reply.Edits(128, EMPTY_BATCH),
+            new Reply.Edits(128, EMPTY_BATCH, List.of(9L, -9L)),
             new Reply.Saved(1, List.of(new Reply.Ack(Long.MIN_VALUE + 1, 300))),
             new Reply.Refused(1, true, "busy"),
             new Reply.Reopen(1),
@@ -73,14 +77,16 @@ class GoldenMessagesTest {
             new Reply.SignedOff(1),
             new Reply.Presences(1, company),
             new Reply.Nearer(1, "n2"),
-            new Reply.Receipt(1, 7, 300, 2),
+            new Reply.Uploaded(1, 7, 300, 2),
             new Reply.Forked(1, 7, 300),
             new Reply.Archived(1, "a.2", false),
             new Reply.Members(List.of(new Member("n1", "a", "http://h:1"))),
             new Reply.Busy(300),
             new Reply.Progress(1, 300, false),
             new Reply.Progress(1, 300, true),
-            new Reply.Lacks(1, List.of(new Id(new Author("ana", -1), 300))));
+            new Reply.Lacks(1, steps),
+            new Reply.Fetch(1, steps),
+            new Reply.Returned(1, steps, List.of(new Author("ana", -1))));
     List<byte[]> golden = read("replies.hex");
 
     assertThat(replies.stream().map(ReplyCodec::encode)).containsExactlyElementsOf(golden);

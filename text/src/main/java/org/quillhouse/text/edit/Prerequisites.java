@@ -1,5 +1,7 @@
 package org.quillhouse.text.edit;
 
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /// Rule R3: an edit applies after its author's earlier steps and all that it refers to, and it is
@@ -45,6 +47,22 @@ public final class Prerequisites {
           case Edit.Field _, Edit.SignOff _, Edit.Annotation _ -> null;
         };
     return obstacle != null ? obstacle : new ApplyResult.Applied(edit);
+  }
+
+  /// The latest steps that `edit` needs, apart from the one before it.
+  public static List<Id> referencesOf(Edit edit) {
+    CausalStamp stamp = edit.stamp();
+    var steps = new ArrayList<Id>(stamp == null ? List.of() : stamp.saw());
+    Id target =
+        switch (edit) {
+          case Edit.Insert insert -> insert.parent();
+          case Edit.Delete delete -> new Id(delete.target().author(), delete.target().to() - 1);
+          case Edit.Field _, Edit.SignOff _, Edit.Annotation _ -> null;
+        };
+    if (target != null) {
+      steps.add(target);
+    }
+    return steps;
   }
 
   private static @Nullable ApplyResult obstacle(KnownSteps known, Author author, int from, int to) {

@@ -87,9 +87,13 @@ public final class History implements KnownSteps {
   /// Applies a standalone batch, at half the cost of decoding it and applying each edit.
   ///
   /// @param assembler this history's, which keeps a transaction that the batch does not finish
+  /// @return how far the batch takes each of its authors
   /// @throws MalformedException if it is bad or an edit does not apply; those before have applied
-  public void applyPage(byte[] batch, int maxWeight, TransactionAssembler assembler) {
-    Batch.decode(batch, new AuthorTable(), maxWeight, new PageLoader(this, assembler));
+  public SortedMap<Author, Integer> applyPage(
+      byte[] batch, int maxWeight, TransactionAssembler assembler) {
+    var loader = new PageLoader(this, assembler);
+    Batch.decode(batch, new AuthorTable(), maxWeight, loader);
+    return loader.ends();
   }
 
   /// Applies an edit that must be ready.

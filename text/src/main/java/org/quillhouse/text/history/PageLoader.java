@@ -1,11 +1,15 @@
 package org.quillhouse.text.history;
 
 import java.util.Arrays;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.codec.AuthorTable;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.EditHeader;
 import org.quillhouse.text.codec.EditReader;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
@@ -24,6 +28,10 @@ final class PageLoader implements Batch.Taker {
   /// By place in the batch's table, for those authors who have been looked up and found.
   private @Nullable AuthorLog[] logs = {};
 
+  /// By place in the table too, how far the edits so far take each author.
+  private int[] ends = {};
+
+  private AuthorTable table = new AuthorTable();
   private final int[] saw = new int[2 * CausalStamp.MAX_SAW];
 
   PageLoader(History history, TransactionAssembler assembler) {
@@ -35,11 +43,32 @@ final class PageLoader implements Batch.Taker {
   public int take(EditReader in) {
     int weight = takeIfPlain(in);
     if (weight > 0) {
+      noteEnd(in, in.number() + in.size());
       return weight;
     }
     Edit edit = in.edit();
+    noteEnd(in, edit.end());
     assembler.add(edit).forEach(history::load);
     return edit.weight();
+  }
+
+  SortedMap<Author, Integer> ends() {
+    var byAuthor = new TreeMap<Author, Integer>();
+    for (int place = 0; place < ends.length; place++) {
+      if (ends[place] > 0) {
+        byAuthor.put(table.get(place), ends[place]);
+      }
+    }
+    return byAuthor;
+  }
+
+  private void noteEnd(EditReader in, int end) {
+    int place = in.author();
+    if (place >= ends.length) {
+      table = in.table();
+      ends = Arrays.copyOf(ends, 2 * place + 2);
+    }
+    ends[place] = Math.max(ends[place], end);
   }
 
   /// Returns the edit's weight, or 0 having changed nothing.

@@ -31,6 +31,7 @@ import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.NodeListener;
 import org.quillhouse.sync.node.env.NodePorts;
 import org.quillhouse.sync.node.env.NodeSettings;
+import org.quillhouse.sync.node.env.ReceiptKey;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.text.TextSnapshot;
@@ -74,7 +75,7 @@ final class InProcessCluster implements Clock, NodeListener {
                   Shards.DEFAULT,
                   members,
                   members,
-                  1,
+                  List.of(ReceiptKey.seeded(0, 1)),
                   heapBytes,
                   limits,
                   NodeSettings.LARGE_AUDIENCE,

@@ -68,7 +68,7 @@ class NodeMemoryLimitsTest {
 
     mallory.send(offer(unfinished(0, 5_000)));
     cluster.runFor(100);
-    assertThat(mallory.count(Reply.Receipt.class)).isBetween(1L, 16L);
+    assertThat(mallory.count(Reply.Uploaded.class)).isBetween(1L, 16L);
     assertThat(mallory.count(Reply.Refused.class)).isOne();
 
     for (int nonce = 5_000; nonce < 10_000; nonce++) {

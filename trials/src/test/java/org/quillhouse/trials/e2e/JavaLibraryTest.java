@@ -30,7 +30,7 @@ class JavaLibraryTest {
   @TempDir Path scratch;
 
   @Test
-  void aRestoreTakesAScriptsEditAndLeavesTheWordsThatWereTypedAfterIt() throws Exception {
+  void afterARestoreItReturnsAScriptsEditAndTheWordsThatWereTypedAfterIt() throws Exception {
     String backup = scratch.resolve("desk.backup").toString();
     try (LocalCluster old = LocalCluster.brief(3).start();
         var pool = new LaptopPool()) {
@@ -47,7 +47,6 @@ class JavaLibraryTest {
       Launcher.run("restore", backup, "--dir", fresh.dir().toString()).orThrow();
       fresh.nodes().forEach(fresh::start);
       fresh.awaitReady();
-      put(fresh, "The jury is back. Tally: 7");
       Story story = start(pool, fresh, "ana").open(STORY).join();
       story.insert(0, "URGENT: ");
       awaitSaved(story);

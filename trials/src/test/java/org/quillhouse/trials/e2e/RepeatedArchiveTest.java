@@ -65,7 +65,7 @@ class RepeatedArchiveTest {
   void soTheyDoIfTheStoryHadChangedSinceTheBackup() throws Exception {
     assertThat(successorAfterARestore(/* changesAfterTheBackup= */ true))
         .as("the correction")
-        .contains(CORRECTED);
+        .isEqualTo(CORRECTED);
   }
 
   @Test

@@ -22,13 +22,16 @@ import org.quillhouse.sync.laptop.LaptopMachine;
 import org.quillhouse.sync.laptop.LaptopSettings;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.laptop.store.Storage;
+import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.ReadResult;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeListener;
 import org.quillhouse.sync.node.env.NodePorts;
 import org.quillhouse.sync.node.env.NodeSettings;
+import org.quillhouse.sync.node.env.ReceiptKey;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.trials.simulator.oracle.DurableState;
@@ -55,12 +58,21 @@ final class UncheckedCluster {
 
   final Set<String> revoked = new HashSet<>();
 
-  private final EventQueue time = new EventQueue(null);
-  private final SeededRandom random = new SeededRandom(1);
-  private final SimNetwork network = new SimNetwork(time, random.fork());
+  final EventQueue time = new EventQueue(null);
+  final SeededRandom random;
+  final SimNetwork network;
   private final List<Member> members;
 
+  /// The present cluster's is first.
+  private final List<ReceiptKey> receiptKeys = new ArrayList<>(List.of(ReceiptKey.seeded(1, 1)));
+
   UncheckedCluster(int nodes, long heapBytes) {
+    this(nodes, heapBytes, 1);
+  }
+
+  UncheckedCluster(int nodes, long heapBytes, long seed) {
+    random = new SeededRandom(seed);
+    network = new SimNetwork(time, random.fork());
     Simulation.silenceLogs();
     this.heapBytes = heapBytes;
     members =
@@ -105,6 +117,36 @@ final class UncheckedCluster {
     var fresh = new Server(server.member, disk);
     servers.set(servers.indexOf(server), fresh);
     return fresh;
+  }
+
+  /// What a backup would hold of the story.
+  List<byte[]> savedBatches(String story) {
+    var answers = new ArrayList<ReadResult<List<byte[]>>>();
+    servers.getFirst().node.read(story, answers::add);
+    millisUntil(() -> !answers.isEmpty());
+    pass(10);
+    return switch (answers.getFirst()) {
+      case ReadResult.Found(var batches) -> batches;
+      case ReadResult.NoSuchStory<?> _ -> List.of();
+      case ReadResult.NotNow<?> _ -> savedBatches(story);
+    };
+  }
+
+  /// Kills every server, and starts a new cluster of the same desk that has only these batches.
+  void restore(String story, List<byte[]> batches, boolean hasEarlierKeys) {
+    var key = ReceiptKey.seeded(receiptKeys.getFirst().issuer() + 1, random.nextLong());
+    if (!hasEarlierKeys) {
+      receiptKeys.clear();
+    }
+    receiptKeys.addFirst(key);
+    for (Server server : List.copyOf(servers)) {
+      var disk = new DurableState();
+      disk.apply(DiskLayout.firstCompletions(server.member.name(), SHARDS, members));
+      if (!batches.isEmpty() && server.isHomeOf(story)) {
+        disk.apply(Backups.entriesOf(SHARDS, story, batches, key.checksumKey()));
+      }
+      restart(server, disk);
+    }
   }
 
   /// Cuts the server off from the others, but not from laptops.
@@ -189,11 +231,11 @@ final class UncheckedCluster {
                   SHARDS,
                   members,
                   members,
-                  1,
+                  List.copyOf(receiptKeys),
                   heapBytes,
                   Map.of(),
                   NodeSettings.LARGE_AUDIENCE,
-                  ClusterIdentity.NONE,
+                  new ClusterIdentity(receiptKeys.getFirst().issuer(), 1),
                   true),
               new NodePorts(
                   process,

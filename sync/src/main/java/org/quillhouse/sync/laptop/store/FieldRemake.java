@@ -16,25 +16,21 @@ import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
 
-/// Which withdrawn changes to fields a [Rebase] or a [Recovery] makes again, and how. The browser's
+/// Which withdrawn changes to fields a [Rebase] makes again, and how. The browser's
 /// `field-remake.ts` has the same rules.
 ///
-/// Of each field it is the last withdrawn change, if that is the user's. Its copy replaces only a
-/// value that it had seen. Any other value stands, and the copy is kept as one that lost to it,
-/// which browsers mark. It costs O(story).
+/// Of each field it is the last withdrawn change. Its copy replaces only a value that it had seen.
+/// Any other value stands, and the copy is kept as one that lost to it, which browsers mark. It
+/// costs O(story).
 final class FieldRemake {
   /// These had seen the value that is left. Hand-ins come last, so that none is undone by another.
   final List<Edit.Field> replacing = new ArrayList<>();
-
-  /// Of each other author, the last withdrawn change that a copied one had seen.
-  final List<Edit.Field> replaced = new ArrayList<>();
 
   private final List<Edit.Field> losing = new ArrayList<>();
   private final Map<Edit.Field, Integer> arrivals = new HashMap<>();
   private final Predicate<Edit.Field> isWithdrawn;
 
-  /// @param isOwn whether a withdrawn change is for this laptop to make again
-  FieldRemake(History history, Predicate<Edit.Field> isWithdrawn, Predicate<Edit.Field> isOwn) {
+  FieldRemake(History history, Predicate<Edit.Field> isWithdrawn) {
     this.isWithdrawn = isWithdrawn;
     var state = new StoryState.Reader();
     for (Edit edit : history.lacking(Version.EMPTY, Integer.MAX_VALUE)) {
@@ -51,18 +47,17 @@ final class FieldRemake {
       if (changes.getFirst().name().equals(StoryState.FIELD)) {
         // Each takes back only the hand-in that it names, so none replaces another.
         changes.stream()
-            .filter(isWithdrawn.and(isOwn).and(it -> !StoryState.isHandIn(it)))
+            .filter(isWithdrawn.and(it -> !StoryState.isHandIn(it)))
             .forEach(replacing::add);
-        takeBackReplaced(changes, isOwn);
+        takeBackReplaced(changes);
         continue;
       }
       changes.reversed().stream()
           .filter(isWithdrawn)
           .findFirst()
-          .filter(isOwn)
           .ifPresent(last -> plan(last, changes));
     }
-    all.stream().filter(isWithdrawn.and(isOwn).and(state::stands)).forEach(replacing::add);
+    all.stream().filter(isWithdrawn.and(state::stands)).forEach(replacing::add);
   }
 
   int losingSteps() {
@@ -79,14 +74,14 @@ final class FieldRemake {
   }
 
   /// Any change of state ends its own author's last hand-in, and a copy has another author.
-  private void takeBackReplaced(List<Edit.Field> changes, Predicate<Edit.Field> isOwn) {
+  private void takeBackReplaced(List<Edit.Field> changes) {
     var before = new HashMap<Author, Edit.Field>();
     for (Edit.Field change : changes) {
       Edit.Field last = before.put(change.author(), change);
       if (last == null || !StoryState.isHandIn(last) || isWithdrawn.test(last)) {
         continue;
       }
-      if (isWithdrawn.test(change) && isOwn.test(change)) {
+      if (isWithdrawn.test(change)) {
         String value = StoryState.takeBack(new Id(last.author(), last.number()));
         replacing.add(
             new Edit.Field(change.author(), change.number(), change.stamp(), change.name(), value));
@@ -109,13 +104,6 @@ final class FieldRemake {
                 seen.stream()
                     .anyMatch(it -> isBySameUser(it, left) && it.value().equals(left.value())));
     (isLeftSeen ? replacing : losing).add(last);
-    var byAuthor = new TreeMap<Author, Edit.Field>();
-    for (Edit.Field change : seen) {
-      if (isWithdrawn.test(change) && !isBySameUser(change, last)) {
-        byAuthor.put(change.author(), change);
-      }
-    }
-    replaced.addAll(byAuthor.values());
   }
 
   private static boolean isBySameUser(Edit.Field a, Edit.Field b) {

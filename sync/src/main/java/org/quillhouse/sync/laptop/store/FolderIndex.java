@@ -19,16 +19,15 @@ import org.quillhouse.sync.Shards;
 /// | --- | --- |
 /// | `STORY-HASH.story` | The story's [StoryFile]. The hash keeps `Vote` from `vote` on any disk. |
 /// | `STORY-HASH.unsaved` | Empty. That story may have edits to send. |
-/// | `STORY-HASH.lost-N.txt` | Its text before a [Recovery] at time N, for people to read. |
 /// | `HASH.user` | Empty. Whose folder this is (R8). |
-/// | `STORY-HASH.ISSUER-DESK.cluster` | Empty. Its desk, and where the user's words were saved. |
+/// | `STORY-HASH.ISSUER-DESK.cluster` | Empty. Its desk, and the cluster that has its edits. |
 /// | `ISSUER-DESK.desk` | Empty. A cluster that the laptop has reached. |
 /// | `N.format` | Empty. The highest N is the folder's format. |
 /// | `members` | The [AddressBook]. |
 ///
 /// `STORY` here names a *copy*. A copy belongs to one desk, and never meets another (R8). It is
-/// named after its story, with `~DESK` added if another desk's copy has that name already. Until
-/// the user has written in it, its `ISSUER` is 0.
+/// named after its story, with `~DESK` added if another desk's copy has that name already. Release
+/// 0.1 gave an `ISSUER` of 0 to a copy that the user had only read.
 ///
 /// A name becomes durable with the next fsync of any story, so before any edit that depends on it.
 public final class FolderIndex {
@@ -61,10 +60,6 @@ public final class FolderIndex {
 
   public static String fileOf(String copy) {
     return stem(copy) + STORY;
-  }
-
-  static String lostTextOf(String copy, long epochMillis) {
-    return stem(copy) + ".lost-" + epochMillis + ".txt";
   }
 
   /// Takes up a folder with these files, or else leaves it alone and says why.
@@ -147,7 +142,7 @@ public final class FolderIndex {
     if (clustersOf(copy).isEmpty()
         && !cluster.equals(ClusterIdentity.NONE)
         && !isOfAnotherDesk(copy, cluster)) {
-      recordCluster(copy, new ClusterIdentity(0, cluster.deskId()));
+      recordCluster(copy, cluster);
     }
   }
 
@@ -167,8 +162,12 @@ public final class FolderIndex {
             .filter(copy -> savedAt(copy).stream().anyMatch(cluster::isRestoreOf)));
   }
 
-  /// Where the user's words in the copy were saved.
-  public List<ClusterIdentity> savedAt(String copy) {
+  /// Whether the copy has met no other cluster since `cluster` was found to have all its edits.
+  public boolean isSavedAt(String copy, ClusterIdentity cluster) {
+    return savedAt(copy).equals(List.of(cluster));
+  }
+
+  private List<ClusterIdentity> savedAt(String copy) {
     return clustersOf(copy).stream().filter(cluster -> cluster.issuer() != 0).toList();
   }
 

@@ -1,6 +1,5 @@
 package org.quillhouse.sync.laptop.store;
 
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -10,8 +9,10 @@ import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.protocol.Receipt;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.AuthorTable;
 import org.quillhouse.text.codec.Batch;
@@ -22,7 +23,6 @@ import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
-import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.TransactionAssembler;
 import org.quillhouse.text.history.Version;
 
@@ -48,12 +48,11 @@ public final class PersistentReplica {
   /// A page smaller than this would shrink if it were packed with others.
   private static final int PACKED_BYTES = 2 << 10;
 
-  private final String story;
   private final Clock clock;
-  private final Storage storage;
   private final int maxLooseBytes;
 
   private final UnsavedEdits unsavedEdits = new UnsavedEdits();
+  private final Receipts receipts = new Receipts(author -> replica().history().count(author));
   private final StoryFile storyFile;
   private final Runnable onCompacted;
 
@@ -86,12 +85,10 @@ public final class PersistentReplica {
       int maxLooseBytes,
       LongConsumer onDurable,
       Runnable onCompacted) {
-    this.story = story;
     this.clock = clock;
-    this.storage = storage;
     this.maxLooseBytes = maxLooseBytes;
     this.onCompacted = onCompacted;
-    storyFile = new StoryFile(clock, storage, folderIndex, story, onDurable);
+    storyFile = new StoryFile(clock, storage, folderIndex, story, receipts, onDurable);
     compactionJitter = random.nextDouble(1, 3);
   }
 
@@ -163,34 +160,18 @@ public final class PersistentReplica {
     }
   }
 
-  /// Withdraws the steps from `lost` on and all that builds on them, and makes `user`'s again. With
-  /// none, it makes a [Mending]. Returns what that did to the body.
-  public List<TextSplice> recover(Map<Author, Integer> lost, String user, Runnable onDurable) {
-    List<Edit> all = replica.history().lacking(Version.EMPTY, Integer.MAX_VALUE);
-    var withdrawal = new Withdrawal(all, lost);
-    // The unsaved edits after a withdrawn one go too. None of them has been saved before it.
-    for (long edit = Long.MAX_VALUE; unsavedEdits.firstEditWith(withdrawal.firstSteps()) < edit; ) {
-      edit = unsavedEdits.firstEditWith(withdrawal.firstSteps());
-      var seeds = new HashMap<>(withdrawal.firstSteps());
-      unsavedEdits.stepsFrom(edit).forEach((by, step) -> seeds.merge(by, step, Math::min));
-      withdrawal = new Withdrawal(all, seeds);
-    }
-    var recovery = new Recovery(replica, withdrawal, user);
-    Author author = recovery.successor();
-    List<TextSplice> changes = recovery.changes();
-    if (!lost.isEmpty()) {
-      keepText();
-    }
-    List<Id> withdrawn =
-        withdrawal.firstSteps().entrySet().stream()
-            .map(first -> new Id(first.getKey(), first.getValue()))
-            .sorted()
-            .toList();
-    adoptRecovered(recovery.replica(), withdrawal.firstSteps(), author);
-    List<Edit> edits = replica.history().editsOf(author, 0, Integer.MAX_VALUE);
-    record(new StoryFileEntry.Recovered(withdrawn, author, Batch.encode(edits)), 0);
-    commitRebases(onDurable);
-    return changes;
+  /// Those that are for steps in the replica. A clone's may be for its twin's, and a rebase takes
+  /// steps out.
+  public List<Receipt> receipts() {
+    return receipts.all().stream()
+        .filter(it -> it.count() <= replica.history().count(it.author()))
+        .filter(it -> !unsavedEdits.isUnacknowledged(it.author(), 0, it.count()))
+        .toList();
+  }
+
+  /// Takes the tags that came with saved `edits`, which the caller then records and applies.
+  public void expectReceipts(long issuer, List<Edit> edits, List<Long> tags) {
+    receipts.expect(Receipt.allOf(issuer, EditLists.ends(edits), tags));
   }
 
   public boolean isCompacting() {
@@ -226,8 +207,7 @@ public final class PersistentReplica {
   /// Returns whether more edits have become saved, or the same ones have again.
   public boolean settle() {
     boolean wasOwing = unsavedEdits.isOwing();
-    // A recovery is saved, like an edit, only when it is on this disk too.
-    if ((wasOwing && durableRebases < rebases) || !unsavedEdits.settle()) {
+    if (!unsavedEdits.settle()) {
       return false;
     }
     if (wasOwing) {
@@ -246,9 +226,14 @@ public final class PersistentReplica {
     }
   }
 
-  public void applyPage(byte[] batch) {
-    recordPage(batch);
-    replica.history().applyPage(batch, Protocol.MAX_BATCH_WEIGHT, assembler);
+  public void applyPage(byte[] batch, long issuer, List<Long> tags) {
+    try {
+      var ends = replica.history().applyPage(batch, Protocol.MAX_BATCH_WEIGHT, assembler);
+      receipts.expect(Receipt.allOf(issuer, ends, tags));
+    } finally {
+      // Even a bad page may have applied in part.
+      recordPage(batch);
+    }
   }
 
   /// Decodes live edits, which the caller then records and applies.
@@ -310,16 +295,6 @@ public final class PersistentReplica {
     adopt(recovered, edit, author);
   }
 
-  /// This may be the last copy of words that a script wrote, or a colleague who never returns.
-  private void keepText() {
-    String file = FolderIndex.lostTextOf(story, clock.epochMillis());
-    String text =
-        String.join(
-            "\n\n", replica.text(Section.HEADLINE), replica.text(), replica.text(Section.NOTE));
-    storage.write(file, 0, text.strip().getBytes(StandardCharsets.UTF_8));
-    storage.sync(file, () -> {});
-  }
-
   private void commitRebases(Runnable onDurable) {
     int committed = rebases;
     storyFile.commit(
@@ -360,6 +335,7 @@ public final class PersistentReplica {
     for (Edit part : assembler.parts()) {
       StoryFileEntry.write(frame, new StoryFileEntry.Page(Batch.encode(List.of(part))));
     }
+    StoryFileEntry.write(frame, new StoryFileEntry.Receipted(receipts.all()));
     StoryFileEntry.write(frame, unsavedEdits.numbering());
     if (unsavedEdits.isOwing()) {
       StoryFileEntry.write(frame, new StoryFileEntry.Owed(unsavedEdits.owed()));
@@ -450,6 +426,7 @@ public final class PersistentReplica {
         adoptRecovered(recovered, firstSteps, author);
         return SLICE_WEIGHT;
       }
+      case StoryFileEntry.Receipted(var stored) -> receipts.restore(stored);
       case StoryFileEntry.Owed(Version counts) -> unsavedEdits.restoreOwed(counts);
       case StoryFileEntry.Saved(long edit) -> unsavedEdits.forgetUpTo(edit);
       case StoryFileEntry.Numbering numbering -> unsavedEdits.restore(numbering);

@@ -48,8 +48,7 @@ final class Rebase {
     }
     long steps = splices.stream().mapToLong(it -> it.deleted() + it.insertedCharacters()).sum();
     var fields =
-        new FieldRemake(
-            before.history(), it -> isWithdrawn(new Id(it.author(), it.number())), _ -> true);
+        new FieldRemake(before.history(), it -> isWithdrawn(new Id(it.author(), it.number())));
     fields.writeLosing(after, author, epochSeconds);
     UnseenClaim.of(before.history(), withdrawn, steps)
         .map(claim -> new Edit.Annotation(author, fields.losingSteps(), null, false, claim))

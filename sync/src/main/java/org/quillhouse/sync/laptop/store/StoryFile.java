@@ -6,13 +6,14 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.protocol.Receipt;
 import org.quillhouse.text.codec.ByteWriter;
 
 /// A story's write-ahead log on a laptop. It appends [StoryFileEntry]s in order, with group commit.
 ///
 /// The laptop's own edits are written at once, and one fsync serves all that came during the last.
 /// Other people's wait for a big append, or for the next own edit, whose fsync so covers all that
-/// it refers to (R8).
+/// it refers to (R8). Each append holds the receipts for the edits in it.
 final class StoryFile {
   private static final long NEVER = Long.MAX_VALUE;
   private static final int MAX_WAITING_BYTES = 64 << 10;
@@ -20,6 +21,7 @@ final class StoryFile {
   private final Clock clock;
   private final Storage storage;
   private final FolderIndex folderIndex;
+  private final Receipts receipts;
   private final LongConsumer onDurable;
 
   private FrameFile file;
@@ -40,10 +42,16 @@ final class StoryFile {
 
   /// @param onDurable told up to which edit the file is durable
   StoryFile(
-      Clock clock, Storage storage, FolderIndex folderIndex, String story, LongConsumer onDurable) {
+      Clock clock,
+      Storage storage,
+      FolderIndex folderIndex,
+      String story,
+      Receipts receipts,
+      LongConsumer onDurable) {
     this.clock = clock;
     this.storage = storage;
     this.folderIndex = folderIndex;
+    this.receipts = receipts;
     this.onDurable = onDurable;
     file = new FrameFile(storage, FolderIndex.fileOf(story));
   }
@@ -146,6 +154,10 @@ final class StoryFile {
   private void write() {
     writeAtMillis = NEVER;
     if (waiting.size() > 0) {
+      List<Receipt> unwritten = receipts.takeUnwritten();
+      if (!unwritten.isEmpty()) {
+        StoryFileEntry.write(waiting, new StoryFileEntry.Receipted(unwritten));
+      }
       byte[] frame = waiting.toBytes();
       waiting = new ByteWriter();
       file.append(frame, durableEdit < wantedEdit);

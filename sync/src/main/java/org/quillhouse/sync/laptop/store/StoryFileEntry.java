@@ -2,6 +2,7 @@ package org.quillhouse.sync.laptop.store;
 
 import java.util.List;
 import org.quillhouse.sync.Formats;
+import org.quillhouse.sync.protocol.Receipt;
 import org.quillhouse.sync.protocol.ValueCodecs;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
@@ -46,17 +47,25 @@ sealed interface StoryFileEntry {
   /// @param batch standalone
   record Rebased(long edit, Author author, byte[] batch) implements StoryFileEntry {}
 
-  /// The cluster has lost steps of the user's, or never had a [Recovery]'s. Nothing is saved until
-  /// it has acknowledged these counts. They replace any before.
+  /// The cluster has lost steps of the user's. Nothing is saved until it has acknowledged these
+  /// counts. They replace any before.
   record Owed(Version counts) implements StoryFileEntry {}
 
-  /// The steps from `withdrawn` on were taken out by a [Recovery], in which `author` made `batch`.
+  /// Only release 0.1 wrote this. After a restore it took out the steps from `withdrawn` on, and
+  /// `author` made `batch` in their place.
   ///
   /// @param batch standalone
   record Recovered(List<Id> withdrawn, Author author, byte[] batch) implements StoryFileEntry {}
 
+  /// Receipts for the edits before it. It ends the frame that holds them.
+  record Receipted(List<Receipt> receipts) implements StoryFileEntry {}
+
   static void write(ByteWriter out, StoryFileEntry entry) {
     switch (entry) {
+      case Receipted(var receipts) -> {
+        out.writeByte(12);
+        ValueCodecs.writeList(out, receipts, Receipt::write);
+      }
       case Owed(Version counts) -> {
         out.writeByte(10);
         counts.write(out);
@@ -113,6 +122,7 @@ sealed interface StoryFileEntry {
       case 11 ->
           new Recovered(
               ValueCodecs.readList(in, ValueCodecs::readId), in.readAuthor(), in.readBytes());
+      case 12 -> new Receipted(ValueCodecs.readList(in, Receipt::read));
       default -> throw new MalformedException("unknown kind of entry: " + kind);
     };
   }

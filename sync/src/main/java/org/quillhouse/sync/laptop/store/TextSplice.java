@@ -8,8 +8,8 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Section;
 
 /// A replacement. Its position is in the text as the splices before it have left that.
-public record TextSplice(Section section, int at, int deleted, String inserted) {
-  public int insertedCharacters() {
+record TextSplice(Section section, int at, int deleted, String inserted) {
+  int insertedCharacters() {
     return inserted.codePointCount(0, inserted.length());
   }
 

@@ -34,7 +34,7 @@ public final class UnsavedEdits {
   private final Map<Author, StepCounts> countsByAuthor = new LinkedHashMap<>();
 
   /// How many steps of these authors the cluster must acknowledge, though they belong to no edit
-  /// that is unsaved: it has lost them, or a [Recovery] made them.
+  /// that is unsaved: it has lost them.
   private final Map<Author, Integer> owed = new HashMap<>();
 
   /// Whether any were owed when the edits were last settled, or have been since.
@@ -83,11 +83,6 @@ public final class UnsavedEdits {
   public boolean isUnacknowledged(Author author, int from, int to) {
     StepCounts counts = countsByAuthor.get(author);
     return counts != null && Math.max(from, counts.acknowledged) < Math.min(to, counts.made);
-  }
-
-  /// Whether any of the author's steps are unacknowledged or owed.
-  public boolean awaits(Author author) {
-    return owed.containsKey(author) || isUnacknowledged(author, 0, Integer.MAX_VALUE);
   }
 
   /// Whether an earlier author has steps that are not acknowledged. This one's may refer to those,

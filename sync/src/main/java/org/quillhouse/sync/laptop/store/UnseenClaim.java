@@ -1,5 +1,6 @@
 package org.quillhouse.sync.laptop.store;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -8,6 +9,7 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Prerequisites;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
 
@@ -28,7 +30,7 @@ final class UnseenClaim {
     List<Edit> edits = history.lacking(Version.EMPTY, Integer.MAX_VALUE);
     var firstUnseen = new TreeMap<Author, Integer>();
     withdrawn.forEach((writer, step) -> {
-      Map<Author, Integer> seen = Withdrawal.pastOf(edits, writer, step + 1);
+      Map<Author, Integer> seen = pastOf(edits, writer, step + 1);
       for (Edit edit : edits) {
         int from = seen.getOrDefault(edit.author(), 0);
         boolean isText = edit instanceof Edit.Insert || edit instanceof Edit.Delete;
@@ -69,5 +71,17 @@ final class UnseenClaim {
           c < ' ' || c == '"' || c == '\\' ? "\\u%04x".formatted((int) c) : String.valueOf(c));
     }
     return String.format(Locale.ROOT, "[\"%s\",\"%016x\",%d,%d]", user, author.nonce(), from, to);
+  }
+
+  /// For each author, how many steps `writer`'s first `steps` build on.
+  private static Map<Author, Integer> pastOf(List<Edit> edits, Author writer, int steps) {
+    var seen = new HashMap<>(Map.of(writer, steps));
+    for (Edit edit : edits.reversed()) {
+      if (edit.number() < seen.getOrDefault(edit.author(), 0)) {
+        Prerequisites.referencesOf(edit)
+            .forEach(id -> seen.merge(id.author(), id.number() + 1, Math::max));
+      }
+    }
+    return seen;
   }
 }

@@ -1,11 +1,14 @@
 package org.quillhouse.sync.node.env;
 
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.ClusterIdentity;
@@ -31,7 +34,8 @@ public final class NodeContext {
   private final Member self;
   private final ClusterIdentity identity;
   private final Shards shards;
-  private final Checksum checksum;
+  private final ReceiptSigner signer;
+  private final Map<Long, ReceiptSigner> signersByIssuer = new HashMap<>();
   private final Clock realClock;
   private final Clock clock = new StoppingClock();
   private final Freshness freshness;
@@ -47,14 +51,15 @@ public final class NodeContext {
       Member self,
       ClusterIdentity identity,
       Shards shards,
-      Checksum checksum,
+      List<ReceiptKey> receiptKeys,
       Clock realClock,
       RandomGenerator random,
       Disk disk) {
     this.self = self;
     this.identity = identity;
     this.shards = shards;
-    this.checksum = checksum;
+    this.signer = new ReceiptSigner(receiptKeys.getFirst());
+    receiptKeys.forEach(key -> signersByIssuer.put(key.issuer(), new ReceiptSigner(key)));
     this.realClock = realClock;
     this.freshness = new Freshness(realClock);
     this.random = random;
@@ -78,7 +83,17 @@ public final class NodeContext {
   }
 
   public Checksum checksum() {
-    return checksum;
+    return signer.checksum();
+  }
+
+  /// Signs this cluster's receipts.
+  public ReceiptSigner signer() {
+    return signer;
+  }
+
+  /// Null unless `issuer` is this cluster, or one whose key it was restored with.
+  public @Nullable ReceiptSigner signerOf(long issuer) {
+    return signersByIssuer.get(issuer);
   }
 
   /// Drops its tasks once the node has failed.

@@ -11,8 +11,7 @@ import org.quillhouse.sync.quota.Limit;
 ///
 /// @param founders the nodes given to `init`, from which the first placement follows
 /// @param members whom to dial until the disk or the cluster says otherwise
-/// @param checksumKey the same on all nodes, and secret, so that a laptop cannot aim for a
-///   collision
+/// @param receiptKeys this cluster's, and then those of the clusters that it was restored from
 /// @param heapBytes all the memory that the node has
 /// @param limits those that differ from their defaults
 /// @param largeAudience from this many readers, a story's broadcasts are batched
@@ -22,7 +21,7 @@ public record NodeSettings(
     Shards shards,
     List<Member> founders,
     List<Member> members,
-    long checksumKey,
+    List<ReceiptKey> receiptKeys,
     long heapBytes,
     Map<Limit, Long> limits,
     int largeAudience,

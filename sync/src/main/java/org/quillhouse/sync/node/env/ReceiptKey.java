@@ -26,6 +26,11 @@ public record ReceiptKey(long issuer, long checksumKey, String macKey) {
         parts.group(3));
   }
 
+  /// A key that is no secret, for simulations and benchmarks.
+  public static ReceiptKey seeded(long issuer, long seed) {
+    return new ReceiptKey(issuer, seed, "%064x".formatted(seed));
+  }
+
   /// The key as one line of text.
   public String spelled() {
     return "%016x %016x %s".formatted(issuer, checksumKey, macKey);

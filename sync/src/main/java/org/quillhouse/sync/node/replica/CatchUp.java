@@ -1,6 +1,7 @@
 package org.quillhouse.sync.node.replica;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
@@ -11,6 +12,7 @@ import org.quillhouse.text.history.Version;
 public final class CatchUp {
   private final History saved;
   private final SnapshotPages pages;
+  private final @Nullable ReceiptIssuer receipts;
   private Version has;
   private int nextPage;
 
@@ -19,7 +21,10 @@ public final class CatchUp {
 
   private int packedWeight;
 
-  public CatchUp(History saved, SnapshotPages pages, Version has) {
+  /// @param receipts null for a node, which is sent none
+  public CatchUp(
+      History saved, SnapshotPages pages, Version has, @Nullable ReceiptIssuer receipts) {
+    this.receipts = receipts;
     this.saved = saved;
     this.pages = pages;
     this.has = has;
@@ -61,6 +66,7 @@ public final class CatchUp {
   private Reply.Chunk chunk(int subscriptionId, SnapshotPages.Page page, boolean sealed) {
     has = has.union(page.reach());
     long remaining = isDone() ? 0 : 1 + pages.weightFrom(nextPage);
-    return new Reply.Chunk(subscriptionId, remaining, sealed, page.batch());
+    List<Long> tags = receipts == null ? List.of() : receipts.tagsFor(page);
+    return new Reply.Chunk(subscriptionId, remaining, sealed, page.batch(), tags);
   }
 }

@@ -32,18 +32,29 @@ public final class SnapshotPages {
   /// How far the packed tail may lag before it is packed again.
   private static final int STALE_WEIGHT = 4 << 10;
 
-  private static final int REACH_BYTES_PER_AUTHOR = 8;
+  private static final int REACH_BYTES_PER_AUTHOR = 16;
 
   /// @param reach how far the page takes each of its authors
   /// @param needs what must come before it, until it is added
   /// @param weights of each user's edits in it, until it is added
+  /// @param sums each author's checksum at its reach, once it is added
   public record Page(
-      byte[] batch, Version reach, Version needs, int weight, Map<String, Integer> weights) {
+      byte[] batch,
+      Version reach,
+      Version needs,
+      int weight,
+      Map<String, Integer> weights,
+      long[] sums) {
     public static Page of(byte[] batch, List<Edit> edits) {
       var weights = new HashMap<String, Integer>();
       edits.forEach(edit -> weights.merge(edit.author().user(), edit.weight(), Integer::sum));
       return new Page(
-          batch, Version.EMPTY.with(edits), needsOf(edits), EditLists.weight(edits), weights);
+          batch,
+          Version.EMPTY.with(edits),
+          needsOf(edits),
+          EditLists.weight(edits),
+          weights,
+          new long[0]);
     }
 
     static Page pack(List<Edit> edits) {
@@ -78,6 +89,7 @@ public final class SnapshotPages {
 
   private final History saved;
   private final StoryUsageByUser usage;
+  private final SavedChecksums checksums;
   private final List<Page> pages = new ArrayList<>();
   private Version sealed = Version.EMPTY;
   private long sealAtWeight = PAGE_WEIGHT;
@@ -87,6 +99,7 @@ public final class SnapshotPages {
   public SnapshotPages(StoryReplica replica) {
     saved = replica.saved();
     usage = replica.usage();
+    checksums = new SavedChecksums(replica);
   }
 
   public int size() {
@@ -114,7 +127,9 @@ public final class SnapshotPages {
   public void add(Page page) {
     checkState(mayBeFollowedBy(page), "a page would leave a gap in the snapshot");
     Version reach = saved.sharingAuthors(page.reach());
-    pages.add(new Page(page.batch(), reach, Version.EMPTY, page.weight(), Map.of()));
+    long[] sums =
+        reach.stream().mapToLong(it -> checksums.sumAt(it.getKey(), it.getValue())).toArray();
+    pages.add(new Page(page.batch(), reach, Version.EMPTY, page.weight(), Map.of(), sums));
     long bytes = page.batch().length + REACH_BYTES_PER_AUTHOR * reach.stream().count();
     page.weights().forEach((user, weight) -> usage.addPacked(user, bytes * weight / page.weight()));
     sealed = sealed.union(reach);

@@ -80,6 +80,10 @@ public final class StoryReplica implements KnownSteps {
     this.listener = listener;
   }
 
+  Checksum checksum() {
+    return checksum;
+  }
+
   public History saved() {
     return saved;
   }

@@ -202,7 +202,7 @@ final class EditAdmission {
     PartialTransaction transaction = upload.transaction;
     if (sender.isLaptop()) {
       sender.send(
-          new Reply.Receipt(
+          new Reply.Uploaded(
               sender.id(),
               transaction.first().author().nonce(),
               Math.min(transaction.reached(), transaction.end()),

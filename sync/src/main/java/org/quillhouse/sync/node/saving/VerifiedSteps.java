@@ -49,7 +49,11 @@ public final class VerifiedSteps {
 
   /// The node's replica now has `last`, and all that the subscription offered before it.
   void onCompared(Edit last) {
-    counts.merge(last.author(), last.end(), Math::max);
+    raiseTo(last.author(), last.end());
+  }
+
+  public void raiseTo(Author author, int count) {
+    counts.merge(author, count, Math::max);
   }
 
   /// The node's replica no longer has the later steps, and others may take their place.

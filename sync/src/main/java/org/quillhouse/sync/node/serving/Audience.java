@@ -15,6 +15,7 @@ import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.pacing.FanOut;
 import org.quillhouse.sync.node.pacing.FanOutTimer;
 import org.quillhouse.sync.node.pacing.Pacing;
+import org.quillhouse.sync.node.replica.ReceiptIssuer;
 import org.quillhouse.sync.node.saving.EditSenders;
 import org.quillhouse.sync.node.saving.NodeSender;
 import org.quillhouse.sync.protocol.Need;
@@ -43,8 +44,10 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     this.story = story;
     this.meters = context.meters();
     this.standbys = new Standbys(story, upstreams, context.clock());
-    this.toNodes = new FanOut(meters);
-    this.toLaptops = new FanOut(meters);
+    this.toNodes = new FanOut(meters, _ -> List.of());
+    this.toLaptops =
+        new FanOut(
+            meters, new ReceiptIssuer(story.id(), story.replica(), context.signer())::tagsFor);
     this.timer = new FanOutTimer(context.clock(), pacing.fanOutDelay(), this);
   }
 

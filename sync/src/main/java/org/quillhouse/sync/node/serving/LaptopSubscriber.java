@@ -10,7 +10,9 @@ import org.quillhouse.sync.node.memory.StorySubscription;
 import org.quillhouse.sync.node.pacing.HomeAffinity;
 import org.quillhouse.sync.node.pacing.OfflineEditThrottle;
 import org.quillhouse.sync.node.replica.CatchUp;
+import org.quillhouse.sync.node.replica.ReceiptIssuer;
 import org.quillhouse.sync.node.replica.SenderChecksums;
+import org.quillhouse.sync.node.returns.EditReturn;
 import org.quillhouse.sync.node.saving.LaptopSender;
 import org.quillhouse.sync.node.saving.VerifiedSteps;
 import org.quillhouse.sync.protocol.Need;
@@ -98,6 +100,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   private Runnable whenCurrent = () -> {};
   private Runnable cancelWait = () -> {};
   private @Nullable OfflineEditThrottle offlineEditThrottle;
+  private @Nullable ReturningLaptop returning;
 
   /// It does nothing until it is told to load its story.
   public LaptopSubscriber(
@@ -204,7 +207,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
             .map(steps -> new Id(steps.getKey(), steps.getValue() - 1))
             .toList();
     whenCurrent.run();
-    startCatchUp(story);
+    startCatchUp(story, new ReceiptIssuer(storyId(), story.replica(), context.signer()));
   }
 
   @Override
@@ -243,11 +246,11 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   }
 
   @Override
-  public boolean deliver(byte[] batch) {
+  public boolean deliver(byte[] batch, List<Long> tags) {
     if (session.isBehind() || !session.hasRoomFor(batch.length)) {
       return false;
     }
-    send(new Reply.Edits(id(), batch));
+    send(new Reply.Edits(id(), batch, tags));
     return true;
   }
 
@@ -261,6 +264,8 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   void handle(ServedStory story, Request.OnSubscription request) {
     switch (request) {
       case Request.Offer offer -> onOffer(story, offer);
+      case Request.ShowReceipts shown -> editReturn(story).onReceipts(shown);
+      case Request.Return returned -> editReturn(story).onReturn(returned);
       case Request.Upload upload -> uploadFingerprint = upload.fingerprint();
       case Request.More _ when isStandby -> story.audience().standbys().tell(this);
       case Request.More _ -> onMore();
@@ -379,6 +384,10 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   @Override
   void onClosed() {
     session.release(versionBytes + tableBytes + verifiedBytes);
+    if (returning != null) {
+      returning.release();
+      returning = null;
+    }
     verified.clear();
     dropBacklog();
     offlineEditThrottle = null;
@@ -443,21 +452,16 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     if (!firstLacked.isEmpty()) {
       send(new Reply.Lacks(id(), firstLacked));
     }
-    if (firstLacked.stream().anyMatch(step -> !step.author().user().equals(caller()))) {
-      context.clock().schedule(Protocol.HOLD_FOR_LOST_STEPS_MILLIS, this::stopHolding);
-    }
   }
 
-  /// The laptop will soon make again what waits for lost steps. If its connection had died
-  /// unnoticed, and those steps came back after all, its words would be saved twice.
-  private void stopHolding() {
-    if (isOpen()) {
-      if (!held().isEmpty()) {
-        held().clear();
-        refuse(true, "these edits build on others that the cluster has lost");
-      }
-      context.clock().schedule(Protocol.HOLD_FOR_LOST_STEPS_MILLIS, this::stopHolding);
+  private EditReturn editReturn(ServedStory story) {
+    if (state() != State.LIVE) {
+      throw new MalformedException("a return came before the catch-up ended");
     }
+    if (returning == null) {
+      returning = new ReturningLaptop(this, session, story, context);
+    }
+    return returning.edits();
   }
 
   private void suggestNearerHome() {

@@ -121,7 +121,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
     }
     story.saver().onSubscribed(this);
     tellDated(story);
-    startCatchUp(story);
+    startCatchUp(story, null);
   }
 
   @Override
@@ -141,11 +141,11 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   }
 
   @Override
-  public boolean deliver(byte[] batch) {
+  public boolean deliver(byte[] batch, List<Long> tags) {
     if (session.isBehind()) {
       return false;
     }
-    send(new Reply.Edits(id(), batch), isAwaited());
+    send(new Reply.Edits(id(), batch, tags), isAwaited());
     return true;
   }
 
@@ -183,6 +183,8 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
           Request.Close _,
           Request.Offer _,
           Request.Upload _,
+          Request.ShowReceipts _,
+          Request.Return _,
           Request.Here _,
           ReplicationRequest.Needed _ ->
           throw new IllegalStateException("handled already");

@@ -12,6 +12,7 @@ import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.pacing.FanOut;
 import org.quillhouse.sync.node.replica.CatchUp;
+import org.quillhouse.sync.node.replica.ReceiptIssuer;
 import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
@@ -235,9 +236,11 @@ public abstract sealed class Subscriber implements FanOut.Reader
     session.send(ReplyCodec.forSubscription(id, reply), true);
   }
 
-  void startCatchUp(ServedStory story) {
+  /// @param receipts null for a node, which is sent none
+  void startCatchUp(ServedStory story, @Nullable ReceiptIssuer receipts) {
     become(State.CATCHING_UP);
-    catchUp = new CatchUp(story.replica().saved(), story.loaded().pages(), versionAtOpening);
+    catchUp =
+        new CatchUp(story.replica().saved(), story.loaded().pages(), versionAtOpening, receipts);
     versionAtOpening = Version.EMPTY;
     continueCatchUp();
   }

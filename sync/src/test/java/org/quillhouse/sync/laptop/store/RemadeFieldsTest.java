@@ -2,7 +2,6 @@ package org.quillhouse.sync.laptop.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -12,7 +11,6 @@ import org.quillhouse.sync.StoryState;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.history.Version;
 
 /// The cases of the browser's `remade-fields.test.ts`.
@@ -22,37 +20,12 @@ class RemadeFieldsTest {
 
   private final Replica cluster = new Replica();
 
-  /// It has gone on from the backup, with steps that nobody will bring back.
   private final Replica anas = new Replica();
 
   RemadeFieldsTest() {
     cluster.setField(new Author("desk", 1), "embargo", "03:00", 0);
     pull(anas, cluster).insert(new Author("robot", 1), 0, "Rates:", 0);
     anas.insert(ANA, 6, " up", 0);
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aCorrectedEmbargoStaysCorrectedWhoeverReturnsFirst(boolean isAnaFirst) {
-    anas.setField(ANA, "embargo", "06:00", 0);
-    Replica carls = pull(new Replica(), anas);
-    carls.setField(CARL, "embargo", "18:00", 0);
-
-    comeBackInTurn(carls, isAnaFirst);
-
-    assertThat(cluster.history().fields()).containsEntry("embargo", "18:00");
-    assertThat(cluster.text()).isEqualTo(" up");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {0, 20})
-  void aValueThatWasSetAfterTheRestoreStandsAndTheLostOneIsKept(int others) {
-    crossEmbargoes(others);
-
-    comeBack("ana", anas);
-
-    assertThat(embargoes(cluster)).contains("06:00").endsWith("18:00");
-    assertThat(cluster.text()).isEqualTo(" up");
   }
 
   @ParameterizedTest
@@ -66,20 +39,6 @@ class RemadeFieldsTest {
     assertThat(embargoes(rebase.replica())).contains("06:00").endsWith("18:00");
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aHandInThatWasTakenBackStaysSoWhoeverReturnsFirst(boolean isAnaFirst) {
-    int handIn = anas.setField(ANA, StoryState.FIELD, "ready", 0).number();
-    Replica carls = pull(new Replica(), anas);
-    carls.setField(CARL, StoryState.FIELD, "draft 0000000000000001:%d:ana".formatted(handIn), 0);
-
-    comeBackInTurn(carls, isAnaFirst);
-
-    var state = new StoryState.Reader();
-    editsOf(cluster).forEach(state::add);
-    assertThat(state.state()).isEqualTo(StoryState.DRAFT);
-  }
-
   @Test
   void twoHandInsThatWereTakenBackTogetherBothStaySo() {
     List<String> users = List.of("ben", "dora");
@@ -89,11 +48,7 @@ class RemadeFieldsTest {
       carls.setField(CARL, StoryState.FIELD, "draft 0000000000000001:0:" + user, 0);
     }
 
-    comeBack("carl", carls);
-
-    var state = new StoryState.Reader();
-    editsOf(cluster).forEach(state::add);
-    assertThat(state.state()).isEqualTo(StoryState.DRAFT);
+    assertThat(stateAfterRebase(carls, Map.of(CARL, 0))).isEqualTo(StoryState.DRAFT);
   }
 
   @ParameterizedTest
@@ -106,36 +61,7 @@ class RemadeFieldsTest {
       anas.setField(ANA, StoryState.FIELD, "draft 0000000000000007:1:ana", 0);
     }
 
-    comeBack("ana", anas);
-
-    var state = new StoryState.Reader();
-    editsOf(cluster).forEach(state::add);
-    assertThat(state.state()).isEqualTo(StoryState.DRAFT);
-  }
-
-  @Test
-  void somebodyWhoNeverSawLostWordsOrALostValueCannotHaveThemDropped() {
-    anas.delete(ANA, 8, 9, 0);
-    anas.setField(ANA, "embargo", "06:00", 0);
-    var mallory = new Author("mallory", 1);
-    List<Remakes.Note> guesses =
-        List.of(
-            new Remakes.Note(mallory, new IdRange(ANA, 0, 4), Remakes.Fate.DELETED),
-            new Remakes.Note(mallory, new IdRange(ANA, 0, 5), Remakes.Fate.DELETED));
-    cluster.apply(new Edit.Annotation(mallory, 0, null, false, Remakes.spell(guesses).getFirst()));
-
-    comeBack("ana", anas);
-
-    assertThat(cluster.text()).isEqualTo(" u");
-    assertThat(cluster.history().fields()).containsEntry("embargo", "06:00");
-  }
-
-  @Test
-  void theProofThatAValueWasSeenIsTheSameNumberAsInTheBrowser() {
-    anas.setField(ANA, "embargo", "06:00", 0);
-
-    assertThat(new TypedDigests(anas.history()).through(new IdRange(ANA, 3, 4)))
-        .isEqualTo(725_305_881);
+    assertThat(stateAfterRebase(anas, Map.of(ANA, 0, script, 1))).isEqualTo(StoryState.DRAFT);
   }
 
   private void crossEmbargoes(int others) {
@@ -146,25 +72,12 @@ class RemadeFieldsTest {
     cluster.setField(CARL, "embargo", "18:00", 0);
   }
 
-  private void comeBackInTurn(Replica carls, boolean isAnaFirst) {
-    if (isAnaFirst) {
-      comeBack("ana", anas);
-    }
-    comeBack("carl", carls);
-    if (!isAnaFirst) {
-      comeBack("ana", anas);
-    }
-  }
-
-  private void comeBack(String user, Replica laptop) {
-    var lost = new HashMap<Author, Integer>();
-    for (Edit edit : editsOf(pull(laptop, cluster))) {
-      int kept = cluster.history().count(edit.author());
-      if (kept < edit.end()) {
-        lost.put(edit.author(), kept);
-      }
-    }
-    pull(cluster, new Recovery(laptop, new Withdrawal(editsOf(laptop), lost), user).replica());
+  private static StoryState stateAfterRebase(Replica clone, Map<Author, Integer> withdrawn) {
+    var rebase = new Rebase(clone, withdrawn);
+    rebase.redoAs(new Author(withdrawn.keySet().iterator().next().user(), 2), 0);
+    var state = new StoryState.Reader();
+    editsOf(rebase.replica()).forEach(state::add);
+    return state.state();
   }
 
   /// With the winner last.

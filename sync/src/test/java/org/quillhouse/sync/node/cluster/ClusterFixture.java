@@ -25,6 +25,7 @@ import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.env.ReceiptKey;
 import org.quillhouse.sync.node.replica.ChangeDating;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapReservation;
@@ -42,7 +43,6 @@ import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.sync.protocol.RequestCodec;
 import org.quillhouse.sync.protocol.ValueCodecs;
-import org.quillhouse.text.Checksum;
 import org.quillhouse.text.edit.Edit;
 
 /// Node `a`'s real [Cluster], in a cluster of three. The test plays the other two nodes, and
@@ -72,7 +72,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
           FOUNDERS.getFirst(),
           ClusterIdentity.NONE,
           SHARDS,
-          new Checksum(7),
+          List.of(ReceiptKey.seeded(0, 7)),
           this,
           new SplittableRandom(1),
           this);

@@ -21,7 +21,12 @@ class SnapshotPagesTest {
   private static final Edit VERDICT =
       new Edit.Insert(ANA, 0, STAMP, null, Side.RIGHT, "He is not guilty");
 
-  private final SnapshotPages pages = new SnapshotPages(new StoryReplica(CHECKSUM));
+  private final StoryReplica replica = new StoryReplica(CHECKSUM);
+  private final SnapshotPages pages = new SnapshotPages(replica);
+
+  SnapshotPagesTest() {
+    replica.addSaved(VERDICT);
+  }
 
   @Test
   void aPageThatSkipsItsAuthorsStepsIsRefused() {

@@ -22,6 +22,7 @@ import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.NodeSettings;
+import org.quillhouse.sync.node.env.ReceiptKey;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.quota.Limit;
 
@@ -287,7 +288,7 @@ public final class SimCluster implements Authenticator {
                 shards,
                 founders,
                 members,
-                checksumKey,
+                List.of(ReceiptKey.seeded(0, checksumKey)),
                 HEAP_BYTES,
                 Map.of(Limit.AUTHORS_PER_STORY, (long) world.shape.authorsPerStory()),
                 // Most runs have too few laptops for any batching, so a quarter of them batch

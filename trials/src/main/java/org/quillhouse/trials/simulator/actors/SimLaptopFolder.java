@@ -17,7 +17,7 @@ import org.quillhouse.trials.simulator.world.SimProcess;
 
 /// A laptop's files. A power cut keeps any part of what was not synced, byte by byte and name by
 /// name, as [Storage] warns that it may.
-final class SimLaptopFolder {
+public final class SimLaptopFolder {
   private record Write(int offset, byte[] bytes) {}
 
   /// Takes `from` away if there is one, and makes `to` name `file` if there is one.
@@ -43,7 +43,7 @@ final class SimLaptopFolder {
   private final Deque<Naming> unsyncedNames = new ArrayDeque<>();
   private int namingsDone;
 
-  SimLaptopFolder(SeededRandom random) {
+  public SimLaptopFolder(SeededRandom random) {
     this.random = random;
   }
 
@@ -55,7 +55,7 @@ final class SimLaptopFolder {
     return backup;
   }
 
-  void cutPower() {
+  public void cutPower() {
     unsyncedNames.stream().filter(_ -> random.nextBoolean()).forEach(n -> n.applyTo(durableNames));
     unsyncedNames.clear();
     names.clear();
@@ -77,7 +77,7 @@ final class SimLaptopFolder {
     }
   }
 
-  Storage openFor(SimProcess process, int slowestMicros) {
+  public Storage openFor(SimProcess process, int slowestMicros) {
     return new Handle(process, slowestMicros);
   }
 

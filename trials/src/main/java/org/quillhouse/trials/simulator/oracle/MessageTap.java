@@ -141,7 +141,7 @@ public final class MessageTap implements SimSocket.Observer {
       case Reply.Archived _ -> throw new IllegalStateException("no story is archived here");
       case Reply.Nearer _ -> coverage.count("sent: a nearer node");
       case Reply.Presences _ -> coverage.count("sent: company");
-      case Reply.Receipt _ -> coverage.count("sent: a receipt for a part");
+      case Reply.Uploaded _ -> coverage.count("sent: a part is uploaded");
       case Reply.Progress progress ->
           coverage.count(
               progress.withholding()
@@ -149,9 +149,11 @@ public final class MessageTap implements SimSocket.Observer {
                   : "sent: progress to a standby");
       case Reply.Forked _ -> coverage.count("sent: forked");
       case Reply.Homes _, Reply.SignedOff _ -> {}
-      // No backup is restored here, and a laptop that hears this may make its words again (R8).
+      // No backup is restored here, so no saved step may be lost (R8).
       case Reply.Lacks lacks -> throw new Violation(node + " says that steps are lost: " + lacks);
-      case ReplicationReply.Report _,
+      case Reply.Fetch _,
+          Reply.Returned _,
+          ReplicationReply.Report _,
           ReplicationReply.Votes _,
           ReplicationReply.Flush _,
           ReplicationReply.Dated _,

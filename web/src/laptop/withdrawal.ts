@@ -6,7 +6,7 @@ import {
   referencesOf,
   slice,
   type Version,
-} from "../../text";
+} from "../text";
 
 /**
  * Some steps of a history together with all that builds on them, in whole transactions. What is left

@@ -1,4 +1,4 @@
-import type { Author, Id, IdRange } from "../../text";
+import type { Author, Id, IdRange } from "../text";
 
 /** Gives consecutive numbers to ranges of ids that do not overlap. A look-up costs O(log ranges). */
 export class IdNumbering {

@@ -1,0 +1,41 @@
+package org.quillhouse.sync.node.env;
+
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.util.HexFormat;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.quillhouse.text.Checksum;
+import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.edit.Author;
+
+/// Computes the tags of one cluster's receipts, at one HMAC each. For the node's thread.
+public final class ReceiptSigner {
+  private final Checksum checksum;
+  private final Mac mac;
+
+  public ReceiptSigner(ReceiptKey key) {
+    checksum = new Checksum(key.checksumKey());
+    try {
+      mac = Mac.getInstance("HmacSHA256");
+      mac.init(new SecretKeySpec(HexFormat.of().parseHex(key.macKey()), mac.getAlgorithm()));
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("every JDK has HmacSHA256", e);
+    }
+  }
+
+  /// The checksum that the cluster keeps of each author's steps.
+  public Checksum checksum() {
+    return checksum;
+  }
+
+  /// The tag tells a laptop nothing of `sum`, which is the [#checksum] of the first `count` steps.
+  public long tag(String story, Author author, int count, long sum) {
+    var signed = new ByteWriter();
+    signed.writeString(story);
+    signed.writeAuthor(author);
+    signed.writeVarint(count);
+    signed.writeLong(sum);
+    return ByteBuffer.wrap(mac.doFinal(signed.toBytes())).getLong();
+  }
+}

@@ -1,0 +1,93 @@
+package org.quillhouse.sync.node.serving;
+
+import java.util.List;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.replica.SenderChecksums;
+import org.quillhouse.sync.node.returns.EditReturn;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.quota.Limit;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+
+/// Joins an [EditReturn] to the subscription of the laptop that has shown receipts.
+final class ReturningLaptop implements EditReturn.Laptop {
+  private final EditReturn edits;
+  private final LaptopSubscriber subscriber;
+  private final LaptopSubscriber.LaptopCaller session;
+  private final ServedStory story;
+  private long keptBytes;
+
+  ReturningLaptop(
+      LaptopSubscriber subscriber,
+      LaptopSubscriber.LaptopCaller session,
+      ServedStory story,
+      NodeContext context) {
+    this.subscriber = subscriber;
+    this.session = session;
+    this.story = story;
+    edits = new EditReturn(subscriber.storyId(), story.replica(), context, this);
+  }
+
+  EditReturn edits() {
+    return edits;
+  }
+
+  void release() {
+    session.release(keptBytes);
+  }
+
+  @Override
+  public int subscriptionId() {
+    return subscriber.id();
+  }
+
+  @Override
+  public String user() {
+    return session.caller();
+  }
+
+  @Override
+  public void send(Reply reply) {
+    subscriber.send(reply);
+  }
+
+  @Override
+  public void offer(List<Edit> returned) {
+    story.saver().offer(subscriber, returned, new SenderChecksums());
+  }
+
+  @Override
+  public int verifiedSteps(Author author) {
+    return subscriber.verified().count(author);
+  }
+
+  @Override
+  public void onVerified(Author author, int count) {
+    subscriber.verified().raiseTo(author, count);
+  }
+
+  @Override
+  public void charge(long weight) {
+    session.charge(weight);
+  }
+
+  @Override
+  public boolean isOverRate() {
+    return session.exceededLimit() != null;
+  }
+
+  @Override
+  public boolean tryKeep(long bytes) {
+    if (!session.tryKeep(bytes)) {
+      subscriber.decline(Limit.KEPT_BYTES);
+      return false;
+    }
+    keptBytes += bytes;
+    return true;
+  }
+
+  @Override
+  public boolean isOpen() {
+    return subscriber.isOpen();
+  }
+}

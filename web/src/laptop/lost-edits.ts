@@ -1,0 +1,110 @@
+import { type Author, type Edit, type History, type Id, packBatch, referencesOf } from "../text";
+import { Protocol } from "./protocol/protocol";
+import type { Receipt } from "./protocol/receipt";
+import type { Request } from "./protocol/request";
+
+/**
+ * The saved edits that this laptop has and a restored cluster lacks, on one subscription (R8): the
+ * twin of Java's `LostEdits`.
+ *
+ * The laptop shows its receipts, and then only answers what the node fetches. Steps for which it has
+ * no receipt that the node can check wait for their author, and so does whatever builds on them.
+ */
+export class LostEdits {
+  /** Whether the node has yet to finish with the receipts that it was shown. */
+  isReturning = false;
+  /** Whether the cluster has saved other content under ids that this copy has. */
+  differs = false;
+
+  readonly #user: string;
+  readonly #history: History;
+  readonly #subscriptionId: number;
+  readonly #send: (request: Request) => void;
+  /** For other users' authors, the first step that the cluster lacks. */
+  readonly #firstLacked = new Map<Author, number>();
+  /** For each author that the node is fetching, the next step to send. */
+  #next = new Map<Author, number>();
+
+  constructor(
+    user: string,
+    history: History,
+    subscriptionId: number,
+    send: (request: Request) => void,
+  ) {
+    this.#user = user;
+    this.#history = history;
+    this.#subscriptionId = subscriptionId;
+    this.#send = send;
+  }
+
+  /** Whether the cluster lacks any of other users' steps. */
+  get areLacked(): boolean {
+    return this.#firstLacked.size > 0;
+  }
+
+  /** The users whose steps this laptop cannot return. */
+  get awaitedUsers(): string[] {
+    if (this.isReturning || !this.areLacked) return [];
+    return [...new Set([...this.#firstLacked.keys()].map(({ user }) => user))].sort();
+  }
+
+  /**
+   * Shows the receipts for steps that are lacked, and all that an earlier cluster issued. Those
+   * reveal a copy that differs, and tell the node whether the story has changed since the restore.
+   */
+  begin(firstLacked: readonly Id[], receipts: readonly Receipt[], issuer: string): void {
+    const lacked = new Map(firstLacked.map(({ author, number }) => [author, number]));
+    for (const [author, number] of lacked) {
+      if (author.user !== this.#user && number < this.#history.count(author))
+        this.#firstLacked.set(author, number);
+    }
+    const shown = receipts.filter(
+      (it) => it.issuer !== issuer || it.count > (lacked.get(it.author) ?? Infinity),
+    );
+    this.isReturning = shown.length > 0;
+    while (shown.length > 0) {
+      const receipts = shown.splice(0, Protocol.RECEIPTS_PER_MESSAGE);
+      const more = shown.length > 0;
+      this.#send({ kind: "showReceipts", subscriptionId: this.#subscriptionId, more, receipts });
+    }
+  }
+
+  /** @param from where to begin, or nothing to go on */
+  onFetch(from: readonly Id[]): void {
+    if (from.length > 0) this.#next = new Map(from.map(({ author, number }) => [author, number]));
+    const next = this.#next;
+    const edits = this.#history.lacking(
+      (author) => next.get(author) ?? Infinity,
+      Protocol.OFFER_WEIGHT,
+      next.keys(),
+    );
+    for (const { author, end } of edits) next.set(author, end);
+    this.#send({ kind: "return", subscriptionId: this.#subscriptionId, batch: packBatch(edits) });
+  }
+
+  /** @param firstUnsaved of each author that was fetched, which the stream may have yet to show */
+  onReturned(firstUnsaved: readonly Id[], differing: readonly Author[]): void {
+    this.onSaved(firstUnsaved.map(({ author, number }) => ({ author, end: number })));
+    this.isReturning = false;
+    this.differs ||= differing.length > 0;
+  }
+
+  /** The cluster has saved these authors this far, whoever brought the steps. */
+  onSaved(ends: readonly { author: Author; end: number }[]): void {
+    for (const { author, end } of ends) {
+      if (end >= this.#history.count(author)) this.#firstLacked.delete(author);
+      else if (end > (this.#firstLacked.get(author) ?? Infinity))
+        this.#firstLacked.set(author, end);
+    }
+  }
+
+  /** Whether `edit` refers to a step that is lacked. A node could only hold it, and seem slow. */
+  holdsUp(edit: Edit): boolean {
+    return (
+      this.areLacked &&
+      referencesOf(edit).some(
+        ({ author, number }) => number >= (this.#firstLacked.get(author) ?? Infinity),
+      )
+    );
+  }
+}

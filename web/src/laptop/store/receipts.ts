@@ -1,0 +1,84 @@
+import { type Author, ByteReader, ByteWriter, decodeRows, EditRows } from "../../text";
+import { type Receipt, readReceipts, writeReceipts } from "../protocol/receipt";
+
+/** The first byte of a record of receipts. No batch of edits begins with it. */
+const RECORD = 0x80;
+
+/**
+ * A story's receipts on this laptop: the twin of Java's `Receipts`. For each author and issuer it
+ * keeps the highest receipt whose steps the replica has, since a higher one would prove nothing.
+ *
+ * In storage they are records among the batches, written together with the edits that they are for.
+ * Records merge in any order, so tabs need not agree on anything.
+ */
+export class Receipts {
+  readonly #stepsOf: (author: Author) => number;
+  readonly #keptByIssuer = new Map<string, Map<Author, Receipt>>();
+  readonly #unwritten = new Set<Receipt>();
+  /** Those of the last delivery, until the replica has their steps. */
+  #pending: readonly Receipt[] = [];
+
+  /** @param stepsOf how many steps of an author the replica has */
+  constructor(stepsOf: (author: Author) => number) {
+    this.#stepsOf = stepsOf;
+  }
+
+  /** Takes the receipts of a delivery that is about to be applied. */
+  expect(receipts: readonly Receipt[]): void {
+    this.#settle();
+    this.#pending = receipts;
+  }
+
+  /** Takes the receipts of something in the log, once all before it has been applied. */
+  restore(stored: Uint8Array): void {
+    if (stored[0] !== RECORD) return;
+    for (const receipt of readReceipts(new ByteReader(stored.subarray(1))))
+      if (this.#hasStepsOf(receipt)) this.#keep(receipt);
+  }
+
+  all(): Receipt[] {
+    this.#settle();
+    return [...this.#keptByIssuer.values()].flatMap((kept) => [...kept.values()]);
+  }
+
+  /** The next record will hold them all, for a log that is begun again or compacted. */
+  markAllUnwritten(): void {
+    for (const receipt of this.all()) this.#unwritten.add(receipt);
+  }
+
+  /** A record of those that the log lacks. The log may have a delivery before the replica does. */
+  takeUnwritten(): Uint8Array | undefined {
+    this.#settle();
+    const receipts = [...this.#unwritten, ...this.#pending];
+    this.#unwritten.clear();
+    if (receipts.length === 0) return undefined;
+    return writeReceipts(new ByteWriter().writeByte(RECORD), receipts).toBytes();
+  }
+
+  #settle(): void {
+    this.#pending = this.#pending.filter((receipt) => {
+      if (!this.#hasStepsOf(receipt)) return true;
+      if (this.#keep(receipt)) this.#unwritten.add(receipt);
+      return false;
+    });
+  }
+
+  #hasStepsOf({ author, count }: Receipt): boolean {
+    return count <= this.#stepsOf(author);
+  }
+
+  /** Returns whether it is the highest so far. */
+  #keep(receipt: Receipt): boolean {
+    const kept = this.#keptByIssuer.get(receipt.issuer) ?? new Map<Author, Receipt>();
+    const before = kept.get(receipt.author);
+    if (before && before.count >= receipt.count) return false;
+    if (before) this.#unwritten.delete(before);
+    this.#keptByIssuer.set(receipt.issuer, kept.set(receipt.author, receipt));
+    return true;
+  }
+}
+
+/** The edits of something in a log. A record of receipts has none. */
+export function storedRows(stored: Uint8Array): EditRows {
+  return stored[0] === RECORD ? EditRows.NONE : decodeRows(stored, Infinity);
+}

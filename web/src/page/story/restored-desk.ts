@@ -1,0 +1,45 @@
+import type { Story } from "../../laptop";
+import type { Notice, Notices } from "../notices";
+import { download, saveFile } from "./download";
+import { askToSetAside } from "./refused-edits-dialog";
+
+const SHOWN_FOR_MILLIS = 24 * 3_600_000;
+
+/** Says what a restore from a backup has left out of the desk's story, and offers it as a file. */
+export function reportRestoredDesk(story: Story, notices: Notices): void {
+  const report = () => notices.set("restored", noticeOf(story));
+  story.onStatus(report);
+  report();
+  reportLeftOutWords(story, notices);
+}
+
+function noticeOf(story: Story): Notice | undefined {
+  const { awaitedUsers, differsFromDesk, refusal } = story;
+  if (!refusal || (awaitedUsers.length === 0 && !differsFromDesk)) return undefined;
+  const writers = new Intl.ListFormat("en").format(awaitedUsers);
+  return {
+    alarm: true,
+    title: "The desk was restored from a backup.",
+    detail: differsFromDesk
+      ? "It now has other words in place of some that you see. Set this copy aside to get the desk’s."
+      : `It lacks words by ${writers} that you see here. They come back when their writers next connect. Until then, your later edits wait on this laptop.`,
+    actions: {
+      "Download a copy": () => download(story),
+      "Set this copy aside": () => askToSetAside(story, refusal.reason),
+    },
+  };
+}
+
+/** Release 0.1 took others' lost words out of a copy, and kept them beside it. */
+function reportLeftOutWords({ id, leftOut }: Story, notices: Notices): void {
+  if (!leftOut || Date.now() - leftOut.atMillis > SHOWN_FOR_MILLIS) return;
+  notices.set("left out", {
+    alarm: false,
+    title: "The desk was restored from a backup.",
+    detail: "Your words are kept. Colleagues’ later words come back when they open the story.",
+    actions: {
+      "Download their words": () => saveFile(`${id}-lost.txt`, leftOut.words),
+      Dismiss: () => notices.set("left out", undefined),
+    },
+  });
+}

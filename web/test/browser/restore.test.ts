@@ -1,0 +1,119 @@
+import { afterAll, expect, onTestFinished, test } from "vitest";
+import { forgive, Machine, story } from "./support/fixtures";
+import { JavaLaptop } from "./support/java-laptop";
+import { RestorableDesk } from "./support/restorable-desk";
+import type { Tab } from "./support/tab";
+
+const desk = await RestorableDesk.start();
+const { url } = desk.cluster.node(0);
+afterAll(() => desk.close());
+
+/** Each restore voids the tokens. */
+function issueTokens() {
+  const [ana = "", ben = "", robot = ""] = desk.cluster.tokens(
+    ["ana", "ben", "robot"],
+    "--role",
+    "editor",
+  );
+  return { ana, ben, robot };
+}
+
+let tokens = issueTokens();
+
+async function restore(): Promise<string> {
+  const said = await desk.restore();
+  tokens = issueTokens();
+  return said;
+}
+
+function askForText(id: string, request: RequestInit = {}): Promise<Response> {
+  const headers = { authorization: `Bearer ${tokens.robot}`, "content-type": "text/plain" };
+  return fetch(`${url}/api/stories/${id}/text`, { ...request, headers });
+}
+
+async function putAsScript(id: string, body: string): Promise<void> {
+  await expect.poll(async () => (await askForText(id, { method: "PUT", body })).status).toBe(200);
+}
+
+async function expectSaved(id: string, text: string): Promise<void> {
+  await expect.poll(async () => (await askForText(id)).text()).toBe(text);
+}
+
+function openAsAna(machine: Machine, id = story): Promise<Tab> {
+  return machine.visit(`${url}/stories/${id}#token=${tokens.ana}`);
+}
+
+/** After a backup, Ben on a Java laptop and Ana in a browser build on each other's words. */
+async function backUpAndGoOn() {
+  await putAsScript(story, "Verdict: .");
+  await desk.backUp();
+  const ben = new JavaLaptop(desk.cluster);
+  onTestFinished(() => ben.stop());
+  const startBen = () => ben.call("start", { token: tokens.ben, servers: [url] });
+  await startBen();
+  await ben.call("open", { story });
+  await ben.call("type", { story, after: "Verdict: ", text: "surely " });
+  const machine = await Machine.start();
+  const ana = await openAsAna(machine);
+  await ana.shows("Verdict: surely .");
+  await ana.caretAfter("surely ");
+  await ben.call("type", { story, after: "Verdict: ", text: "not " });
+  await ana.shows("Verdict: not surely .");
+  await ana.type("guilty");
+  await ana.says("Saved");
+  await ana.page.close();
+  await ben.call("stop");
+  return { machine, startBen };
+}
+
+test("a browser and a Java laptop bring back words whose writers never return", async () => {
+  const { machine } = await backUpAndGoOn();
+  const [onlyRead, readInJava] = [`${story}-a`, `${story}-b`];
+  await putAsScript(onlyRead, "Tally: 7 😀");
+  await putAsScript(readInJava, "Rain.");
+  const reader = await openAsAna(machine, onlyRead);
+  await reader.shows("Tally: 7 😀");
+  await reader.says("Saved");
+  // Another tab can show it offline once it is stored.
+  await reader.readyForOffline();
+  machine.proxy.cut();
+  const offline = await openAsAna(machine, onlyRead);
+  await offline.shows("Tally: 7 😀");
+  await Promise.all([reader.page.close(), offline.page.close()]);
+  machine.proxy.mend();
+  const java = new JavaLaptop(desk.cluster);
+  onTestFinished(() => java.stop());
+  await java.call("start", { token: tokens.ben, servers: [url] });
+  await java.call("open", { story: readInJava });
+  await java.call("stop");
+  await restore();
+
+  const ana = await openAsAna(machine);
+  await java.call("start", { token: tokens.ben, servers: [url] });
+
+  await expectSaved(story, "Verdict: not surely guilty.");
+  await ana.says("Saved");
+  await ana.shows("Verdict: not surely guilty.");
+  await expectSaved(onlyRead, "Tally: 7 😀");
+  await expectSaved(readInJava, "Rain.");
+  forgive(/status of 40[14]/);
+}, 180_000);
+
+test("without the old keys, words wait for their author, and the page says so", async () => {
+  const { machine, startBen } = await backUpAndGoOn();
+  desk.loseKeys();
+  expect(await restore()).toContain("only their own user's edits");
+
+  const ana = await openAsAna(machine);
+
+  await ana.page.getByRole("alert").getByText("It lacks words by ben").waitFor();
+  await ana.says("Saving is delayed: the desk was restored, and awaits edits by ben");
+  await expectSaved(story, "Verdict: .");
+
+  await startBen();
+
+  await expectSaved(story, "Verdict: not surely guilty.");
+  await ana.says("Saved");
+  expect(await ana.page.getByText("It lacks words by").count()).toBe(0);
+  forgive(/status of 401/);
+}, 180_000);
