@@ -17,7 +17,10 @@ export interface Laptop {
   readonly node: string | undefined;
   /** Why the token was turned down. Edits are kept, and sent after `renew`. */
   readonly rejection: string | undefined;
-  /** Resolves with this laptop's own copy, which may be old or empty until `upToDate`. */
+  /**
+   * Resolves with this laptop's own copy, which may be old or empty until `upToDate`. Each call gives
+   * a `Story` with its own listeners and its own `close`. All of them share one text.
+   */
   open(id: string): Promise<Story>;
   /**
    * Resolves once the story has all that was saved before it was opened or last reconnected. It rejects
@@ -59,6 +62,9 @@ export interface Story {
    * Makes one edit of all that `make` does, so that no copy ever shows a part of it. One edit inserts
    * at most 4,000,000 characters and changes at most 300,000 separately typed pieces. The call that
    * would go past that throws a `RangeError` and changes nothing. Those before it stand.
+   *
+   * `make` cannot wait. An async function gets a `RangeError`, and is not called. Any other that returns
+   * a promise gets one too: its changes are reversed within the edit, and this `Story` is closed.
    */
   transact(make: () => void): void;
   /** The same story, with the text and positions of its headline or its note to editors. */
@@ -67,13 +73,13 @@ export interface Story {
   setField(name: Field, value: string): void;
   /**
    * Hears of changes from elsewhere, each to the text as the last left it, until the story is closed.
-   * Their positions do not allow for an edit that an earlier listener has just made. Returns what
-   * unsubscribes.
+   * While another listener of this text has yet to hear of them, an edit to it throws, since that would
+   * shift their positions. Returns what unsubscribes.
    */
   onChange(listener: (changes: readonly Change[]) => void): () => void;
   /** Hears that `live` or `unsaved` may have changed. Returns what unsubscribes. */
   onStatus(listener: () => void): () => void;
-  /** Unsaved edits are still sent. */
+  /** Ends this `Story` and its sections, and no other from `open`. Unsaved edits are still sent. */
   close(): void;
 }
 

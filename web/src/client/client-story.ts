@@ -1,21 +1,26 @@
 import { isSection, type Story } from "../laptop/story";
 import type * as api from "./api";
+import type { Opening } from "./opening";
 
 export const REPLACED =
   "another tab has replaced this laptop's copy of the story; close the story and open it again";
+const LISTENER_BEHIND =
+  "another listener has yet to hear of the last changes, and this edit would shift their positions; edit after the listeners have returned";
+const ASYNCHRONOUS =
+  "transact cannot wait for a promise: await first, and then make all the changes";
 
 /**
  * The npm package's view of a story. Once another tab has replaced the stored copy, this one is
  * neither stored nor sent. The editor's page then reloads, and a program gets an error.
  */
 export class ClientStory implements api.Story {
-  readonly #onClosed: () => void;
+  readonly #opening: Opening;
 
   constructor(
     readonly story: Story,
-    onClosed: () => void,
+    opening: Opening,
   ) {
-    this.#onClosed = onClosed;
+    this.#opening = opening;
   }
 
   get id(): string {
@@ -27,7 +32,11 @@ export class ClientStory implements api.Story {
   }
 
   get live(): boolean {
-    return this.story.live;
+    return !this.isClosed && this.story.live;
+  }
+
+  get isClosed(): boolean {
+    return this.#opening.isClosed;
   }
 
   get unsaved(): number {
@@ -39,19 +48,42 @@ export class ClientStory implements api.Story {
   }
 
   insert(at: number, text: string): void {
-    this.#editable.insert(at, text);
+    this.#editableText.insert(at, text);
+    this.#opening.reversals?.push(() => this.story.delete(at, at + text.length));
   }
 
   delete(from: number, to: number): void {
-    this.#editable.delete(from, to);
+    const { reversals } = this.#opening;
+    const deleted = reversals ? this.story.slice(from, to) : "";
+    this.#editableText.delete(from, to);
+    reversals?.push(() => this.story.insert(from, deleted));
   }
 
   transact(make: () => void): void {
-    this.#editable.transact(make);
+    if (make.constructor.name === "AsyncFunction") throw new RangeError(ASYNCHRONOUS);
+    const opening = this.#opening;
+    const outer = opening.reversals;
+    const reversals = outer ?? [];
+    let isUnfinished = false;
+    opening.reversals = reversals;
+    try {
+      this.#editable.transact(() => {
+        const result: unknown = make();
+        if (typeof Object(result).then !== "function") return;
+        // It was async in disguise. What it has done is reversed, and closing stops the rest.
+        isUnfinished = true;
+        Promise.resolve(result).catch(() => {});
+        for (const reverse of reversals.splice(0).reverse()) reverse();
+        throw new RangeError(`${ASYNCHRONOUS}; the story is now closed`);
+      });
+    } finally {
+      opening.reversals = outer;
+      if (isUnfinished) opening.close();
+    }
   }
 
   section(name: "headline" | "note"): api.Story {
-    return new ClientStory(this.story.section(name), this.#onClosed);
+    return new ClientStory(this.story.section(name), this.#opening);
   }
 
   field(name: api.Field): string {
@@ -60,26 +92,31 @@ export class ClientStory implements api.Story {
 
   setField(name: api.Field, value: string): void {
     if (isSection(name)) throw new RangeError(`the ${name} is no field: edit it as a section`);
+    const old = this.field(name);
     this.#editable.setField(name, value);
+    this.#opening.reversals?.push(() => this.story.setField(name, old));
   }
 
   onChange(listener: (changes: readonly api.Change[]) => void): () => void {
-    // The copy outlives this view while it has unsaved edits, and a later `open` shares it.
-    return this.story.onChange((changes) => {
-      if (!this.story.isClosed) listener(changes);
-    });
+    return this.#opening.own(this.#opening.shared.onChange(this.story.sectionName, listener));
   }
 
   onStatus(listener: () => void): () => void {
-    return this.story.onStatus(listener);
+    return this.#opening.own(this.story.onStatus(() => listener()));
   }
 
   close(): void {
-    this.story.close();
-    this.#onClosed();
+    this.#opening.close();
+  }
+
+  get #editableText(): Story {
+    if (this.#opening.shared.hasListenerBehind(this.story.sectionName))
+      throw new Error(LISTENER_BEHIND);
+    return this.#editable;
   }
 
   get #editable(): Story {
+    if (this.isClosed) throw new Error("the story is closed");
     if (this.story.isSetAside) throw new Error(REPLACED);
     return this.story;
   }

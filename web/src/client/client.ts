@@ -3,13 +3,15 @@ import { Listeners } from "../laptop/listeners";
 import type { Story } from "../laptop/story";
 import type * as api from "./api";
 import { ClientStory, REPLACED } from "./client-story";
+import { Opening } from "./opening";
+import { SharedStory } from "./shared-story";
 
 /** The npm package's view of a laptop, with promises for what the editor shows as a status. */
 export class Client implements api.Laptop {
   readonly #laptop: Laptop;
   /** They hear that the laptop has stopped, or that a story was closed. */
   readonly #endListeners = new Listeners();
-  readonly #views = new WeakMap<Story, ClientStory>();
+  readonly #shared = new WeakMap<Story, SharedStory>();
   #isStopped = false;
 
   constructor(laptop: Laptop) {
@@ -30,15 +32,17 @@ export class Client implements api.Laptop {
 
   async open(id: string): Promise<api.Story> {
     const story = await this.#laptop.open(id);
-    const view = this.#views.get(story) ?? new ClientStory(story, () => this.#endListeners.tell());
-    this.#views.set(story, view);
-    return view;
+    // Its last opener may have closed it while this one waited.
+    if (story.isClosed) return this.open(id);
+    const shared = this.#shared.get(story) ?? new SharedStory(story);
+    this.#shared.set(story, shared);
+    return new ClientStory(story, new Opening(shared, () => this.#endListeners.tell()));
   }
 
   upToDate(story: api.Story): Promise<void> {
     return this.#until(
       story,
-      ({ live }) => live,
+      () => story.live,
       ({ isClosed }) => (isClosed ? "the story is closed" : undefined),
     );
   }
@@ -69,13 +73,13 @@ export class Client implements api.Laptop {
   #until(
     view: api.Story,
     isSo: (story: Story) => boolean,
-    ownObstacleTo?: (story: Story) => string | undefined,
+    ownObstacleTo?: (view: ClientStory) => string | undefined,
   ): Promise<void> {
     return new Promise((resolve, reject) => {
       if (!(view instanceof ClientStory)) throw new RangeError("the story is not from `open`");
       const { story } = view;
       const check = () => {
-        const obstacle = this.#obstacleTo(story) ?? ownObstacleTo?.(story);
+        const obstacle = this.#obstacleTo(story) ?? ownObstacleTo?.(view);
         if (isSo(story)) resolve();
         else if (obstacle !== undefined) reject(new Error(obstacle));
         else return;

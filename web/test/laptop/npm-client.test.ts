@@ -1,7 +1,6 @@
 import { expect, test, vi } from "vitest";
 import type { Field } from "../../src/client/api";
 import { Client } from "../../src/client/client";
-import { knownBug } from "../known-bug";
 import { Machine } from "./support/machine";
 
 const until = (check: () => unknown) => vi.waitFor(check, { timeout: 20_000, interval: 1 });
@@ -77,23 +76,63 @@ test("a closed story's listener hears nothing after the story is opened again", 
   expect(listener).not.toHaveBeenCalled();
 }, 20_000);
 
-knownBug(
-  "a listener's edit does not shift the positions that the next one gets",
-  /Lead/,
-  async () => {
-    const machine = new Machine();
-    const story = await new Client((await machine.offlineTab()).laptop).open("budget");
-    const other = await (await machine.offlineTab()).open("budget");
-    const found: string[] = [];
-    story.onChange(() => story.insert(0, "Lead: "));
+test("a listener may edit a text only once every other listener has heard", async () => {
+  const machine = new Machine();
+  const client = new Client((await machine.offlineTab()).laptop);
+  const [first, second] = [await client.open("budget"), await client.open("budget")];
+  const other = await (await machine.offlineTab()).open("budget");
+  const heard: string[] = [];
+  for (const story of [first, second])
     story.onChange((changes) => {
       for (const { at, inserted } of changes)
-        found.push(story.text().slice(at, at + inserted.length));
+        heard.push(story.text().slice(at, at + inserted.length));
+      try {
+        story.insert(0, "Lead: ");
+      } catch (refusal) {
+        heard.push(String(refusal));
+      }
     });
 
-    other.story.insert(0, "Free");
+  other.story.insert(0, "Free");
 
-    await until(() => expect(found).toHaveLength(1));
-    expect(found[0]).toBe("Free");
-  },
-);
+  await until(() => expect(heard).not.toEqual([]));
+  expect(heard).toEqual(["Free", expect.stringContaining("has yet to hear"), "Free"]);
+  expect(first.text()).toBe("Lead: Free");
+});
+
+test("closing a story leaves every other open of it working", async () => {
+  const machine = new Machine();
+  const client = new Client((await machine.offlineTab()).laptop);
+  void client.open("budget").then((unmounted) => unmounted.close());
+  const story = await client.open("budget");
+  const listener = vi.fn();
+  story.onChange(listener);
+  const third = await client.open("budget");
+  third.close();
+  third.close();
+
+  story.insert(0, "Guilty.");
+  (await (await machine.offlineTab()).open("budget")).story.insert(0, "Not ");
+
+  await until(() => expect(listener).toHaveBeenCalled());
+  expect(() => third.insert(0, "x")).toThrow("closed");
+});
+
+test("a transaction that would wait for a promise is refused, and changes nothing", async () => {
+  const client = new Client((await new Machine().offlineTab()).laptop);
+  const story = await client.open("budget");
+  story.insert(0, "He is not guilty.");
+  const reword = async () => {
+    story.delete(6, 10);
+    story.setField("slug", "GUILTY");
+    await undefined;
+    story.insert(6, "NOT ");
+  };
+
+  expect(() => story.transact(reword)).toThrow(RangeError);
+  expect(story.unsaved).toBe("He is not guilty.".length);
+  expect(() => story.transact(() => reword())).toThrow(RangeError);
+
+  const reopened = await client.open("budget");
+  expect([reopened.text(), reopened.field("slug")]).toEqual(["He is not guilty.", ""]);
+});
