@@ -30,7 +30,7 @@ public final class SignInRoutes {
 
   private record Return(String redirectUri, String code, String verifier) {}
 
-  private record Granted(String token) {}
+  private record Granted(String token, @Nullable String signOutUrl) {}
 
   @FunctionalInterface
   private interface Step {
@@ -63,7 +63,8 @@ public final class SignInRoutes {
 
   private ApiResponse begin(ApiRequest request) {
     URI redirect = address(request.json(Beginning.class).redirectUri());
-    return withProvider((_, provider) -> provider.begin(redirect));
+    boolean afresh = List.of("login").equals(request.query().get("prompt"));
+    return withProvider((_, provider) -> provider.begin(redirect, afresh));
   }
 
   private ApiResponse finish(ApiRequest request) {
@@ -76,10 +77,12 @@ public final class SignInRoutes {
       throw HttpProblem.badRequest("This needs the provider's code, and the verifier.");
     }
     return withProvider((file, provider) -> {
-      OidcProvider.Person person = provider.finish(redirect, back.code(), back.verifier());
+      OidcProvider.Session session = provider.finish(redirect, back.code(), back.verifier());
+      OidcProvider.Person person = session.person();
       LOG.info("{} signed in as {}", person.user(), person.role());
       Duration lifetime = Duration.ofSeconds(file.validForSeconds());
-      return new Granted(tokens.issue(person.user(), person.role(), lifetime));
+      return new Granted(
+          tokens.issue(person.user(), person.role(), lifetime), session.signOutUrl());
     });
   }
 

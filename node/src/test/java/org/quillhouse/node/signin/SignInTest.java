@@ -87,6 +87,6 @@ final class SignInTest {
     claims.setClaim("email", "ana@desk.example");
     claims.setClaim("email_verified", verified);
     claims.setClaim("groups", "a");
-    return OidcProvider.personIn(claims, BY_EMAIL);
+    return OidcProvider.personIn(claims, claims, BY_EMAIL);
   }
 }
