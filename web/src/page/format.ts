@@ -1,3 +1,5 @@
+import { RIGHT_TO_LEFT } from "./writing-systems";
+
 /** "1,204". By hand, because the first use of `Intl` would hold up the opening of every story. */
 export function figure(value: number): string {
   return String(value).replace(/(?<!\..*)\B(?=(\d{3})+\b)/g, ",");
@@ -32,4 +34,9 @@ export function moment(millis: number): string {
   if (Number.isNaN(date.getTime())) return "";
   const isToday = date.toDateString() === new Date().toDateString();
   return date.toLocaleString([], { dateStyle: isToday ? undefined : "medium", timeStyle: "short" });
+}
+
+/** A user's words within a sentence of the page's. Right-to-left ones are isolated, or the two would mix. */
+export function quoted(words: string): string {
+  return RIGHT_TO_LEFT.test(words) ? `“\u2068${words}\u2069”` : `“${words}”`;
 }

@@ -4,25 +4,33 @@ import { findNodesWith } from "./api";
 import { showCluster } from "./cluster/cluster-page";
 import { button, element } from "./element";
 import { showHome } from "./home/home-page";
+import { hideInputMethodKeys } from "./input-method-keys";
 import { renew } from "./laptop-notices";
-import { passThroughSignIn, SIGN_IN_PATH } from "./oidc-provider";
+import { passThroughSignIn, SIGN_IN_PATH, signOutAtProviderIfPlanned } from "./oidc-provider";
 import { askToSignIn } from "./sign-in";
 import { followSignInLink } from "./sign-in-link";
 import { eraseSavedStories, leaveWhenSignedOut, signOut } from "./sign-out";
+import { dropRepeatedPresses } from "./single-press";
+import { startNewStory } from "./story/new-story";
 import { showStory } from "./story/story-page";
 import { applyChosenTheme } from "./theme";
 import { currentToken, currentUser, onNewToken, recoverToken } from "./token";
 import { topBar } from "./top-bar";
-import { storyIdIn } from "./urls";
+import { claimAddress, leaveAddressOfOthers, reloadAtAnotherPath, storyIdIn } from "./urls";
 
-/** Routes by URL. Each URL is a full page load, so nothing on a page ever has to be torn down. */
+/** Routes by URL. Each URL but a new story's is a full page load, so only the desk is ever torn down. */
 async function start(): Promise<void> {
   applyChosenTheme();
+  dropRepeatedPresses();
+  hideInputMethodKeys();
+  reloadAtAnotherPath();
   const leaver = await recoverToken();
   if (leaver) void eraseSavedStories(leaver);
   if (location.pathname === SIGN_IN_PATH) return passThroughSignIn();
+  signOutAtProviderIfPlanned().catch(console.warn);
   let running: Laptop | undefined;
   const earlier = currentUser();
+  leaveAddressOfOthers(earlier);
   if (earlier !== undefined) leaveWhenSignedOut(earlier, () => running);
   addEventListener("hashchange", followSignInLink);
   await followSignInLink();
@@ -30,6 +38,7 @@ async function start(): Promise<void> {
   if (earlier !== undefined && earlier !== currentUser()) return;
   const token = currentToken() ?? (await askToSignIn());
   if (earlier === undefined) leaveWhenSignedOut(claimsOf(token).user, () => running);
+  claimAddress(claimsOf(token).user);
   if (isForFeed(token)) return showFeedOnly(claimsOf(token).user);
   const id = storyIdIn(location.pathname);
   if (id === undefined && /^\/stories\/./.test(location.pathname)) return showBadAddress();
@@ -42,7 +51,7 @@ async function start(): Promise<void> {
 
   // While the story loads. Otherwise its text is first laid out in another font, and then again.
   if (id !== undefined) document.fonts.load('1em "Source Serif 4 Variable"').catch(console.warn);
-  if (id === undefined) showHome(laptop);
+  if (id === undefined) showHome(laptop, () => startNewStory(laptop).catch(showFailure));
   else await showStory(laptop, await laptop.open(id));
 
   // Both are missing on plain HTTP to another machine, where the page needs a network to load.

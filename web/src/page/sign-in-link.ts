@@ -31,7 +31,7 @@ export function followSignInLink(): Promise<void> {
   const token = tokenIn(location.hash);
   if (token === undefined) return Promise.resolve();
   // So that the token is not copied with the address.
-  history.replaceState(null, "", location.pathname + location.search);
+  history.replaceState(history.state, "", location.pathname + location.search);
   if (token === currentToken()) return Promise.resolve();
 
   return new Promise((goOn) => {

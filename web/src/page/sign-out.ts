@@ -8,6 +8,7 @@ import { ask } from "./confirm-dialog";
 import type { Leaver } from "./durable-token";
 import { element } from "./element";
 import { count } from "./format";
+import { planSignOutAtProvider } from "./oidc-provider";
 import { forgetReadingPositions } from "./story/reading-position";
 import { currentToken, currentUser, describeLeaverWith, keepToken, onTokenChange } from "./token";
 
@@ -24,6 +25,7 @@ export async function signOut(): Promise<void> {
   const title = "Sign out with unsent edits?";
   if (warning.length > 0 && !(await ask(title, warning, "Stay signed in", "Sign out anyway")))
     return;
+  planSignOutAtProvider();
   await keepToken(undefined);
   if (user === undefined) location.reload();
 }

@@ -83,6 +83,11 @@ export async function recoverToken(): Promise<Leaver | undefined> {
   return leaver?.user === currentUser() ? undefined : leaver;
 }
 
+/** Whether this browser's last user has signed out, and nobody has signed in since. */
+export function wasSignedOut(): boolean {
+  return token === undefined && rememberedSerial() > 0;
+}
+
 /** Has each change of token that this page makes say whose stories it was to erase. */
 export function describeLeaverWith(describe: () => Leaver): void {
   leaverNow = describe;

@@ -11,7 +11,7 @@ export function storyAddress(id: string, searched = ""): string {
 /** The words at which to open. They leave the address, so that a reload keeps the reader's place. */
 export function takeSearchedWords(): string | undefined {
   const words = new URLSearchParams(location.search).get("find") ?? undefined;
-  if (words !== undefined) history.replaceState(null, "", location.pathname);
+  if (words !== undefined) history.replaceState(history.state, "", location.pathname);
   return words;
 }
 
@@ -31,4 +31,30 @@ export function newStoryId(): string {
 /** Whether this is the id that this browser drew last. */
 export function wasBegunHere(id: string): boolean {
   return recall("begun") === id;
+}
+
+let shownPath: string | undefined;
+
+/** Goes to an address whose page the caller shows itself, with no load. */
+export function pushAddress(path: string): void {
+  history.pushState(history.state, "", path);
+  shownPath = path;
+}
+
+/** The browser loads nothing when Back or Forward crosses a pushed address, so this does. */
+export function reloadAtAnotherPath(): void {
+  shownPath = location.pathname;
+  addEventListener("popstate", () => location.pathname === shownPath || location.reload());
+}
+
+/** Records in the tab's history whose address this is: it may name their story, or their search. */
+export function claimAddress(user: string): void {
+  history.replaceState({ user }, "");
+}
+
+/** Goes to the desk if the address is another user's, as after a sign-out or by Back. */
+export function leaveAddressOfOthers(user: string | undefined): void {
+  if ((history.state?.user ?? user) === user) return;
+  history.replaceState(null, "", "/");
+  shownPath = "/";
 }

@@ -41,3 +41,22 @@ test("an admin sees saves being timed, and a node go and come back", async () =>
   }
   await verdict.toBe("All 1,024 shards have three copies.");
 });
+
+test("an admin sees that one node is left, and then that none answers", async () => {
+  const [token] = cluster.tokens(["root"], "--role", "admin");
+  const machine = await Machine.start();
+  const { page } = await machine.visit(`${cluster.node(0).url}/cluster#token=${token}`);
+  await page.getByText("3 of 3").waitFor();
+
+  for (const index of [1, 2]) cluster.signal(cluster.node(index), "SIGSTOP");
+  try {
+    await page.getByText("2 nodes out of reach. 1 node cut off from the other racks.").waitFor();
+    await page.getByText("1 of 3").waitFor();
+    machine.proxy.cut();
+    await page.getByText("No node answers.").waitFor();
+    expect(await page.getByText("three copies").count()).toBe(0);
+  } finally {
+    for (const index of [1, 2]) cluster.signal(cluster.node(index), "SIGCONT");
+    await cluster.ready();
+  }
+});

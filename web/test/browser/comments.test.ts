@@ -230,3 +230,21 @@ test("a flood of hostile comments names its sender, and hides nobody else's", as
   expect(writers.toSorted()).toEqual(["ana", ...Array(49).fill("dev")]);
   await ana.shows(`NEW: ${DRAFT}`);
 });
+
+test("a comment is about the words that are selected now, and not earlier ones", async () => {
+  const ana = await arrive("ana");
+  await ana.paste(DRAFT);
+  await comment(ana, "12 people", "Source?");
+
+  for (const text of ["Too long", "Still too long"]) {
+    await ana.headline.fill(text);
+    await ana.press("ControlOrMeta+a");
+    await ana.page.getByRole("textbox", { name: "Add a comment" }).click();
+    await ana.type(`${text}\n`);
+    await ana.select("minister");
+  }
+
+  await expect
+    .poll(() => cardsOf(ana).locator(".quote, .eyebrow").allTextContents())
+    .toEqual(["The whole story", "The whole story", "12 people"]);
+});

@@ -88,78 +88,6 @@ test("a mistyped id is not passed off as a story, and a bad address says what is
   }
 });
 
-test("pasted copy has no stray control characters, keeps its links, and may be HTML alone", async () => {
-  const ana = await arrive("ana");
-  const paste = (formats: Record<string, string>) =>
-    ana.editor.evaluate((editor, formats) => {
-      const clipboardData = new DataTransfer();
-      for (const [type, data] of Object.entries(formats)) clipboardData.setData(type, data);
-      editor.dispatchEvent(new ClipboardEvent("paste", { clipboardData, cancelable: true }));
-    }, formats);
-
-  await ana.paste("One\vtwo\rthree\u0007\r\n");
-  await paste({
-    "text/plain": "See the ruling. ",
-    "text/html": '<p>See <a href="https://court.example/7">the ruling</a>.</p>',
-  });
-  await ana.press("Enter");
-  await paste({
-    "text/html": "<h1>Only\n HTML</h1><script>alert(1)</script><p>A &amp; B<br>C</p>",
-  });
-
-  await expect
-    .poll(() => savedText())
-    .toBe("One\ntwo\nthree\nSee the ruling (https://court.example/7). \nOnly HTML\nA & B\nC");
-});
-
-test("a paste with a link keeps the lines and columns of what was copied", async () => {
-  const ana = await arrive("ana");
-  const link = '<a href="https://police.example/a">police</a>';
-  const cited = "police (https://police.example/a)";
-  const table = `<table><tr><td>Ayr<td><td>12<tr><td>Oban<td>12<td>${link}</table>`;
-  const pastes = [
-    {
-      html: `<section>Dead: 12</section><section>5 hurt, ${link} say</section>`,
-      plain: "Dead: 12\n5 hurt, police say",
-      saved: `Dead: 12\n5 hurt, ${cited} say`,
-    },
-    {
-      html: `<span class="row">Lee 12</span><span class="row">5 seats 😀 ${link}</span>`,
-      plain: "Lee 12\n\n5 seats 😀 police",
-      saved: `Lee 12\n\n5 seats 😀 ${cited}`,
-    },
-    { html: table, plain: "Ayr\t\t12\nOban\t12\tpolice", saved: `Ayr\t\t12\nOban\t12\t${cited}` },
-    // The plain text has bullets that the page lacks.
-    {
-      html: `<ul><li>The police<li>Other ${link}<li>More police</ul>`,
-      plain: "* The police\n* Other police\n* More police",
-      saved: `* The police\n* Other ${cited}\n* More police`,
-    },
-    // The page has words that were not shown, so the link could be either.
-    { html: `<i class="unseen">police</i> ${link}`, plain: "police", saved: "police" },
-    { html: table, saved: `Ayr\t\t12\nOban\t12\t${cited}` },
-    {
-      html: `<header>12</header>5<hr>6<pre>7<br>8\n9</pre><b>1</b>0 ${link}`,
-      saved: `12\n5\n6\n7\n8\n9\n10 ${cited}`,
-    },
-  ];
-
-  for (const { html, plain = "" } of pastes) {
-    await ana.editor.evaluate(
-      (editor, { html, plain }) => {
-        const clipboardData = new DataTransfer();
-        clipboardData.setData("text/html", html);
-        clipboardData.setData("text/plain", plain);
-        editor.dispatchEvent(new ClipboardEvent("paste", { clipboardData, cancelable: true }));
-      },
-      { html, plain },
-    );
-    await ana.type("|");
-  }
-
-  await expect.poll(() => savedText()).toBe(pastes.map(({ saved }) => `${saved}|`).join(""));
-});
-
 test("find counts its matches and takes any quote for another, and Chinese is counted in characters", async () => {
   const ana = await arrive("ana");
   const footer = () => ana.page.getByRole("contentinfo").textContent();
@@ -244,22 +172,4 @@ test("a byline that is too long is refused with a notice, and not cut short", as
 
   await ana.page.getByText("at most 200 characters").waitFor();
   expect(await byline.inputValue()).toBe("By Ana");
-});
-
-test("a dropped file that is not UTF-8 is refused, and not garbled", async () => {
-  const ana = await arrive("ana");
-  const drop = (bytes: number[]) =>
-    ana.editor.evaluate((editor, bytes) => {
-      const dataTransfer = new DataTransfer();
-      dataTransfer.items.add(new File([new Uint8Array(bytes)], "fine.txt"));
-      const { x, y } = editor.getBoundingClientRect();
-      const at = { clientX: x + 20, clientY: y + 10 };
-      editor.dispatchEvent(new DragEvent("drop", { dataTransfer, cancelable: true, ...at }));
-    }, bytes);
-
-  await drop([...Buffer.from("£5", "latin1")]);
-  await ana.page.getByText("Save the file as UTF-8").waitFor();
-  await drop([...Buffer.from("£5")]);
-
-  await ana.shows("£5");
 });

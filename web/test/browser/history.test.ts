@@ -74,23 +74,24 @@ test("restoring a version gives exactly its text and headline, and struck-out wo
   await ben.shows("14 dead", ben.headline);
 });
 
-test("restoring a passage asks before it cuts much that was typed there since", async () => {
-  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
-  await ana.paste("Dead: 12");
-  await ben.shows("Dead: 12");
-  await ben.select("12");
-  await ben.paste(`14${"\nMore to come.".repeat(20)}`);
-  await ben.button("History").click();
-  await ben.button("Earlier").click();
-  await ben.page.getByRole("textbox", { name: "The story as it was" }).focus();
-  await ben.press("End");
-  await ben.press("Shift+ArrowLeft", 2);
+test("a restored paragraph returns beside those that a colleague has written in its place", async () => {
+  const [ana, dev] = await Promise.all([arrive("ana"), arrive("dev", 1)]);
+  await dev.paste("One.\nThe mayor spoke.\nEnd.");
+  await ana.shows("One.\nThe mayor spoke.\nEnd.");
+  await ana.select("The mayor spoke.");
+  await ana.press("Delete");
+  await dev.shows("One.\n\nEnd.");
+  await dev.press("ArrowUp");
+  await dev.type("Nine died.\nPolice agree.");
+  await ana.shows("One.\nNine died.\nPolice agree.\nEnd.");
+  await ana.button("History").click();
+  await ana.press("Home");
+  await ana.page.getByRole("textbox", { name: "The story as it was" }).focus();
+  for (const key of ["ControlOrMeta+Home", "ArrowDown", "Shift+End"]) await ana.press(key);
 
-  await ben.button("Restore selection").click();
-  await ben.page.getByText("This cuts 282 characters").waitFor();
-  await ben.button("Restore selection").click();
+  await ana.button("Restore selection").click();
 
-  await ben.shows("Dead: 12");
+  await dev.shows("One.\nThe mayor spoke.\nNine died.\nPolice agree.\nEnd.");
 });
 
 test("each change of a revision can be brought into view in a long story", async () => {

@@ -303,6 +303,87 @@ test("a flash is a headline alone, its writethru is the same item, and everybody
   await failToSend(ana);
 });
 
+test("a story that changed while it was being signed off stays ready, and shows unsent changes", async () => {
+  const [ana, dev] = await Promise.all([editorWith(""), arrive("dev", 1)]);
+  const state = dev.page.getByRole("group", { name: "State of the story" });
+  await dev.type("Five died.");
+  await dev.button("Ready for the desk").click();
+  await ana.button("Back to draft").waitFor();
+  await ana.button("Sign off…").click();
+  await dev.editor.pressSequentially(" Police later said nine.");
+  await ana.page.getByText("The story has changed since").waitFor();
+
+  await send(ana);
+
+  await state.getByText("Unsent changes").waitFor();
+  expect(await ana.button("Back to draft").count()).toBe(1);
+  await ana.shows("Five died. Police later said nine.");
+  await release(ana, "Update…");
+  await dev.button("Ready for the desk").waitFor();
+  await state.getByText("Unsent changes").waitFor({ state: "hidden" });
+});
+
+test("the update of a flash that was sent over notes is the whole story, and asks about its urgency", async () => {
+  const ana = await editorWith("notes: ring police");
+  await ana.headline.fill("Quake hits Lisbon");
+  await ana.page.getByLabel("Urgency").selectOption("1");
+  await ana.button("Sign off…").click();
+  expect(
+    await dialogOf(ana)
+      .locator("dd.headline")
+      .evaluate((it: HTMLElement) => it.translate),
+  ).toBe(false);
+  await ana.page.getByLabel("The headline alone").check();
+  await send(ana);
+  await ana.editor.fill("It struck at dawn.");
+
+  await ana.button("Update…").click();
+
+  expect(await shownWords(ana)).toEqual(["It struck at dawn."]);
+  await ana.button("Make it 3 · Urgent").click();
+  await dialogOf(ana).locator("dd").getByText("3 · Urgent").waitFor();
+  await ana.page.getByRole("checkbox", { name: "Send these words in its place" }).check();
+  await send(ana);
+  expect(await onTheWire()).toMatchObject([
+    { text: "", fields: { urgency: "1" } },
+    { text: "It struck at dawn.", fields: { urgency: "3" } },
+  ]);
+});
+
+test("a hold that a colleague's kill has overtaken says so", async () => {
+  const [ana, ben] = await Promise.all([editorWith("Nine dead"), arrive("ben", 1)]);
+  await release(ana);
+  await ana.button("Hold").click();
+  await ana.page.getByLabel("Reason").fill("Checking");
+  await ben.button("Wire").click();
+  await ben.button("Kill").click();
+  await ben.page.getByLabel("Reason").fill("A hoax");
+  await send(ben);
+
+  await ana.button("Send the hold").click();
+
+  await dialogOf(ana)
+    .getByText(/ben has killed.*A hoax/)
+    .waitFor();
+  expect(await dialogOf(ben).count()).toBe(0);
+});
+
+test("a sign-off says who cleared an embargo that would still hold", async () => {
+  const [ana, dev] = await Promise.all([editorWith("Rates rise."), arrive("dev", 1)]);
+  const embargoOf = ({ page }: Tab) => page.locator("input[name=embargo]");
+  await embargoOf(ana).fill("2099-01-06T09:30");
+  await expect.poll(() => embargoOf(dev).inputValue()).not.toBe("");
+  await embargoOf(dev).fill("");
+  await expect.poll(() => embargoOf(ana).inputValue()).toBe("");
+
+  await ana.button("Sign off…").click();
+
+  await ana.page.getByText(/dev cleared the embargo. ana had set it to .*2099/).waitFor();
+  await failToSend(ana);
+  await ana.page.getByLabel("Send it before then").check();
+  await send(ana);
+});
+
 test("an update that a colleague's kill has overtaken is not sent", async () => {
   const [ana, ben] = await Promise.all([editorWith("Nine dead"), arrive("ben", 1)]);
   await release(ana);

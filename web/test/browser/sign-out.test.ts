@@ -233,3 +233,38 @@ test("a sign-out that the disk has not taken is not shown as finished", async ()
   await home.page.evaluate(() => void Object.assign(window, { isMended: true }));
   await home.page.getByText("Sign in to the desk").waitFor({ timeout: 70_000 });
 });
+
+test("the next user finds neither the last one's search nor her story, in any tab or by Back", async () => {
+  const ana = await arrive("ana");
+  const home = await ana.machine.visit(`${desk}/?q=whistleblower`);
+  await home.button("Sign out").waitFor();
+  await home.page.goto(`${desk}/?q=merger`);
+  await home.button("Sign out").click();
+  await ana.page.getByText("Sign in to the desk").waitFor();
+
+  await home.page.getByLabel("Sign-in link or token").fill(tokenOf("ben"));
+  await home.press("Enter");
+
+  const isCleanDesk = async ({ page }: Tab) => {
+    expect(await page.getByRole("searchbox").inputValue()).toBe("");
+    expect(page.url()).toBe(`${desk}/`);
+  };
+  for (const tab of [home, ana]) await isCleanDesk(tab);
+  await home.page.goBack();
+  await isCleanDesk(home);
+});
+
+test("Back, Forward and a reload do not follow her sign-in link again", async () => {
+  const ana = await arrive("ana");
+  await ana.page.goto(desk);
+  await ana.button("Sign out").waitFor();
+  await ana.page.goto(`${desk}/#token=${tokenOf("ana")}`);
+  await ana.button("Sign out").click();
+  await ana.page.getByText("Sign in to the desk").waitFor();
+
+  for (const move of ["goBack", "goBack", "goForward", "goForward", "reload"] as const) {
+    await ana.page[move]();
+    await ana.page.getByText("Sign in to the desk").waitFor();
+    expect([ana.page.url(), await storedToken(ana)]).toEqual([`${desk}/`, undefined]);
+  }
+});

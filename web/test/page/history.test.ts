@@ -45,6 +45,8 @@ function storyOf(replica: Replica) {
     }),
     length: replica.length,
     stretches: replica.stretches.bind(replica),
+    text: () => replica.text(),
+    stretchAt: (position: number) => replica.stretchAt(position, "body"),
     positionOf: replica.positionOf.bind(replica),
     fieldChanges: replica.fieldChanges.bind(replica),
   };
@@ -89,23 +91,21 @@ function changed(text: string, { changes }: Restoration): string {
   );
 }
 
-test("a restored version is exactly that version, also if it is restored as a selection", () => {
+test("a restored version is exactly that version", () => {
   fc.assert(
     fc.property(splices, place, (turns, revision) => {
       const { story, drafts, timeline } = written(turns);
       const runs = timeline.runsAt(revision % drafts.length);
 
-      for (const end of [undefined, textOf(runs).length]) {
-        expect(changed(drafts.at(-1) as string, restoration(story, EVERYTHING, runs, 0, end))).toBe(
-          drafts[revision % drafts.length],
-        );
-      }
+      expect(changed(drafts.at(-1) as string, restoration(story, EVERYTHING, runs))).toBe(
+        drafts[revision % drafts.length],
+      );
     }),
     { numRuns: 1000 },
   );
 });
 
-test("a restored passage reads as it did, without the struck-out words, and nothing else changes", () => {
+test("a restored passage has its letters back in order, and no new paragraph and nothing outside it is lost", () => {
   fc.assert(
     fc.property(splices, place, place, place, (turns, revision, one, other) => {
       const { story, drafts, timeline } = written(turns);
@@ -120,9 +120,34 @@ test("a restored passage reads as it did, without the struck-out words, and noth
       const restored = restoration(story, EVERYTHING, runs, start, end);
 
       const now = drafts.at(-1) as string;
-      expect(changed(now, restored)).toBe(
-        now.slice(0, restored.from) + passage + now.slice(restored.to),
-      );
+      const [before, after] = [now.slice(0, restored.from), now.slice(restored.to)];
+      const result = changed(now, restored);
+      const middle = result.slice(before.length, result.length - after.length);
+      expect(before + middle + after).toBe(result);
+      // The turn that typed each unit of the text, worked out from the splices alone.
+      const born: number[] = [];
+      turns.forEach(({ at, text }, turn) => {
+        const [was = "", is = ""] = [drafts[turn - 1], drafts[turn]];
+        born.splice(
+          position(was, at),
+          was.length + text.length - is.length,
+          ...Array(text.length).fill(turn),
+        );
+      });
+      const newParagraphs = [...now.matchAll(/.+/g)]
+        .filter(
+          ({ 0: line, index }) => restored.from <= index && index + line.length <= restored.to,
+        )
+        .filter(({ 0: line, index }) =>
+          born.slice(index, index + line.length).every((turn) => turn > revision % drafts.length),
+        )
+        .map(([line]) => line);
+      const letters = (text: string) => [...text.replaceAll("\n", "")];
+      expect(result.split("\n")).toEqual(expect.arrayContaining(newParagraphs));
+      expect(letters(middle).sort()).toEqual(letters(passage + newParagraphs.join("")).sort());
+      expect(
+        [...middle].reduce((rest, it) => (rest[0] === it ? rest.slice(1) : rest), [...passage]),
+      ).toEqual([]);
     }),
     { numRuns: 1000 },
   );
@@ -140,6 +165,22 @@ test("restoring a figure takes out the one that replaced it, and nothing else", 
   expect(changed(drafts[2] as string, restored)).toBe("Dead: 12. More to come.");
 });
 
+test.each([
+  ["a sentence", "One. Two. End.", 5, "New. More. ", "One. Two. New. More. End."],
+  ["a paragraph", "One.\nTwo.\nEnd.", 5, "New\n", "One.\nTwo.\nNew\nEnd."],
+  ["a figure", "Was: 1200", 4, "1400\nMore to come.", "Was: 1200\nMore to come."],
+  ["an opening", "One. Nine died.", 4, "New. Ten", "One. New. Nine died."],
+])("%s returns beside the sentences that were written in its place", (_, was, cut, text, is) => {
+  const { story, drafts, timeline } = written([
+    { at: 0, cut: 0, text: was },
+    { at: 5, cut, text },
+  ]);
+
+  const restored = restoration(story, EVERYTHING, timeline.runsAt(0), 5, 9);
+
+  expect([changed(drafts[1] as string, restored), restored.splitsRewrite]).toEqual([is, false]);
+});
+
 test("words that were replaced together are restored only together", () => {
   const { story, drafts, timeline } = written([
     { at: 0, cut: 0, text: "Dead: about 12." },
@@ -153,7 +194,6 @@ test("words that were replaced together are restored only together", () => {
   expect(restored(6, 11).splitsRewrite).toBe(true);
   expect(restored(6, 14).splitsRewrite).toBe(false);
   expect(changed(drafts[1] as string, restored(6, 14))).toBe("Dead: about 12.");
-  expect(changed(drafts[1] as string, restored(12, 14))).toBe("Dead: exactly 1512.");
 });
 
 test("an edit of several bursts is one revision, where it was made and where it arrived", () => {

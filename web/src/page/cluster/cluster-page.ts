@@ -42,6 +42,10 @@ export async function showCluster(token: string): Promise<void> {
       const last = seen.at(-1);
       freshness.dataset.kind = "failed";
       say(freshness, last ? `No answer since ${moment(last.atMillis)}` : "No answer");
+      // What the nodes last said may no longer be so.
+      verdict.dataset.state = "bad";
+      say(verdict, "No node answers. The cluster is down, or this computer cannot reach it.");
+      fill(details);
     } else {
       seen = seen.filter(({ atMillis }) => atMillis > Date.now() - RECENT_MILLIS);
       const recent = seen[0]?.status;
@@ -71,9 +75,12 @@ async function ask(token: string): Promise<Status | number> {
 }
 
 function judge({ nodes, shards, shortShards, healingObstacles }: Status): [string, string] {
-  const down = nodes.filter(({ ready }) => !ready).length;
+  const down = nodes.filter(({ up }) => !up).length;
+  const cutOff = nodes.filter(({ up, ready }) => up && !ready).length;
   const stuck = shortShards.filter(({ copies }) => copies < 2).length;
-  const who = down > 0 ? `${count(down, "node")} out of reach. ` : "";
+  const who =
+    (down > 0 ? `${count(down, "node")} out of reach. ` : "") +
+    (cutOff > 0 ? `${count(cutOff, "node")} cut off from the other racks. ` : "");
   if (stuck > 0) return ["bad", `${who}${count(stuck, "shard")} cannot save.`];
   if (nodes.some(({ incompatibleWith }) => incompatibleWith.length > 0)) {
     return ["bad", `${who}Some nodes have no protocol in common.`];
@@ -81,7 +88,7 @@ function judge({ nodes, shards, shortShards, healingObstacles }: Status): [strin
   if (nodes.some(({ zooKeeperMismatch }) => zooKeeperMismatch)) {
     return ["bad", `${who}Some nodes cannot read ZooKeeper's data.`];
   }
-  if (down > 0 || shortShards.length > 0) {
+  if (who !== "" || shortShards.length > 0) {
     return [
       "caution",
       `${who}${count(shortShards.length, "shard")} short of a copy, and still saving.`,
@@ -103,7 +110,7 @@ function describe(status: Status, earlier: Status | undefined): Child[] {
     element(
       "dl",
       { class: "figures" },
-      headline("Nodes up", `${nodes.filter(({ ready }) => ready).length} of ${nodes.length}`),
+      headline("Nodes up", `${nodes.filter(({ up }) => up).length} of ${nodes.length}`),
       headline("Shards with three copies", `${shards - shortShards.length} of ${shards}`),
       headline("Laptops", figure(nodes.reduce((sum, { laptops }) => sum + laptops, 0))),
       headline("Half of saves within", within(saves, 0.5)),
@@ -121,7 +128,7 @@ function describe(status: Status, earlier: Status | undefined): Child[] {
       ...racks.map((rack) =>
         panel(
           `Rack ${rack.name}`,
-          `${rack.up} of ${rack.nodes} up`,
+          `${nodes.filter((node) => node.up && node.rack === rack.name).length} of ${rack.nodes} up`,
           nodeTable(
             nodes.filter((node) => node.rack === rack.name),
             earlier,

@@ -2,7 +2,7 @@ import type { Extension } from "@codemirror/state";
 import { EditorView, ViewPlugin } from "@codemirror/view";
 import type { Laptop, Passage, Story } from "../../laptop";
 import { button, element, say } from "../element";
-import { figure } from "../format";
+import { figure, quoted } from "../format";
 import { icon } from "../icons";
 import type { Pane, SidePanel } from "../story/side-panel";
 import { throttle } from "../throttle";
@@ -58,6 +58,8 @@ export class CommentsPane implements Pane {
   #current: Thread | undefined;
   /** What a new comment would be about. */
   #passage: Passage | undefined;
+  /** Whether the user was last in the body. It keeps its selection while they are in a field. */
+  #isInBody = true;
 
   constructor(laptop: Laptop, story: Story, panel: SidePanel) {
     this.#story = story;
@@ -66,7 +68,10 @@ export class CommentsPane implements Pane {
     this.#threads = new Threads(story);
     const { box } = this.#composer;
     box.setAttribute("aria-describedby", this.#subject.id);
-    box.addEventListener("focus", () => this.#setCurrent(undefined));
+    box.addEventListener("focus", () => {
+      if (!this.#composer.hasDraft) this.#takeSelection();
+      this.#setCurrent(undefined);
+    });
     this.#more.textContent = "Show more";
     this.element = element(
       "div",
@@ -98,6 +103,11 @@ export class CommentsPane implements Pane {
   get extension(): Extension {
     const plugin = ViewPlugin.define((view) => {
       this.#view = view;
+      // The story's fields are slotted into the body's scroller.
+      view.scrollDOM.addEventListener("focusin", ({ target }) => {
+        this.#isInBody = target === view.contentDOM;
+        if (this.element.isConnected) this.#refreshSoon();
+      });
       const onArrival = () => this.#threads.isRead || this.#readSoon();
       this.#story.onArrival(onArrival);
       setTimeout(onArrival, REFRESH_MILLIS);
@@ -166,10 +176,14 @@ export class CommentsPane implements Pane {
     const { box, hasDraft } = this.#composer;
     const { main } = state.selection;
     const isBegun = hasDraft || (box === document.activeElement && this.#passage !== undefined);
-    if (!isBegun || (!main.empty && this.#view?.hasFocus))
-      this.#passage = passageAt(this.#story, state.doc, main);
+    if (!isBegun || (!main.empty && this.#view?.hasFocus)) this.#takeSelection();
+  }
+
+  #takeSelection(): void {
+    const state = this.#isInBody ? this.#view?.state : undefined;
+    this.#passage = state && passageAt(this.#story, state.doc, state.selection.main);
     const quote = this.#passage?.quote;
-    say(this.#subject, quote ? `On “${quote}”` : "On the whole story, or select some words.");
+    say(this.#subject, quote ? `On ${quoted(quote)}` : "On the whole story, or select some words.");
   }
 
   #showCards({ state }: EditorView, listed: Thread[]): void {
@@ -242,6 +256,7 @@ export class CommentsPane implements Pane {
     this.#threads.start(text, this.#passage);
     this.#which = "open";
     this.#deselect();
+    this.#takeSelection();
     this.#composer.box.focus();
     this.#onWritten();
   }

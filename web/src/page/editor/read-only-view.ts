@@ -3,8 +3,10 @@ import { EditorState, type Extension } from "@codemirror/state";
 import { EditorView, keymap } from "@codemirror/view";
 import { element } from "../element";
 import { SPECIAL_CHARACTERS, shadowRootOf } from "./editor";
+import { lineEnds } from "./line-ends";
 import styles from "./read-only-view.css?inline";
 import { scrollAnchor } from "./scroll-anchor";
+import { textDirection } from "./text-direction";
 
 /** Text to read and select but not to change. Like the editor, it draws only what is in view. */
 export class ReadOnlyView {
@@ -24,10 +26,10 @@ export class ReadOnlyView {
       EditorState.create({
         doc: text,
         extensions: [
-          EditorState.lineSeparator.of("\n"),
+          lineEnds,
           EditorState.readOnly.of(true),
           EditorView.lineWrapping,
-          EditorView.perLineTextDirection.of(true),
+          textDirection,
           EditorView.contentAttributes.of(attributes),
           SPECIAL_CHARACTERS,
           scrollAnchor(0),

@@ -16,7 +16,7 @@ import {
   Transaction,
   type TransactionSpec,
 } from "@codemirror/state";
-import { keymap, ViewPlugin } from "@codemirror/view";
+import { ViewPlugin } from "@codemirror/view";
 import { revertsRevision, revisedPassages } from "./revised-passages";
 import { redraw } from "./unreported-selection";
 
@@ -82,9 +82,4 @@ export const myHistory: Extension = [
     }, 1_000);
     return {};
   }),
-  keymap.of([
-    { key: "Mod-z", run: undoMine },
-    { key: "Mod-Shift-z", run: redoMine },
-    { key: "Ctrl-y", run: redoMine },
-  ]),
 ];

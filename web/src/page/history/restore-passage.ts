@@ -1,4 +1,5 @@
 import type { Deed, Story, StoryVersion } from "../../laptop";
+import { besideNewSentences, type Replacement } from "./new-sentences";
 import type { Run } from "./timeline";
 
 /** Changes to the story as it is now, in order, and where the passage lies before they are made. */
@@ -13,8 +14,8 @@ export interface Restoration {
   readonly splitsRewrite?: boolean;
 }
 
-type Source = Pick<Story, "length" | "stretches" | "positionOf">;
-type Character = Pick<Deed, "author" | "step">;
+type Source = Pick<Story, "length" | "stretches" | "positionOf" | "stretchAt" | "text">;
+type Character = Pick<Deed, "author" | "step"> & { text: string };
 
 /** The characters of a version that were selected, and those on either side of them. */
 interface Passage {
@@ -29,7 +30,7 @@ interface Passage {
  * still there are left alone, so they keep their author, and others' edits to them still apply.
  * Words that the version itself deleted appear in `runs`, but are not restored.
  *
- * With all of the version selected, the result is exactly that version, but for the steps that
+ * A passage returns beside any sentence that is wholly new. With no range given, the result is exactly that version, but for the steps that
  * `listed` lacks. Those came after the user opened the history, so what they typed is never deleted,
  * and what they deleted is never typed again.
  */
@@ -40,12 +41,12 @@ export function restoration(
   start = 0,
   end = Infinity,
 ): Restoration {
-  const { before, wanted, after } = passageBetween(runs, start, end);
+  const passage = passageBetween(runs, start, end);
+  const { before, wanted, after } = passage;
   const [first, last] = [wanted[0], wanted.at(-1)];
-  const isWhole = !before && !after && (first !== undefined || end === Infinity);
-  if (isWhole)
+  if (end === Infinity)
     return {
-      changes: changesBetween(story, listed, 0, story.length, wanted),
+      changes: changesBetween(story, listed, 0, story.length, passage),
       from: 0,
       to: story.length,
     };
@@ -60,7 +61,10 @@ export function restoration(
   let { to } = placeOf(story, last);
   if (reaches(first, before)) from = before ? placeOf(story, before).to : 0;
   if (reaches(last, after)) to = after ? placeOf(story, after).from : story.length;
-  const changes = changesBetween(story, listed, from, to, wanted);
+  const changes = besideNewSentences(
+    story.text(),
+    changesBetween(story, listed, from, to, passage),
+  );
   const opening = changes[0]?.from === from ? changes[0].insert.charAt(0) : "";
   const closing = changes.findLast((change) => change.to === to)?.insert.slice(-1) ?? "";
   const joins = (neighbour: Character | undefined, own: string, position: number) =>
@@ -78,10 +82,8 @@ export function restoration(
 /** Empty outside the text. */
 function unitAt(story: Source, position: number): string {
   if (position < 0 || position >= story.length) return "";
-  const stretch = story
-    .stretches(position, position + 1)
-    .find(({ at, length }) => at <= position && position < at + length);
-  return stretch?.text.charAt(position - stretch.at) ?? "";
+  const { at, text } = story.stretchAt(position);
+  return text.charAt(position - at);
 }
 
 /** The changes that leave exactly the `wanted` of the `listed` characters between two positions. */
@@ -90,16 +92,19 @@ function changesBetween(
   listed: StoryVersion,
   from: number,
   to: number,
-  wanted: readonly Character[],
-): Restoration["changes"] {
-  const changes: Restoration["changes"] = [];
-  const change = (from: number, to: number, insert: string) => {
-    const previous = changes.at(-1);
-    if (previous?.to === from) Object.assign(previous, { to, insert: previous.insert + insert });
-    else changes.push({ from, to, insert });
-  };
+  { before, wanted, after }: Passage,
+): Replacement[] {
+  const changes: Replacement[] = [];
   // Characters never change their order, so one walk meets the wanted ones in turn.
   let met = 0;
+  const change = (from: number, to: number, insert: string) => {
+    const previous = changes.at(-1);
+    const wasAfter = (wanted[met - (insert ? 2 : 1)] ?? before)?.text ?? "\n";
+    const wasBefore = (wanted[met] ?? after)?.text ?? "\n";
+    if (previous?.to === from)
+      Object.assign(previous, { to, insert: previous.insert + insert, wasBefore });
+    else changes.push({ from, to, insert, wasAfter, wasBefore });
+  };
   for (const stretch of story.stretches(from, to)) {
     let { at } = stretch;
     let { step } = stretch.typed;
@@ -152,12 +157,12 @@ function passageBetween(runs: readonly Run[], start: number, end: number): Passa
       continue;
     }
     let { step } = first;
-    for (const { length } of text) {
-      const character = { author: first.author, step: step++ };
+    for (const letter of text) {
+      const character = { author: first.author, step: step++, text: letter };
       if (at >= end) return { ...passage, after: character };
       if (at < start) passage.before = character;
       else passage.wanted.push(character);
-      at += length;
+      at += letter.length;
     }
   }
   return passage;

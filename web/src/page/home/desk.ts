@@ -52,6 +52,8 @@ export class Desk {
     this.#listing = listing;
     this.#draw();
   });
+  readonly #stopReadingLocal: () => void;
+  #typing: ReturnType<typeof setTimeout> | undefined;
   #view: View;
   #state: StoryState | "";
   #words = "";
@@ -87,9 +89,17 @@ export class Desk {
       this.#local = await laptop.stories();
       this.#draw();
     };
-    laptop.onStatus(throttle(100, readLocal));
+    this.#stopReadingLocal = laptop.onStatus(throttle(100, readLocal));
     void readLocal();
     this.#ask(PAGE);
+  }
+
+  /** Stops all that it does in the background. */
+  close(): void {
+    clearTimeout(this.#typing);
+    this.#stopReadingLocal();
+    this.#deskQuery.follow(undefined);
+    this.#ready.close();
   }
 
   #viewButtons(): HTMLElement {
@@ -116,10 +126,9 @@ export class Desk {
   }
 
   #searchForm(): HTMLElement {
-    let typing: ReturnType<typeof setTimeout> | undefined;
     const askAfter = (millis: number) => {
-      clearTimeout(typing);
-      typing = setTimeout(() => this.#ask(PAGE), millis);
+      clearTimeout(this.#typing);
+      this.#typing = setTimeout(() => this.#ask(PAGE), millis);
     };
     this.#search.addEventListener("input", () => askAfter(TYPING_MILLIS));
     const form = element("form", { role: "search" }, icon("find"), this.#search);
@@ -141,7 +150,7 @@ export class Desk {
     const [state, urgency] = [this.#state, this.#urgency.value];
     if (state) address.searchParams.set("state", state);
     if (urgency) address.searchParams.set("urgency", urgency);
-    history.replaceState(null, "", address);
+    history.replaceState(history.state, "", address);
     for (const [view, control] of this.#views) {
       control.setAttribute("aria-pressed", String(view === this.#view));
     }

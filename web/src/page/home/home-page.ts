@@ -7,18 +7,22 @@ import { Notices } from "../notices";
 import { signOut } from "../sign-out";
 import { themeButton } from "../theme";
 import { topBar } from "../top-bar";
-import { newStoryId, STORY_ID, storyAddress } from "../urls";
+import { STORY_ID, storyAddress } from "../urls";
 import { Desk } from "./desk";
 
 const FIRST_CONNECT_MILLIS = 2_000;
 
 /** The front page: the desk, and the ways to start or open a story. */
-export function showHome(laptop: Laptop): void {
+export function showHome(laptop: Laptop, onNewStory: () => void): void {
   const notices = new Notices();
   const connection = element("p", { class: "save-state" });
+  const desk = new Desk(laptop);
   const start = button(
     { class: "button primary" },
-    () => location.assign(storyAddress(newStoryId())),
+    () => {
+      desk.close();
+      onNewStory();
+    },
     icon("plus"),
     "New story",
   );
@@ -49,7 +53,7 @@ export function showHome(laptop: Laptop): void {
         openByName(),
         laptop.role !== "reader" && start,
       ),
-      new Desk(laptop).element,
+      desk.element,
     ),
     notices.element,
   );

@@ -1,5 +1,5 @@
 import { element, say } from "../element";
-import { count } from "../format";
+import { count, quoted } from "../format";
 import { DeskQuery, type Listing } from "./desk-query";
 
 const MAX_COUNTED = 99;
@@ -12,18 +12,23 @@ export class ReadyQueue {
   readonly badge = element("span", { class: "badge", hidden: "" });
   readonly news = element("p", { class: "ready-news", role: "status" });
   readonly #title = document.title;
+  /** It goes on while hidden: an editor who is working in another tab sees this one's title. */
+  readonly #query = new DeskQuery("slow", (listing) => this.#show(listing));
   #known: Set<string> | undefined;
   #announced: string[] = [];
 
   constructor() {
-    // An editor who is working in another tab sees only this one's title.
-    new DeskQuery("slow", (listing) => this.#show(listing)).follow({
+    this.#query.follow({
       words: "",
       mine: false,
       state: "ready",
       urgency: "",
       limit: MAX_COUNTED + 1,
     });
+  }
+
+  close(): void {
+    this.#query.follow(undefined);
   }
 
   #show(listing: Listing | "unreachable"): void {
@@ -43,6 +48,6 @@ export class ReadyQueue {
     const others = this.#announced.length - 1;
     const name = latest && (latest.headline || latest.slug || latest.id);
     const more = others > 0 ? `, and ${count(others, "other")}` : "";
-    say(this.news, name ? `Just handed in: “${name}”${more}` : "");
+    say(this.news, name ? `Just handed in: ${quoted(name)}${more}` : "");
   }
 }

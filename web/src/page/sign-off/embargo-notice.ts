@@ -2,6 +2,7 @@ import { readEmbargo, zonedTime } from "../embargo";
 import type { Notice, Notices } from "../notices";
 import { askToSignOff, type SignOffContext } from "./sign-off-dialog";
 import type { ItemHistory } from "./sign-off-history";
+import { HEADLINE_ALONE } from "./text-choices";
 import { askToWithdraw } from "./withdrawal-dialog";
 
 /**
@@ -13,13 +14,15 @@ export function watchEmbargo(context: SignOffContext, notices: Notices, maySign:
   const dismissed = new Set<string>();
   const noticeFor = (item: ItemHistory, wanted: Date | undefined): Notice | undefined => {
     if (item.until !== null && Date.parse(item.until) !== wanted?.getTime()) {
+      const sameExtent = item.lastWords.words?.to === 0 ? HEADLINE_ALONE : undefined;
       const outcome = wanted ? `move it to ${zonedTime(wanted)}` : "release it now";
       return {
         alarm: true,
         title: "The item that was signed off keeps its old embargo.",
         detail: `It will go out on ${zonedTime(new Date(item.until))}. It takes an editor's update to ${outcome}.`,
         actions: {
-          [wanted ? "Move it…" : "Release it…"]: () => askToSignOff(context, "update", item),
+          [wanted ? "Move it…" : "Release it…"]: () =>
+            askToSignOff(context, "update", item, sameExtent),
         },
       };
     }

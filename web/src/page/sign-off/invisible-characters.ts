@@ -6,6 +6,8 @@
  * scripts and emoji, so each is judged by its neighbours. O(text).
  */
 
+import { RIGHT_TO_LEFT, scripts } from "../writing-systems";
+
 /** Consecutive invisible characters, in UTF-16 units. */
 export interface InvisibleRun {
   from: number;
@@ -26,9 +28,6 @@ const REACH = 200;
 const MAX_JUDGED = 20_000;
 const DIRECTION_CONTROL = /\p{Bidi_Control}/u;
 
-const scripts = (names: string) =>
-  new RegExp(`[${names.replace(/(\w+) ?/g, "\\p{Script_Extensions=$1}")}]`, "u");
-const RIGHT_TO_LEFT = scripts("Arabic Hebrew Syriac Thaana Nko Adlam");
 const USES_JOINERS = scripts(
   "Arabic Hebrew Syriac Thaana Nko Adlam Mongolian Tibetan Myanmar Khmer Sinhala Devanagari " +
     "Bengali Gurmukhi Gujarati Oriya Tamil Telugu Kannada Malayalam",

@@ -1,14 +1,12 @@
-import type { Laptop, Story } from "../../laptop";
+import type { Laptop } from "../../laptop";
 import { avatar } from "../avatar";
 import { openDialog } from "../dialog";
-import type { SectionViews } from "../editor/editor";
 import { ReadOnlyView } from "../editor/read-only-view";
 import { button, type Child, element, fill, say } from "../element";
 import { zonedTime } from "../embargo";
 import { moment } from "../format";
 import { icon } from "../icons";
 import type { Notices } from "../notices";
-import type { Review } from "../review/review";
 import type { Pane } from "../story/side-panel";
 import { STATE_LABELS, stateTags } from "../wire-state";
 import { watchEmbargo } from "./embargo-notice";
@@ -18,6 +16,7 @@ import { findInvisible } from "./invisible-characters";
 import { askToSignOff, type SignOffContext } from "./sign-off-dialog";
 import { extentOf, type ItemHistory, SignOffHistory, titleOf } from "./sign-off-history";
 import { type Kind, Refusal, type SignOff } from "./sign-offs";
+import { unsentChanges } from "./unsent-changes";
 import { askToWithdraw } from "./withdrawal-dialog";
 
 const FIRST_CARDS = 30;
@@ -43,6 +42,7 @@ export class SignOffPane implements Pane {
    */
   readonly tags = element("span", { class: "wire-states", role: "status" });
   readonly narrowTags = element("span", { class: "wire-states", role: "status" });
+  readonly unsentTag: HTMLElement;
   readonly element: HTMLElement;
   readonly #context: SignOffContext;
   readonly #maySign: boolean;
@@ -52,9 +52,10 @@ export class SignOffPane implements Pane {
   #limit = FIRST_CARDS;
   #shown = "";
 
-  constructor(laptop: Laptop, story: Story, views: SectionViews, review: Review, notices: Notices) {
-    const history = new SignOffHistory(story);
-    this.#context = { story, views, review, history };
+  constructor(laptop: Laptop, page: Omit<SignOffContext, "history" | "user">, notices: Notices) {
+    const history = new SignOffHistory(page.story);
+    this.#context = { ...page, history, user: laptop.user };
+    this.unsentTag = unsentChanges(this.#context);
     this.#maySign = laptop.role === "editor" || laptop.role === "admin";
     this.element = element("div", { class: "wire-pane" }, this.#actions, this.#remark, this.#list);
     history.onChange(() => {

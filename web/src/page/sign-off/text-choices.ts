@@ -3,6 +3,8 @@ import { findExcerpt, looksDeliberate, type Range } from "./excerpt";
 import type { SignOff } from "./sign-offs";
 import type { VersionedText } from "./versioned-text";
 
+export const HEADLINE_ALONE = "The headline alone";
+
 /** Words that the dialog offers to send. */
 export interface Choice extends Range {
   label: string;
@@ -20,7 +22,7 @@ export interface Choices {
 interface Situation {
   selection: Range;
   earlier: SignOff | undefined;
-  isCorrection: boolean;
+  isUpdate: boolean;
 }
 
 /** What can be sent, and what is offered first. A later version starts from what the item was. */
@@ -30,10 +32,8 @@ export function textChoices(
   situation: Situation,
 ): Choices {
   const { text, fields } = versionedText;
-  const { selection, earlier, isCorrection } = situation;
-  // A flash that was sent as a headline alone is updated with the whole story, but is corrected as
-  // a headline alone.
-  const wasHeadline = earlier?.words?.to === 0 && (isCorrection || earlier.excerpt !== null);
+  const { selection, earlier, isUpdate } = situation;
+  const wasHeadline = earlier?.words?.to === 0 && (!isUpdate || earlier.excerpt !== null);
   const wasPart = wasHeadline || Boolean(earlier?.excerpt);
   const part = wasHeadline
     ? { from: 0, to: 0 }
@@ -50,12 +50,11 @@ export function textChoices(
     isSome(selection) && selection.to - selection.from < text.length
       ? choice("The selection", selection)
       : undefined;
-  const headline = fields.headline?.trim()
-    ? choice("The headline alone", { from: 0, to: 0 })
-    : undefined;
+  const headline = fields.headline?.trim() ? choice(HEADLINE_ALONE, { from: 0, to: 0 }) : undefined;
   const choices = [excerpt, whole, selected, headline].filter((it) => it !== undefined);
 
-  if (wasHeadline) return { choices, first: headline, hint: undefined };
+  // A headline that was sent alone is updated with the whole story, but corrected or released again alone.
+  if (wasHeadline) return { choices, first: (isUpdate && whole) || headline, hint: undefined };
   if (wasPart) {
     const hint = excerpt
       ? undefined

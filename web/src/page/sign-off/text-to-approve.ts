@@ -3,6 +3,7 @@ import type { Story } from "../../laptop";
 import { ReadOnlyView } from "../editor/read-only-view";
 import { button, element, fill } from "../element";
 import { readEmbargo } from "../embargo";
+import { inWords } from "../fields";
 import { count } from "../format";
 import type { Place } from "../review/clash-scan";
 import type { Review } from "../review/review";
@@ -14,7 +15,7 @@ import { findInvisible } from "./invisible-characters";
 import type { SignOffHistory } from "./sign-off-history";
 import type { SignOff, Words } from "./sign-offs";
 import { type Choice, textChoices } from "./text-choices";
-import { codePoints, VersionedText } from "./versioned-text";
+import { codePoints, hasFields, VersionedText } from "./versioned-text";
 import { confirmation, warning } from "./warning";
 import type { Difference } from "./word-diff";
 
@@ -25,14 +26,17 @@ export interface TextToApproveOptions {
   selection: Range;
   /** The words that these will replace. */
   earlier: SignOff | undefined;
-  isCorrection: boolean;
+  isUpdate: boolean;
   /** The label of the choice to start with, when the dialog is opened anew. */
   chosen: string | undefined;
   onReview(clash: Place | undefined): void;
   /** Takes the invisible characters out of the fields and out of this part of the story. */
   onRemoveInvisible(range: Range, chosen: string): void;
+  onUrgency(urgency: string, chosen: string): void;
 }
 
+const FLASH = "1";
+const URGENT = "3";
 const ADDED = Decoration.mark({ tagName: "ins", class: "added" });
 
 /**
@@ -111,8 +115,13 @@ export class TextToApprove {
     return this.#versionedText.fields.embargo ?? "";
   }
 
+  /** Whether these words are all of the story as it reads now, with its fields. */
   get isWholeStory(): boolean {
-    return this.#choice?.from === 0 && this.#choice.to === this.#versionedText.text.length;
+    const { story } = this.#options;
+    const { fields } = this.#versionedText;
+    return (
+      !!this.#choice && this.#textOf(this.#choice) === story.text() && hasFields(story, fields)
+    );
   }
 
   words(): Promise<Words> {
@@ -153,6 +162,7 @@ export class TextToApprove {
       fill(
         this.#warnings,
         this.#widening(choice),
+        this.#stillAFlash(choice),
         this.#invisibleCharacters(choice, rangeNow),
         this.#uncheckedMarks(clashes),
       );
@@ -206,6 +216,24 @@ export class TextToApprove {
         : "These may not be the words that went out.",
       `Version ${earlier.revision} was ${went}.`,
       confirmation("Send these words in its place"),
+    );
+  }
+
+  /** A flash interrupts every client's newsroom, and its urgency stays in the field afterwards. */
+  #stillAFlash(choice: Choice): HTMLElement | undefined {
+    const { earlier, isUpdate, onUrgency } = this.#options;
+    const urgencies = [earlier?.fields.urgency, this.#versionedText.fields.urgency];
+    if (!isUpdate || choice.from === choice.to || urgencies.some((it) => it !== FLASH))
+      return undefined;
+    return warning(
+      "This would go out as a flash again.",
+      `Its urgency is still ${FLASH}.`,
+      button(
+        { class: "button" },
+        () => onUrgency(URGENT, choice.label),
+        `Make it ${inWords("urgency", URGENT)}`,
+      ),
+      confirmation("Send it as a flash"),
     );
   }
 

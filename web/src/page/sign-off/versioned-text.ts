@@ -35,3 +35,8 @@ export class VersionedText {
 export function codePoints(text: string): number {
   return text.length - (text.match(/[\udc00-\udfff]/g)?.length ?? 0);
 }
+
+/** Whether the story's fields, with its headline and note, are these. A missing one is empty. */
+export function hasFields(story: Story, fields: Record<string, string | undefined>): boolean {
+  return FIELD_NAMES.every((name) => story.field(name) === (fields[name] ?? ""));
+}

@@ -1,6 +1,7 @@
+import { ask } from "../confirm-dialog";
 import { openDialog } from "../dialog";
 import { element } from "../element";
-import { count, moment } from "../format";
+import { count, moment, quoted } from "../format";
 import { stateTags } from "../wire-state";
 import { withInvisibleBadges } from "./invisible-badges";
 import { reasonField, sendForm } from "./send-form";
@@ -37,9 +38,17 @@ export function askToWithdraw(
   const [reason, reasonLabel] = reasonField(true);
   reason.value = lastReason ?? "";
   const shown = new Set([item, ...others].map(({ uri }) => uri));
-  const askAboutNewItem = async () => {
+  const isWanted = ({ uri }: ItemHistory) => (every.checked ? shown.has(uri) : uri === item.uri);
+  /** When each try was signed, which tells this dialog's sign-offs from colleagues'. */
+  const signedMillis = new Set<number>();
+  const tellWhatElseHappened = async () => {
     const { items = [] } = await history.fetch().catch(() => history);
-    const unseen = items.find((it) => !shown.has(it.uri) && needsIt(it));
+    const overtaken = items.filter(
+      (it) => isWanted(it) && !needsIt(it) && !signedMillis.has(Date.parse(it.head.signedAt)),
+    );
+    if (overtaken.length > 0)
+      await ask(`Your ${kind} was overtaken`, overtaken.map(whoWithdrew), "Close");
+    const unseen = !only.checked && items.find((it) => !shown.has(it.uri) && needsIt(it));
     if (unseen) askToWithdraw(history, kind, unseen, reason.value);
   };
   const form = sendForm(
@@ -50,9 +59,9 @@ export function askToWithdraw(
       effect: WORDING[kind].effect,
       // It follows whatever is the latest by then, so a colleague's update does not escape it.
       prepare: async (signedAt, items) => {
-        const wanted = new Set([item, ...(every.checked ? others : [])].map(({ uri }) => uri));
+        signedMillis.add(Date.parse(signedAt));
         return items
-          .filter((it) => wanted.has(it.uri) && needsIt(it))
+          .filter((it) => isWanted(it) && needsIt(it))
           .map((it) => ({
             kind,
             signedAt,
@@ -64,7 +73,7 @@ export function askToWithdraw(
       },
       onSent: () => {
         dialog.close();
-        if (!only.checked) void askAboutNewItem();
+        void tellWhatElseHappened();
       },
     },
     lastReason !== undefined &&
@@ -91,6 +100,11 @@ export function askToWithdraw(
   const dialog = openDialog("brief", WORDING[kind].title, form);
   // The Enter that sent the last one must not send this too.
   if (lastReason === undefined) reason.focus();
+}
+
+function whoWithdrew(item: ItemHistory): string {
+  const { by, reason } = item.head;
+  return `Meanwhile ${by} has ${item.state} ${quoted(titleOf(item))}. That stands, with the reason ${quoted(reason)}.`;
 }
 
 function radio(): HTMLInputElement {

@@ -63,7 +63,7 @@ export function followIfArchived(story: Story, notices: Notices): void {
 
 function explainArrival(notices: Notices): void {
   if (!new URLSearchParams(location.search).has(CARRIED_ON)) return;
-  history.replaceState(null, "", location.pathname);
+  history.replaceState(history.state, "", location.pathname);
   notices.set("carried-on", {
     alarm: false,
     title: "The story carries on here.",

@@ -9,6 +9,7 @@ import {
   zoneOf,
 } from "../embargo";
 import { FIELD_LABELS } from "../fields";
+import type { SetField } from "./field-undo";
 
 const MAX_QUOTED = 60;
 
@@ -19,7 +20,7 @@ const MAX_QUOTED = 60;
  * A browser gives half of a date as no date at all. That is stored as unfinished from the first
  * key, so it blocks a sign-off on every laptop, and outlives this page.
  */
-export function embargoField(story: Story, readOnly: boolean): HTMLElement[] {
+export function embargoField(story: Story, setField: SetField, readOnly: boolean): HTMLElement[] {
   const control = element("input", {
     type: "datetime-local",
     name: "embargo",
@@ -55,11 +56,11 @@ export function embargoField(story: Story, readOnly: boolean): HTMLElement[] {
     }
     if (!control.validity.valid) typed = spellUnfinished(dateOf(present));
     else typed = control.value && spellTime(new Date(control.value));
-    if (typed !== story.field("embargo")) story.setField("embargo", typed);
+    if (typed !== story.field("embargo")) setField("embargo", typed);
   };
   const settle = (value: string) => () => {
     typed = undefined;
-    story.setField("embargo", value);
+    setField("embargo", value);
     control.focus();
   };
   const explain = (embargo: Embargo) => {

@@ -111,7 +111,7 @@ function linkTo(story: Story, from: number, to: number): string {
 
 function show({ from, to }: { from: number; to: number }, view: EditorView): void {
   // From now on a reload keeps the reader's place.
-  history.replaceState(null, "", location.pathname);
+  history.replaceState(history.state, "", location.pathname);
   // Set only a caret: the next key would replace a selection, and a sign-off would offer it.
   view.dispatch({
     selection: { anchor: from },

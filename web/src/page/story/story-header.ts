@@ -2,6 +2,7 @@ import type { FieldName, Section, Story } from "../../laptop";
 import { element } from "../element";
 import { FIELD_LABELS, URGENCIES } from "../fields";
 import { embargoField } from "./embargo-field";
+import type { SetField } from "./field-undo";
 
 const MAX_LINE_LENGTH = 200;
 
@@ -13,6 +14,7 @@ export type SectionHosts = Record<"headline" | "note", HTMLElement>;
 /** The story's fields. Each key is an edit at once, so the save state covers them as well. */
 export function storyHeader(
   story: Story,
+  setField: SetField,
   readOnly: boolean,
   hosts: SectionHosts,
   onRefused: (reason: string) => void,
@@ -29,7 +31,7 @@ export function storyHeader(
     control.addEventListener("input", () => {
       // A `maxlength` would cut a paste short and say nothing. A script may have set a longer value.
       if (control.value.length <= Math.max(MAX_LINE_LENGTH, story.field(name).length)) {
-        story.setField(name, control.value.toWellFormed());
+        setField(name, control.value.toWellFormed());
       } else {
         show();
         onRefused(`The ${name} has at most ${MAX_LINE_LENGTH} characters.`);
@@ -58,7 +60,7 @@ export function storyHeader(
     field("byline", line("Add a byline")),
     field("dateline", line("Add a place")),
     field("urgency", element("select", {}, ...urgencies)),
-    ...embargoField(story, readOnly),
+    ...embargoField(story, setField, readOnly),
     element(
       "div",
       { class: "field note" },

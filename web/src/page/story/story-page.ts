@@ -5,12 +5,15 @@ import { authorship } from "../editor/authorship";
 import { type EditorOptions, mountEditor, type SectionViews } from "../editor/editor";
 import { mountHeadline, mountNote } from "../editor/headline-and-note";
 import { remoteCarets } from "../editor/remote-carets";
+import { UndoOrder } from "../editor/undo-order";
 import { button, element, fill, say } from "../element";
+import { Find } from "../find/find";
 import { sentence } from "../format";
 import { showHistory } from "../history/history-dialog";
 import { iconButton } from "../icons";
 import { reportLaptopTrouble, whereEditsWait } from "../laptop-notices";
 import { Notices } from "../notices";
+import { spellOutPastesInBoxes } from "../paste/paste";
 import { reportLargeDeletes } from "../review/large-deletes";
 import { Review } from "../review/review";
 import { SignOffPane } from "../sign-off/sign-off-pane";
@@ -18,6 +21,7 @@ import { topBar } from "../top-bar";
 import { wasBegunHere } from "../urls";
 import { followIfArchived } from "./archived-story";
 import { download } from "./download";
+import { FieldUndo } from "./field-undo";
 import { waitForFirstLoad } from "./first-load";
 import { Following } from "./following";
 import { copyLinkButton, followPassageLink } from "./passage-link";
@@ -36,7 +40,7 @@ import { toolbar } from "./toolbar";
 const TITLE_LENGTH = 300;
 
 /** Lays out one story's page, and connects its parts to each other. */
-export async function showStory(laptop: Laptop, story: Story): Promise<void> {
+export async function showStory(laptop: Laptop, story: Story): Promise<SectionViews> {
   const readOnly = laptop.role === "reader";
   const notices = new Notices();
   const panel = new SidePanel();
@@ -52,7 +56,19 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
       detail,
       actions: { Dismiss: () => notices.set("edit", undefined) },
     });
-  const header = storyHeader(story, readOnly, hosts, onRefused);
+  const onFormattingLost = () =>
+    notices.set("edit", {
+      alarm: true,
+      title: "Check what you pasted against its source.",
+      detail:
+        "A link, a table, a list or some raised or struck-out words could not be carried over.",
+      actions: { Dismiss: () => notices.set("edit", undefined) },
+    });
+  spellOutPastesInBoxes(onFormattingLost);
+  const find = new Find(story, readOnly, () => views);
+  const undoOrder = new UndoOrder(story, () => views);
+  const { setField } = new FieldUndo(story, undoOrder);
+  const header = storyHeader(story, setField, readOnly, hosts, onRefused);
   const review = new Review(laptop, story, header, notices, panel);
   const comments = new CommentsPane(laptop, story, panel);
   const title = element("h1", { class: "unseen" });
@@ -69,7 +85,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   guardUnsavedWork(laptop, story, notices);
   followIfArchived(story, notices);
 
-  await waitForFirstLoad(laptop, story);
+  if (!wasBegunHere(story.id)) await waitForFirstLoad(laptop, story);
   keepNamed(story, title);
   warnUntilFetched(story, notices);
   warnIfNew(story, readOnly, notices);
@@ -81,9 +97,12 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
       remoteCarets(text),
       authorship(text),
       review.extensionFor(text.sectionName),
+      find.extensionFor(text.sectionName),
+      undoOrder.extension,
       extensions,
     ],
     onRefused,
+    onFormattingLost,
     onSpared: () =>
       notices.set("edit", {
         alarm: false,
@@ -99,13 +118,16 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
     headline: mountHeadline(hosts.headline, headline, optionsFor(headline), () => view.focus()),
     note: mountNote(hosts.note, note, optionsFor(note)),
   };
+  undoOrder.listenOnPage(header);
   const people = new PeoplePane(laptop.user, story, views, new Following(story, views, notices));
   panel.add(people);
-  const signOffPane = new SignOffPane(laptop, story, views, review, notices);
+  const signOffPane = new SignOffPane(laptop, { story, views, setField, review }, notices);
   tools.before(signOffPane.tags);
   status.element.prepend(signOffPane.narrowTags);
   panel.add(signOffPane);
-  header.prepend(new StateControls(laptop, story, signOffPane.history, notices).element);
+  const stateControls = new StateControls(laptop, story, signOffPane.history, notices);
+  stateControls.addTag(signOffPane.unsentTag);
+  header.prepend(stateControls.element);
   const openHistory = () => showHistory(story, views);
   reportLargeDeletes(laptop.user, story, notices, openHistory);
   const history = iconButton("history", "History", openHistory);
@@ -113,7 +135,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
     tools,
     // First, since the bar is set from the right: so a new face moves no other button.
     people.opener,
-    ...toolbar(story, views),
+    ...toolbar(story, views, find, undoOrder),
     history,
     comments.opener,
     review.opener,
@@ -125,6 +147,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<void> {
   keepReadingPosition(story, view);
   followPassageLink(story, view, notices);
   view.focus();
+  return views;
 }
 
 /** A story that has yet to arrive looks just like one that nobody has written. */

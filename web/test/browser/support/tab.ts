@@ -66,12 +66,16 @@ export class Tab {
     await this.page.keyboard.type(text, { delay });
   }
 
-  async paste(text: string, into = this.editor): Promise<void> {
-    await into.evaluate((editor, text) => {
+  /** Pastes plain text, or a clipboard that has several formats. */
+  async paste(copied: string | Record<string, string>, into = this.editor): Promise<void> {
+    const formats = typeof copied === "string" ? { "text/plain": copied } : copied;
+    await into.evaluate((editor, formats) => {
       const clipboardData = new DataTransfer();
-      clipboardData.setData("text/plain", text);
-      editor.dispatchEvent(new ClipboardEvent("paste", { clipboardData, cancelable: true }));
-    }, text);
+      for (const [type, data] of Object.entries(formats)) clipboardData.setData(type, data);
+      editor.dispatchEvent(
+        new ClipboardEvent("paste", { clipboardData, bubbles: true, cancelable: true }),
+      );
+    }, formats);
   }
 
   async press(key: string, times = 1): Promise<void> {
@@ -115,6 +119,13 @@ export class Tab {
     await this.press("End");
     await this.press("Enter");
     await this.press("Escape");
+  }
+
+  /** Opens the find bar, and fills in both of its boxes. */
+  async find(words: string, replacement: string): Promise<void> {
+    await this.button("Find and replace").click();
+    await this.page.getByRole("textbox", { name: "Find" }).fill(words);
+    await this.page.getByRole("textbox", { name: "Replace" }).fill(replacement);
   }
 
   async caretAfter(words: string): Promise<void> {

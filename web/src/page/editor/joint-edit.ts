@@ -1,0 +1,31 @@
+import type { Transaction } from "@codemirror/state";
+import type { EditorView } from "@codemirror/view";
+import { SECTIONS, type Section, type Story } from "../../laptop";
+import type { SectionViews } from "./editor";
+
+/**
+ * Changes the body, the headline and the note as one edit, which colleagues see whole.
+ *
+ * @returns why nothing was changed, if the edit is too large
+ */
+export function editTogether(
+  story: Story,
+  views: SectionViews,
+  edit: (view: EditorView, section: Section) => Transaction,
+): string | undefined {
+  const parts = SECTIONS.map((section) => ({
+    section,
+    transaction: edit(views[section], section),
+  })).filter(({ transaction }) => transaction.docChanged);
+  const sizes: { section: Section; from: number; to: number; inserted: number }[] = [];
+  for (const { section, transaction } of parts)
+    transaction.changes.iterChangedRanges((from, to, start, end) =>
+      sizes.push({ section, from, to, inserted: end - start }),
+    );
+  const excess = story.excessOf(sizes);
+  if (excess === undefined && parts.length > 0)
+    story.transact(() => {
+      for (const { section, transaction } of parts) views[section].dispatch(transaction);
+    });
+  return excess;
+}

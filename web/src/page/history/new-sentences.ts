@@ -1,0 +1,87 @@
+/** Whether a sentence ends at some place depends only on the words around it. */
+const CONTEXT_LENGTH = 100;
+
+interface Range {
+  from: number;
+  to: number;
+}
+
+type Change = Range & { insert: string };
+
+/** Old words in the place of new ones, with the characters that they once stood between. */
+export interface Replacement extends Change {
+  wasAfter: string;
+  wasBefore: string;
+}
+
+/**
+ * Narrows replacements in `text` so that they delete no whole sentence. Such a sentence is new copy,
+ * and no change to the old. Old words that then return beside a sentence get back the space or the
+ * line break that they had on that side.
+ */
+export function besideNewSentences(text: string, replacements: readonly Replacement[]): Change[] {
+  return replacements
+    .flatMap((replacement) => {
+      const { from, to } = replacement;
+      const sentences = sentencesAround(text, replacement);
+      const whole = sentences.filter((it) => from <= it.from && it.to <= to);
+      const [first, last] = [whole[0], whole.at(-1)];
+      if (!first || !last) return setApart(text, replacement, sentences);
+      // Old words that had no separator on a new sentence's side take that sentence's own.
+      const beside = (was: string, touches: boolean, own = "\n") =>
+        touches && /\S/.test(was) ? own : was;
+      const at = (range: Range) => {
+        const wasAfter = beside(replacement.wasAfter, range.from === last.to, text[last.to]);
+        const wasBefore = beside(
+          replacement.wasBefore,
+          range.to === first.from,
+          text[first.from - 1],
+        );
+        return setApart(text, { ...replacement, ...range, wasAfter, wasBefore }, sentences);
+      };
+      const head = { from, to: from + text.slice(from, first.from).trimEnd().length };
+      const tail = { from: to - text.slice(last.to, to).trimStart().length, to };
+      // The old words stay with the sentence that they were part of.
+      return head.to === from && runsOn(replacement, text)
+        ? at(tail)
+        : [at(head), { ...tail, insert: "" }];
+    })
+    .filter(({ from, to, insert }) => from < to || insert !== "");
+}
+
+/** Whether the old words end in the middle of a sentence that the text after them completes. */
+function runsOn({ insert, to, wasBefore }: Replacement, text: string): boolean {
+  const restored = insert + wasBefore + text.slice(to, to + CONTEXT_LENGTH);
+  const end = insert.length;
+  return sentencesAround(restored, { from: end, to: end }).some(
+    (it) => it.from < end && end < it.to,
+  );
+}
+
+function setApart(text: string, replacement: Replacement, sentences: Range[]): Change {
+  const { from, to, insert, wasAfter, wasBefore } = replacement;
+  if (insert === "") return { from, to, insert };
+  const isBetweenSentences = (at: number) => !sentences.some((it) => it.from < at && at < it.to);
+  const before = isBetweenSentences(from) ? missing(wasAfter, text[from - 1], insert.at(0)) : "";
+  const after = isBetweenSentences(to) ? missing(wasBefore, text[to], insert.at(-1)) : "";
+  return { from, to, insert: before + insert + after };
+}
+
+/** The separator that stood where these two characters now meet, unless one of them is as good. */
+function missing(was: string, neighbour = "\n", own = ""): string {
+  if (/[\r\n]/.test(was)) return /[\r\n]/.test(neighbour + own) ? "" : "\n";
+  return /\s/.test(was) && !/\s/.test(neighbour + own) ? was : "";
+}
+
+/** The sentences in and beside a range, without the white space around each. */
+function sentencesAround(text: string, { from, to }: Range): Range[] {
+  const start = Math.max(0, from - CONTEXT_LENGTH);
+  const segmenter = new Intl.Segmenter("en", { granularity: "sentence" });
+  // A line at a time, since some browsers copy the whole input for each sentence.
+  return [...text.slice(start, to + CONTEXT_LENGTH).matchAll(/.+/g)].flatMap((line) =>
+    Array.from(segmenter.segment(line[0]), ({ segment, index }) => {
+      const end = start + line.index + index + segment.trimEnd().length;
+      return { from: end - segment.trim().length, to: end };
+    }).filter((sentence) => sentence.from < sentence.to),
+  );
+}

@@ -1,0 +1,92 @@
+/** Any other element is taken for a block, since a needless break is safer than joined figures. */
+const INLINE =
+  "a, abbr, b, bdi, bdo, big, cite, code, data, del, dfn, em, font, i, img, ins, kbd, label, mark, nobr, q, s, samp, small, span, strike, strong, sub, sup, time, tt, u, var, wbr, math, math *";
+const UNSHOWN = "script, style, template, title, noscript, annotation, [hidden]";
+
+/** These stand for a line break and a tab while the spaces of a page's source are being collapsed. */
+const BREAK = "\u2029";
+const TAB = "\u001f";
+
+/** Some of a text's letters, by their numbers. A letter is any UTF-16 unit but white space. */
+export interface Letters {
+  from: number;
+  to: number;
+}
+
+/** The HTML on a clipboard: its text, and which letters of that each element holds. */
+export class CopiedPage {
+  readonly text: string;
+  /** The elements that are shown, each before those inside it. */
+  readonly elements = new Map<Element, Letters>();
+  readonly #sheetStyles = new Map<Element, string>();
+  readonly #parts: string[] = [];
+  #letters = 0;
+
+  constructor(html: string) {
+    // A parsed document runs no script and loads nothing.
+    const page = new DOMParser().parseFromString(html, "text/html");
+    for (const { textContent } of page.querySelectorAll("style"))
+      this.#readSheet(textContent, page);
+    this.#read(page.body, false);
+    this.text = this.#parts
+      .join("")
+      .split(BREAK)
+      .map((line) =>
+        line
+          .replace(/[ \t\r\n]+/g, " ")
+          .trim()
+          .replaceAll(TAB, "\t"),
+      )
+      .filter(Boolean)
+      .join("\n");
+  }
+
+  /** What the element itself declares. The content security policy leaves `element.style` empty. */
+  style(element: Element | null, property: string): string {
+    if (!element) return "";
+    const all = `;${this.#sheetStyles.get(element) ?? ""};${element.getAttribute("style") ?? ""}`;
+    const declarations = all
+      .toLowerCase()
+      .matchAll(new RegExp(`;\\s*${property}\\s*:([^;]*)`, "g"));
+    return [...declarations].at(-1)?.[1]?.trim() ?? "";
+  }
+
+  /** Word and Excel format by class. */
+  #readSheet(css: string, page: Document): void {
+    const sheet = new CSSStyleSheet();
+    sheet.replaceSync(css);
+    for (const rule of sheet.cssRules) {
+      // A selector with a namespace means nothing outside its sheet.
+      if (!(rule instanceof CSSStyleRule) || rule.selectorText.includes("|")) continue;
+      for (const each of page.querySelectorAll(rule.selectorText))
+        this.#sheetStyles.set(each, (this.#sheetStyles.get(each) ?? "") + rule.style.cssText);
+    }
+  }
+
+  #read(node: Node, keepsSpaces: boolean): void {
+    if (node instanceof Text) {
+      const text = node.data.replaceAll(TAB, " ");
+      this.#parts.push(keepsSpaces ? text.replaceAll("\n", BREAK).replaceAll("\t", TAB) : text);
+      this.#letters += lettersOf(text).length;
+    }
+    if (!(node instanceof Element)) return;
+    const display = this.style(node, "display");
+    if (node.matches(UNSHOWN) || display === "none") return;
+    const isBlock =
+      !node.matches(INLINE) ||
+      /^(block|flex|grid|list-item|table)/.test(display) ||
+      /flex|grid/.test(this.style(node.parentElement, "display"));
+    const isPreformatted =
+      node.matches("pre") || /^(pre|break)/.test(this.style(node, "white-space(?:-collapse)?"));
+    const letters = { from: this.#letters, to: this.#letters };
+    this.elements.set(node, letters);
+    if (isBlock) this.#parts.push(BREAK);
+    for (const child of node.childNodes) this.#read(child, keepsSpaces || isPreformatted);
+    if (isBlock) this.#parts.push(BREAK);
+    letters.to = this.#letters;
+  }
+}
+
+export function lettersOf(text: string): string {
+  return text.replace(/\s+/g, "");
+}

@@ -1,0 +1,110 @@
+import type { EditorState, Extension } from "@codemirror/state";
+import { EditorView } from "@codemirror/view";
+import { spellOut } from "./spell-out";
+import { readTextFiles } from "./text-files";
+
+const NO_TEXT = "The clipboard has no text. A story cannot hold a picture or a file.";
+
+export interface PasteListener {
+  onRefused(reason: string): void;
+  /** The text was pasted, but some formatting that may have carried a fact could not be placed in it. */
+  onFormattingLost(): void;
+}
+
+/**
+ * Turns what is pasted or dropped into plain text that states the same facts, or refuses it and
+ * changes nothing.
+ */
+export function plainPaste({ onRefused, onFormattingLost }: PasteListener): Extension {
+  const textOf = (data: DataTransfer) => {
+    const { text, isComplete } = spellOut(plainTextOf(data), data.getData("text/html"), true);
+    if (!isComplete) onFormattingLost();
+    return text;
+  };
+  return [
+    EditorView.clipboardInputFilter.of(withoutControls),
+    EditorView.domEventHandlers({
+      paste({ clipboardData }, view) {
+        const { state } = view;
+        if (!clipboardData || state.readOnly) return false;
+        const text = filtered(textOf(clipboardData), state);
+        // Some programs put a space or a line break beside a picture.
+        if ((clipboardData.files.length > 0 ? text.trim() : text) === "") onRefused(NO_TEXT);
+        else
+          view.dispatch(state.replaceSelection(text), {
+            userEvent: "input.paste",
+            scrollIntoView: true,
+          });
+        return true;
+      },
+      drop(event, view) {
+        const { dataTransfer } = event;
+        if (!dataTransfer || view.state.readOnly) return false;
+        if (dataTransfer.files.length > 0) {
+          readTextFiles([...dataTransfer.files]).then(
+            (text) => dropText(text, event, view),
+            (refusal: Error) => onRefused(refusal.message),
+          );
+          return true;
+        }
+        const text = textOf(dataTransfer);
+        // CodeMirror knows whether it is a passage of this text, which is to be moved.
+        if (text === dataTransfer.getData("text/plain")) return false;
+        dropText(text, event, view);
+        return true;
+      },
+    }),
+  ];
+}
+
+/** The same for the page's other boxes, such as a comment. One of a single line gets no addresses. */
+export function spellOutPastesInBoxes(onFormattingLost: () => void): void {
+  addEventListener("paste", (event) => {
+    const [box] = event.composedPath();
+    const hasLines = box instanceof HTMLTextAreaElement;
+    if (!event.clipboardData || !(hasLines || box instanceof HTMLInputElement)) return;
+    const plain = plainTextOf(event.clipboardData);
+    const { text, isComplete } = spellOut(
+      plain,
+      event.clipboardData.getData("text/html"),
+      hasLines,
+    );
+    if (!isComplete) onFormattingLost();
+    if (text === plain && text !== "") return;
+    event.preventDefault();
+    // Unlike setting the value, this is an edit that the box reports, and can undo.
+    if (text !== "")
+      document.execCommand("insertText", false, hasLines ? text : text.replace(/\s+/g, " "));
+  });
+}
+
+function plainTextOf(data: DataTransfer): string {
+  return data.getData("text/plain") || (data.files.length > 0 ? "" : data.getData("text/uri-list"));
+}
+
+/** Every kind of line break becomes a new paragraph. Other controls go, but never join two figures. */
+function withoutControls(text: string): string {
+  return text
+    .replace(/^\ufeff/, "")
+    .replace(/\r\n|[\r\v\f\u0085\u2028\u2029]/g, "\n")
+    .replace(/(?<=\p{Nd})[^\P{Cc}\t\n]+(?=\p{Nd})/gu, " ")
+    .replace(/[^\P{Cc}\t\n]/gu, "")
+    .toWellFormed();
+}
+
+function filtered(text: string, state: EditorState): string {
+  return state
+    .facet(EditorView.clipboardInputFilter)
+    .reduce((each, filter) => filter(each, state), text);
+}
+
+function dropText(text: string, { clientX, clientY }: DragEvent, view: EditorView): void {
+  const insert = filtered(text, view.state);
+  const from = view.posAtCoords({ x: clientX, y: clientY }, false);
+  view.focus();
+  view.dispatch({
+    changes: { from, insert },
+    selection: { anchor: from, head: from + insert.length },
+    userEvent: "input.drop",
+  });
+}

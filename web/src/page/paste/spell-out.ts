@@ -1,0 +1,102 @@
+/**
+ * A paste has the words of the clipboard's plain text, since only the program that was copied from
+ * knows what it showed. What its HTML says by formatting alone is then spelled out in those words.
+ */
+import { AlignedText } from "./aligned-text";
+import { CopiedPage, type Letters } from "./copied-page";
+import { listNumbers } from "./list-numbers";
+import { type CellStart, cellStarts } from "./table-columns";
+
+const ON_THE_LINE = "0123456789+-−–=()";
+const RAISED = { forms: "⁰¹²³⁴⁵⁶⁷⁸⁹⁺⁻⁻⁻⁼⁽⁾", sign: "^" };
+const LOWERED = { forms: "₀₁₂₃₄₅₆₇₈₉₊₋₋₋₌₍₎", sign: "_" };
+/** These read the same on the line: signs, a note in brackets, and the endings of ordinals. */
+const NEEDS_NO_RAISING = /^([^\p{L}\p{Nd}]+|\[.*\]|st|nd|rd|th|er?|re|ère|ème|[oºª])$/iu;
+
+type Spelling = (text: AlignedText, letters: Letters) => void;
+
+export interface SpelledOut {
+  text: string;
+  /** False if some formatted words of the HTML were not found in the plain text. */
+  isComplete: boolean;
+}
+
+/** Either `plain` or `html` may be empty. */
+export function spellOut(plain: string, html: string, withAddresses: boolean): SpelledOut {
+  if (html === "") return { text: plain, isComplete: true };
+  const page = new CopiedPage(html);
+  const text = new AlignedText(plain || page.text, page.text);
+  const [numbers, cells] = [listNumbers(page), cellStarts(page)];
+  let isComplete = true;
+  // Inner elements first, so that an outer one's brackets go around theirs.
+  for (const [element, letters] of [...page.elements].reverse()) {
+    if (letters.from === letters.to) continue;
+    const spell = (spelling: Spelling, to = letters.to) => {
+      const found = text.find({ from: letters.from, to });
+      if (found) spelling(text, found);
+      else isComplete = false;
+    };
+    const is = (selector: string, alignment: string) =>
+      element.matches(selector) || page.style(element, "vertical-align") === alignment;
+    const [address, number, cell] = [addressOf(element), numbers.get(element), cells.get(element)];
+    if (is("sup, msup > :nth-child(2)", "super")) spell(offTheLine(RAISED));
+    if (is("sub, msub > :nth-child(2)", "sub")) spell(offTheLine(LOWERED));
+    if (address && withAddresses) spell(between("", ` (${address})`));
+    if (beginsStrike(element, page)) spell(between("[struck out: ", "]"));
+    if (number) spell(numbered(number), letters.from + 1);
+    if (cell) spell(inColumn(cell));
+  }
+  return { text: text.toString(), isComplete };
+}
+
+function between(before: string, after: string): Spelling {
+  return (text, letters) => text.wrap(letters, before, after);
+}
+
+function offTheLine({ forms, sign }: typeof RAISED): Spelling {
+  return (text, letters) => {
+    const words = text.read(letters);
+    if ([...words].every((letter) => ON_THE_LINE.includes(letter)))
+      text.changeLetters(letters, (letter) => forms.charAt(ON_THE_LINE.indexOf(letter)));
+    // Word processors nest two elements that say the same.
+    else if (!NEEDS_NO_RAISING.test(words) && !words.startsWith(sign))
+      text.wrap(letters, `${sign}(`, ")");
+  };
+}
+
+/** Some programs put the number in the plain text themselves. */
+function numbered(number: string): Spelling {
+  return (text, first) => {
+    if (!text.followsOwnWord(first)) text.wrap(first, `${number}. `, "");
+  };
+}
+
+/** A row is one line, so a slash stands for each line break within a cell. */
+function inColumn({ isFirst, tabs }: CellStart): Spelling {
+  return (text, { from, to }) => {
+    const lineBreaks = (gap: string) => gap.replace(/[^\r\n]/g, "") || (from > 0 ? "\n" : "");
+    const start = (gap: string) => (isFirst ? lineBreaks(gap) : "") + "\t".repeat(tabs);
+    text.changeGaps({ from, to: from + 1 }, start);
+    text.changeGaps({ from: from + 1, to }, (gap) =>
+      /[\r\n]/.test(gap) ? " / " : gap.replaceAll("\t", " "),
+    );
+  };
+}
+
+function beginsStrike(element: Element, page: CopiedPage): boolean {
+  const strikes = (it: Element) =>
+    it.matches("s, strike, del") ||
+    page.style(it, "text-decoration(?:-line)?").includes("line-through");
+  const isStruck = (it: Element | null): boolean =>
+    it !== null && (strikes(it) || isStruck(it.parentElement));
+  return strikes(element) && !isStruck(element.parentElement);
+}
+
+/** A link's address, unless its words are that already. A relative one would point at this site. */
+function addressOf(link: Element): string | undefined {
+  if (!(link instanceof HTMLAnchorElement)) return undefined;
+  if (!/^(https?|ftp|mailto|tel):/i.test(link.getAttribute("href") ?? "")) return undefined;
+  const address = link.host === "" ? link.pathname : link.href;
+  const bare = address.replace(/^https?:\/\/(www\.)?|\/$/g, "");
+  return link.textContent.includes(bare) ? undefined : address;
+}

@@ -1,0 +1,38 @@
+import type { CopiedPage } from "./copied-page";
+
+/** How a cell with words follows the last such cell of its row, or else the start of the line. */
+export interface CellStart {
+  isFirst: boolean;
+  tabs: number;
+}
+
+/**
+ * The tabs that keep each cell of the page's tables in its column, past empty and merged cells. A
+ * table that only lays a page out is skipped: it says so, holds another, or has a single column.
+ */
+export function cellStarts(page: CopiedPage): Map<Element, CellStart> {
+  const tables = [...page.elements.keys()]
+    .filter((element) => element instanceof HTMLTableElement)
+    .filter((table) => !table.matches("[role=presentation], :has(table)"))
+    .filter(({ rows }) => [...rows].some(({ cells }) => cells.length > 1));
+  return new Map(tables.flatMap((table) => [...startsIn(table, page)]));
+}
+
+function* startsIn(table: HTMLTableElement, page: CopiedPage): Generator<[Element, CellStart]> {
+  /** For each column, the first row that no cell from above reaches into. */
+  const freeFrom: number[] = [];
+  for (const [row, { cells }] of [...table.rows].entries()) {
+    let column = 0;
+    let lastFilled: number | undefined;
+    for (const cell of cells) {
+      const letters = page.elements.get(cell);
+      if (!letters) continue;
+      while ((freeFrom[column] ?? 0) > row) column++;
+      if (letters.from < letters.to) {
+        yield [cell, { isFirst: lastFilled === undefined, tabs: column - (lastFilled ?? 0) }];
+        lastFilled = column;
+      }
+      for (let i = 0; i < cell.colSpan; i++) freeFrom[column++] = row + cell.rowSpan;
+    }
+  }
+}

@@ -1,0 +1,47 @@
+import { StateEffect } from "@codemirror/state";
+import { EditorView } from "@codemirror/view";
+import { element } from "../element";
+import type { SignOffContext } from "./sign-off-dialog";
+import type { SignOff } from "./sign-offs";
+import { hasFields, VersionedText } from "./versioned-text";
+
+/** Comparing is O(story), so it waits for a pause. Until then, any edit counts as a change. */
+const PAUSE_MILLIS = 2_000;
+
+/** A tag that shows while a story that went out whole reads otherwise than when it was last sent. */
+export function unsentChanges({ story, views, history }: SignOffContext): HTMLElement {
+  const tag = element("span", { class: "story-state unsent", hidden: "" }, "Unsent changes");
+  let sent: SignOff | undefined;
+  let isBodySame = true;
+  let pause: ReturnType<typeof setTimeout> | undefined;
+  const show = () => {
+    tag.toggleAttribute("hidden", !sent || (isBodySame && hasFields(story, sent.fields)));
+  };
+  const compareAfter = (millis: number, isSameMeanwhile: boolean) => {
+    isBodySame = isSameMeanwhile;
+    show();
+    clearTimeout(pause);
+    // A page on plain HTTP cannot hash.
+    if (!sent || !isSecureContext) return;
+    const mine = setTimeout(async () => {
+      const { sha256 } = await new VersionedText(story).words(0, story.length);
+      if (pause !== mine) return;
+      isBodySame = sha256 === sent?.words?.sha256;
+      show();
+    }, millis);
+    pause = mine;
+  };
+  history.onChange(() => {
+    const last = history.items?.find(({ state }) => state !== "killed")?.lastWords;
+    const whole = last?.excerpt === null ? last : undefined;
+    if (whole?.id === sent?.id) return;
+    sent = whole;
+    compareAfter(0, true);
+  });
+  const onEdit = EditorView.updateListener.of(({ docChanged }) => {
+    if (docChanged) compareAfter(PAUSE_MILLIS, false);
+  });
+  views.body.dispatch({ effects: StateEffect.appendConfig.of(onEdit) });
+  story.onFields(show);
+  return tag;
+}

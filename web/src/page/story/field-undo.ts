@@ -1,0 +1,63 @@
+import type { FieldName, Section, Story } from "../../laptop";
+import type { Direction, UndoOrder, UndoStep } from "../editor/undo-order";
+
+type Name = Exclude<FieldName, Section>;
+
+/** Changes a field for the user, so that it can be undone. */
+export type SetField = (name: Name, value: string) => void;
+
+interface FieldStep {
+  name: Name;
+  from: string;
+  to: string;
+  action: number;
+}
+
+/** The undo steps of the fields that are replaced whole. All that is typed at one visit is one step. */
+export class FieldUndo {
+  readonly #story: Story;
+  readonly #order: UndoOrder;
+  readonly #steps: Record<Direction, FieldStep[]> = { undo: [], redo: [] };
+  #growing: FieldStep | undefined;
+
+  constructor(story: Story, order: UndoOrder) {
+    this.#story = story;
+    this.#order = order;
+    order.include((direction) => this.#nextSteps(direction));
+    addEventListener("focusout", () => {
+      this.#growing = undefined;
+    });
+  }
+
+  readonly setField: SetField = (name, to) => {
+    const from = this.#story.field(name);
+    this.#story.setField(name, to);
+    if (this.#growing?.name !== name || this.#growing.to !== from) {
+      this.#growing = { name, from, to, action: 0 };
+      this.#steps.undo.push(this.#growing);
+    }
+    Object.assign(this.#growing, { to, action: this.#order.action });
+    this.#steps.redo = [];
+  };
+
+  /** Each field's last step, unless a colleague has changed the field since: that is not the user's to undo. */
+  #nextSteps(direction: Direction): UndoStep[] {
+    const steps = this.#steps[direction].filter(({ from, to }) => from !== to);
+    return [...new Map(steps.map((step) => [step.name, step])).values()]
+      .filter(({ name, to }) => this.#story.field(name) === to)
+      .map((step) => ({
+        action: step.action,
+        take: () => this.#take(step, direction),
+        show: () => document.querySelector<HTMLElement>(`.field [name=${step.name}]`)?.focus(),
+      }));
+  }
+
+  #take(step: FieldStep, direction: Direction): void {
+    const { name, from, to } = step;
+    const reverse = { name, from: to, to: from, action: this.#order.action };
+    this.#steps[direction] = this.#steps[direction].filter((each) => each !== step);
+    this.#steps[direction === "undo" ? "redo" : "undo"].push(reverse);
+    this.#growing = undefined;
+    this.#story.setField(name, from);
+  }
+}
