@@ -38,11 +38,11 @@ async function start(): Promise<void> {
   if (earlier !== undefined && earlier !== currentUser()) return;
   const token = currentToken() ?? (await askToSignIn());
   if (earlier === undefined) leaveWhenSignedOut(claimsOf(token).user, () => running);
-  claimAddress(claimsOf(token).user);
   if (isForFeed(token)) return showFeedOnly(claimsOf(token).user);
   const id = storyIdIn(location.pathname);
   if (id === undefined && /^\/stories\/./.test(location.pathname)) return showBadAddress();
   if (location.pathname === "/cluster") return showCluster(token);
+  claimAddress(claimsOf(token).user);
   const laptop = await Laptop.start({ token, servers: [location.origin] });
   running = laptop;
   findNodesWith(() => laptop.nodeUrls);

@@ -48,7 +48,7 @@ test("restoring a version gives exactly its text and headline, and struck-out wo
   await ben.type("14");
   await ben.headline.fill("14 dead");
   await ana.shows("14 dead", ana.headline);
-  await ana.press("ControlOrMeta+Home");
+  await ana.caretAfter("least ");
   await ana.type("DRAFT ");
   await ana.press("ControlOrMeta+End");
   await ana.type("\nMy last line");
@@ -60,7 +60,7 @@ test("restoring a version gives exactly its text and headline, and struck-out wo
   await ana.page.getByRole("textbox", { name: "The story as it was" }).focus();
   await ana.press("ControlOrMeta+a");
   await ana.button("Restore selection").click();
-  await ben.shows("At least 14 people died");
+  await ben.shows("At least 14 people died\nMy last line");
   await ana.press("ControlOrMeta+z");
   await ben.shows(now);
 

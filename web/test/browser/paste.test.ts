@@ -66,10 +66,11 @@ test("a web page that is copied through the real clipboard keeps its facts", asy
       "Ayr\t12",
       "Write to the desk (desk@wire.example).",
     ]);
+  expect(await ana.page.getByRole("alert").count()).toBe(0);
 });
 
 test("what formatting alone says is spelled out, however a program writes it", async () => {
-  const ana = await expectPastes([
+  await expectPastes([
     ['10<span style="vertical-align:super">-3</span>', "10-3", "10⁻³"],
     ["2<sup>n</sup> and 40<sup>1,2</sup>", "2n and 401,2", "2^(n) and 40^(1,2)"],
     ["12<sup>[3]</sup>", "12[3]", "12[3]"],
@@ -101,8 +102,6 @@ test("what formatting alone says is spelled out, however a program writes it", a
     ],
     ["", "12\u001e15", "12 15"],
   ]);
-
-  expect(await ana.page.getByRole("alert").count()).toBe(0);
 });
 
 test("a paste keeps the lines and columns of what was copied, and has no stray controls", async () => {
@@ -142,6 +141,18 @@ test("formatting whose words are not in the plain text adds no words, and the us
   const ana = await expectPastes([['<i class="unseen">not</i>10<sup>6</sup>', "106", "106"]]);
 
   await ana.page.getByText("Check what you pasted against its source.").waitFor();
+});
+
+test.each([
+  ["list", "<ol><li>Lee<li>Ali</ol>", "1. Lee\n2. Ali"],
+  ["table", "<table><tr><td>3<tr><td>Ayr<td>12</table>", "3\nAyr\t12"],
+])("a paste that may begin in the middle of a %s asks to be checked", async (_, html, saved) => {
+  const ana = await expectPastes([
+    ["<ol><li>Alone</ol>", "Alone", "Alone"],
+    [html, "", saved],
+  ]);
+
+  await ana.page.getByText("If you began to copy in the middle").waitFor();
 });
 
 test("a paste into a field or a comment keeps its facts too", async () => {

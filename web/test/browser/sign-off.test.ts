@@ -305,7 +305,7 @@ test("a flash is a headline alone, its writethru is the same item, and everybody
 
 test("a story that changed while it was being signed off stays ready, and shows unsent changes", async () => {
   const [ana, dev] = await Promise.all([editorWith(""), arrive("dev", 1)]);
-  const state = dev.page.getByRole("group", { name: "State of the story" });
+  const state = dev.page.getByRole("banner");
   await dev.type("Five died.");
   await dev.button("Ready for the desk").click();
   await ana.button("Back to draft").waitFor();

@@ -256,7 +256,6 @@ export class CommentsPane implements Pane {
     this.#threads.start(text, this.#passage);
     this.#which = "open";
     this.#deselect();
-    this.#takeSelection();
     this.#composer.box.focus();
     this.#onWritten();
   }

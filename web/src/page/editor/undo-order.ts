@@ -102,7 +102,7 @@ export class UndoOrder {
 function nextStep(view: EditorView, direction: Direction): UndoStep | undefined {
   const trial: Transaction[] = [];
   COMMANDS[direction]({ state: view.state, dispatch: (each) => trial.push(each) });
-  const { effects = [] } = trial.find(({ docChanged }) => docChanged) ?? {};
+  const { effects = [] } = trial.at(-1) ?? {};
   const actions = effects.flatMap((effect) => (effect.is(partOf) ? [effect.value] : []));
   if (actions.length === 0) return undefined;
   return {

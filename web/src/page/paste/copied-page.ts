@@ -43,7 +43,7 @@ export class CopiedPage {
 
   /** What the element itself declares. The content security policy leaves `element.style` empty. */
   style(element: Element | null, property: string): string {
-    if (!element) return "";
+    if (!element || !(element.hasAttribute("style") || this.#sheetStyles.has(element))) return "";
     const all = `;${this.#sheetStyles.get(element) ?? ""};${element.getAttribute("style") ?? ""}`;
     const declarations = all
       .toLowerCase()

@@ -18,6 +18,9 @@ export function listNumbers(page: CopiedPage): Map<Element, string> {
   for (const list of page.elements.keys()) {
     if (!(list instanceof HTMLOListElement)) continue;
     const items = [...list.children].filter((it) => it.matches("li") && page.elements.has(it));
+    // One item that is copied from a list comes as a list of one, whatever its number was.
+    if (items.length === 1 && page.elements.get(list)?.from === 0 && !list.hasAttribute("start"))
+      continue;
     let number = list.reversed && !list.hasAttribute("start") ? items.length : list.start;
     for (const item of items) {
       if (item.hasAttribute("value")) number = (item as HTMLLIElement).value;

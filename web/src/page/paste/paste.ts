@@ -7,22 +7,26 @@ const NO_TEXT = "The clipboard has no text. A story cannot hold a picture or a f
 
 export interface PasteListener {
   onRefused(reason: string): void;
-  /** The text was pasted, but some formatting that may have carried a fact could not be placed in it. */
-  onFormattingLost(): void;
+  /** The text was pasted, but may not state what its source did. */
+  onDoubt(doubt: string): void;
 }
 
 /**
  * Turns what is pasted or dropped into plain text that states the same facts, or refuses it and
  * changes nothing.
  */
-export function plainPaste({ onRefused, onFormattingLost }: PasteListener): Extension {
+export function plainPaste({ onRefused, onDoubt }: PasteListener): Extension {
   const textOf = (data: DataTransfer) => {
-    const { text, isComplete } = spellOut(plainTextOf(data), data.getData("text/html"), true);
-    if (!isComplete) onFormattingLost();
+    const { text, doubt } = spellOut(plainTextOf(data), data.getData("text/html"), true);
+    if (doubt) onDoubt(doubt);
     return text;
   };
   return [
     EditorView.clipboardInputFilter.of(withoutControls),
+    EditorView.domEventObservers({
+      // The browser adds the page's highlights, which are no part of the text.
+      dragstart: ({ dataTransfer }) => dataTransfer?.clearData("text/html"),
+    }),
     EditorView.domEventHandlers({
       paste({ clipboardData }, view) {
         const { state } = view;
@@ -58,18 +62,14 @@ export function plainPaste({ onRefused, onFormattingLost }: PasteListener): Exte
 }
 
 /** The same for the page's other boxes, such as a comment. One of a single line gets no addresses. */
-export function spellOutPastesInBoxes(onFormattingLost: () => void): void {
+export function spellOutPastesInBoxes(onDoubt: (doubt: string) => void): void {
   addEventListener("paste", (event) => {
     const [box] = event.composedPath();
     const hasLines = box instanceof HTMLTextAreaElement;
     if (!event.clipboardData || !(hasLines || box instanceof HTMLInputElement)) return;
     const plain = plainTextOf(event.clipboardData);
-    const { text, isComplete } = spellOut(
-      plain,
-      event.clipboardData.getData("text/html"),
-      hasLines,
-    );
-    if (!isComplete) onFormattingLost();
+    const { text, doubt } = spellOut(plain, event.clipboardData.getData("text/html"), hasLines);
+    if (doubt) onDoubt(doubt);
     if (text === plain && text !== "") return;
     event.preventDefault();
     // Unlike setting the value, this is an edit that the box reports, and can undo.

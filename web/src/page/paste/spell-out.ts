@@ -5,7 +5,7 @@
 import { AlignedText } from "./aligned-text";
 import { CopiedPage, type Letters } from "./copied-page";
 import { listNumbers } from "./list-numbers";
-import { type CellStart, cellStarts } from "./table-columns";
+import { type CellStart, cellStarts, hasShortFirstRow } from "./table-columns";
 
 const ON_THE_LINE = "0123456789+-−–=()";
 const RAISED = { forms: "⁰¹²³⁴⁵⁶⁷⁸⁹⁺⁻⁻⁻⁼⁽⁾", sign: "^" };
@@ -13,28 +13,35 @@ const LOWERED = { forms: "₀₁₂₃₄₅₆₇₈₉₊₋₋₋₌₍₎", 
 /** These read the same on the line: signs, a note in brackets, and the endings of ordinals. */
 const NEEDS_NO_RAISING = /^([^\p{L}\p{Nd}]+|\[.*\]|st|nd|rd|th|er?|re|ère|ème|[oºª])$/iu;
 
+const NOT_FOUND =
+  "A link, a table, a list or some raised or struck-out words could not be carried over.";
+/** Browsers copy a part of a list or a table as if it were the whole. */
+const CUT_SHORT =
+  "If you began to copy in the middle of a list or a table, its numbers or columns are off.";
+
 type Spelling = (text: AlignedText, letters: Letters) => void;
 
 export interface SpelledOut {
   text: string;
-  /** False if some formatted words of the HTML were not found in the plain text. */
-  isComplete: boolean;
+  /** For the user: why the text may not state what its source did. */
+  doubt: string | undefined;
 }
 
 /** Either `plain` or `html` may be empty. */
 export function spellOut(plain: string, html: string, withAddresses: boolean): SpelledOut {
-  if (html === "") return { text: plain, isComplete: true };
+  if (html === "") return { text: plain, doubt: undefined };
   const page = new CopiedPage(html);
   const text = new AlignedText(plain || page.text, page.text);
   const [numbers, cells] = [listNumbers(page), cellStarts(page)];
-  let isComplete = true;
+  const starts = [...page.elements].filter(([, { from }]) => from === 0).map(([it]) => it);
+  let doubt = starts.some((it) => numbers.has(it) || hasShortFirstRow(it)) ? CUT_SHORT : undefined;
   // Inner elements first, so that an outer one's brackets go around theirs.
   for (const [element, letters] of [...page.elements].reverse()) {
     if (letters.from === letters.to) continue;
     const spell = (spelling: Spelling, to = letters.to) => {
       const found = text.find({ from: letters.from, to });
       if (found) spelling(text, found);
-      else isComplete = false;
+      else doubt = NOT_FOUND;
     };
     const is = (selector: string, alignment: string) =>
       element.matches(selector) || page.style(element, "vertical-align") === alignment;
@@ -46,7 +53,7 @@ export function spellOut(plain: string, html: string, withAddresses: boolean): S
     if (number) spell(numbered(number), letters.from + 1);
     if (cell) spell(inColumn(cell));
   }
-  return { text: text.toString(), isComplete };
+  return { text: text.toString(), doubt };
 }
 
 function between(before: string, after: string): Spelling {

@@ -18,6 +18,14 @@ export function cellStarts(page: CopiedPage): Map<Element, CellStart> {
   return new Map(tables.flatMap((table) => [...startsIn(table, page)]));
 }
 
+/** Whether this is a table whose first row has fewer columns than its second. */
+export function hasShortFirstRow(element: Element): boolean {
+  const [first = 0, second = 0] = [...(element instanceof HTMLTableElement ? element.rows : [])]
+    .slice(0, 2)
+    .map(({ cells }) => [...cells].reduce((columns, { colSpan }) => columns + colSpan, 0));
+  return first < second;
+}
+
 function* startsIn(table: HTMLTableElement, page: CopiedPage): Generator<[Element, CellStart]> {
   /** For each column, the first row that no cell from above reaches into. */
   const freeFrom: number[] = [];

@@ -16,7 +16,7 @@ import { findInvisible } from "./invisible-characters";
 import { askToSignOff, type SignOffContext } from "./sign-off-dialog";
 import { extentOf, type ItemHistory, SignOffHistory, titleOf } from "./sign-off-history";
 import { type Kind, Refusal, type SignOff } from "./sign-offs";
-import { unsentChanges } from "./unsent-changes";
+import { watchUnsentChanges } from "./unsent-changes";
 import { askToWithdraw } from "./withdrawal-dialog";
 
 const FIRST_CARDS = 30;
@@ -42,7 +42,6 @@ export class SignOffPane implements Pane {
    */
   readonly tags = element("span", { class: "wire-states", role: "status" });
   readonly narrowTags = element("span", { class: "wire-states", role: "status" });
-  readonly unsentTag: HTMLElement;
   readonly element: HTMLElement;
   readonly #context: SignOffContext;
   readonly #maySign: boolean;
@@ -51,16 +50,21 @@ export class SignOffPane implements Pane {
   readonly #list = element("ul", { "aria-label": "Items on the wire" });
   #limit = FIRST_CARDS;
   #shown = "";
+  #hasUnsentChanges = false;
 
   constructor(laptop: Laptop, page: Omit<SignOffContext, "history" | "user">, notices: Notices) {
     const history = new SignOffHistory(page.story);
     this.#context = { ...page, history, user: laptop.user };
-    this.unsentTag = unsentChanges(this.#context);
     this.#maySign = laptop.role === "editor" || laptop.role === "admin";
     this.element = element("div", { class: "wire-pane" }, this.#actions, this.#remark, this.#list);
     history.onChange(() => {
       this.#showState();
       this.#showItems();
+    });
+    watchUnsentChanges(this.#context, (hasAny) => {
+      if (hasAny === this.#hasUnsentChanges) return;
+      this.#hasUnsentChanges = hasAny;
+      this.#showState();
     });
     watchEmbargo(this.#context, notices, this.#maySign);
   }
@@ -78,6 +82,8 @@ export class SignOffPane implements Pane {
     const states = (this.#context.history.items ?? []).map(({ state }) => state);
     for (const place of [this.tags, this.narrowTags]) {
       const tags = stateTags(states);
+      if (this.#hasUnsentChanges)
+        tags.push(element("span", { class: "story-state unsent" }, "Unsent changes"));
       if (place.textContent !== tags.map((tag) => tag.textContent).join("")) fill(place, ...tags);
     }
   }

@@ -1,6 +1,5 @@
 import { StateEffect } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
-import { element } from "../element";
 import type { SignOffContext } from "./sign-off-dialog";
 import type { SignOff } from "./sign-offs";
 import { hasFields, VersionedText } from "./versioned-text";
@@ -8,15 +7,15 @@ import { hasFields, VersionedText } from "./versioned-text";
 /** Comparing is O(story), so it waits for a pause. Until then, any edit counts as a change. */
 const PAUSE_MILLIS = 2_000;
 
-/** A tag that shows while a story that went out whole reads otherwise than when it was last sent. */
-export function unsentChanges({ story, views, history }: SignOffContext): HTMLElement {
-  const tag = element("span", { class: "story-state unsent", hidden: "" }, "Unsent changes");
+/** Reports whether a story that went out whole reads otherwise than when it was last sent. */
+export function watchUnsentChanges(
+  { story, views, history }: SignOffContext,
+  report: (hasAny: boolean) => void,
+): void {
   let sent: SignOff | undefined;
   let isBodySame = true;
   let pause: ReturnType<typeof setTimeout> | undefined;
-  const show = () => {
-    tag.toggleAttribute("hidden", !sent || (isBodySame && hasFields(story, sent.fields)));
-  };
+  const show = () => report(sent !== undefined && !(isBodySame && hasFields(story, sent.fields)));
   const compareAfter = (millis: number, isSameMeanwhile: boolean) => {
     isBodySame = isSameMeanwhile;
     show();
@@ -43,5 +42,4 @@ export function unsentChanges({ story, views, history }: SignOffContext): HTMLEl
   });
   views.body.dispatch({ effects: StateEffect.appendConfig.of(onEdit) });
   story.onFields(show);
-  return tag;
 }

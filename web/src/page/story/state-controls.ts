@@ -38,11 +38,6 @@ export class StateControls {
     refresh();
   }
 
-  /** Shows something more beside the state. */
-  addTag(tag: HTMLElement): void {
-    this.#words.after(tag);
-  }
-
   get #isOnWire(): boolean {
     return (this.#wire.items ?? []).some(({ state }) => ["released", "embargoed"].includes(state));
   }

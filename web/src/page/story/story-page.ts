@@ -56,15 +56,14 @@ export async function showStory(laptop: Laptop, story: Story): Promise<SectionVi
       detail,
       actions: { Dismiss: () => notices.set("edit", undefined) },
     });
-  const onFormattingLost = () =>
+  const onDoubt = (detail: string) =>
     notices.set("edit", {
       alarm: true,
       title: "Check what you pasted against its source.",
-      detail:
-        "A link, a table, a list or some raised or struck-out words could not be carried over.",
+      detail,
       actions: { Dismiss: () => notices.set("edit", undefined) },
     });
-  spellOutPastesInBoxes(onFormattingLost);
+  spellOutPastesInBoxes(onDoubt);
   const find = new Find(story, readOnly, () => views);
   const undoOrder = new UndoOrder(story, () => views);
   const { setField } = new FieldUndo(story, undoOrder);
@@ -102,7 +101,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<SectionVi
       extensions,
     ],
     onRefused,
-    onFormattingLost,
+    onDoubt,
     onSpared: () =>
       notices.set("edit", {
         alarm: false,
@@ -125,9 +124,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<SectionVi
   tools.before(signOffPane.tags);
   status.element.prepend(signOffPane.narrowTags);
   panel.add(signOffPane);
-  const stateControls = new StateControls(laptop, story, signOffPane.history, notices);
-  stateControls.addTag(signOffPane.unsentTag);
-  header.prepend(stateControls.element);
+  header.prepend(new StateControls(laptop, story, signOffPane.history, notices).element);
   const openHistory = () => showHistory(story, views);
   reportLargeDeletes(laptop.user, story, notices, openHistory);
   const history = iconButton("history", "History", openHistory);
