@@ -1,5 +1,6 @@
 import { createSocket, type Socket } from "node:dgram";
 import { once } from "node:events";
+import { createServer } from "node:net";
 import { setTimeout as sleep } from "node:timers/promises";
 
 const BLOCK = 30;
@@ -14,6 +15,10 @@ export async function claimPorts(first: number, blocks: number): Promise<Socket>
       const claim = createSocket("udp4").bind(port, "127.0.0.1").unref();
       try {
         await once(claim, "listening");
+        // The nodes of a run that was killed outlive its lock.
+        const probe = createServer().listen(port, "127.0.0.1");
+        await once(probe, "listening");
+        await once(probe.close(), "close");
         return claim;
       } catch {
         claim.close();
