@@ -4,7 +4,7 @@
 
   <groupId>org.quillhouse</groupId>
   <artifactId>quillhouse</artifactId>
-  <version>0.1.0</version>
+  <version>0.2.0</version>
   <packaging>pom</packaging>
   <name>Quillhouse</name>
   <description>A replicated text editor for a breaking-news desk.</description>
@@ -204,7 +204,7 @@
         </plugins>
       </build>
     </profile>
-    <!-- Shows which lines no test runs, as in journal/simulator.md. It is off because its agent slows
+    <!-- Shows which lines no test runs, as in journal/decisions/simulator.md. It is off because its agent slows
          the timed tests; by how much was not measured. Turn it on with -Pcoverage to look for gaps.
          All modules share one data file, so that the simulator counts towards sync's coverage. -->
     <profile>

@@ -1,6 +1,7 @@
 package org.quillhouse.trials;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.fields;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static java.util.stream.Collectors.toSet;
@@ -41,6 +42,12 @@ class ModulesTest {
           "sync.node",
           "sync.node.session",
           "sync.node.story",
+          "sync.node.serving",
+          "sync.node.saving",
+          "sync.node.following",
+          "sync.node.copying",
+          "sync.node.memory",
+          "sync.node.returns",
           "sync.node.cluster",
           "sync.node.quorum",
           "sync.node.pacing",
@@ -50,6 +57,7 @@ class ModulesTest {
           "sync.laptop",
           "sync.laptop.connection",
           "sync.laptop.store",
+          "sync.ledger",
           "sync.quota",
           "sync.protocol",
           "sync",
@@ -61,6 +69,7 @@ class ModulesTest {
           "node.signoff",
           "node.signoff.feed",
           "node.put",
+          "node.ledger",
           "node.api",
           "node.archive",
           "node.backup",
@@ -119,7 +128,7 @@ class ModulesTest {
 
   @Test
   void theProtocolUsesOnlyTheText() {
-    usesOnly(SYNC, SYNC, TEXT, JDK, NULLNESS);
+    usesOnly(SYNC, SYNC, TEXT, JDK, "javax.crypto..", NULLNESS);
   }
 
   @Test
@@ -190,6 +199,22 @@ class ModulesTest {
         .should()
         .onlyHaveDependentClassesThat()
         .resideInAPackage(TEXT)
+        .check(CODE);
+  }
+
+  @Test
+  void thePartsOfAStoryKeepTheirFieldsToThemselves() {
+    fields()
+        .that()
+        .areDeclaredInClassesThat()
+        .resideInAPackage("..sync.node.[story|serving|saving|following|copying|memory]")
+        .and()
+        .areDeclaredInClassesThat()
+        .areTopLevelClasses()
+        .and()
+        .areNotStatic()
+        .should()
+        .bePrivate()
         .check(CODE);
   }
 

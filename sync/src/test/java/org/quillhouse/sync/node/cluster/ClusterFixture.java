@@ -25,6 +25,7 @@ import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.env.ReceiptKey;
 import org.quillhouse.sync.node.replica.ChangeDating;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapReservation;
@@ -34,6 +35,7 @@ import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.GroupCommit;
 import org.quillhouse.sync.node.storage.NodeMetadata;
 import org.quillhouse.sync.node.storage.ShardDigests;
+import org.quillhouse.sync.protocol.ClusterReply;
 import org.quillhouse.sync.protocol.Completeness;
 import org.quillhouse.sync.protocol.DiskProgress;
 import org.quillhouse.sync.protocol.Reply;
@@ -41,7 +43,6 @@ import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.sync.protocol.RequestCodec;
 import org.quillhouse.sync.protocol.ValueCodecs;
-import org.quillhouse.text.Checksum;
 import org.quillhouse.text.edit.Edit;
 
 /// Node `a`'s real [Cluster], in a cluster of three. The test plays the other two nodes, and
@@ -71,7 +72,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
           FOUNDERS.getFirst(),
           ClusterIdentity.NONE,
           SHARDS,
-          new Checksum(7),
+          List.of(ReceiptKey.seeded(0, 7)),
           this,
           new SplittableRandom(1),
           this);
@@ -95,14 +96,14 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
     /// Answers the dial, and says that it has the node's present incarnation on its disk.
     void connect() {
       connect(DiskProgress.NONE);
-      reply(new Reply.Started("a", commit.incarnation()));
+      reply(new ClusterReply.Started("a", commit.incarnation()));
     }
 
     /// @param remembered how far it believes that the node's disk has got
     void connect(DiskProgress remembered) {
       connected = true;
-      reply(new Reply.Greeted(1, 1, remembered, List.of()));
-      reply(new Reply.Heartbeat(new DiskProgress(1, 0)));
+      reply(new ClusterReply.Greeted(1, 1, remembered, List.of()));
+      reply(new ClusterReply.Heartbeat(new DiskProgress(1, 0)));
     }
 
     /// Its machine takes the dial, and nothing more comes.
@@ -121,8 +122,8 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
     }
 
     void summarize(Completeness completeness, List<Long> buckets) {
-      var summary = new Reply.Summary(SHARD, shard().fingerprint(), completeness, buckets);
-      reply(new Reply.Summaries(List.of(summary)));
+      var summary = new ClusterReply.Summary(SHARD, shard().fingerprint(), completeness, buckets);
+      reply(new ClusterReply.Summaries(List.of(summary)));
     }
 
     void reply(Reply reply) {
@@ -151,22 +152,22 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
 
   /// Starts on a disk that an earlier incarnation left with a whole copy of [#SHARD].
   void restart() {
-    facts.add(DiskLayout.markComplete(SHARD, 0));
-    restartWithoutMark();
+    facts.add(DiskLayout.complete(SHARD, 0));
+    restartIncomplete();
   }
 
-  void restartWithMarkFrom(long incarnation) {
+  void restartCompletedIn(long incarnation) {
     // Whatever is from before a disk's first incarnation counts as a part of its past.
     var earlier = List.of(new DiskProgress(1, 0));
     facts.add(
         DiskLayout.put(
             DiskLayout.fact(DiskLayout.Fact.EARLIER_INCARNATIONS),
             out -> ValueCodecs.writeList(out, earlier, ValueCodecs::writeProgress)));
-    facts.add(DiskLayout.markComplete(SHARD, incarnation));
-    restartWithoutMark();
+    facts.add(DiskLayout.complete(SHARD, incarnation));
+    restartIncomplete();
   }
 
-  void restartWithoutMark() {
+  void restartIncomplete() {
     var progress = new DiskProgress(INCARNATION - 1, 5);
     facts.add(
         DiskLayout.put(
@@ -175,9 +176,9 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
     start();
   }
 
-  void rebootWithMarkFrom(long incarnation) {
+  void rebootCompletedIn(long incarnation) {
     facts.add(DiskLayout.unverifiedFolder());
-    restartWithMarkFrom(incarnation);
+    restartCompletedIn(incarnation);
   }
 
   void restartInCopiedFolder() {
@@ -217,7 +218,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
       cluster.peers().tick(NodeContext.TICK_MILLIS);
       for (ScriptedPeer peer : List.of(b, c)) {
         if (peer.connected) {
-          peer.reply(new Reply.Heartbeat(new DiskProgress(1, 0)));
+          peer.reply(new ClusterReply.Heartbeat(new DiskProgress(1, 0)));
         }
       }
     }

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.protocol.ClockReading;
+import org.quillhouse.sync.protocol.ClusterReply;
 import org.quillhouse.sync.protocol.Completeness;
 import org.quillhouse.sync.protocol.DiskProgress;
-import org.quillhouse.sync.protocol.Reply;
 
 /// When a home may vote and answer (R11, R13, R15 and R16).
 class ShardTest {
@@ -88,7 +88,7 @@ class ShardTest {
   }
 
   @Test
-  void anEmptyDiskVotesOnlyOnceItsMarkIsDurable() {
+  void anEmptyDiskVotesOnlyOnceItsCompletionIsDurable() {
     startEmptyAndConnect();
     node.stallDisk();
 
@@ -110,7 +110,7 @@ class ShardTest {
     assertThat(node.shard().isInSync()).isFalse();
 
     // What `c` said before it knew proves nothing, even now.
-    node.c.reply(new Reply.Started("a", ClusterFixture.INCARNATION));
+    node.c.reply(new ClusterReply.Started("a", ClusterFixture.INCARNATION));
     node.pass(200);
     assertThat(node.shard().isInSync()).isFalse();
 
@@ -132,7 +132,7 @@ class ShardTest {
 
   @Test
   void aLateMemoryOfMoreWritesDoesNotVoidWhatAnOldDiskHasCopiedSince() {
-    node.restartWithoutMark();
+    node.restartIncomplete();
     node.b.connect();
     node.c.connect();
     node.b.matches(Completeness.COMPLETE);
@@ -144,9 +144,9 @@ class ShardTest {
   }
 
   @Test
-  void aMarkOutlivesTheMemoryOfAnEarlierIncarnationButNotOfALaterOne() {
+  void aCompletionOutlivesTheMemoryOfAnEarlierIncarnationButNotOfALaterOne() {
     long marked = ClusterFixture.INCARNATION - 5;
-    node.restartWithMarkFrom(marked);
+    node.restartCompletedIn(marked);
 
     node.cluster().shards().checkDisk("d", new DiskProgress(marked - 1, 9));
     assertThat(node.cluster().shards().hasLostDisk()).as("the loss is noticed").isTrue();
@@ -157,9 +157,9 @@ class ShardTest {
   }
 
   @Test
-  void soDoesAMarkAfterAReboot() {
+  void soDoesACompletionAfterAReboot() {
     long marked = ClusterFixture.INCARNATION - 5;
-    node.rebootWithMarkFrom(marked);
+    node.rebootCompletedIn(marked);
 
     node.cluster().shards().checkDisk("d", new DiskProgress(marked - 1, 9));
     assertThat(node.shard().state()).isEqualTo(ReplicaState.UNVERIFIED);
@@ -173,12 +173,12 @@ class ShardTest {
     node.restart();
     node.b.connect();
     node.pauseAtNextReading(5_000);
-    node.b.reply(new Reply.Clocks(1 + node.nowMillis(), new ClockReading(7, 0, 0)));
+    node.b.reply(new ClusterReply.Clocks(1 + node.nowMillis(), new ClockReading(7, 0, 0)));
 
-    node.b.reply(new Reply.Clocks(0, new ClockReading(7, 5_000, 5_000)));
+    node.b.reply(new ClusterReply.Clocks(0, new ClockReading(7, 5_000, 5_000)));
     assertThat(node.shard().isRestored()).isFalse();
 
-    node.b.reply(new Reply.Clocks(0, new ClockReading(7, 7_000, 7_000)));
+    node.b.reply(new ClusterReply.Clocks(0, new ClockReading(7, 7_000, 7_000)));
     assertThat(node.shard().isRestored()).isTrue();
   }
 
@@ -190,7 +190,7 @@ class ShardTest {
     node.pass(60_000);
     assertThat(node.shard().state()).isEqualTo(ReplicaState.PARTIAL);
 
-    node.shard().recover(List.of());
+    node.shard().recovery().recover(List.of());
     node.pass(100);
 
     assertThat(node.shard().state()).isEqualTo(ReplicaState.IN_SYNC);

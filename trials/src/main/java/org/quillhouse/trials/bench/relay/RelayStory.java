@@ -86,7 +86,7 @@ final class RelayStory {
     for (RelayLaptop.Reader reader : readers) {
       if (reader.subscription != subscription) {
         subscription = reader.subscription;
-        message = ReplyCodec.encode(new Reply.Edits(subscription, batch));
+        message = ReplyCodec.encode(new Reply.Edits(subscription, batch, List.of()));
       }
       reader.deliver(message, readers.size());
     }
@@ -114,7 +114,7 @@ final class RelayStory {
     Version has = from;
     while (!has.covers(history.version())) {
       List<Edit> edits = history.lacking(has, Protocol.WINDOW_WEIGHT);
-      reader.send(new Reply.Chunk(reader.subscription, 0, false, Batch.encode(edits)));
+      reader.send(new Reply.Chunk(reader.subscription, 0, false, Batch.encode(edits), List.of()));
       has = has.with(edits);
     }
     reader.send(new Reply.Live(reader.subscription, toReaders.authors()));

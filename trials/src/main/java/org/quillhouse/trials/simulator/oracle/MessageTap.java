@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.protocol.ReplicationReply;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.sync.protocol.Request;
@@ -140,7 +141,7 @@ public final class MessageTap implements SimSocket.Observer {
       case Reply.Archived _ -> throw new IllegalStateException("no story is archived here");
       case Reply.Nearer _ -> coverage.count("sent: a nearer node");
       case Reply.Presences _ -> coverage.count("sent: company");
-      case Reply.Receipt _ -> coverage.count("sent: a receipt for a part");
+      case Reply.Uploaded _ -> coverage.count("sent: a part is uploaded");
       case Reply.Progress progress ->
           coverage.count(
               progress.withholding()
@@ -148,15 +149,17 @@ public final class MessageTap implements SimSocket.Observer {
                   : "sent: progress to a standby");
       case Reply.Forked _ -> coverage.count("sent: forked");
       case Reply.Homes _, Reply.SignedOff _ -> {}
-      // No backup is restored here, and a laptop that hears this may make its words again (R8).
+      // No backup is restored here, so no saved step may be lost (R8).
       case Reply.Lacks lacks -> throw new Violation(node + " says that steps are lost: " + lacks);
-      case Reply.Report _,
-          Reply.Votes _,
-          Reply.Flush _,
-          Reply.Dated _,
-          Reply.Differs _,
-          Reply.Quarantined _,
-          Reply.OverLimit _ ->
+      case Reply.Fetch _,
+          Reply.Returned _,
+          ReplicationReply.Report _,
+          ReplicationReply.Votes _,
+          ReplicationReply.Flush _,
+          ReplicationReply.Dated _,
+          ReplicationReply.Differs _,
+          ReplicationReply.Quarantined _,
+          ReplicationReply.OverLimit _ ->
           throw new Violation(node + " tells a laptop " + reply);
     }
   }
