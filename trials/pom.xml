@@ -88,4 +88,21 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- With -DskipTests, runs only this module's tests. The suite runs the others beside them. -->
+    <profile>
+      <id>only-trials</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <skipTests>false</skipTests>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

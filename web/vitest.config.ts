@@ -23,8 +23,8 @@ export default defineConfig({
           setupFiles,
           include: ["test/browser/*.test.ts", "test/laptop/with-java/*.test.ts"],
           globalSetup: "test/browser/support/start-cluster.ts",
-          // They share one cluster, and some of them kill its nodes.
-          fileParallelism: false,
+          // Each worker gets a cluster of its own, which is not worth starting for a file or two.
+          maxWorkers: Number(process.env.BROWSER_WORKERS ?? 1),
           sequence: { groupOrder: 1 },
           testTimeout: 90_000,
           hookTimeout: 60_000,

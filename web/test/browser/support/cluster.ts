@@ -54,7 +54,8 @@ export class Cluster {
   async ready(): Promise<void> {
     for (const { url } of this.nodes) {
       const deadline = Date.now() + 90_000;
-      while (!(await fetch(`${url}/ready`).catch(() => undefined))?.ok) {
+      const ask = () => fetch(`${url}/ready`, { signal: AbortSignal.timeout(10_000) });
+      while (!(await ask().catch(() => undefined))?.ok) {
         if (Date.now() > deadline) throw new Error(`${url} never became ready`);
         await sleep(100);
       }

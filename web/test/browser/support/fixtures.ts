@@ -1,12 +1,13 @@
 import { randomUUID } from "node:crypto";
 import { dirname } from "node:path";
 import { type BrowserContext, type BrowserContextOptions, chromium } from "playwright-core";
-import { afterAll, afterEach, beforeEach, expect, inject } from "vitest";
+import { afterAll, afterEach, beforeEach, expect } from "vitest";
 import { Cluster } from "./cluster";
+import { sharedCluster } from "./shared-cluster";
 import { SocksProxy } from "./socks-proxy";
 import { Tab, UP_TO_DATE } from "./tab";
 
-const provided = inject("cluster");
+const provided = sharedCluster();
 const launchOptions = { executablePath: process.env.CHROMIUM };
 const browser = await chromium.launch(launchOptions);
 

@@ -7,16 +7,20 @@ import { createInterface } from "node:readline";
 import type { TestProject } from "vitest/node";
 import { Cluster, LAUNCHER } from "./cluster";
 import { claimPorts } from "./ports";
+import type { SharedCluster } from "./shared-cluster";
 
-declare module "vitest" {
-  interface ProvidedContext {
-    cluster: { dir: string; link: string; tokens: Record<string, string> };
-  }
-}
-
-/** Runs `quillhouse up` once for all the browser tests. */
+/** Runs `quillhouse up` once for each worker of the browser tests. */
 export default async function start(project: TestProject): Promise<() => Promise<void>> {
   execFileSync(LAUNCHER, ["build"], { stdio: "inherit" });
+  const running = await Promise.all(Array.from({ length: project.config.maxWorkers }, startOne));
+  project.provide(
+    "clusters",
+    running.map(({ shared }) => shared),
+  );
+  return async () => void (await Promise.all(running.map(({ stop }) => stop())));
+}
+
+async function startOne(): Promise<{ shared: SharedCluster; stop(): Promise<void> }> {
   const claim = await claimPorts(18_000, 30);
   const scratch = mkdtempSync(join(tmpdir(), "quillhouse-browser-"));
   const dir = join(scratch, "cluster");
@@ -40,9 +44,8 @@ export default async function start(project: TestProject): Promise<() => Promise
   tokens.dev = String(cluster.tokens(["dev"], "--role", "reporter")[0]);
   tokens.customer = String(cluster.tokens(["customer"], "--role", "wire")[0]);
   await cluster.ready();
-  project.provide("cluster", { dir, link: first.value, tokens });
 
-  return async () => {
+  const stop = async () => {
     up.kill("SIGINT");
     // `up` does not know of a node that a test started again.
     for (const node of cluster.nodes) {
@@ -56,4 +59,5 @@ export default async function start(project: TestProject): Promise<() => Promise
     claim.close();
     rmSync(scratch, { recursive: true, force: true, maxRetries: 5 });
   };
+  return { shared: { dir, link: first.value, tokens }, stop };
 }

@@ -1,12 +1,13 @@
 import { randomUUID } from "node:crypto";
-import { beforeEach, expect, inject, test, vi } from "vitest";
+import { beforeEach, expect, test, vi } from "vitest";
 import type { Network } from "../../../src/laptop";
 import type { LogHeader } from "../../../src/laptop/store/storage";
 import { issuerOf } from "../../../src/laptop/token";
 import { Cluster } from "../../browser/support/cluster";
+import { sharedCluster } from "../../browser/support/shared-cluster";
 import { type Editor, Line, Machine } from "../support/machine";
 
-const { dir, tokens } = inject("cluster");
+const { dir, tokens } = sharedCluster();
 const { url } = new Cluster(dir).node(0);
 const until = (check: () => unknown) => vi.waitFor(check, { timeout: 60_000, interval: 5 });
 const saved = ({ story }: Editor) =>

@@ -1,10 +1,11 @@
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
-import { beforeEach, expect, inject, test, vi } from "vitest";
+import { beforeEach, expect, test, vi } from "vitest";
 import { Cluster } from "../../browser/support/cluster";
+import { sharedCluster } from "../../browser/support/shared-cluster";
 import { type Editor, Line, Machine, pause, type Tab } from "../support/machine";
 
-const { dir, tokens } = inject("cluster");
+const { dir, tokens } = sharedCluster();
 const cluster = new Cluster(dir);
 
 let id: string;

@@ -1,17 +1,18 @@
 import { randomBytes, randomUUID } from "node:crypto";
 import { setTimeout as sleep } from "node:timers/promises";
 import fc from "fast-check";
-import { beforeEach, expect, inject, onTestFinished, test, vi } from "vitest";
+import { beforeEach, expect, onTestFinished, test, vi } from "vitest";
 import { WebSocket } from "ws";
 import { type Clock, type Network, type Story, webSockets } from "../../../src/laptop";
 import { systemClock } from "../../../src/laptop/clock";
 import { probingFirst } from "../../../src/laptop/connection/ready-probe";
 import { Cluster } from "../../browser/support/cluster";
 import { JavaLaptop } from "../../browser/support/java-laptop";
+import { sharedCluster } from "../../browser/support/shared-cluster";
 import { Line, Machine, unsignedToken } from "../support/machine";
 import { PausableClock } from "../support/pausable-clock";
 
-const { dir, tokens } = inject("cluster");
+const { dir, tokens } = sharedCluster();
 const cluster = new Cluster(dir);
 const LOAD_BALANCER = "http://desk.invalid";
 

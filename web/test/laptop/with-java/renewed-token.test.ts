@@ -1,11 +1,12 @@
 import { randomUUID } from "node:crypto";
-import { expect, inject, onTestFinished, test } from "vitest";
+import { expect, onTestFinished, test } from "vitest";
 import { Client } from "../../../src/client/client";
 import { startLaptop } from "../../../src/client/node";
 import { Cluster } from "../../browser/support/cluster";
+import { sharedCluster } from "../../browser/support/shared-cluster";
 import { Machine } from "../support/machine";
 
-const cluster = new Cluster(inject("cluster").dir);
+const cluster = new Cluster(sharedCluster().dir);
 
 test("`saved` waits for the new token's answer after `renew`", async () => {
   const [reader = "", reporter = ""] = ["reader", "reporter"].flatMap((role) =>

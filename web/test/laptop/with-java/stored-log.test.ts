@@ -1,10 +1,11 @@
 import { randomUUID } from "node:crypto";
 import { setTimeout as sleep, setImmediate as turn } from "node:timers/promises";
-import { expect, inject, test, vi } from "vitest";
+import { expect, test, vi } from "vitest";
 import { Cluster } from "../../browser/support/cluster";
+import { sharedCluster } from "../../browser/support/shared-cluster";
 import { type Editor, Machine } from "../support/machine";
 
-const { dir, tokens } = inject("cluster");
+const { dir, tokens } = sharedCluster();
 const { url } = new Cluster(dir).node(0);
 
 const until = (check: () => unknown) => vi.waitFor(check, { timeout: 30_000, interval: 5 });
