@@ -29,6 +29,7 @@ import java.util.stream.DoubleStream;
 import org.quillhouse.node.api.NodeStatus;
 import org.quillhouse.node.config.Build;
 import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
@@ -41,7 +42,7 @@ import org.quillhouse.sync.quota.Quotas;
 /// The Prometheus metrics at `/metrics`. Meters are added before the node listens; after that any
 /// thread may record. The core's own figures are copied on its thread, all at one moment, for each
 /// scrape.
-final class Metrics {
+final class Metrics implements MeterSink {
   private static final String PREFIX = "quillhouse_";
   private static final String TOTAL = "_total";
   private static final Duration[] BUCKETS =
@@ -111,8 +112,8 @@ final class Metrics {
     diskWrites.record(tookNanos, TimeUnit.NANOSECONDS);
   }
 
-  /// Adds a figure that any thread may read. It is a counter if its name ends in `_total`.
-  void add(String name, String help, LongSupplier source, String... tags) {
+  @Override
+  public void add(String name, String help, LongSupplier source, String... tags) {
     sources.add(source);
     String full = PREFIX + name.toLowerCase(Locale.ROOT);
     if (full.endsWith(TOTAL)) {

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.archive.ArchiveRoutes;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
-import org.quillhouse.node.http.OrderTime;
+import org.quillhouse.node.orders.OrderTime;
 
 /// What `archive` and `revoke` tell the operator when no node confirms their order.
 class AdminClientTest {

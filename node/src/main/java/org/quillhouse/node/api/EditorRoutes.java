@@ -8,12 +8,13 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.Feature;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
 
 /// The editor's files, from the folder `web/` of the class path. A file's name is a valid name, so
 /// it cannot lead out of the folder. Only files that exist are remembered, which bounds the cache.
-public final class EditorRoutes {
+public final class EditorRoutes implements Feature {
   private static final String INDEX = "index.html";
   private static final Map<String, String> TYPES =
       Map.of(
@@ -38,6 +39,7 @@ public final class EditorRoutes {
                 : "ws: wss: http://*:*/ready http://*:*/api/");
   }
 
+  @Override
   public List<Route> routes() {
     return List.of(
         Route.open("/", _ -> file(INDEX)),

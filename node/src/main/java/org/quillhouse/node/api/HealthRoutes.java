@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.function.Supplier;
 import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.Feature;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.Route;
@@ -15,7 +16,7 @@ import org.quillhouse.sync.node.Node;
 
 /// How the node and its cluster are doing. A node that is cut off is not ready, but still tells an
 /// admin what it sees.
-public final class HealthRoutes {
+public final class HealthRoutes implements Feature {
   private static final String STATUS = "/api/status";
 
   private final String name;
@@ -46,6 +47,7 @@ public final class HealthRoutes {
     core.execute(readiness::keepSampling);
   }
 
+  @Override
   public List<Route> routes() {
     return List.of(
         Route.open(Router.READY_PATH, _ -> ready()),

@@ -8,37 +8,47 @@ import java.util.function.UnaryOperator;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
+import org.quillhouse.node.http.Feature;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.UserRole;
-import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.feature.ClusterView;
+import org.quillhouse.sync.node.feature.StoryReads;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Section;
 
 /// The HTTP routes that give a story's text, its headline and its homes.
-public final class StoryRoutes {
+public final class StoryRoutes implements Feature {
   private static final int MAX_READS = 32;
 
   private record Homes(List<String> homes) {}
 
   private final CoreLoop core;
-  private final Node node;
+  private final ClusterView node;
+  private final StoryReads stories;
   private final TextRenderer renderer;
   private final UnaryOperator<Route.Handler> guard;
   private final ConcurrencyLimit reads = new ConcurrencyLimit(MAX_READS);
 
   /// Makes the routes. `guard` keeps archived stories from all but admins.
   public StoryRoutes(
-      CoreLoop core, Node node, TextRenderer renderer, UnaryOperator<Route.Handler> guard) {
+      CoreLoop core,
+      ClusterView node,
+      StoryReads stories,
+      TextRenderer renderer,
+      UnaryOperator<Route.Handler> guard) {
     this.guard = guard;
     this.core = core;
     this.node = node;
+    this.stories = stories;
     this.renderer = renderer;
   }
 
+  @Override
   public List<Route> routes() {
     return List.of(
         Route.get(
@@ -50,9 +60,9 @@ public final class StoryRoutes {
         Route.get("/api/stories/{story}/homes", UserRole.READER, this::homes));
   }
 
-  /// Reads that are under way or waiting to be let in. Any thread may ask.
-  public int reads() {
-    return reads.inFlight();
+  @Override
+  public void addMeters(MeterSink meters) {
+    meters.add("text_reads", "HTTP reads of a text, under way or waiting", reads::inFlight);
   }
 
   private ApiResponse text(ApiRequest request) throws InterruptedException, CoreBusyException {
@@ -75,7 +85,7 @@ public final class StoryRoutes {
             .flatMap(Function.identity())
             .orElseThrow(() -> HttpProblem.notFound("This node holds no copy."));
     // Asked second, so that it is never older than the text.
-    long sinceMillis = core.ask(() -> node.unchangedSinceMillis(story));
+    long sinceMillis = core.ask(() -> stories.unchangedSinceMillis(story));
     return copy.with("Unchanged-Since", Instant.ofEpochMilli(sinceMillis).toString());
   }
 

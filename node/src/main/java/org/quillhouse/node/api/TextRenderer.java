@@ -16,8 +16,9 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.StoryExistence;
-import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.node.feature.ReadResult;
+import org.quillhouse.sync.node.feature.StoryReads;
+import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapLoan;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.codec.Batch;
@@ -41,7 +42,8 @@ public final class TextRenderer {
   }
 
   private final CoreLoop core;
-  private final Node node;
+  private final StoryReads reads;
+  private final HeapBudget heapBudget;
   private final TextAnswers answers;
   private final WaitingReads longReads;
   private final ExecutorService shortStories = thread("text-short");
@@ -49,11 +51,12 @@ public final class TextRenderer {
   private final Map<String, Latest> latest = new ConcurrentHashMap<>();
   private final AtomicLong asks = new AtomicLong();
 
-  public TextRenderer(CoreLoop core, Node node) {
+  public TextRenderer(CoreLoop core, StoryReads reads, HeapBudget heapBudget) {
     this.core = core;
-    this.node = node;
-    answers = new TextAnswers(node.heapBudget());
-    longReads = new WaitingReads(node.heapBudget());
+    this.reads = reads;
+    this.heapBudget = heapBudget;
+    answers = new TextAnswers(heapBudget);
+    longReads = new WaitingReads(heapBudget);
   }
 
   /// For a reader to make its answer with.
@@ -83,7 +86,7 @@ public final class TextRenderer {
   /// Reads this node's own replica, if it has one. That may hold edits that will never be saved.
   public <T> Optional<T> local(String story, Function<TextSnapshot, T> reader)
       throws InterruptedException, CoreBusyException {
-    Optional<TextSnapshot> inMemory = core.ask(() -> node.localText(story));
+    Optional<TextSnapshot> inMemory = core.ask(() -> reads.localText(story));
     if (inMemory.isPresent()) {
       TextSnapshot copy = inMemory.get();
       return Optional.of(
@@ -93,14 +96,14 @@ public final class TextRenderer {
               copy.keptBytes(),
               loan -> reader.apply(borrowing(copy, loan))));
     }
-    ReadResult<List<byte[]>> result = core.await(answer -> node.readLocal(story, answer));
+    ReadResult<List<byte[]>> result = core.await(answer -> reads.readLocal(story, answer));
     List<byte[]> batches = contentOf(result).orElse(List.of());
     long bytes = batches.stream().mapToLong(Batch::bytesToBuild).sum();
     if (batches.isEmpty()) {
       return Optional.empty();
     }
     // Counted while they wait for their thread too, since no other read shares them.
-    try (var packed = new HeapLoan(node.heapBudget())) {
+    try (var packed = new HeapLoan(heapBudget)) {
       borrow(packed, batches.stream().mapToLong(batch -> batch.length).sum());
       return Optional.of(run(bytes, new Object(), 0, loan -> reader.apply(build(batches, loan))));
     }
@@ -131,7 +134,7 @@ public final class TextRenderer {
   private OptionalLong joinReadersOf(String user, String story)
       throws InterruptedException, CoreBusyException {
     long asked = asks.incrementAndGet();
-    ReadResult<TextSnapshot> result = core.await(answer -> node.readTextFor(user, story, answer));
+    ReadResult<TextSnapshot> result = core.await(answer -> reads.readTextFor(user, story, answer));
     Optional<TextSnapshot> found = contentOf(result).filter(StoryExistence::exists);
     if (found.isEmpty()) {
       return OptionalLong.empty();
@@ -169,7 +172,7 @@ public final class TextRenderer {
   }
 
   private <T> T withLoan(Function<HeapLoan, T> work) {
-    try (var loan = new HeapLoan(node.heapBudget())) {
+    try (var loan = new HeapLoan(heapBudget)) {
       return work.apply(loan);
     }
   }

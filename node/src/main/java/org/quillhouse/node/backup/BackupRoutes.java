@@ -11,25 +11,26 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
+import org.quillhouse.node.http.Feature;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.LongBody;
-import org.quillhouse.node.http.Rebuilds;
+import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Backups;
-import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.protocol.ClusterReply.StoryDigest;
 
 /// What `quillhouse backup` asks of a node. One request is served at a time, and one story at a
 /// time, so a backup never takes more than one of the threads that read the disk.
-public final class BackupRoutes {
+public final class BackupRoutes implements Feature {
   /// With the numbers of some shards after it, as in `4-7-9`, gives one [Listing] of them all.
   /// After a rebuild it answers 503 until the feed is repaired, since no restored cluster would do
   /// that. The repair itself asks with `?unrepaired=true`.
@@ -56,27 +57,32 @@ public final class BackupRoutes {
   public record Wanted(String story, @Nullable Long digest) {}
 
   private final CoreLoop core;
-  private final Node node;
+  private final Shards sharding;
+  private final HeapBudget heap;
   private final Backups backups;
   private final Rebuilds rebuilds;
   private final ConcurrencyLimit concurrencyLimit = new ConcurrencyLimit(1);
 
-  public BackupRoutes(CoreLoop core, Node node, Rebuilds rebuilds) {
+  public BackupRoutes(
+      CoreLoop core, Backups backups, Shards sharding, HeapBudget heap, Rebuilds rebuilds) {
     this.core = core;
-    this.node = node;
-    this.backups = node.backups();
+    this.sharding = sharding;
+    this.heap = heap;
+    this.backups = backups;
     this.rebuilds = rebuilds;
   }
 
+  @Override
   public List<Route> routes() {
     return List.of(
         Route.get(SHARDS + "{shards}", UserRole.ADMIN, concurrencyLimit.serving(this::inventory)),
         Route.query(STORIES, UserRole.ADMIN, concurrencyLimit.serving(this::entries)));
   }
 
-  /// Under way or waiting. Any thread may ask.
-  public int requests() {
-    return concurrencyLimit.inFlight();
+  @Override
+  public void addMeters(MeterSink meters) {
+    meters.add(
+        "backup_requests", "Parts of a backup, under way or waiting", concurrencyLimit::inFlight);
   }
 
   private ApiResponse inventory(ApiRequest request) throws InterruptedException, CoreBusyException {
@@ -131,11 +137,10 @@ public final class BackupRoutes {
   }
 
   private List<Integer> shardsIn(String spelled) {
-    Shards shards = node.sharding();
     List<String> numbers = List.of(spelled.split("-", -1));
     if (!numbers.stream()
-        .allMatch(it -> it.matches("[0-9]{1,4}") && shards.contains(Integer.parseInt(it)))) {
-      throw HttpProblem.badRequest("Shards are numbered from 0 to " + (shards.count() - 1) + ".");
+        .allMatch(it -> it.matches("[0-9]{1,4}") && sharding.contains(Integer.parseInt(it)))) {
+      throw HttpProblem.badRequest("Shards are numbered from 0 to " + (sharding.count() - 1) + ".");
     }
     return numbers.stream().map(Integer::valueOf).toList();
   }
@@ -162,7 +167,7 @@ public final class BackupRoutes {
       }
     }
     // The batches and the answer.
-    if (!node.heapBudget().tryBorrow(2 * bytes)) {
+    if (!heap.tryBorrow(2 * bytes)) {
       throw HttpProblem.notNow("This node is short of memory.");
     }
     try {
@@ -172,12 +177,11 @@ public final class BackupRoutes {
           ? ApiResponse.of(CONTENT_TYPE, body)
           : ApiResponse.of(CONTENT_TYPE, longBodyOf(body));
     } finally {
-      node.heapBudget().giveBack(2 * bytes);
+      heap.giveBack(2 * bytes);
     }
   }
 
   private LongBody longBodyOf(byte[] body) {
-    HeapBudget heap = node.heapBudget();
     return new LongBody(
         body.length,
         () ->

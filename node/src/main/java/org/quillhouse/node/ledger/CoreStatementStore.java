@@ -6,14 +6,15 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.text.edit.Edit;
 
 /// The statements as this node's core has them. For any thread but the core's.
 public record CoreStatementStore(CoreLoop core, Node node) implements StatementStore {
   @Override
   public List<Edit.SignOff> read(String story) throws InterruptedException, CoreBusyException {
-    ReadResult<List<Edit.SignOff>> result = core.await(answer -> node.readSignOffs(story, answer));
+    ReadResult<List<Edit.SignOff>> result =
+        core.await(answer -> node.statements().read(story, answer));
     return TextRenderer.contentOf(result).orElse(List.of());
   }
 
@@ -21,7 +22,7 @@ public record CoreStatementStore(CoreLoop core, Node node) implements StatementS
   public void enterAll(String story, List<String> statements)
       throws InterruptedException, CoreBusyException {
     for (String statement : statements) {
-      if (!core.<Boolean>await(answer -> node.signOff(story, statement, answer))) {
+      if (!core.<Boolean>await(answer -> node.statements().append(story, statement, answer))) {
         throw HttpProblem.notNow("This may or may not be saved. Send the same request again.");
       }
     }

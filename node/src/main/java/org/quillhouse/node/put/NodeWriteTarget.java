@@ -16,7 +16,7 @@ import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.ledger.Ledger;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
@@ -150,7 +150,7 @@ final class NodeWriteTarget implements WriteTarget {
       checkDeadline();
       try {
         ReadResult<History> result =
-            node.core().await(it -> node.reads().readHistoryFor(request.user(), story, it));
+            node.core().await(it -> node.reads().reads().readHistoryFor(request.user(), story, it));
         if (result instanceof ReadResult.Found<History>(History saved)) {
           loan.keep(saved.sizeBytes());
           return saved;

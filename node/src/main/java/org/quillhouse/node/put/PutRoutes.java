@@ -18,7 +18,9 @@ import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.Conditions;
+import org.quillhouse.node.http.Feature;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.ledger.CoreStatementStore;
 import org.quillhouse.node.ledger.Ledgers;
@@ -29,7 +31,7 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Section;
 
 /// The HTTP routes with which a script writes a story's text or its headline.
-public final class PutRoutes {
+public final class PutRoutes implements Feature {
   /// Each may keep a processor busy for a second or two. One user gets at most half.
   private static final int MAX_PUTS = 4;
 
@@ -63,6 +65,7 @@ public final class PutRoutes {
     loans = new MemoryLoans(node.heapBudget(), heapBytes, () -> System.nanoTime() / 1_000_000);
   }
 
+  @Override
   public List<Route> routes() {
     String text = "/api/stories/{story}/text";
     return List.of(
@@ -71,9 +74,9 @@ public final class PutRoutes {
         Route.put("/api/stories/{story}/headline", UserRole.REPORTER, replacing(Section.HEADLINE)));
   }
 
-  /// Puts that are under way or waiting to be let in. Any thread may ask.
-  public int requests() {
-    return puts.inFlight();
+  @Override
+  public void addMeters(MeterSink meters) {
+    meters.add("puts", "HTTP writes of a text, under way or waiting", puts::inFlight);
   }
 
   private Route.Handler replacing(Section section) {

@@ -10,18 +10,18 @@ import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.HttpProblem;
-import org.quillhouse.node.http.NewsOfOrders;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.node.orders.NewsOfOrders;
 import org.quillhouse.node.search.index.SearchQuery;
 import org.quillhouse.node.search.index.StorySummary;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.UserRole;
-import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.cluster.ShardStatus;
+import org.quillhouse.sync.node.feature.ClusterView;
 import org.quillhouse.sync.quota.Quota;
 
 /// `GET /api/stories`, and the request by which nodes ask each other for their parts of it.
@@ -32,11 +32,11 @@ final class SearchRoutes {
 
   private record Answer(SearchResult result, ApiResponse json) {}
 
-  private record ClusterView(List<Member> inReach, List<ShardStatus> shards) {}
+  private record Reach(List<Member> inReach, List<ShardStatus> shards) {}
 
   private final Member self;
   private final CoreLoop core;
-  private final Node node;
+  private final ClusterView node;
   private final LocalSearch localSearch;
   private final NodeClient others;
   private final ArchivedStories archived;
@@ -46,7 +46,7 @@ final class SearchRoutes {
   SearchRoutes(
       Member self,
       CoreLoop core,
-      Node node,
+      ClusterView node,
       LocalSearch localSearch,
       NodeClient others,
       ArchivedStories archived) {
@@ -116,7 +116,7 @@ final class SearchRoutes {
 
   private SearchResult scatterGather(SearchQuery query) {
     try {
-      ClusterView clusterView = core.ask(this::clusterView);
+      Reach clusterView = core.ask(this::clusterView);
       List<ShardStatus> shards = clusterView.shards();
       if (shards.isEmpty()) {
         throw HttpProblem.notNow("This node is starting.");
@@ -128,8 +128,8 @@ final class SearchRoutes {
     }
   }
 
-  private ClusterView clusterView() {
-    return new ClusterView(
+  private Reach clusterView() {
+    return new Reach(
         node.members().stream().filter(it -> node.isReachable(it.name())).toList(), node.shards());
   }
 

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Optional;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.http.Feature;
+import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
@@ -12,13 +14,15 @@ import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.search.index.Indexer;
 import org.quillhouse.node.search.index.PendingChanges;
 import org.quillhouse.node.search.index.WatchedDisk;
-import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.node.feature.ClusterView;
+import org.quillhouse.sync.node.feature.ReadResult;
+import org.quillhouse.sync.node.feature.StoryReads;
+import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.TextSnapshot;
 
 /// Builds the search classes, and connects them to a node. Making it touches neither the disk nor
 /// Lucene.
-public final class SearchService {
+public final class SearchService implements Feature {
   /// In the data folder. It may be deleted whenever the node is stopped.
   private static final String FOLDER = "index";
 
@@ -31,13 +35,13 @@ public final class SearchService {
       NodeConfig config,
       WatchedDisk watched,
       CoreLoop core,
-      Node node,
+      ClusterView node,
+      StoryReads reads,
+      HeapBudget heapBudget,
       NodeClient others,
       ArchivedStories archived) {
     Path folder = config.data().resolve(FOLDER);
     changes = watched.changes();
-    node.listenToStoryStates(watched::onStateWritten);
-    node.listenToStoryChanges(watched::onChangeWritten);
     changes.dateBy(node.deskTime()::latest);
     indexer =
         new Indexer(
@@ -45,21 +49,21 @@ public final class SearchService {
             config.shards(),
             watched.disk(),
             watched.changes(),
-            node.heapBudget(),
+            heapBudget,
             core,
-            story -> savedText(core, node, story),
+            story -> savedText(core, reads, story),
             // Loading it is how the node finds damage, and has the story copied again (R4).
-            story -> core.execute(() -> node.readText(story, _ -> {})));
+            story -> core.execute(() -> reads.readText(story, _ -> {})));
     localSearch =
         new LocalSearch(
             core, node, indexer, new SignOffStates(watched.disk(), archived::originOf), archived);
     routes = new SearchRoutes(config.self(), core, node, localSearch, others, archived);
   }
 
-  private static Optional<TextSnapshot> savedText(CoreLoop core, Node node, String story)
+  private static Optional<TextSnapshot> savedText(CoreLoop core, StoryReads reads, String story)
       throws InterruptedException {
     try {
-      ReadResult<TextSnapshot> result = core.await(answer -> node.readText(story, answer));
+      ReadResult<TextSnapshot> result = core.await(answer -> reads.readText(story, answer));
       return result instanceof ReadResult.Found<TextSnapshot>(TextSnapshot text)
           ? Optional.of(text)
           : Optional.empty();
@@ -68,23 +72,19 @@ public final class SearchService {
     }
   }
 
+  @Override
   public List<Route> routes() {
     return routes.routes();
   }
 
-  /// Stories that have changed lately. Any thread may ask.
-  public int changes() {
-    return changes.all().size();
-  }
-
-  /// Lists and searches that this node is gathering answers to. Any thread may ask.
-  public int searches() {
-    return routes.underWay();
-  }
-
-  /// Questions, from any node, that wait for this node's index. Any thread may ask.
-  public int questionsWaiting() {
-    return localSearch.waiting();
+  @Override
+  public void addMeters(MeterSink meters) {
+    meters.add(
+        "index_changes",
+        "Changed stories that the search index tracks",
+        () -> changes.all().size());
+    meters.add("searches", "Lists and searches being gathered", routes::underWay);
+    meters.add("index_questions", "Waiting for this node's index", localSearch::waiting);
   }
 
   public void start() {

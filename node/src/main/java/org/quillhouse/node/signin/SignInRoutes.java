@@ -9,7 +9,9 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.Feature;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.token.Tokens;
 import org.slf4j.Logger;
@@ -20,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /// The [OidcProviderFile] is read for each request, so it can change without a restart, and a node
 /// starts without loading the library or waiting for the provider. These routes need no token, so
 /// only a few at a time get as far as the provider.
-public final class SignInRoutes {
+public final class SignInRoutes implements Feature {
   private static final Logger LOG = LoggerFactory.getLogger(SignInRoutes.class);
 
   private record Offer(@Nullable String name) {}
@@ -47,6 +49,7 @@ public final class SignInRoutes {
     this.tokens = tokens;
   }
 
+  @Override
   public List<Route> routes() {
     return List.of(
         Route.open(
@@ -56,9 +59,9 @@ public final class SignInRoutes {
         new Route("POST", "/sign-in/finish", null, false, limit.serving(this::finish)));
   }
 
-  /// Under way or waiting. Any thread may ask.
-  public int requests() {
-    return limit.inFlight();
+  @Override
+  public void addMeters(MeterSink meters) {
+    meters.add("sign_ins", "Sign-ins under way or waiting", limit::inFlight);
   }
 
   private ApiResponse begin(ApiRequest request) {

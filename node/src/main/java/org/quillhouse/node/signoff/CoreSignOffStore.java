@@ -1,19 +1,17 @@
 package org.quillhouse.node.signoff;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.signoff.feed.SignOffStore;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.text.edit.Edit;
 
 /// The stories as this node's core has them. For any thread but the core's.
@@ -23,7 +21,8 @@ record CoreSignOffStore(CoreLoop core, Node node) implements SignOffStore {
 
   @Override
   public List<Edit.SignOff> read(String story) throws InterruptedException, CoreBusyException {
-    ReadResult<List<Edit.SignOff>> result = core.await(answer -> node.readSignOffs(story, answer));
+    ReadResult<List<Edit.SignOff>> result =
+        core.await(answer -> node.statements().read(story, answer));
     return TextRenderer.contentOf(result).orElse(List.of());
   }
 
@@ -32,34 +31,18 @@ record CoreSignOffStore(CoreLoop core, Node node) implements SignOffStore {
     enterAll(story, List.of(statement));
   }
 
-  /// Starts them together, so that they share their round trips and fsyncs.
   @Override
   public void enterAll(String story, List<String> statements)
       throws InterruptedException, CoreBusyException {
-    if (!statements.isEmpty() && !core.<Boolean>await(answer -> start(story, statements, answer))) {
+    if (!core.<Boolean>await(answer -> node.statements().appendAll(story, statements, answer))) {
       throw HttpProblem.notNow(
           "The sign-off may or may not be saved. Send the same request again.");
     }
   }
 
-  private void start(String story, List<String> statements, Consumer<Boolean> areAllSaved) {
-    var answers = new ArrayList<Boolean>();
-    for (String statement : statements) {
-      node.signOff(
-          story,
-          statement,
-          isSaved -> {
-            answers.add(isSaved);
-            if (answers.size() == statements.size()) {
-              areAllSaved.accept(!answers.contains(false));
-            }
-          });
-    }
-  }
-
   @Override
   public void enterUnconfirmed(String story, String statement) {
-    core.execute(() -> node.signOff(story, statement, _ -> {}));
+    core.execute(() -> node.statements().append(story, statement, _ -> {}));
   }
 
   @Override

@@ -7,7 +7,7 @@ import java.util.Arrays;
 import java.util.Base64;
 import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.http.HttpProblem;
-import org.quillhouse.node.http.Rebuilds;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.feed.FeedCursor;
 
 /// Signs the feed's cursors. A cursor says which stories a poll loads, so one that a customer made

@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import org.quillhouse.node.http.HttpProblem;
-import org.quillhouse.node.http.Rebuilds;
 import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.orders.Rebuilds;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -14,7 +14,9 @@ import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
+import org.quillhouse.node.http.Feature;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
@@ -35,7 +37,7 @@ import org.quillhouse.sync.node.replica.HeapBudget;
 /// request for words that were lost read the story's text. Each kind of request has its own
 /// [ConcurrencyLimit], so that a kill never waits behind a long release, nor an urgent release
 /// behind many readers of drafts.
-public final class SignOffRoutes {
+public final class SignOffRoutes implements Feature {
   private static final String SIGN_OFFS = "/api/stories/{story}/sign-offs";
 
   /// Words up to this many characters are short: several times what a wire sends in one take.
@@ -81,6 +83,7 @@ public final class SignOffRoutes {
     this.clock = clock;
   }
 
+  @Override
   public List<Route> routes() {
     return List.of(
         Route.post(SIGN_OFFS, UserRole.EDITOR, this::sign),
@@ -98,8 +101,13 @@ public final class SignOffRoutes {
         Route.get("/api/wire", UserRole.WIRE, polls.serving(this::poll)));
   }
 
+  @Override
+  public void addMeters(MeterSink meters) {
+    meters.add("wire_requests", "For sign-offs and the feed, under way or waiting", this::requests);
+  }
+
   /// Under way or waiting. Any thread may ask.
-  public int requests() {
+  private int requests() {
     return Stream.of(
             signingWords,
             holdsAndKills,

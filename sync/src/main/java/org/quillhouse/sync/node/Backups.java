@@ -12,6 +12,8 @@ import org.quillhouse.sync.node.cluster.Shard;
 import org.quillhouse.sync.node.cluster.ShardTable;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.feature.ReadResult;
+import org.quillhouse.sync.node.feature.StatementLog;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapReservation;
 import org.quillhouse.sync.node.replica.LoadedReplica;
@@ -44,9 +46,9 @@ public final class Backups {
   private final NodeContext context;
   private final ShardTable shards;
   private final HeapBudget heapBudget;
-  private final StoryReads reads;
+  private final OneOffReads reads;
 
-  Backups(NodeContext context, ShardTable shards, HeapBudget heapBudget, StoryReads reads) {
+  Backups(NodeContext context, ShardTable shards, HeapBudget heapBudget, OneOffReads reads) {
     this.context = context;
     this.shards = shards;
     this.heapBudget = heapBudget;
@@ -128,7 +130,7 @@ public final class Backups {
   public static List<Edit.SignOff> signOffsIn(List<byte[]> batches) {
     return batches.stream()
         .flatMap(batch -> Batch.decode(batch, Integer.MAX_VALUE).stream())
-        .filter(edit -> edit.author().user().equals(SignOffWriter.USER))
+        .filter(edit -> edit.author().user().equals(StatementLog.USER))
         .map(Edit.SignOff.class::cast)
         .toList();
   }
@@ -138,7 +140,7 @@ public final class Backups {
   ///
   /// @param nonce of an author that the story does not have
   public static List<byte[]> batchesOf(List<String> statements, long nonce) {
-    var author = new Author(SignOffWriter.USER, nonce);
+    var author = new Author(StatementLog.USER, nonce);
     return IntStream.range(0, statements.size())
         .mapToObj(i -> Batch.encode(List.of(new Edit.SignOff(author, i, null, statements.get(i)))))
         .toList();

@@ -25,13 +25,13 @@ import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.ReadResult;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.NodeListener;
 import org.quillhouse.sync.node.env.NodePorts;
 import org.quillhouse.sync.node.env.NodeSettings;
 import org.quillhouse.sync.node.env.ReceiptKey;
+import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.text.TextSnapshot;
@@ -111,7 +111,7 @@ final class InProcessCluster implements Clock, NodeListener {
   /// What `node` answers to a read of the story, which must exist.
   TextSnapshot read(Node node, String story) {
     var answers = new ArrayList<ReadResult<TextSnapshot>>();
-    node.readText(story, answers::add);
+    node.reads().readText(story, answers::add);
     runUntil(() -> !answers.isEmpty());
     if (answers.getFirst() instanceof ReadResult.Found(TextSnapshot snapshot)) {
       return snapshot;

@@ -18,9 +18,9 @@ import java.util.stream.IntStream;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.ReadResult;
 import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
@@ -355,13 +355,14 @@ final class FinalChecks {
       boolean changing = placement.number() > placementWhenHealed && !shard.fit();
       if (!changing && (since > 0 || !shard.stored())) {
         // Only a copy in memory is given at once.
-        node.readLocal(
-            story,
-            result -> {
-              if (result instanceof ReadResult.Found(var batches)) {
-                versions.put(server + "'s memory", Replica.load(batches).history().version());
-              }
-            });
+        node.reads()
+            .readLocal(
+                story,
+                result -> {
+                  if (result instanceof ReadResult.Found(var batches)) {
+                    versions.put(server + "'s memory", Replica.load(batches).history().version());
+                  }
+                });
       }
     }
     for (SimUser person : present()) {

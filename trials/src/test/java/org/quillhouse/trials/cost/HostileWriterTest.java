@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.ReadResult;
 import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
@@ -120,7 +120,7 @@ class HostileWriterTest {
     var answers = new ArrayList<ReadResult<TextSnapshot>>();
 
     for (int read = 0; read < 100; read++) {
-      home.readText(STORY, answers::add);
+      home.reads().readText(STORY, answers::add);
       cluster.runFor(1);
     }
     cluster.runFor(100);

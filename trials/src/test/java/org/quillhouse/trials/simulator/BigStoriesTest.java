@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.laptop.OpenStory;
-import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
@@ -52,7 +52,7 @@ class BigStoriesTest {
     var answers = new ArrayList<ReadResult<TextSnapshot>>();
     for (int attempt = 0; attempt < 4; attempt++) {
       int before = answers.size();
-      server.node.readTextFor("ben", "long", answers::add);
+      server.node.reads().readTextFor("ben", "long", answers::add);
       cluster.millisUntil(() -> answers.size() > before);
       cluster.pass(1_100);
     }
@@ -145,7 +145,8 @@ class BigStoriesTest {
     var answers = new ArrayList<ReadResult<TextSnapshot>>();
     stories
         .subList(0, 8)
-        .forEach(it -> cluster.servers.getFirst().node.readTextFor("ana", it.id(), answers::add));
+        .forEach(it ->
+            cluster.servers.getFirst().node.reads().readTextFor("ana", it.id(), answers::add));
     flood.lastUntil(() -> answers.size() == 8);
 
     assertThat(answers).as("the colleague's reads").allMatch(ReadResult.Found.class::isInstance);
@@ -171,7 +172,12 @@ class BigStoriesTest {
     var answers = new ArrayList<ReadResult<TextSnapshot>>();
     for (int i = 0; i < 8; i++) {
       int before = answers.size();
-      cluster.servers.getFirst().node.readTextFor("u" + i, "s" + (flooded + i), answers::add);
+      cluster
+          .servers
+          .getFirst()
+          .node
+          .reads()
+          .readTextFor("u" + i, "s" + (flooded + i), answers::add);
       flood.lastUntil(() -> answers.size() > before);
     }
 
@@ -186,7 +192,7 @@ class BigStoriesTest {
 
     for (OpenStory story : stories) {
       var answers = new ArrayList<ReadResult<TextSnapshot>>();
-      cluster.servers.getFirst().node.readTextFor("archivist", story.id(), answers::add);
+      cluster.servers.getFirst().node.reads().readTextFor("archivist", story.id(), answers::add);
       cluster.millisUntil(() -> !answers.isEmpty());
       assertThat(answers.getFirst()).as(story.id()).isInstanceOf(ReadResult.Found.class);
     }
@@ -295,7 +301,7 @@ class BigStoriesTest {
     cluster.pass(5_000);
 
     var answers = new ArrayList<ReadResult<TextSnapshot>>();
-    cluster.servers.getFirst().node.readTextFor("ben", beside, answers::add);
+    cluster.servers.getFirst().node.reads().readTextFor("ben", beside, answers::add);
     cluster.millisUntil(() -> !answers.isEmpty());
     return answers.getFirst();
   }
@@ -356,7 +362,7 @@ class BigStoriesTest {
     void lastUntil(BooleanSupplier isDone) {
       for (int millis = 0; millis < 5_000 && !isDone.getAsBoolean(); millis += 50) {
         String id = stories.get(turns++ % stories.size()).id();
-        cluster.servers.forEach(server -> server.node.readTextFor("mallory", id, _ -> {}));
+        cluster.servers.forEach(server -> server.node.reads().readTextFor("mallory", id, _ -> {}));
         cluster.pass(50);
       }
     }

@@ -172,7 +172,7 @@ class CopyingHomeTest {
           List.of(a, c).forEach(other -> scene.cut(guest, other));
           scene.cut(a, b);
           scene.pass(20);
-          nodeOf(c).readText(STORY, _ -> {});
+          nodeOf(c).reads().readText(STORY, _ -> {});
           scene.pass(50);
 
           b.diskIsStuck = false;

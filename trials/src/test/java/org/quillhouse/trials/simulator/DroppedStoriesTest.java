@@ -7,8 +7,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.laptop.OpenStory;
-import org.quillhouse.sync.node.ReadResult;
 import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 
 /// The budget gives a dropped story's room to others at once, so nothing may keep that story alive.

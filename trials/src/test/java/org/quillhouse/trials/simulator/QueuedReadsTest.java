@@ -28,7 +28,7 @@ import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Section;
@@ -41,7 +41,7 @@ class QueuedReadsTest {
   private final UncheckedCluster cluster = new UncheckedCluster(3, 32 * MB);
   private final Node node = cluster.servers.getFirst().node;
   private final CoreLoop core = new CoreLoop(Throwable::printStackTrace);
-  private final TextRenderer renderer = new TextRenderer(core, node);
+  private final TextRenderer renderer = new TextRenderer(core, node.reads(), node.heapBudget());
 
   @Test
   void aHugeStoryWaitsBehindAnotherOnlyIfThereIsRoomToCountIt() throws Exception {
@@ -100,7 +100,7 @@ class QueuedReadsTest {
         // Until nothing is left.
       }
       var withNoRoom = new CompletableFuture<ReadResult<List<byte[]>>>();
-      core.execute(() -> node.readLocal("closed", withNoRoom::complete));
+      core.execute(() -> node.reads().readLocal("closed", withNoRoom::complete));
       passUntilDone(withNoRoom);
       assertThat(withNoRoom.get()).isInstanceOf(ReadResult.NotNow.class);
 
@@ -137,7 +137,7 @@ class QueuedReadsTest {
       cluster.millisUntil(() -> story.unsaved() == 0);
     }
     Route route =
-        new StoryRoutes(core, node, renderer, handler -> handler)
+        new StoryRoutes(core, node, node.reads(), renderer, handler -> handler)
             .routes().stream().filter(it -> it.pattern().endsWith("/headline")).findAny().get();
     var from = new ClientAddress("", "");
     var raw = new RawRequest("GET", "", EmptyHttpHeaders.INSTANCE, new byte[0], from, () -> true);

@@ -9,9 +9,9 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.ReadResult;
 import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
@@ -67,7 +67,7 @@ class SlowDiskTest {
 
   private long weightOfLocalCopy(Node node, String story) {
     var read = new ArrayList<ReadResult<List<byte[]>>>();
-    node.readLocal(story, read::add);
+    node.reads().readLocal(story, read::add);
     cluster.millisUntil(() -> !read.isEmpty());
     return read.getFirst() instanceof ReadResult.Found<List<byte[]>>(var batches)
         ? batches.stream()

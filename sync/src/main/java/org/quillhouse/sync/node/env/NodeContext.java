@@ -15,6 +15,7 @@ import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.text.Checksum;
+import org.quillhouse.text.edit.Edit;
 
 /// What every part of a node shares: its identity, clock, randomness, meters and disk.
 ///
@@ -46,6 +47,7 @@ public final class NodeContext {
   private State state = State.STARTING;
   private volatile Consumer<String> storyStateListener = _ -> {};
   private volatile BiConsumer<String, ChangeTime> storyChangeListener = (_, _) -> {};
+  private volatile BiConsumer<String, List<Edit>> savedListener = (_, _) -> {};
 
   public NodeContext(
       Member self,
@@ -145,8 +147,8 @@ public final class NodeContext {
   }
 
   /// Any thread may call this.
-  public void listenToStoryStates(Consumer<String> listener) {
-    storyStateListener = listener;
+  public synchronized void listenToStoryStates(Consumer<String> listener) {
+    storyStateListener = storyStateListener.andThen(listener);
   }
 
   public void onStoryStateWritten(String story) {
@@ -154,12 +156,21 @@ public final class NodeContext {
   }
 
   /// Any thread may call this.
-  public void listenToStoryChanges(BiConsumer<String, ChangeTime> listener) {
-    storyChangeListener = listener;
+  public synchronized void listenToStoryChanges(BiConsumer<String, ChangeTime> listener) {
+    storyChangeListener = storyChangeListener.andThen(listener);
   }
 
   public void onStoryChanged(String story, ChangeTime time) {
     storyChangeListener.accept(story, time);
+  }
+
+  /// Any thread may call this.
+  public synchronized void listenToSaves(BiConsumer<String, List<Edit>> listener) {
+    savedListener = savedListener.andThen(listener);
+  }
+
+  public void onSaved(String story, List<Edit> edits) {
+    savedListener.accept(story, edits);
   }
 
   /// See [Disk#read].

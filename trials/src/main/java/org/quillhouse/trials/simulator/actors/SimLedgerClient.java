@@ -10,7 +10,7 @@ import org.quillhouse.sync.ledger.Ledger;
 import org.quillhouse.sync.ledger.LedgerAppend;
 import org.quillhouse.sync.ledger.LedgerAppend.Step;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.trials.simulator.oracle.LedgerOracle;
 import org.quillhouse.trials.simulator.world.EventQueue;
@@ -102,27 +102,29 @@ public final class SimLedgerClient {
 
     private void read() {
       int due = oracle.confirmed();
-      node.readSignOffs(
-          stored,
-          result -> {
-            if (result instanceof ReadResult.NotNow) {
-              underWay.remove(this);
-              return;
-            }
-            var ledger =
-                new Ledger(
-                    result instanceof ReadResult.Found(var edits)
-                        ? edits.stream().map(Edit.SignOff::statement).toList()
-                        : List.of());
-            oracle.onRead(valuesIn(ledger), due);
-            later(0, () -> step(ledger));
-          });
+      node.statements()
+          .read(
+              stored,
+              result -> {
+                if (result instanceof ReadResult.NotNow) {
+                  underWay.remove(this);
+                  return;
+                }
+                var ledger =
+                    new Ledger(
+                        result instanceof ReadResult.Found(var edits)
+                            ? edits.stream().map(Edit.SignOff::statement).toList()
+                            : List.of());
+                oracle.onRead(valuesIn(ledger), due);
+                later(0, () -> step(ledger));
+              });
     }
 
     private void step(Ledger ledger) {
       switch (append.next(ledger, process.nowMillis())) {
         case Step.Pause(int millis) -> later(millis, this::read);
-        case Step.Write(String statement) -> node.signOff(stored, statement, this::onWritten);
+        case Step.Write(String statement) ->
+            node.statements().append(stored, statement, this::onWritten);
         case Step.Done() -> {
           underWay.remove(this);
           oracle.onConfirmed(valuesIn(ledger), request);

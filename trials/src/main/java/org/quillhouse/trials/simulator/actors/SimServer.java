@@ -15,13 +15,13 @@ import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.ReadResult;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeListener;
 import org.quillhouse.sync.node.env.NodePorts;
 import org.quillhouse.sync.node.env.NodeSettings;
 import org.quillhouse.sync.node.env.PlacementStore;
+import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.NodeMetadata;
 import org.quillhouse.text.Replica;
@@ -291,14 +291,15 @@ public final class SimServer {
   public void readLocal(String story) {
     node()
         .ifPresent(node ->
-            node.readLocal(
-                story,
-                result -> {
-                  if (result instanceof ReadResult.Found(var batches)) {
-                    DiskContents.of(batches)
-                        .checkWhole(world.oracle.reference(story), this + "'s copy");
-                  }
-                }));
+            node.reads()
+                .readLocal(
+                    story,
+                    result -> {
+                      if (result instanceof ReadResult.Found(var batches)) {
+                        DiskContents.of(batches)
+                            .checkWhole(world.oracle.reference(story), this + "'s copy");
+                      }
+                    }));
   }
 
   public void checkBounds() {

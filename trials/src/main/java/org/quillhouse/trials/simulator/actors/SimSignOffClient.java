@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import org.quillhouse.sync.Names;
-import org.quillhouse.sync.node.ReadResult;
+import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.trials.simulator.world.EventQueue;
 import org.quillhouse.trials.simulator.world.Violation;
@@ -41,7 +41,8 @@ public final class SimSignOffClient {
                 () ->
                     server
                         .node()
-                        .ifPresent(node -> node.signOff(listOf(story), statement, onAnswer)));
+                        .ifPresent(
+                            node -> node.statements().append(listOf(story), statement, onAnswer)));
           }
         });
   }
@@ -62,7 +63,7 @@ public final class SimSignOffClient {
             onChecked.run();
           }
         };
-    server.node().ifPresent(node -> node.readSignOffs(listOf(story), onAnswer));
+    server.node().ifPresent(node -> node.statements().read(listOf(story), onAnswer));
   }
 
   /// Every node of a healthy cluster lists them all.

@@ -1,31 +1,30 @@
-package org.quillhouse.node;
+package org.quillhouse.node.orders;
 
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.quillhouse.node.disk.RocksDisk;
-import org.quillhouse.node.http.Rebuilds;
 import org.quillhouse.sync.node.env.Disk;
 
 /// The latest of the [Rebuilds] that the store was in use for. The node's orders say that too, but
 /// they stay in the data folder when only the store is given up and put back.
-final class StoreRebuildNumber {
+public final class StoreRebuildNumber {
   private static final byte[] KEY = {'r'};
 
   private final RocksDisk disk;
   private long number;
 
-  StoreRebuildNumber(RocksDisk disk) {
+  public StoreRebuildNumber(RocksDisk disk) {
     this.disk = disk;
     number =
         disk.readNow(
             KEY, it -> it.hasNext() ? ByteBuffer.wrap(it.next().value()).getLong() : Rebuilds.NONE);
   }
 
-  synchronized long get() {
+  public synchronized long get() {
     return number;
   }
 
-  synchronized void raiseTo(long rebuild) {
+  public synchronized void raiseTo(long rebuild) {
     if (rebuild > number) {
       number = rebuild;
       byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(rebuild).array();

@@ -3,34 +3,74 @@ package org.quillhouse.sync.node;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.quillhouse.sync.node.cluster.ShardTable;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.feature.ReadResult;
+import org.quillhouse.sync.node.feature.StoryReads;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapLoan;
+import org.quillhouse.sync.node.replica.LastChangeTimes;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.story.HostedStory;
 import org.quillhouse.sync.node.story.StoryCache;
 import org.quillhouse.sync.protocol.Need;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.history.History;
 
 /// Answers one-off reads of a story, such as those over HTTP, each exactly once and within 2.5 s.
 /// At most 10,000 may wait. For the node's thread.
-final class StoryReads {
+final class OneOffReads implements StoryReads {
   private static final int MAX_WAITING = 10_000;
 
   private final NodeContext context;
   private final StoryCache stories;
   private final ShardTable shards;
   private final HeapBudget heapBudget;
+  private final LastChangeTimes lastChangeTimes;
   private int waiting;
 
-  StoryReads(NodeContext context, StoryCache stories, ShardTable shards, HeapBudget heapBudget) {
+  OneOffReads(
+      NodeContext context,
+      StoryCache stories,
+      ShardTable shards,
+      HeapBudget heapBudget,
+      LastChangeTimes lastChangeTimes) {
+    this.lastChangeTimes = lastChangeTimes;
     this.heapBudget = heapBudget;
     this.context = context;
     this.stories = stories;
     this.shards = shards;
+  }
+
+  @Override
+  public void readText(String story, Consumer<ReadResult<TextSnapshot>> asker) {
+    saved(story, it -> TextSnapshot.of(it.saved()), asker);
+  }
+
+  @Override
+  public void readTextFor(String user, String story, Consumer<ReadResult<TextSnapshot>> asker) {
+    savedFor(user, story, it -> TextSnapshot.of(it.saved()), asker);
+  }
+
+  @Override
+  public void readHistoryFor(String user, String story, Consumer<ReadResult<History>> asker) {
+    savedFor(user, story, it -> it.saved().frozen(), asker);
+  }
+
+  @Override
+  public Optional<TextSnapshot> localText(String story) {
+    return Optional.ofNullable(context.isReady() ? stories.find(story) : null)
+        .filter(it -> !it.hasUnsaved() && it.saved().weight() > 0)
+        .map(it -> TextSnapshot.of(it.saved()));
+  }
+
+  @Override
+  public long unchangedSinceMillis(String story) {
+    return lastChangeTimes.of(story);
   }
 
   /// Gives `part` of a story once it has all that was saved before.
@@ -41,7 +81,7 @@ final class StoryReads {
   }
 
   /// The same for a user, who may have to let others go first.
-  <T> void savedFor(
+  private <T> void savedFor(
       String user, String id, Function<HostedStory, T> part, Consumer<ReadResult<T>> asker) {
     if (admits(asker)) {
       awaitSaved(id, stories.needOfRead(user, id), part, begin(asker));
@@ -67,7 +107,8 @@ final class StoryReads {
         });
   }
 
-  void local(String id, Consumer<ReadResult<List<byte[]>>> asker) {
+  @Override
+  public void readLocal(String id, Consumer<ReadResult<List<byte[]>>> asker) {
     if (!admits(asker)) {
       return;
     }

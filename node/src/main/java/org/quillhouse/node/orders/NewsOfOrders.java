@@ -1,9 +1,10 @@
-package org.quillhouse.node.http;
+package org.quillhouse.node.orders;
 
+import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
-import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.env.Authenticator;
+import org.quillhouse.sync.node.feature.ClusterView;
 
 /// Holds back a request while this node could have missed a revocation or an archiving. It waits
 /// for the same news as before it takes an edit (R9).
@@ -14,7 +15,7 @@ public final class NewsOfOrders {
   private NewsOfOrders() {}
 
   /// Throws a 503 if no news comes.
-  public static void await(CoreLoop core, Node node)
+  public static void await(CoreLoop core, ClusterView node)
       throws InterruptedException, CoreBusyException {
     long sinceMillis = node.freshness().since(Authenticator.MAX_NEWS_AGE_MILLIS);
     long deadlineMillis = core.nowMillis() + PATIENCE_MILLIS;

@@ -1,4 +1,4 @@
-package org.quillhouse.sync.node;
+package org.quillhouse.sync.node.feature;
 
 /// The answer to a read. `NotNow` means that the node is not ready, is overloaded or had no quorum
 /// in time, and that the caller should retry.

@@ -1,4 +1,4 @@
-package org.quillhouse.node.membership;
+package org.quillhouse.node.orders;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,7 +11,7 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.net.peer.GossipMap;
-import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.feature.ClusterView;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,13 +39,13 @@ public final class LostOrders {
   }
 
   /// Deletes the file once the news of two racks is on this disk.
-  public void forgetOnceHeard(String self, CoreLoop core, Node node, GossipMap orders) {
+  public void forgetOnceHeard(String self, CoreLoop core, ClusterView node, GossipMap orders) {
     if (Files.exists(file)) {
       Thread.ofVirtual().name("lost-orders").start(() -> awaitNews(self, core, node, orders));
     }
   }
 
-  void refuseTrust() {
+  public void refuseTrust() {
     if (Files.exists(file)) {
       throw new HttpProblem(
           409,
@@ -56,7 +56,7 @@ public final class LostOrders {
     }
   }
 
-  private void awaitNews(String self, CoreLoop core, Node node, GossipMap orders) {
+  private void awaitNews(String self, CoreLoop core, ClusterView node, GossipMap orders) {
     try {
       while (Files.exists(file)) {
         Thread.sleep(CHECK_TIME);

@@ -1,22 +1,24 @@
-package org.quillhouse.node.http;
+package org.quillhouse.node.orders;
 
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.UserRole;
-import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.env.Authenticator;
+import org.quillhouse.sync.node.feature.ClusterView;
 
 /// Writes a revocation or an archiving to the [GossipMap]. Like an edit, it is confirmed once it is
 /// on disks in two racks.
-public record AdminWriteQuorum(CoreLoop core, Node node, GossipMap orders) {
+public record AdminWriteQuorum(CoreLoop core, ClusterView node, GossipMap orders) {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /// The extra second is for the nodes in reach to write the order down and pass it on.

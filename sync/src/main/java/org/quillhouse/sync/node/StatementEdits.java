@@ -1,9 +1,12 @@
 package org.quillhouse.sync.node;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.feature.ReadResult;
+import org.quillhouse.sync.node.feature.StatementLog;
 import org.quillhouse.sync.node.story.HostedStory;
 import org.quillhouse.sync.node.story.StoryCache;
 import org.quillhouse.sync.protocol.Need;
@@ -11,29 +14,34 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 
-/// Writes sign-offs into internal stories, as edits that this node makes itself and that are saved
+/// Writes statements into internal stories, as edits that this node makes itself and that are saved
 /// like any other (R5). Each caller is answered exactly once, within 2.5 s. Callers limit how many
 /// they have under way.
-///
-/// The edits are by [#USER], and the statement says which editor approved.
-final class SignOffWriter {
-  static final String USER = "(sign-off)";
+final class StatementEdits implements StatementLog {
   private static final int LOOK_AGAIN_MILLIS = 10;
   private static final int MAX_NEXT_IDS = 1_024;
 
   private final NodeContext context;
   private final StoryCache stories;
+  private final OneOffReads reads;
 
   /// The next step of this node's author in each story, so that versions do not grow with each
   /// sign-off.
   private final SequencedMap<String, Id> nextIds = new LinkedHashMap<>();
 
-  SignOffWriter(NodeContext context, StoryCache stories) {
+  StatementEdits(NodeContext context, StoryCache stories, OneOffReads reads) {
+    this.reads = reads;
     this.context = context;
     this.stories = stories;
   }
 
-  void enter(String story, String statement, Consumer<Boolean> asker) {
+  @Override
+  public void read(String story, Consumer<ReadResult<List<Edit.SignOff>>> asker) {
+    reads.saved(story, it -> StatementLog.statementsIn(it.saved()), asker);
+  }
+
+  @Override
+  public void append(String story, String statement, Consumer<Boolean> asker) {
     if (context.isReady()) {
       var answer = new PendingAnswer<>(context, asker, false);
       stories.with(story, answer::isPending, loaded -> add(loaded, statement, answer));

@@ -1,10 +1,14 @@
-package org.quillhouse.node.http;
+package org.quillhouse.node.orders;
 
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
+import org.quillhouse.node.http.ApiRequest;
+import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.http.Route;
 import org.quillhouse.sync.UserRole;
 
 /// When an admin's order was given. A paused node may handle a request minutes after its caller

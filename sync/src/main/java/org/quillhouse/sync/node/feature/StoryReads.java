@@ -1,0 +1,29 @@
+package org.quillhouse.sync.node.feature;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.history.History;
+
+/// One-off reads of a story. Each is answered exactly once, within 2.5 s. For the core's thread.
+public interface StoryReads {
+  /// Gives the saved text and fields, with all that was acknowledged anywhere before this call
+  /// (R10).
+  void readText(String story, Consumer<ReadResult<TextSnapshot>> asker);
+
+  /// The same on a user's behalf. When memory is short, one who reads many stories goes last.
+  void readTextFor(String user, String story, Consumer<ReadResult<TextSnapshot>> asker);
+
+  /// The same for a [History#frozen] history, from which another thread can work out edits.
+  void readHistoryFor(String user, String story, Consumer<ReadResult<History>> asker);
+
+  /// Gives this node's own replica, unsaved edits included, without asking any other node.
+  void readLocal(String story, Consumer<ReadResult<List<byte[]>>> asker);
+
+  /// The text of what [#readLocal] would give, if that is in memory and all saved.
+  Optional<TextSnapshot> localText(String story);
+
+  /// A time of day since which this node's replica has had the same text and fields.
+  long unchangedSinceMillis(String story);
+}
