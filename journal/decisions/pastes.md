@@ -45,3 +45,4 @@ row asks to be checked.
 
 Real clipboards of Word, Excel and Google Docs. The tests imitate their classes and inline styles from
 memory.
+Firefox's real clipboard was tried once, outside the suite, and gave the same facts.
