@@ -530,3 +530,22 @@ Their helper `undoAfterChange` now also hands Ben's tab to the move, and checks 
 - The tests of remaking and mending went with that code: `RecoveryTest`, `CrossingRecoveriesTest`, `RemakesTest`, `recovery*.test.ts`,
   `mending.test.ts` and `restored-cluster.test.ts`. Their tests of other desks stay, in `LaptopKnowsItsDeskTest` and
   `another-desk.test.ts`. `RestoreIsAMergeTest` and `restore.test.ts` replace the rest, on real nodes in place of stand-ins.
+## The wire on a ledger
+
+All of these are in "Decide all that goes on the wire in one ledger for each story".
+
+- `FeedCheck` called every 422 and 410 a failure. It now allows a 422 for words that another sign-off or a later embargo had
+  overtaken, if no client ever sees them, and a 410 for words whose kill had been sent. A hold or a kill may follow a later
+  sign-off of its item, or be answered with the item's kill. Versions and excerpts are compared as their hashes.
+  It is stricter in one way: `ItemCheck` requires each item to be one line of revisions that ends at its kill.
+- `BallotTest`, `VoteWriterTest`, `RacedVotesTest`, `RacedAttemptsTest`, `InterruptedSignOffTest`, `OvertakenSignOffTest`,
+  `LateKillTest` and `LostVotesTest` tested deleted code, each with a fake store of its own. Their scenes are in `SigningTest`,
+  `WireAfterLossTest` and a new `CrossedSignOffsTest`, on one `FakeWire`. One answer changed: a retry of words after five minutes gets 422
+  unless an attempt was taken. It used to go out if an attempt had passed its checks.
+- `MixedBuildAttemptsTest` is gone, since builds with different protocols share no quorum. `HeavySignOffsTest` and
+  `PollBehindReadersTest` tested waiting rooms that are gone. `FeedTest.aKillDoesNotWaitForAPollOfAnotherHeavyStory` is the open case of the second.
+- `FeedTest`'s cases of crossed branches are in `EarlierSignOffsTest`, since only stored sign-offs can have those. Those about
+  two crossed holds were dropped.
+- `SignOffLimitTest` has a heap of 4 MB, not 2. An entry weighs more than a record did, and one release exceeded the third editor's share of so small a heap.
+- `AfterRecoverTest`'s case of lost votes now loses a kill and an embargo's end. Its returned disk also meets an update.
+- `SignOffTest` expects the new answers: 422 for the second of two texts, and silence about an item that never went out.

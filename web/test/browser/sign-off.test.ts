@@ -283,6 +283,9 @@ test("a flash is a headline alone, its writethru is the same item, and everybody
   await send(ana);
   await everybodySees("Held", "Released");
 
+  expect(
+    (await onTheWire()).flatMap(({ kind, text }) => (text ? [`${kind} ${text}`] : [])),
+  ).toEqual(["release It struck at dawn.", "update It struck at dawn."]);
   await ana.button("Kill").first().click();
   await ana.page.getByLabel("Reason").fill("It was a drill");
   await failToSend(ana);
@@ -295,8 +298,8 @@ test("a flash is a headline alone, its writethru is the same item, and everybody
   const uris = [...new Set(sent.map(({ uri }) => uri))];
   const items = uris.map((uri) => sent.filter((item) => item.uri === uri));
   expect(items.map((item) => item.map(({ kind, text }) => `${kind} ${text}`.trim()))).toEqual([
-    ["release", "update It struck at dawn.", "kill"],
-    ["release It struck at dawn.", "hold", "kill"],
+    ["release (gone)", "update (gone)", "kill"],
+    ["release (gone)", "hold", "kill"],
   ]);
   await ana.button("Sign off…").click();
   await ana.page.getByText("This story was killed.").waitFor();
@@ -491,7 +494,7 @@ test("a second server's refusal does not mean that nothing was sent to the first
   expectRefusal(401);
 });
 
-test("a kill that was left in doubt until it was too old can be sent afresh", async () => {
+test("a kill that was left in doubt and then refused can be sent afresh", async () => {
   const ana = await editorWith("Nine dead", { serviceWorkers: "block" });
   await release(ana);
   let lost: string | null | undefined;
@@ -501,9 +504,8 @@ test("a kill that was left in doubt until it was too old can be sent afresh", as
     if (request.method() !== "POST") return route.continue();
     lost ??= request.postData();
     if (!isLater) return route.abort();
-    // This is what a node says of that body five minutes later.
     if (request.postData() !== lost) return route.continue();
-    return route.fulfill({ status: 422, json: { detail: "signedAt is too far from the time." } });
+    return route.fulfill({ status: 422, json: { detail: "The reason is too long." } });
   });
   await ana.button("Kill").click();
   await ana.page.getByLabel("Reason").fill("A hoax");
@@ -513,7 +515,7 @@ test("a kill that was left in doubt until it was too old can be sent afresh", as
 
   await ana.button("Send the kill").click();
 
-  expect(await dialogOf(ana).getByText("is too far").textContent()).toContain("Nothing was sent");
+  expect(await dialogOf(ana).getByText("is too long").textContent()).toContain("Nothing was sent");
   await send(ana);
   await showsState(ana, "Killed");
   forgive(/status of 422/);

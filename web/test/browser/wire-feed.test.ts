@@ -1,7 +1,8 @@
+import type { Route } from "playwright-core";
 import { expect, test } from "vitest";
 import { expectNothingFromAxe } from "./support/accessibility";
 import { onTheWire } from "./support/feed-client";
-import { arrive } from "./support/fixtures";
+import { arrive, forgive } from "./support/fixtures";
 
 test("the wire gets the excerpt that the editor read, whatever is typed meanwhile", async () => {
   const [ana, ben, rui] = await Promise.all([arrive("ana"), arrive("ben", 1), arrive("rui", 2)]);
@@ -56,7 +57,7 @@ test("an unchecked mark must be reviewed or accepted first", async () => {
   await expect.poll(onTheWire).toMatchObject([{ text: "AyeNo" }]);
 });
 
-test("a correction and a kill made at once are both listed, and flagged", async () => {
+test("a correction that a kill overtakes on its way is refused, and its editor is told", async () => {
   const [ana, ben] = await Promise.all([
     arrive("ana", 0, { serviceWorkers: "block" }),
     arrive("ben", 1, { serviceWorkers: "block", colorScheme: "dark" }),
@@ -76,28 +77,23 @@ test("a correction and a kill made at once are both listed, and flagged", async 
   await ana.page.getByLabel("Reason").fill("Adds the source");
   await ben.page.getByLabel("Reason").fill("The toll is not confirmed");
   await expectNothingFromAxe(ben);
-  // A page looks at the wire just before it sends, so neither request may arrive before both are made.
-  const waiting = new Set<unknown>();
-  for (const { page } of [ana, ben]) {
-    await page.route("**/sign-offs", async (route) => {
-      if (route.request().method() === "POST") {
-        waiting.add(page);
-        await expect.poll(() => waiting.size).toBe(2);
-      }
-      await route.continue();
-    });
-  }
+  // A page looks at the wire just before it sends, so the kill must come after that look.
+  const held: Route[] = [];
+  let isKilled = false;
+  await ana.page.route("**/sign-offs", (route) =>
+    route.request().method() === "POST" && !isKilled ? held.push(route) : route.continue(),
+  );
   await ana.button("Send the correction").click();
+  await expect.poll(() => held.length).toBeGreaterThan(0);
   await ben.button("Send the kill").click();
+  await ben.page.getByRole("dialog").waitFor({ state: "detached" });
+  isKilled = true;
+  for (const route of held) await route.continue();
 
-  for (const { page } of [ana, ben])
-    await expect.poll(() => page.getByText("Conflict:").count()).toBe(2);
+  await ana.page.getByText(/has been killed.*Nothing was sent/).waitFor();
   await expectNothingFromAxe(ben);
-  expect((await onTheWire()).map(({ text }) => text).sort()).toEqual([
-    "",
-    "Nine dead",
-    "Nine dead, police say",
-  ]);
+  expect(await onTheWire()).toMatchObject([{ text: "(gone)" }, { kind: "kill" }]);
+  forgive(/status of 422/);
 });
 
 test("a sign-off whose answer was lost is sent again, and goes out once", async () => {

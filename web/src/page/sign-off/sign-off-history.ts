@@ -126,11 +126,6 @@ function itemsOf({ items, signOffs }: Listing): ItemHistory[] {
     .sort((a, b) => Date.parse(b.head.signedAt) - Date.parse(a.head.signedAt));
 }
 
-/** Clients keep the highest revision, and after sign-offs have crossed `head` may not have it. */
-export function nextRevision({ signOffs }: ItemHistory): number {
-  return signOffs.reduce((highest, { revision }) => Math.max(highest, revision), 0) + 1;
-}
-
 /** What people call an item. */
 export function titleOf({ lastWords }: ItemHistory): string {
   return lastWords.fields.headline ?? lastWords.fields.slug ?? "Untitled";

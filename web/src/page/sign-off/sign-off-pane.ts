@@ -150,6 +150,13 @@ export class SignOffPane implements Pane {
       until !== null &&
         stillOut &&
         element("p", {}, `Version ${stillOut.revision} is out meanwhile.`),
+      state === "held" &&
+        head.words !== null &&
+        element(
+          "p",
+          { class: "warning" },
+          "The desk has been restored, and may have lost a kill of this version. It stays in until an editor releases it.",
+        ),
       element("div", { class: "card-actions" }, ...(this.#maySign ? this.#itemActions(item) : [])),
       element(
         "ul",

@@ -17,7 +17,6 @@ export interface Approval {
   kind: Kind;
   signedAt: string;
   follows: string | undefined;
-  revision?: number | undefined;
   words: Words | undefined;
   reason: string;
 }

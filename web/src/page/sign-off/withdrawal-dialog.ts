@@ -5,13 +5,7 @@ import { count, moment, quoted } from "../format";
 import { stateTags } from "../wire-state";
 import { withInvisibleBadges } from "./invisible-badges";
 import { reasonField, sendForm } from "./send-form";
-import {
-  extentOf,
-  type ItemHistory,
-  nextRevision,
-  type SignOffHistory,
-  titleOf,
-} from "./sign-off-history";
+import { extentOf, type ItemHistory, type SignOffHistory, titleOf } from "./sign-off-history";
 import { warning } from "./warning";
 
 const WORDING = {
@@ -66,7 +60,6 @@ export function askToWithdraw(
             kind,
             signedAt,
             follows: it.latest,
-            revision: nextRevision(it),
             words: undefined,
             reason: reason.value.toWellFormed(),
           }));

@@ -17,7 +17,8 @@ export async function onTheWire(): Promise<WireItem[]> {
     page = await (await get(`wire?cursor=${page.cursor}`)).json();
     for (const item of page.items as { id: string; story: string }[]) {
       if (item.story !== story) continue;
-      const text = await (await get(`stories/${story}/sign-offs/${item.id}/text`)).text();
+      const answer = await get(`stories/${story}/sign-offs/${item.id}/text`);
+      const text = answer.status === 410 ? "(gone)" : await answer.text();
       mine.set(item.id, { ...item, text });
     }
   }

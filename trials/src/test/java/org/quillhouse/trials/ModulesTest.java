@@ -69,6 +69,7 @@ class ModulesTest {
           "node.search.index",
           "node.signoff",
           "node.signoff.feed",
+          "node.signoff.item",
           "node.put",
           "node.ledger",
           "node.api",

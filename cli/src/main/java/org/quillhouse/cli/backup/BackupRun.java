@@ -20,6 +20,7 @@ import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.signoff.feed.VolumeName;
 import org.quillhouse.sync.Names;
 
 /// One backup: what is copied in which order, and how long it is waited for. Used once.
@@ -95,19 +96,21 @@ final class BackupRun {
     return PREFIXES.stream().noneMatch(it -> it.length() > prefix.length() && story.startsWith(it));
   }
 
-  /// The feed's volumes, up to the last that has been begun. All before that one are full by now. A
-  /// later one could be copied after its predecessor had been copied half full, and the restored
+  /// Each lane's volumes, up to the last that has been begun. All before that one are full by now.
+  /// A later one could be copied after its predecessor had been copied half full, and the restored
   /// feed would hide its entries behind that gap.
   private Predicate<String> volumesSoFar() throws InterruptedException {
-    var numbers = ConcurrentHashMap.<Long>newKeySet();
+    var lastByLane = new ConcurrentHashMap<Integer, Integer>();
     forEachGroup(
-        FEED, (_, contents) -> contents.stories().forEach(it -> numbers.add(numberOf(it.story()))));
-    long last = numbers.stream().max(Long::compare).orElse(-1L);
-    return volume -> numberOf(volume) <= last;
-  }
-
-  private static long numberOf(String volume) {
-    return Long.parseLong(volume.substring(FEED.length()));
+        FEED,
+        (_, contents) ->
+            contents.stories().stream()
+                .map(it -> VolumeName.of(it.story()))
+                .forEach(it -> lastByLane.merge(it.lane(), it.number(), Math::max)));
+    return story -> {
+      VolumeName volume = VolumeName.of(story);
+      return volume.number() <= lastByLane.getOrDefault(volume.lane(), -1);
+    };
   }
 
   private void forEachGroup(String prefix, Task task) throws InterruptedException {

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,7 +26,7 @@ import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.disk.BulkLoader;
 import org.quillhouse.node.net.peer.GossipMap;
-import org.quillhouse.node.signoff.RestoredWire;
+import org.quillhouse.node.signoff.WireInBackup;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.env.Disk;
@@ -62,6 +61,13 @@ public final class RestoreCommand implements Runnable {
   @Parameters(paramLabel = "FILE", description = "From backup.")
   Path path;
 
+  @Option(
+      names = "--keep-embargoes",
+      description =
+          "Lets embargoed items go out when they are due. Only for a planned move, in which nothing was signed off after the backup.")
+  boolean keepsEmbargoes;
+
+  private final WireInBackup wire = new WireInBackup(Instant.now());
   private final Map<String, BulkLoader> disks = new HashMap<>();
 
   @Override
@@ -116,12 +122,14 @@ public final class RestoreCommand implements Runnable {
         System.err.println(
             "This backup names no desk, so laptops will keep their newer edits from this cluster. To get them, copy the old desk.id into each folder that has one.");
       }
+      orders.putAll(wire.orders());
       for (ClusterFile.Entry node : nodes) {
         GossipMap.write(configOf(node).data(), orders);
         DurableFiles.move(hidden(node), Path.of(node.config()));
       }
       System.out.printf(
           "Restored %s onto %d nodes.%n", Plurals.stories(backup.stories()), nodes.size());
+      System.out.print(wire.report());
     } catch (IOException | MalformedException e) {
       throw new SetupException("cannot restore " + path, e);
     } finally {
@@ -169,11 +177,9 @@ public final class RestoreCommand implements Runnable {
             Objects.requireNonNull(disks.get(home), home).add(entries);
           }
         };
-    var wire =
-        new RestoredWire(
-            each -> BackupFile.read(path, _ -> {}, each),
-            Instant.now(),
-            new SecureRandom().nextLong());
+    if (!keepsEmbargoes) {
+      wire.holdEmbargoesIn(each -> BackupFile.read(path, _ -> {}, each));
+    }
     BackupFile.Summary backup =
         BackupFile.read(path, _ -> {}, entry -> write.accept(wire.amend(entry)));
     wire.newStories().forEach(write);

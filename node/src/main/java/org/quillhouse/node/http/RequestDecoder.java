@@ -21,6 +21,8 @@ final class RequestDecoder extends HttpRequestDecoder {
     var headers = new RequestHeaders();
     super(
         new HttpDecoderConfig()
+            // A cursor of the feed grows with each spare lane.
+            .setMaxInitialLineLength(8 << 10)
             .setStrictLineParsing(true)
             .setHeadersFactory(headers)
             .setTrailersFactory(headers));

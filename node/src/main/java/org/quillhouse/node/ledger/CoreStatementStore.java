@@ -5,26 +5,24 @@ import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
-import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.feature.ReadResult;
+import org.quillhouse.sync.node.feature.StatementLog;
 import org.quillhouse.text.edit.Edit;
 
 /// The statements as this node's core has them. For any thread but the core's.
-public record CoreStatementStore(CoreLoop core, Node node) implements StatementStore {
+public record CoreStatementStore(CoreLoop core, StatementLog log) implements StatementStore {
   @Override
   public List<Edit.SignOff> read(String story) throws InterruptedException, CoreBusyException {
-    ReadResult<List<Edit.SignOff>> result =
-        core.await(answer -> node.statements().read(story, answer));
+    ReadResult<List<Edit.SignOff>> result = core.await(answer -> log.read(story, answer));
     return TextRenderer.contentOf(result).orElse(List.of());
   }
 
   @Override
   public void enterAll(String story, List<String> statements)
       throws InterruptedException, CoreBusyException {
-    for (String statement : statements) {
-      if (!core.<Boolean>await(answer -> node.statements().append(story, statement, answer))) {
-        throw HttpProblem.notNow("This may or may not be saved. Send the same request again.");
-      }
+    if (!statements.isEmpty()
+        && !core.<Boolean>await(answer -> log.appendAll(story, statements, answer))) {
+      throw HttpProblem.notNow("This may or may not be saved. Send the same request again.");
     }
   }
 }

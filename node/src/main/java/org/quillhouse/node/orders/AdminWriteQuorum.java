@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
@@ -68,12 +69,25 @@ public record AdminWriteQuorum(CoreLoop core, ClusterView node, GossipMap orders
   /// Like [#save], but returns without waiting for nodes that are cut off to notice it.
   List<String> spread(Map<String, GossipMap.Entry> order)
       throws InterruptedException, CoreBusyException {
+    return spread(order, _ -> true);
+  }
+
+  /// The same, but it does not wait at all for nodes that are known to be out of reach.
+  public void spreadInReach(Map<String, GossipMap.Entry> order)
+      throws InterruptedException, CoreBusyException {
+    spread(order, node::isReachable);
+  }
+
+  /// @param isAwaited is asked on the core's thread
+  private List<String> spread(Map<String, GossipMap.Entry> order, Predicate<String> isAwaited)
+      throws InterruptedException, CoreBusyException {
     List<Member> members = core.ask(() -> node.isReady() ? node.members() : List.of());
     if (members.isEmpty()) {
       throw HttpProblem.notNow("This node is starting.");
     }
     List<String> names = members.stream().map(Member::name).toList();
-    Set<String> holders = orders.put(order, it -> it.containsAll(names), TIMEOUT);
+    List<String> awaited = core.ask(() -> names.stream().filter(isAwaited).toList());
+    Set<String> holders = orders.put(order, it -> it.containsAll(awaited), TIMEOUT);
     long racks =
         members.stream()
             .filter(it -> holders.contains(it.name()))

@@ -3,6 +3,8 @@ package org.quillhouse.node.orders;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Base64;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +37,10 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
   /// The latest rebuild that may have given something up.
   private static final String LATEST_LOSS = "given-up";
 
+  /// With a rebuild's number and a node's name. The value is the shards that it rebuilt, as a
+  /// [BitSet] in base64.
+  private static final String SHARDS = "rebuilt-shards/";
+
   /// With a node's name, and a number no later than the first rebuild that its disk missed.
   private static final String ABSENCE = "absence/";
 
@@ -51,10 +57,16 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
   /// Returns once nodes in two racks know that this one is about to rebuild shards.
   ///
   /// @param givenUp former homes that it goes on without, though they may hear of it
-  public void begin(List<String> givenUp) throws InterruptedException, CoreBusyException {
+  public void begin(Set<Integer> shards, List<String> givenUp)
+      throws InterruptedException, CoreBusyException {
     long number = nextNumber();
+    var bits = new BitSet();
+    shards.forEach(bits::set);
+    var rebuilt =
+        new GossipMap.Entry(number, Base64.getEncoder().encodeToString(bits.toByteArray()));
     // Apart and first, so that only a disk which is away hears of the loss before the rebuild.
-    quorum.spread(Map.of(LATEST, new GossipMap.Entry(number, self)));
+    quorum.spread(
+        Map.of(LATEST, new GossipMap.Entry(number, self), SHARDS + number + "/" + self, rebuilt));
     var loss = new HashMap<>(Map.of(LATEST_LOSS, new GossipMap.Entry(number, "")));
     givenUp.forEach(
         node -> loss.put(ABSENCE + node + "/" + number, new GossipMap.Entry(number, OPEN)));
@@ -154,6 +166,15 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
   /// The number of the latest rebuild. Numbers rise, and are about the time in seconds.
   public long latest() {
     return numberAt(LATEST);
+  }
+
+  /// The latest rebuild that may have given up some of this shard's saved edits.
+  public long lastLossIn(int shard) {
+    return quorum.orders().under(SHARDS).values().stream()
+        .filter(it -> BitSet.valueOf(Base64.getDecoder().decode(it.value())).get(shard))
+        .mapToLong(GossipMap.Entry::epochSeconds)
+        .max()
+        .orElse(NONE);
   }
 
   /// The node that began the latest rebuild, or this one if there has been none.

@@ -59,7 +59,7 @@ public final class PutRoutes implements Feature {
             core,
             node,
             node::acceptLaptop,
-            new Ledgers(new CoreStatementStore(core, node)),
+            new Ledgers(new CoreStatementStore(core, node.statements())),
             archived);
     long heapBytes = Runtime.getRuntime().maxMemory();
     loans = new MemoryLoans(node.heapBudget(), heapBytes, () -> System.nanoTime() / 1_000_000);

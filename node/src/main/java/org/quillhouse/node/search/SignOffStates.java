@@ -9,8 +9,9 @@ import java.util.SequencedMap;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 import org.quillhouse.node.disk.RocksDisk;
-import org.quillhouse.node.signoff.feed.SignOffs;
-import org.quillhouse.node.signoff.feed.WireItem;
+import org.quillhouse.node.signoff.item.SignOffs;
+import org.quillhouse.node.signoff.item.WireItem;
+import org.quillhouse.sync.node.feature.StatementLog;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.history.History;
@@ -36,9 +37,8 @@ final class SignOffStates {
 
   /// Each state that one of the story's items is in.
   synchronized List<WireItem.State> of(String story, Instant now) {
-    List<byte[]> batches =
-        disk.readNow(
-            DiskLayout.storyPrefix(SignOffs.storedAs(origins.apply(story))), DiskLayout::batches);
+    String stored = SignOffs.storedAs(origins.apply(story));
+    List<byte[]> batches = disk.readNow(DiskLayout.storyPrefix(stored), DiskLayout::batches);
     if (batches.isEmpty()) {
       return List.of();
     }
@@ -46,7 +46,7 @@ final class SignOffStates {
     batches.forEach(checksum::update);
     Remembered known = remembered.get(story);
     if (known == null || known.checksum != checksum.getValue() || !now.isBefore(known.validUntil)) {
-      known = work(batches, checksum.getValue(), now);
+      known = work(stored, batches, checksum.getValue(), now);
       remembered.put(story, known);
       if (remembered.size() > MAX_REMEMBERED) {
         remembered.pollFirstEntry();
@@ -68,8 +68,9 @@ final class SignOffStates {
     return history;
   }
 
-  private static Remembered work(List<byte[]> batches, long checksum, Instant now) {
-    List<WireItem> items = SignOffs.in(historyOf(batches)).items(now);
+  private static Remembered work(String stored, List<byte[]> batches, long checksum, Instant now) {
+    List<WireItem> items =
+        SignOffs.in(stored, StatementLog.statementsIn(historyOf(batches))).items(now);
     return new Remembered(
         checksum,
         items.stream()

@@ -5,44 +5,62 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.quillhouse.node.api.TextRenderer;
+import java.util.stream.Collectors;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.ledger.CoreStatementStore;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.node.net.peer.GossipMap;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.feed.SignOffStore;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.text.edit.Edit;
 
 /// The stories as this node's core has them. For any thread but the core's.
-record CoreSignOffStore(CoreLoop core, Node node) implements SignOffStore {
-  /// For a story's place in inventories and backups, and for a sign-off's attempts.
+record CoreSignOffStore(CoreLoop core, Node node, Rebuilds rebuilds) implements SignOffStore {
+  /// For a story's place in inventories and backups, and for a ledger's own statements.
   private static final long STORY_BYTES = 4 << 10;
 
-  @Override
-  public List<Edit.SignOff> read(String story) throws InterruptedException, CoreBusyException {
-    ReadResult<List<Edit.SignOff>> result =
-        core.await(answer -> node.statements().read(story, answer));
-    return TextRenderer.contentOf(result).orElse(List.of());
+  /// Starts the key of an order, which the lane's number ends.
+  private static final String OPEN_LANE = "wire-lane/";
+
+  static Map<String, GossipMap.Entry> orderToOpen(int lane) {
+    return Map.of(OPEN_LANE + lane, new GossipMap.Entry(1, ""));
   }
 
   @Override
-  public void enter(String story, String statement) throws InterruptedException, CoreBusyException {
-    enterAll(story, List.of(statement));
+  public void openLane(int number) throws InterruptedException, CoreBusyException {
+    rebuilds.quorum().spreadInReach(orderToOpen(number));
+  }
+
+  @Override
+  public Set<Integer> openLanes() {
+    return rebuilds.quorum().orders().under(OPEN_LANE).keySet().stream()
+        .map(Integer::valueOf)
+        .collect(Collectors.toSet());
+  }
+
+  @Override
+  public boolean isInReach(String story) throws InterruptedException, CoreBusyException {
+    return core.ask(() ->
+        node.isReady()
+            && node.placementOf(story).names().stream().filter(node::isReachable).count() >= 2);
+  }
+
+  @Override
+  public List<Edit.SignOff> read(String story) throws InterruptedException, CoreBusyException {
+    return new CoreStatementStore(core, node.statements()).read(story);
   }
 
   @Override
   public void enterAll(String story, List<String> statements)
       throws InterruptedException, CoreBusyException {
-    if (!core.<Boolean>await(answer -> node.statements().appendAll(story, statements, answer))) {
-      throw HttpProblem.notNow(
-          "The sign-off may or may not be saved. Send the same request again.");
-    }
+    new CoreStatementStore(core, node.statements()).enterAll(story, statements);
   }
 
   @Override
-  public void enterUnconfirmed(String story, String statement) {
-    core.execute(() -> node.statements().append(story, statement, _ -> {}));
+  public long lastLossOf(String story) {
+    return rebuilds.lastLossIn(node.sharding().of(story));
   }
 
   @Override

@@ -43,7 +43,7 @@ public final class FeedAfterRebuilds {
   private static final int MAX_LEFT_OUT = 16;
 
   /// The feed as it is after `rebuild`, and until the next.
-  record Current(long rebuild, Feed feed) {}
+  record Current(long rebuild, SignOffStore store, Feed feed) {}
 
   /// Another node has finished this repair, or a later rebuild needs one of its own.
   private static final class Superseded extends RuntimeException {
@@ -62,10 +62,10 @@ public final class FeedAfterRebuilds {
     this.core = core;
     this.node = node;
     this.rebuilds = rebuilds;
-    store = new CoreSignOffStore(core, node);
+    store = new CoreSignOffStore(core, node, rebuilds);
     listing = new ClusterListing(core, node, others);
     returnedDisk = new ReturnedDisk(listing, rebuilds);
-    current = new Current(Rebuilds.NONE, new Feed(new GatedStore(Rebuilds.NONE)));
+    current = feedAfter(Rebuilds.NONE);
   }
 
   /// Call it when there may be news of a rebuild, so that the repair does not wait for a request.
@@ -76,11 +76,16 @@ public final class FeedAfterRebuilds {
   synchronized Current current() {
     long rebuild = rebuilds.latest();
     if (rebuild != current.rebuild()) {
-      current = new Current(rebuild, new Feed(new GatedStore(rebuild)));
+      current = feedAfter(rebuild);
       returnedDisk.settleIfAbsent();
       Thread.ofVirtual().name("feed-repair").start(() -> repairAfter(rebuild));
     }
     return current;
+  }
+
+  private Current feedAfter(long rebuild) {
+    var gated = new GatedStore(rebuild);
+    return new Current(rebuild, gated, new Feed(gated));
   }
 
   /// Takes a cursor back if it is older than the last rebuild. What it had passed may be gone, and
@@ -175,8 +180,43 @@ public final class FeedAfterRebuilds {
         () -> node.isReady() && (other.equals(rebuilds.self()) || !node.isReachable(other)));
   }
 
+  /// The node's store, with reads and writes of its own.
+  private abstract class WrappedStore implements SignOffStore {
+    @Override
+    public void chargeStory(String user, int characters)
+        throws InterruptedException, CoreBusyException {
+      store.chargeStory(user, characters);
+    }
+
+    @Override
+    public Map<String, Set<String>> homesOf(Set<String> stories)
+        throws InterruptedException, CoreBusyException {
+      return store.homesOf(stories);
+    }
+
+    @Override
+    public void openLane(int number) throws InterruptedException, CoreBusyException {
+      store.openLane(number);
+    }
+
+    @Override
+    public Set<Integer> openLanes() {
+      return store.openLanes();
+    }
+
+    @Override
+    public long lastLossOf(String story) {
+      return store.lastLossOf(story);
+    }
+
+    @Override
+    public void announce(String story) {
+      store.announce(story);
+    }
+  }
+
   /// Serves only between the repair after one rebuild and the next rebuild.
-  private final class GatedStore implements SignOffStore {
+  private final class GatedStore extends WrappedStore {
     private final long rebuild;
 
     GatedStore(long rebuild) {
@@ -192,6 +232,11 @@ public final class FeedAfterRebuilds {
       return edits;
     }
 
+    @Override
+    public boolean isInReach(String story) throws InterruptedException, CoreBusyException {
+      return store.isInReach(story);
+    }
+
     private void checkOpen(String story) {
       rebuilds.checkRepairedAfter(rebuild);
       if (rebuilds.isLeftOut(story)) {
@@ -201,33 +246,16 @@ public final class FeedAfterRebuilds {
     }
 
     @Override
-    public void enter(String story, String statement)
-        throws InterruptedException, CoreBusyException {
-      enterAll(story, List.of(statement));
-    }
-
-    @Override
     public void enterAll(String story, List<String> statements)
         throws InterruptedException, CoreBusyException {
       checkOpen(story);
       store.enterAll(story, statements);
       checkOpen(story);
     }
-
-    @Override
-    public Map<String, Set<String>> homesOf(Set<String> stories)
-        throws InterruptedException, CoreBusyException {
-      return store.homesOf(stories);
-    }
-
-    @Override
-    public void announce(String story) {
-      store.announce(story);
-    }
   }
 
   /// Tries each step again after a 503, so that one slow read does not begin a long repair anew.
-  private final class PatientStore implements SignOffStore {
+  private final class PatientStore extends WrappedStore {
     private final BooleanSupplier isNeeded;
     private final AtomicInteger leftOut = new AtomicInteger();
 
@@ -250,11 +278,6 @@ public final class FeedAfterRebuilds {
     }
 
     @Override
-    public void enter(String story, String statement) throws InterruptedException {
-      enterAll(story, List.of(statement));
-    }
-
-    @Override
     public void enterAll(String story, List<String> statements) throws InterruptedException {
       retry(() -> {
         store.enterAll(story, statements);
@@ -262,9 +285,10 @@ public final class FeedAfterRebuilds {
       });
     }
 
+    /// It waits for homes that are not.
     @Override
-    public void announce(String story) {
-      store.announce(story);
+    public boolean isInReach(String story) {
+      return true;
     }
 
     <T> T retry(ConcurrencyLimit.Work<T> step) throws InterruptedException {

@@ -4,9 +4,10 @@ import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.HttpProblem;
-import org.quillhouse.node.signoff.feed.SignOffKind;
-import org.quillhouse.node.signoff.feed.SignOffs;
-import org.quillhouse.node.signoff.feed.WireItem;
+import org.quillhouse.node.signoff.item.SignOffKind;
+import org.quillhouse.node.signoff.item.SignOffWeights;
+import org.quillhouse.node.signoff.item.SignOffs;
+import org.quillhouse.node.signoff.item.WireItem;
 
 /// Bounds one story's sign-offs. If no node could load them, each would be delayed for ever, and
 /// would stop every customer's cursor.
@@ -34,7 +35,8 @@ record SignOffLimit(long wordsWeight, long keptWeight) {
 
   /// @throws HttpProblem 422 if the story has no room for `request`
   void check(SignOffRequest request, String user, SignOffs signOffs, Instant now) {
-    if (signOffs.weight() < wordsWeight || hasKeptRoom(user, signOffs)) {
+    SignOffWeights weights = signOffs.signOffWeights();
+    if (weights.total() < wordsWeight || hasKeptRoom(user, weights)) {
       return;
     }
     WireItem.@Nullable State state =
@@ -42,7 +44,7 @@ record SignOffLimit(long wordsWeight, long keptWeight) {
             ? null
             : signOffs
                 .find(request.follows())
-                .map(it -> signOffs.itemOf(it, now).state())
+                .map(it -> signOffs.itemOf(it.id(), now).state())
                 .orElse(null);
     boolean stopsAnItem =
         state != WireItem.State.KILLED
@@ -53,7 +55,7 @@ record SignOffLimit(long wordsWeight, long keptWeight) {
           422,
           "This story has so many sign-offs that its live items can only be held or killed."
               + " Send more words from a new story.");
-    } else if (signOffs.weight() < 7 * wordsWeight / 2) {
+    } else if (weights.total() < 7 * wordsWeight / 2) {
       return;
     }
     // Each character of a short reason may be escaped once.
@@ -65,21 +67,28 @@ record SignOffLimit(long wordsWeight, long keptWeight) {
           "This story has room only for kills whose reason is at most %d characters."
               .formatted(SHORT_REASON_LENGTH));
     }
-    // Many kills of one item can pass this check at once, and each takes room.
-    if (signOffs.weightOfRepeatedKillsBy(user) > wordsWeight / 8) {
-      throw new HttpProblem(
-          422, "You have repeated too many kills in this story. Ask a colleague to send this one.");
+  }
+
+  /// Refusals are entries too. They have a quarter as much room as words, of which a user may take
+  /// no more than is left for the others.
+  ///
+  /// @throws HttpProblem 503 if `refusal` cannot be recorded, and so is not final
+  void checkRoomToRefuse(String user, SignOffs signOffs, HttpProblem refusal) {
+    SignOffWeights weights = signOffs.refusalWeights();
+    if (weights.of(user) >= wordsWeight / 4 - weights.total()) {
+      throw HttpProblem.notNow(
+          "This story has no room to record more of your refusals. " + refusal.detail());
     }
   }
 
-  private boolean hasKeptRoom(String user, SignOffs signOffs) {
-    long heaviest = signOffs.weightOfHeaviestUser();
-    if (signOffs.weightBy(user) < heaviest && signOffs.weight() - heaviest < keptWeight) {
+  private boolean hasKeptRoom(String user, SignOffWeights weights) {
+    long heaviest = weights.ofHeaviestUser();
+    if (weights.of(user) < heaviest && weights.total() - heaviest < keptWeight) {
       return true;
     }
     // The second heaviest user has 1/2, the third 1/6, the fourth 1/12. Such shares add up to 1.
-    long ahead = signOffs.usersAsHeavyAs(user);
+    long ahead = weights.usersAsHeavyAs(user);
     long share = ahead == 0 ? 0 : keptWeight / (ahead * (ahead + 1));
-    return share >= SMALLEST_SHARE_WEIGHT && signOffs.weightBy(user) < share;
+    return share >= SMALLEST_SHARE_WEIGHT && weights.of(user) < share;
   }
 }

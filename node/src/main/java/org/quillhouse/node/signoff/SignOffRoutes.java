@@ -4,7 +4,6 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.stream.Stream;
@@ -19,18 +18,18 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
-import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.signoff.feed.Feed;
 import org.quillhouse.node.signoff.feed.FeedCursor;
-import org.quillhouse.node.signoff.feed.Ninjs;
-import org.quillhouse.node.signoff.feed.SignOffRecord;
-import org.quillhouse.node.signoff.feed.SignOffStore;
-import org.quillhouse.node.signoff.feed.SignOffs;
-import org.quillhouse.node.signoff.feed.SignedText;
+import org.quillhouse.node.signoff.feed.Publisher;
 import org.quillhouse.node.signoff.feed.SignedTextStore;
-import org.quillhouse.node.token.ClockSkew;
+import org.quillhouse.node.signoff.item.Ninjs;
+import org.quillhouse.node.signoff.item.SignOffRecord;
+import org.quillhouse.node.signoff.item.SignOffSummary;
+import org.quillhouse.node.signoff.item.SignOffs;
+import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.cluster.DeskTime;
 import org.quillhouse.sync.node.replica.HeapBudget;
 
 /// The requests of editors and wire systems. Only a proof, a first attempt to sign words off, and a
@@ -43,14 +42,16 @@ public final class SignOffRoutes implements Feature {
   /// Words up to this many characters are short: several times what a wire sends in one take.
   private static final int SHORT_CHARACTERS = 64 << 10;
 
+  /// A list of more characters than this is made one at a time.
+  private static final long LONG_LIST_CHARACTERS = Runtime.getRuntime().maxMemory() / 2_048;
+
   /// For the words joined, as a string, and as the bytes of the answer.
   private static final int BYTES_A_CHARACTER = 8;
 
-  private final SignOffStore store;
   private final ArchivedStories archived;
   private final FeedAfterRebuilds feeds;
   private final CursorSignatures cursors;
-  private final SignedTextStore textStore;
+
   private final InstantSource clock;
   private final TextRenderer renderer;
   private final HeapBudget heapBudget;
@@ -64,23 +65,25 @@ public final class SignOffRoutes implements Feature {
   private final ConcurrencyLimit lists = new ConcurrencyLimit(16);
   private final ConcurrencyLimit editorsLists = new ConcurrencyLimit(16);
   private final ConcurrencyLimit proofs = new ConcurrencyLimit(4);
+  private final ConcurrencyLimit longLists = new ConcurrencyLimit(1);
+  private final ConcurrencyLimit editorsLongLists = new ConcurrencyLimit(1);
 
   public SignOffRoutes(
-      CoreLoop core,
       Node node,
       FeedAfterRebuilds feeds,
       TextRenderer renderer,
       ArchivedStories archived,
-      ClusterSecret secret,
-      InstantSource clock) {
+      ClusterSecret secret) {
     this.cursors = new CursorSignatures(secret);
     this.archived = archived;
-    this.store = new CoreSignOffStore(core, node);
+
     this.feeds = feeds;
-    this.textStore = new SignedTextStore(store);
+
     this.renderer = renderer;
     this.heapBudget = node.heapBudget();
-    this.clock = clock;
+    DeskTime deskTime = node.deskTime();
+    // The median of the nodes' clocks, so that one fast clock breaks no embargo.
+    this.clock = () -> Instant.ofEpochMilli(deskTime.earliest());
   }
 
   @Override
@@ -124,77 +127,46 @@ public final class SignOffRoutes implements Feature {
 
   private ApiResponse sign(ApiRequest request) throws InterruptedException, CoreBusyException {
     SignOffRequest signOffRequest = SignOffRequest.parse(request.body());
-    boolean isHoldOrKill = signOffRequest.wordsToProve() == null;
-    ConcurrencyLimit concurrencyLimit = isHoldOrKill ? holdsAndKills : signingWords;
-    return concurrencyLimit.serve(
-        request, () -> feed().serve(isHoldOrKill, () -> sign(signOffRequest, request)));
+    ConcurrencyLimit concurrencyLimit =
+        signOffRequest.kind().hasWords() ? signingWords : holdsAndKills;
+    return concurrencyLimit.serve(request, () -> sign(signOffRequest, request));
   }
 
   private ApiResponse sign(SignOffRequest signOffRequest, ApiRequest request)
       throws InterruptedException, CoreBusyException {
     String draft = request.name("story");
     String user = request.user();
-    SignOffs signOffs = signOffsOf(draft);
-    String story = archived.originOf(draft);
-    request.checkTokenAgain().run();
-    Optional<SignOffRecord> earlierAttempt =
-        signOffs.findFirst(it -> signOffRequest.made(it, user, signOffs));
-    if (earlierAttempt.isPresent()) {
-      // Its node may have died before it could tell anybody.
-      store.announce(archived.latestOf(story));
-      return ApiResponse.json(signOffs.summaryOf(earlierAttempt.get()));
+    FeedAfterRebuilds.Current wire = feeds.current();
+    SignOffs known = signOffsOf(draft);
+    var attempt =
+        new Signing.Attempt(
+            signOffRequest,
+            user,
+            draft,
+            words -> prove(user, draft, words),
+            request.checkTokenAgain());
+    SignOffSummary signOff =
+        new Signing(wire.store(), wire.feed().publisher(), limit, clock, wire.rebuild())
+            .sign(known, attempt);
+    if (archived.find(known.story()).isPresent()) {
+      wire.store().announce(archived.latestOf(known.story()));
     }
-    SignOffRecord signOff =
-        SignOffAttempts.inLine(store, feed(), story, draft, user, signOffRequest)
-            .admit(clock.instant(), () -> prepare(signOffRequest, request, story, signOffs));
-    feed().publish(signOff);
-    if (archived.find(story).isPresent()) {
-      store.announce(archived.latestOf(story));
-    }
-    return ApiResponse.json(feed().signOffsOf(story).summaryOf(signOff));
+    return ApiResponse.json(signOff);
   }
 
-  /// Makes all the checks but that of `signedAt`, and saves the words.
-  private SignOffRecord prepare(
-      SignOffRequest signOffRequest, ApiRequest request, String story, SignOffs signOffs)
+  private VersionedText.Range prove(String user, String draft, SignedText words)
       throws InterruptedException, CoreBusyException {
-    String draft = request.name("story");
-    String user = request.user();
-    limit.check(signOffRequest, user, signOffs, clock.instant());
-    SignedText words = signOffRequest.wordsToProve();
-    if (words != null) {
-      archived.refuseIfArchived(draft);
-    }
-    VersionedText.Range proof =
-        words == null
-            ? null
-            : renderer
-                .saved(
-                    user,
-                    draft,
-                    saved -> VersionedText.of(words, saved, heapBudget.mostTextBytes()))
-                .orElseThrow(VersionedText::notSaved);
-    SignOffRecord signOff = signOffRequest.check(story, user, signOffs, proof, clock.instant());
-    if (signOffs.isCancelled(signOff.id())) {
-      // Two bodies can make one sign-off, as when only one spells out its revision.
-      throw new HttpProblem(422, "This sign-off has been refused. Sign again with a new signedAt.");
-    }
-    feed().checkRoom(signOff);
-    if (words != null && proof != null) {
-      // A valid hold or kill is never held up by this limit.
-      // The record, with its fields and reason, is kept in its story and in the feed log.
-      store.chargeStory(user, proof.text().length() + 2 * signOff.encode().length());
-      textStore.put(story, words, proof.text());
-      request.checkTokenAgain().run();
-    }
-    return signOff;
+    archived.refuseIfArchived(draft);
+    return renderer
+        .saved(user, draft, saved -> VersionedText.of(words, saved, heapBudget.mostTextBytes()))
+        .orElseThrow(VersionedText::notSaved);
   }
 
   /// A story that carries an archived one on shares its sign-offs, so that it can update or kill
   /// them.
   private SignOffs signOffsOf(String story) throws InterruptedException, CoreBusyException {
     String origin = archived.originOf(story);
-    SignOffs signOffs = feed().signOffsOf(origin);
+    SignOffs signOffs = publisher().signOffsOf(origin);
     // A node that was away may have heard of the archiving only in the course of that read.
     return origin.equals(archived.originOf(story)) ? signOffs : signOffsOf(story);
   }
@@ -203,12 +175,18 @@ public final class SignOffRoutes implements Feature {
   private ApiResponse list(ApiRequest request) throws InterruptedException, CoreBusyException {
     String after = request.query().getOrDefault("after", List.of("")).getFirst();
     boolean isEditor = request.hasRole(UserRole.EDITOR);
-    ConcurrencyLimit concurrencyLimit = isEditor ? editorsLists : lists;
-    ConcurrencyLimit.Work<ApiResponse> listing =
-        () ->
-            ApiResponse.json(
-                SignOffListing.of(signOffsOf(request.name("story")), after, clock.instant()));
-    return concurrencyLimit.serve(request, () -> feed().serve(isEditor, listing));
+    ConcurrencyLimit all = isEditor ? editorsLists : lists;
+    ConcurrencyLimit ifLong = isEditor ? editorsLongLists : longLists;
+    return all.serve(
+        request,
+        () -> {
+          var selection = SignOffListing.select(signOffsOf(request.name("story")), after);
+          ConcurrencyLimit.Work<ApiResponse> listing =
+              () -> ApiResponse.json(selection.listAt(clock.instant()));
+          return selection.length() > LONG_LIST_CHARACTERS
+              ? ifLong.serve(request, listing)
+              : listing.run();
+        });
   }
 
   private ApiResponse proof(ApiRequest request) throws InterruptedException, CoreBusyException {
@@ -242,7 +220,7 @@ public final class SignOffRoutes implements Feature {
   /// Answers with one sign-off and its words, in the given `form`.
   private Route.Handler item(BiFunction<SignOffRecord, String, ApiResponse> form) {
     return request -> {
-      SignOffRecord signOff = lookUps.serve(request, () -> feed().serve(() -> signOffFor(request)));
+      SignOffRecord signOff = lookUps.serve(request, () -> signOffFor(request));
       SignedText words = signOff.words();
       if (words == null || words.length() == 0) {
         return form.apply(signOff, "");
@@ -251,10 +229,11 @@ public final class SignOffRoutes implements Feature {
           () ->
               form.apply(
                   signOff,
-                  textStore.get(
-                      signOff.story(),
-                      words,
-                      () -> inDrafts(request.user(), signOff.story(), words)));
+                  new SignedTextStore(feeds.current().store())
+                      .get(
+                          signOff.story(),
+                          words,
+                          () -> inDrafts(request.user(), signOff.story(), words)));
       return words.length() <= SHORT_CHARACTERS
           ? shortWords.serve(request, answer)
           : longWords.serve(
@@ -286,8 +265,8 @@ public final class SignOffRoutes implements Feature {
     return Optional.empty();
   }
 
-  private Feed feed() {
-    return feeds.current().feed();
+  private Publisher publisher() {
+    return feeds.current().feed().publisher();
   }
 
   private ApiResponse borrowing(long bytes, ConcurrencyLimit.Work<ApiResponse> work)
@@ -302,36 +281,13 @@ public final class SignOffRoutes implements Feature {
     }
   }
 
-  /// Anybody below an editor gets only what the feed lists.
   private SignOffRecord signOffFor(ApiRequest request)
       throws InterruptedException, CoreBusyException {
     SignOffs signOffs = signOffsOf(request.name("story"));
-    SignOffRecord signOff =
-        signOffs
-            .find(request.name("id"))
-            .orElseThrow(() -> HttpProblem.notFound("There is no such sign-off."));
-    if (Objects.requireNonNull(request.pass()).role().includes(UserRole.EDITOR)) {
-      return signOff;
-    }
-    String id = request.name("id");
-    if (signOffs.isWithdrawn(id)) {
-      throw withdrawn();
-    }
-    Instant now = clock.instant();
-    if (signOff.isEmbargoedAt(now.plus(ClockSkew.DIFFER_BY_AT_MOST))) {
-      throw new HttpProblem(403, "This is under embargo.");
-    } else if (signOff.isEmbargoedAt(now)) {
-      // A node whose clock is ahead may have listed it in the feed already.
-      Thread.sleep(ClockSkew.DIFFER_BY_AT_MOST);
-      return signOffFor(request);
-    }
-    if (!feed().letOut(signOff.story(), signOffs, List.of(id), now).isOut(id)) {
-      throw withdrawn();
+    SignOffRecord signOff = signOffs.find(request.name("id")).orElseThrow(CustomerAccess::notFound);
+    if (!request.hasRole(UserRole.EDITOR)) {
+      new CustomerAccess(publisher(), clock).check(signOffs, signOff);
     }
     return signOff;
-  }
-
-  private static HttpProblem withdrawn() {
-    return new HttpProblem(410, "This sign-off was withdrawn while under embargo.");
   }
 }

@@ -7,8 +7,8 @@ import org.quillhouse.node.api.TextAnswers;
 import org.quillhouse.node.api.VersionName;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.HttpProblem;
-import org.quillhouse.node.signoff.feed.ExcerptAnchors;
-import org.quillhouse.node.signoff.feed.SignedText;
+import org.quillhouse.node.signoff.item.ExcerptAnchors;
+import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.TextPieces;
@@ -24,8 +24,13 @@ public record VersionedText(String version, SortedMap<String, String> fields) {
       List.of("slug", "headline", "byline", "dateline", "urgency", "embargo", "note");
 
   /// The words of a sign-off, with the fields as they stood.
+  ///
+  /// @param presentFields the story's, as they are saved now
   public record Range(
-      SortedMap<String, String> fields, String text, @Nullable ExcerptAnchors excerpt) {}
+      SortedMap<String, String> fields,
+      String text,
+      @Nullable ExcerptAnchors excerpt,
+      SortedMap<String, String> presentFields) {}
 
   static ApiResponse whole(String user, TextSnapshot story, TextAnswers answers) {
     String version = VersionName.of(story.version());
@@ -62,7 +67,8 @@ public record VersionedText(String version, SortedMap<String, String> fields) {
     if (!SignedText.sha256Of(text).equals(words.sha256())) {
       throw new HttpProblem(422, "The saved text of that version and range has another SHA-256.");
     }
-    return new Range(fields, text, ExcerptAnchors.of(story, words.from(), words.to()));
+    return new Range(
+        fields, text, ExcerptAnchors.of(story, words.from(), words.to()), fieldsOf(saved));
   }
 
   private static String textOf(TextPieces words, long maxBytes) {

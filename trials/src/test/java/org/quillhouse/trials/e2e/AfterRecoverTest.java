@@ -155,6 +155,8 @@ final class AfterRecoverTest {
       for (int i = 0; i < MORE_THAN_A_VOLUME; i++) {
         desk.sign(first, "result", release(result).put("reason", "take " + i));
       }
+      String update =
+          desk.sign(first, "libel", approval("update", libel, 0, 5).put("follows", release));
       desk.poll(first);
 
       cluster.kill(first);
@@ -162,9 +164,15 @@ final class AfterRecoverTest {
       cluster.start(first);
 
       eventually(() -> assertThat(ids(desk.signOffs(first, "libel"))).contains(kill));
-      assertThat(ids(desk.poll(first)))
-          .as("what the customer got after the disk came back")
-          .contains(kill);
+      var got = new ArrayList<>(desk.poll(first));
+      assertThat(ids(got)).as("what the customer got after the disk came back").contains(kill);
+      assertThat(desk.fetch(first, "libel", update, "text").status()).isEqualTo(410);
+      eventually(() -> {
+        got.addAll(desk.poll(first));
+        assertThat(got)
+            .map(it -> it.get("revision") + " " + it.get("kind").asString())
+            .contains("3 kill");
+      });
     }
   }
 
@@ -196,35 +204,31 @@ final class AfterRecoverTest {
   }
 
   @Test
-  void anItemThatWentOutIsNotWithdrawnOnceItsVotesAreLost(@TempDir Path dir) {
+  void whatWasKilledOrWentOutOnTheLostDisksIsHeldAndOnlyTheFirstIsCalledWithdrawn(
+      @TempDir Path dir) {
     try (var cluster = LocalCluster.brief(3).start();
         var desk = new SignOffFixture(cluster, dir)) {
       Node first = cluster.nodes().getFirst();
       Node last = cluster.nodes().getLast();
-      String embargo = Instant.now().plusSeconds(3_600).toString();
-      Story rates = desk.write("rates", "Up", Map.of("embargo", embargo));
       // With a home down, whatever is saved is on the disk that survives.
       cluster.kill(first);
-      String release = desk.sign(last, "rates", release(rates));
-      rates.setField("embargo", "");
-      SignOffFixture.awaitSaved(rates);
-      String update =
-          desk.sign(last, "rates", approval("update", rates, 0, 2).put("follows", release));
+      var farOff = Map.of("embargo", Instant.now().plusSeconds(3_600).toString());
+      String hoax = desk.sign(last, "hoax", release(desk.write("hoax", "Dead", farOff)));
+      var soon = Map.of("embargo", Instant.now().plusSeconds(5).toString());
+      String rates = desk.sign(last, "rates", release(desk.write("rates", "Up", soon)));
       cluster.start(first);
       cluster.awaitReady();
       cluster.kill(last);
-      eventually(() -> assertThat(ids(desk.poll(first))).contains(update));
+      desk.sign(first, "hoax", request("kill").put("follows", hoax));
+      eventually(() -> assertThat(ids(desk.poll(first))).contains(rates));
       loseTwoDisksAndRecover(cluster, cluster.nodes());
 
-      desk.sign(first, "rates", request("kill").put("follows", release));
+      String kill = desk.sign(first, "rates", request("kill").put("follows", rates));
 
-      assertThat(desk.signOffs(first, "rates"))
-          .filteredOn(it -> it.get("id").asString().equals(update))
-          .singleElement()
-          .satisfies(it ->
-              assertThat(it.get("withdrawn").asBoolean())
-                  .as("whether the update that went out is withdrawn")
-                  .isFalse());
+      assertThat(ids(desk.poll(first))).contains(kill).doesNotContain(hoax);
+      assertThat(desk.signOffs(first, "rates")).noneMatch(it -> it.get("withdrawn").asBoolean());
+      assertThat(desk.get(first, "/api/stories/hoax/sign-offs").body())
+          .contains("\"state\":\"held\"", "\"withdrawn\":true");
     }
   }
 
@@ -244,13 +248,13 @@ final class AfterRecoverTest {
             .isZero());
   }
 
-  private static List<Node> homesOfTheFeed(LocalCluster cluster) {
+  static List<Node> homesOfTheFeed(LocalCluster cluster) {
     int shard = Shards.DEFAULT.of("_wire.0");
     return cluster.homes(
         names().filter(it -> Shards.DEFAULT.of(it) == shard).findFirst().orElseThrow());
   }
 
-  private static Stream<String> storiesOn(LocalCluster cluster, Node home) {
+  static Stream<String> storiesOn(LocalCluster cluster, Node home) {
     return names().filter(it -> cluster.homes(it).contains(home));
   }
 

@@ -32,7 +32,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -111,38 +110,57 @@ final class SignOffTest {
         .containsExactly("SEAT-0", "SEAT-1", "SEAT-2");
   }
 
-  /// The second request stands for an attempt that was held up on its way to a node.
+  /// The later requests stand for attempts that were held up on their way to a node.
   @Test
-  void aRequestThatWasRefusedDoesNotGoOutThoughItHasBecomeValid() {
-    Story story = desk.write("toll", "Three dead.", FIELDS);
-    String first = desk.sign(one, "toll", release(story));
-    ObjectNode kill = request("kill").put("follows", first).put("revision", 3);
-    assertThat(
-            SignOffFixture.firstAnswer(() -> desk.post(one, desk.editorToken, "toll", kill))
-                .status())
-        .isEqualTo(422);
-    String update = desk.sign(one, "toll", approval("update", story, 0, 5).put("follows", first));
+  void aVersionFromBeforeAnEmbargoIsRefusedForGoodHoweverItIsSpelled() {
+    Story story = desk.write("budget", "Taxes rise.", FIELDS);
+    ObjectNode early = release(story);
+    desk.write("budget", " More.", Map.of("embargo", "2999-01-01T00:00:00Z"));
+    assertThat(status("budget", early)).isEqualTo(422);
+    desk.write("budget", " More.", Map.of("embargo", ""));
 
-    Answer late =
-        SignOffFixture.firstAnswer(() -> desk.post(other, desk.editorToken, "toll", kill));
-
-    assertThat(late.status()).isEqualTo(422);
-    assertThat(ids(desk.poll(other))).containsExactlyInAnyOrder(first, update);
+    assertThat(status("budget", early)).isEqualTo(422);
+    assertThat(status("budget", early.put("reason", "").put("revision", 1))).isEqualTo(422);
+    assertThat(desk.poll(other)).isEmpty();
   }
 
-  /// An empty reason and none make one sign-off, but each has its own record of attempts.
   @Test
-  @KnownBug("the refused body's second answer")
-  void norIsItAnsweredWithAnotherSpellingsSignOff() {
-    Story story = desk.write("flood", "Three dead.", FIELDS);
-    String first = desk.sign(one, "flood", release(story));
-    ObjectNode kill = request("kill").put("follows", first).put("revision", 3);
-    assertThat(status("flood", kill)).isEqualTo(422);
-    desk.sign(one, "flood", approval("update", story, 0, 5).put("follows", first));
+  void oldWordsCannotFollowAnEarlierSignOffOnceTheyAreCorrectedOrKilled() {
+    Story story = desk.write("trial", "He is guilty.", FIELDS);
+    String first = desk.sign(one, "trial", release(story));
+    ObjectNode stale = approval("update", story, 0, story.length()).put("follows", first);
+    story.insert(6, "not ");
+    SignOffFixture.awaitSaved(story);
+    String correction =
+        desk.sign(
+            other, "trial", approval("correction", story, 0, story.length()).put("follows", first));
+    assertThat(status("trial", stale)).isEqualTo(422);
 
-    assertThat(status("flood", kill.deepCopy().put("reason", ""))).isIn(200, 422);
+    String kill = desk.sign(other, "trial", request("kill").put("follows", first));
 
-    assertThat(status("flood", kill)).as("the refused body's second answer").isEqualTo(422);
+    assertThat(status("trial", stale.put("follows", correction))).isEqualTo(422);
+    assertThat(ids(desk.poll(one))).containsExactly(first, correction, kill);
+    assertThat(desk.fetch(one, "trial", first, "text").status()).isEqualTo(410);
+    assertThat(desk.fetch(one, "trial", correction, "ninjs").status()).isEqualTo(410);
+    assertThat(
+            desk.get(one, "/api/stories/trial/sign-offs/" + first + "/text", desk.editorToken)
+                .body())
+        .isEqualTo("He is guilty.");
+  }
+
+  @Test
+  void aCustomerSeesNoLoginButTheSigners() {
+    Story theirs = desk.laptopOf("unnamed-stringer", "reporter").open("troops").join();
+    theirs.type("Troops entered the town.");
+    SignOffFixture.awaitSaved(theirs);
+    Story story = desk.laptop.open("troops").join();
+
+    String id = desk.sign(one, "troops", approval("release", story, 1, 14));
+
+    JsonNode item = desk.poll(other).getFirst();
+    assertThat(item.at("/words/version").asString()).matches("sha256:\\p{XDigit}{64}");
+    assertThat(item.get("excerpt").isObject()).isTrue();
+    assertThat(item + desk.fetch(one, "troops", id, "ninjs").body()).doesNotContain("stringer");
   }
 
   @Test
@@ -231,23 +249,29 @@ final class SignOffTest {
   }
 
   @Test
-  void aCorrectionAndAKillMadeAtOnceAreBothKeptAndFlagged() {
+  void ofTextsThatCrossOneGoesOutAndAKillThatCrossesThemComesLast() {
     Story story = desk.write("toll", "Nine dead", FIELDS);
     String first = desk.sign(one, "toll", release(story));
-    desk.write("toll", ", police say", Map.of());
+    var statuses = new ArrayList<CompletableFuture<Integer>>();
+    for (Node node : cluster.nodes()) {
+      var request =
+          approval("correction", story, 0, 4).put("follows", first).put("reason", node.name());
+      statuses.add(
+          CompletableFuture.supplyAsync(
+              () ->
+                  SignOffFixture.firstAnswer(
+                          () -> desk.post(node, desk.editorToken, "toll", request))
+                      .status(),
+              Thread::startVirtualThread));
+    }
+    CompletableFuture.anyOf(statuses.toArray(CompletableFuture[]::new)).join();
 
-    var correcting =
-        onItsOwnThread(
-            one, "toll", approval("correction", story, 0, story.length()).put("follows", first));
     String kill = desk.sign(other, "toll", request("kill").put("follows", first));
-    String correction = correcting.join();
 
-    List<JsonNode> feed = desk.poll(one);
-    assertThat(ids(feed)).containsExactlyInAnyOrder(first, correction, kill);
-    assertThat(feed.stream().map(item -> item.get("uri")).distinct()).hasSize(1);
-    assertThat(feed.get(1).at("/conflictsWith/0")).isEqualTo(feed.get(2).get("id"));
-    assertThat(feed.get(2).at("/conflictsWith/0")).isEqualTo(feed.get(1).get("id"));
-    assertThat(desk.fetch(one, "toll", first, "text").body()).isEqualTo("Nine dead");
+    assertThat(statuses).map(CompletableFuture::join).containsExactlyInAnyOrder(200, 422, 422);
+    assertThat(desk.poll(one))
+        .map(it -> it.get("revision") + " " + it.get("kind").asString())
+        .containsExactly("1 release", "2 correction", "3 kill");
     assertThat(status("toll", release(story).put("follows", kill))).isEqualTo(422);
   }
 
@@ -272,7 +296,7 @@ final class SignOffTest {
     assertThat(desk.fetch(other, "rates", rates, "text").body()).isEqualTo("Up");
 
     String hold = desk.sign(one, "obit", request("hold").put("follows", obituary));
-    assertThat(desk.poll(other).toString()).contains(hold).doesNotContain("SECRET");
+    assertThat(desk.poll(other).toString()).doesNotContain(hold, "obit");
     assertThat(desk.fetch(other, "obit", obituary, "ninjs").status()).isEqualTo(410);
   }
 
@@ -285,9 +309,9 @@ final class SignOffTest {
 
     String kill = desk.sign(one, "bank", request("kill").put("follows", id).put("signedAt", late));
 
-    assertThat(desk.poll(other).toString()).contains(kill).doesNotContain("BANK RAISES");
+    assertThat(desk.poll(other)).isEmpty();
     assertThat(desk.fetch(other, "bank", id, "text").status()).isEqualTo(410);
-    assertThat(desk.fetch(other, "bank", kill, "ninjs").body()).doesNotContain("BANK RAISES");
+    assertThat(desk.fetch(other, "bank", kill, "ninjs").status()).isEqualTo(404);
   }
 
   @Test
@@ -373,7 +397,8 @@ final class SignOffTest {
     awaitOnDesk("states", "[\"embargoed\",\"held\"]");
 
     desk.sign(one, "states", request("kill").put("follows", first));
-    desk.sign(one, "states", approval("correction", story, 0, 5).put("follows", hold));
+    assertThat(status("states", approval("correction", story, 0, 5).put("follows", hold)))
+        .isEqualTo(422);
     awaitOnDesk("states", "[\"embargoed\",\"killed\"]");
   }
 

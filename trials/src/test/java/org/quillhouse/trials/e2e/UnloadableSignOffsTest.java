@@ -7,20 +7,16 @@ import static org.quillhouse.trials.e2e.SignOffFixture.release;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Instant;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.node.net.peer.GossipMap;
-import org.quillhouse.node.signoff.feed.SignOffKind;
-import org.quillhouse.node.signoff.feed.SignOffRecord;
-import org.quillhouse.node.signoff.feed.SignOffs;
-import org.quillhouse.node.signoff.feed.SignedText;
+import org.quillhouse.node.signoff.item.SignOffRecord;
+import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.sync.node.Backups;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
@@ -32,21 +28,14 @@ import org.quillhouse.trials.cluster.LocalCluster;
 /// The nodes start just after a rebuild, with less heap than one story's sign-offs need. The feed
 /// has lost those.
 final class UnloadableSignOffsTest {
-  private static final SignOffRecord HEAVY =
-      new SignOffRecord(
-          1,
-          "live",
-          "ana",
-          Instant.parse("2031-05-01T12:00:00Z"),
-          SignOffKind.RELEASE,
-          null,
-          null,
-          1,
-          new SignedText("AA", 0, 0, "00"),
-          new TreeMap<>(Map.of("byline", "’" + "x".repeat(60_000))),
-          "",
-          null,
-          null);
+  private static final String STATEMENT =
+      """
+      {"format":1,"story":"live","by":"ana","signedAt":"2031-05-01T12:00:00Z","kind":"release",\
+      "revision":1,"words":{"version":"AA","from":0,"to":0,"sha256":"00"},\
+      "fields":{"byline":"’%s"},"reason":""}\
+      """
+          .formatted("x".repeat(60_000));
+  private static final SignOffRecord HEAVY = SignOffRecord.decode(STATEMENT);
 
   @Test
   void oneStoryThatDoesNotLoadKeepsOnlyItselfOffTheWire(@TempDir Path dir) throws IOException {
@@ -74,10 +63,10 @@ final class UnloadableSignOffsTest {
 
   private static void fill(NodeConfig config) throws IOException {
     var author = new Author("(sign-off)", 1);
-    String statement = HEAVY.encode();
+
     List<byte[]> batches =
         IntStream.range(0, 400)
-            .mapToObj(i -> Batch.encode(List.of(new Edit.SignOff(author, i, null, statement))))
+            .mapToObj(i -> Batch.encode(List.of(new Edit.SignOff(author, i, null, STATEMENT))))
             .toList();
     DataFolder.prepare(
         config,

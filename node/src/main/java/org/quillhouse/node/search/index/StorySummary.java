@@ -3,7 +3,7 @@ package org.quillhouse.node.search.index;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import org.quillhouse.node.signoff.feed.WireItem;
+import org.quillhouse.node.signoff.item.WireItem;
 import org.quillhouse.sync.StoryState;
 
 /// What the desk shows of one story.

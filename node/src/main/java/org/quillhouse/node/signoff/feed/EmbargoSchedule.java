@@ -6,12 +6,14 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
-import org.quillhouse.sync.Names;
+import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.text.edit.Edit;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
@@ -56,9 +58,12 @@ final class EmbargoSchedule {
   /// @param notes all that there are up to `reached`
   record Due(List<Note> notes, Place reached) {}
 
-  private final SignOffStore store;
+  private final StatementStore store;
+  private final UnaryOperator<String> inLane;
 
-  EmbargoSchedule(SignOffStore store) {
+  /// @param inLane makes the id of an internal story from its name
+  EmbargoSchedule(StatementStore store, UnaryOperator<String> inLane) {
+    this.inLane = inLane;
     this.store = store;
   }
 
@@ -123,7 +128,7 @@ final class EmbargoSchedule {
     return Math.floorDiv(place.epochMillis(), HOUR_MILLIS);
   }
 
-  private static String idOf(long hour) {
-    return Names.INTERNAL + "embargo." + hour;
+  private String idOf(long hour) {
+    return inLane.apply("embargo." + hour);
   }
 }

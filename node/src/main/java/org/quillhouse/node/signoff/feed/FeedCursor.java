@@ -1,167 +1,64 @@
 package org.quillhouse.node.signoff.feed;
 
-import java.util.ArrayList;
-import java.util.Base64;
+import java.time.DateTimeException;
+import java.time.Instant;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.NoSuchElementException;
+import java.util.SortedMap;
+import java.util.StringJoiner;
 import java.util.TreeMap;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.http.HttpProblem;
-import org.quillhouse.sync.Names;
-import org.quillhouse.text.codec.ByteReader;
-import org.quillhouse.text.codec.ByteWriter;
 import org.quillhouse.text.codec.MalformedException;
 
 /// How far a wire system has read the feed. No node keeps anything about it.
 ///
-/// @param volume of the [FeedLog]
-/// @param counts how many of that volume's entries have been read, by the nonce of their author
-/// @param schedulePlace how far the [EmbargoSchedule] has been read
-/// @param delayed what it has passed and is still owed, because that story's sign-offs could not be
-///   read
-/// @param overflow more that it is owed, if `delayed` had no room
-public record FeedCursor(
-    int volume,
-    Map<Long, Integer> counts,
-    EmbargoSchedule.Place schedulePlace,
-    List<Entry> delayed,
-    @Nullable Overflow overflow) {
-  private static final int FORMAT = 2;
+/// It is spelled as the main lane's cursor. If there is more, `~SINCE` follows, and then
+/// `~NUMBER~CURSOR` for each spare lane.
+///
+/// @param lanes by number, always with the main one. Any other is read from its start.
+/// @param since requests that were taken before this are passed over
+public record FeedCursor(SortedMap<Integer, LaneCursor> lanes, Instant since) {
+  private static final String SEPARATOR = "~";
 
-  /// With the counts of a full volume, this keeps a request's line under 4 KB.
-  private static final int MAX_DELAYED_BYTES = 1_400;
-
-  /// A reader goes back for its [Overflow] when an entry that it names can be read again. So the
-  /// room beyond the first of these is kept for other stories, and beyond the second for other
-  /// homes.
-  private static final int BYTES_FOR_ANY_ENTRY = 800;
-
-  private static final int BYTES_FOR_ANY_STORY = 1_100;
-
-  /// A sign-off that a reader has come to.
-  ///
-  /// @param volume where it was found in the feed log, or [#FROM_SCHEDULE]
-  record Entry(String story, String id, int volume) {
-    static final int FROM_SCHEDULE = -1;
+  FeedCursor(LaneCursor main, Instant since) {
+    this(new TreeMap<>(Map.of(FeedLane.MAIN, main)), since);
   }
 
-  /// Delayed entries that are only counted. To get them, the reader goes back to where the first
-  /// was passed, and reads all that followed again.
-  record Overflow(int volume, EmbargoSchedule.Place schedulePlace, int count) {}
-
-  FeedCursor(int volume, EmbargoSchedule.Place schedulePlace) {
-    this(volume, Map.of(), schedulePlace, List.of(), null);
-  }
-
-  /// Its overflow, after a page that read the schedule `from` there has added `count` entries.
-  @Nullable Overflow overflowWith(int count, EmbargoSchedule.Place from) {
-    if (overflow == null) {
-      return count == 0 ? null : new Overflow(volume, from, count);
-    }
-    return new Overflow(
-        overflow.volume,
-        from.compareTo(overflow.schedulePlace) < 0 ? from : overflow.schedulePlace,
-        Math.clamp((long) overflow.count + count, 0, Integer.MAX_VALUE / 2));
-  }
-
-  int owedCount() {
-    return delayed.size() + (overflow == null ? 0 : overflow.count);
-  }
-
-  /// The same, but at the start of `firstChanged`, or of its own volume if that comes earlier.
+  /// The same, but no further than the start of volume `firstChanged` of the main lane. Spare lanes
+  /// are short, and are read again whole.
   public FeedCursor backTo(int firstChanged) {
-    // Going back for the overflow must never be a jump forwards.
-    Overflow owed =
-        overflow == null
-            ? null
-            : new Overflow(
-                Math.min(overflow.volume, firstChanged), overflow.schedulePlace, overflow.count);
-    return new FeedCursor(Math.min(volume, firstChanged), Map.of(), schedulePlace, delayed, owed);
-  }
-
-  /// Whether a cursor that names the entries `named` should name `entry` too.
-  static boolean hasRoomFor(Entry entry, List<Entry> named, Function<String, Set<String>> homesOf) {
-    int bytes = bytesOf(named) + bytesOf(List.of(entry));
-    if (bytes <= BYTES_FOR_ANY_ENTRY) {
-      return true;
-    }
-    List<String> stories = named.stream().map(Entry::story).toList();
-    if (bytes > MAX_DELAYED_BYTES || stories.contains(entry.story())) {
-      return false;
-    }
-    return bytes <= BYTES_FOR_ANY_STORY
-        || stories.stream().map(homesOf).noneMatch(homesOf.apply(entry.story())::equals);
-  }
-
-  private static int bytesOf(List<Entry> delayed) {
-    var out = new ByteWriter();
-    delayed.forEach(entry -> write(entry, out));
-    return out.toBytes().length;
+    var back = new TreeMap<>(lanes);
+    back.replaceAll((lane, it) -> it.backTo(lane == FeedLane.MAIN ? firstChanged : 0));
+    return new FeedCursor(back, since);
   }
 
   public static FeedCursor parse(String text) {
     try {
-      var in = new ByteReader(Base64.getUrlDecoder().decode(text));
-      if (in.readByte() != FORMAT) {
-        throw new MalformedException("an unknown format");
+      Iterator<String> parts = List.of(text.split(SEPARATOR, -1)).iterator();
+      var lanes = new TreeMap<>(Map.of(FeedLane.MAIN, LaneCursor.parse(parts.next())));
+      Instant since = Instant.ofEpochSecond(parts.hasNext() ? Long.parseLong(parts.next()) : 0);
+      while (parts.hasNext()) {
+        lanes.put(Integer.parseInt(parts.next()), LaneCursor.parse(parts.next()));
       }
-      int volume = in.readInt();
-      var counts = new TreeMap<Long, Integer>();
-      for (int left = in.readCount(); left > 0; left--) {
-        counts.put(in.readLong(), in.readInt());
-      }
-      EmbargoSchedule.Place schedulePlace = readPlace(in);
-      var delayed = new ArrayList<Entry>();
-      for (int left = in.readCount(); left > 0; left--) {
-        delayed.add(new Entry(in.readString(), in.readString(), in.readInt() - 1));
-      }
-      Overflow overflow =
-          in.hasMore() ? new Overflow(in.readInt(), readPlace(in), in.readInt()) : null;
-      in.expectEnd();
-      if (bytesOf(delayed) > MAX_DELAYED_BYTES
-          || !delayed.stream().map(Entry::story).allMatch(Names::isValid)) {
-        throw new MalformedException("no node delayed these");
-      }
-      return new FeedCursor(volume, counts, schedulePlace, delayed, overflow);
-    } catch (IllegalArgumentException | MalformedException _) {
+      return new FeedCursor(lanes, since);
+    } catch (IllegalArgumentException
+        | MalformedException
+        | NoSuchElementException
+        | DateTimeException _) {
       throw HttpProblem.badRequest("That is not a cursor.");
     }
   }
 
   String encode() {
-    var out = new ByteWriter();
-    out.writeByte(FORMAT);
-    out.writeVarint(volume);
-    out.writeVarint(counts.size());
-    counts.forEach((nonce, count) -> {
-      out.writeLong(nonce);
-      out.writeVarint(count);
-    });
-    write(schedulePlace, out);
-    out.writeVarint(delayed.size());
-    delayed.forEach(entry -> write(entry, out));
-    if (overflow != null) {
-      out.writeVarint(overflow.volume);
-      write(overflow.schedulePlace, out);
-      out.writeVarint(overflow.count);
+    var text = new StringJoiner(SEPARATOR).add(lanes.firstEntry().getValue().encode());
+    if (lanes.size() > 1 || since.isAfter(Instant.EPOCH)) {
+      text.add(Long.toString(since.getEpochSecond()));
     }
-    return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
-  }
-
-  private static EmbargoSchedule.Place readPlace(ByteReader in) {
-    return new EmbargoSchedule.Place(in.readVarint(), in.readString());
-  }
-
-  private static void write(EmbargoSchedule.Place place, ByteWriter out) {
-    out.writeVarint(place.epochMillis());
-    out.writeString(place.id());
-  }
-
-  private static void write(Entry entry, ByteWriter out) {
-    out.writeString(entry.story());
-    out.writeString(entry.id());
-    out.writeVarint(entry.volume() + 1);
+    lanes
+        .tailMap(FeedLane.MAIN + 1)
+        .forEach((lane, it) -> text.add(lane.toString()).add(it.encode()));
+    return text.toString();
   }
 }

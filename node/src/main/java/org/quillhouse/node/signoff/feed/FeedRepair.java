@@ -6,29 +6,37 @@ import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quillhouse.node.net.CoreBusyException;
-import org.quillhouse.node.token.ClockSkew;
+import org.quillhouse.node.signoff.item.SignOffRecord;
+import org.quillhouse.node.signoff.item.SignOffs;
+import org.quillhouse.node.signoff.item.WireRules;
 import org.quillhouse.text.edit.Edit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/// Makes the feed log, the embargo schedule and the stories' sign-offs agree again after a shard
+/// Makes the feed's logs, its embargo schedules and the stories' ledgers agree again after a shard
 /// was rebuilt. They are in different shards, and any of them may have lost what another still has.
 ///
-/// It fills each volume that has a later one, since readers and writers stop at the first that is
-/// not full. Then it publishes again every sign-off that one of the three lacks. Last, it flags
-/// each that may have gone out on votes that are lost. All of that is safe to repeat, and to do on
-/// two nodes at once. It reads every sign-off, and keeps about 100 bytes for each. Used once, by
-/// one thread.
+/// 1. Each volume that has a later one is filled, since readers and writers stop at the first that
+///    is not full.
+/// 2. Each ledger gets back the verdicts that the log has copies of, and then decides on the log's
+///    other requests.
+/// 3. Each sign-off that the log or the schedule lacks is filed again.
+/// 4. Words that have waited since before a loss are kept in, and a hold or a kill that has met
+///    another branch of its item is repeated.
+///
+/// All of that is safe to repeat, and to do on two nodes at once. It reads every sign-off, and
+/// keeps about 100 bytes for each. Used once, by one thread.
 public final class FeedRepair {
   /// Names the internal stories.
   public interface Listing {
@@ -36,37 +44,38 @@ public final class FeedRepair {
     Collection<String> storiesWith(String prefix) throws InterruptedException, CoreBusyException;
   }
 
-  /// Reads a story's sign-offs, or gives up on them. Several threads call it at once.
+  /// Reads a story's ledger, or gives up on it. Several threads call it at once.
   public interface Loader {
     Optional<List<Edit.SignOff>> load(String stored) throws InterruptedException, CoreBusyException;
   }
 
+  private record Hour(int lane, Instant start) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(FeedRepair.class);
 
-  /// Twice what a `signedAt` may differ from its node's clock, for another node's may be off too.
-  private static final Duration TIMES_DIFFER_BY_AT_MOST = Duration.ofMinutes(10);
+  /// Far more than nodes' clocks differ by, and more than an earlier release's `takenAt` is early.
+  private static final Duration TIMES_DIFFER_BY_AT_MOST = Duration.ofMinutes(15);
 
   private final SignOffStore store;
   private final Listing listing;
   private final InstantSource clock;
-  private final Feed feed;
-  private final FeedLog feedLog;
-  private final EmbargoSchedule embargoSchedule;
-  private final Map<Instant, Set<String>> notedByHour = new HashMap<>();
+  private final FeedLanes lanes;
+  private final Publisher publisher;
+  private final Map<Hour, Set<String>> notedByHour = new HashMap<>();
+  private final DecidedRequests decided = new DecidedRequests();
 
-  /// For each sign-off, the internal story that has it.
-  private final Map<Long, String> shownIn = new LinkedHashMap<>();
+  /// The story of each sign-off that has not been seen in the log yet.
+  private final Map<Long, String> unfiled = new LinkedHashMap<>();
 
-  /// Only these stories have votes.
-  private final Set<String> withEmbargoes = new TreeSet<>();
+  /// The stories for which step 4 may have something to do.
+  private final Set<String> toSettle = new TreeSet<>();
 
   public FeedRepair(SignOffStore store, Listing listing, InstantSource clock) {
     this.clock = clock;
     this.store = store;
     this.listing = listing;
-    feed = new Feed(store);
-    feedLog = new FeedLog(store);
-    embargoSchedule = new EmbargoSchedule(store);
+    lanes = new FeedLanes(store);
+    publisher = new Publisher(store, lanes);
   }
 
   /// Whether an internal story has sign-offs or their words. The rest can be made from those.
@@ -75,12 +84,13 @@ public final class FeedRepair {
         .anyMatch(story::startsWith);
   }
 
-  /// The volume from which a reader must go on, if it had got further. Ask before [#run].
+  /// The volume of the main lane from which a reader must go on, if it had got further. Ask before
+  /// [#run].
   ///
   /// @param trustedAt volumes that were filled after this may have lacked entries that are back now
   public int firstChangedVolume(Instant trustedAt) throws InterruptedException, CoreBusyException {
     int volume = 0;
-    try (ReadAhead volumes = feedLog.volumesBefore(Integer.MAX_VALUE)) {
+    try (ReadAhead volumes = lanes.get(FeedLane.MAIN).log().volumesBefore(Integer.MAX_VALUE)) {
       while (wasFullBefore(trustedAt, volumes.next().edits().orElseThrow())) {
         volume++;
       }
@@ -89,14 +99,18 @@ public final class FeedRepair {
     return Math.max(0, volume - 1);
   }
 
-  public void run() throws InterruptedException, CoreBusyException {
-    run(stored -> Optional.of(store.read(stored)));
-  }
-
   /// Returns the internal stories that `loader` gave up on. Each may still lack a kill, so nobody
   /// may use it until [#runFor] it has run.
   public Set<String> run(Loader loader) throws InterruptedException, CoreBusyException {
-    int lastVolume = feedLog.fillGaps(listing.storiesWith(FeedLog.PREFIX));
+    Map<Integer, List<String>> volumesByLane =
+        listing.storiesWith(FeedLog.PREFIX).stream()
+            .collect(Collectors.groupingBy(it -> VolumeName.of(it).lane()));
+    for (Map.Entry<Integer, List<String>> lane : volumesByLane.entrySet()) {
+      lanes.get(lane.getKey()).log().fillGaps(lane.getValue());
+      if (!lanes.inUse().contains(lane.getKey())) {
+        store.openLane(lane.getKey());
+      }
+    }
     var leftOut = new TreeSet<String>();
     Collection<String> all = listing.storiesWith(SignOffs.PREFIX);
     LOG.info("Reading the sign-offs of {} stories", all.size());
@@ -106,96 +120,126 @@ public final class FeedRepair {
         read.edits().ifPresentOrElse(it -> take(read.story(), it), () -> leftOut.add(read.story()));
       }
     }
-    LOG.info("Checking them against {} volumes of the feed", lastVolume + 1);
-    reconcile(lastVolume, stored -> !leftOut.contains(stored));
+    LOG.info("Checking them against the feed");
+    reconcile(story -> !leftOut.contains(SignOffs.storedAs(story)));
     return leftOut;
   }
 
   /// Repairs a story that was left out, while the rest of the wire is in use.
   public void runFor(String stored) throws InterruptedException, CoreBusyException {
     take(stored, store.read(stored));
-    reconcile(feedLog.open(), stored::equals);
+    reconcile(SignOffs.storyOf(stored)::equals);
   }
 
   private static boolean wasFullBefore(Instant time, List<Edit.SignOff> entries) {
     Instant safely = time.minus(TIMES_DIFFER_BY_AT_MOST);
     return FeedLog.isFull(entries)
-        && signOffsIn(entries).stream().allMatch(it -> it.signedAt().isBefore(safely));
+        && FeedLine.requestsIn(entries).stream().allMatch(it -> it.takenAt().isBefore(safely));
   }
 
   private void take(String stored, List<Edit.SignOff> edits) {
-    for (SignOffRecord signOff : signOffsIn(edits)) {
-      shownIn.put(keyOf(signOff), stored);
-      noteIfEmbargoed(signOff);
+    SignOffs signOffs = SignOffs.in(stored, edits);
+    decided.addAllIn(signOffs);
+    signOffs.ids().forEach(id -> unfiled.put(DecidedRequests.shortened(id), signOffs.story()));
+    var rules = new WireRules(store.lastLossOf(signOffs.story()), clock.instant());
+    if (rules.keepIn(signOffs).isPresent() || !WireRules.stopsToRepeat(signOffs).isEmpty()) {
+      toSettle.add(signOffs.story());
     }
   }
 
-  private void reconcile(int lastVolume, Predicate<String> isWanted)
+  private void reconcile(Predicate<String> isWanted)
       throws InterruptedException, CoreBusyException {
-    var filed = new HashSet<Long>();
-    try (ReadAhead volumes = feedLog.volumesBefore(lastVolume + 1)) {
-      while (volumes.hasNext()) {
-        for (SignOffRecord signOff : signOffsIn(volumes.next().edits().orElseThrow())) {
-          long key = keyOf(signOff);
-          if (isWanted.test(SignOffs.storedAs(signOff.story()))
-              && filed.add(key)
-              && (shownIn.remove(key) == null || lacksNote(signOff))) {
-            feed.publishAgain(signOff);
-            noteIfEmbargoed(signOff);
+    var toRevisit = new LinkedHashSet<FeedLanes.Filing>();
+    for (int lane : lanes.inUse()) {
+      putBackVerdicts(lanes.get(lane), isWanted, toRevisit);
+    }
+    for (FeedLanes.Filing volume : toRevisit) {
+      decideTheRest(volume.lane().log().entriesOf(volume.volume()), isWanted);
+    }
+    for (String story : new LinkedHashSet<>(unfiled.values())) {
+      SignOffs signOffs = publisher.signOffsOf(story);
+      for (String id : signOffs.ids()) {
+        if (unfiled.containsKey(DecidedRequests.shortened(id))) {
+          publisher.publishAgain(signOffs, signOffs.find(id).orElseThrow(), clock.instant());
+        }
+      }
+    }
+    for (String story : toSettle) {
+      settle(story);
+    }
+  }
+
+  /// @param toRevisit gets the volumes that may have requests with no verdict
+  private void putBackVerdicts(
+      FeedLane lane, Predicate<String> isWanted, Set<FeedLanes.Filing> toRevisit)
+      throws InterruptedException, CoreBusyException {
+    try (ReadAhead volumes = lane.log().volumesBefore(lane.log().open() + 1)) {
+      for (int volume = 0; volumes.hasNext(); volume++) {
+        List<Edit.SignOff> edits = volumes.next().edits().orElseThrow();
+        for (FeedLine line : FeedLine.allIn(edits)) {
+          if (line instanceof FeedLine.Verdict copy && isWanted.test(copy.story())) {
+            putBack(copy);
+          }
+        }
+        for (SignOffRecord request : FeedLine.requestsIn(edits)) {
+          if (!lacksNote(lane, request)) {
+            unfiled.remove(DecidedRequests.shortened(request.id()));
+          }
+          if (!decided.has(request.id())) {
+            toRevisit.add(new FeedLanes.Filing(lane, volume));
           }
         }
       }
     }
+  }
 
-    for (String stored : shownIn.values().stream().distinct().toList()) {
-      for (SignOffRecord signOff : signOffsIn(store.read(stored))) {
-        if (filed.add(keyOf(signOff))) {
-          feed.publishAgain(signOff);
-        }
-      }
+  private void putBack(FeedLine.Verdict copy) throws InterruptedException, CoreBusyException {
+    if (decided.add(copy.id())) {
+      publisher.enter(publisher.signOffsOf(copy.story()), copy.id(), copy.entry());
+      unfiled.put(DecidedRequests.shortened(copy.id()), copy.story());
+      toSettle.add(copy.story());
     }
+  }
 
-    try (ReadAhead stories = ReadAhead.of(withEmbargoes.iterator(), store)) {
-      while (stories.hasNext()) {
-        ReadAhead.Read read = stories.next();
-        // Another node's clock may be ahead.
-        Instant latest = clock.instant().plus(ClockSkew.DIFFER_BY_AT_MOST);
-        var signOffs = new SignOffs(read.edits().orElseThrow());
-        store.enterAll(read.story(), signOffs.flagsForLostVotes(latest));
+  /// Readers may have passed these when they had other verdicts, so each is filed again.
+  private void decideTheRest(List<Edit.SignOff> volume, Predicate<String> isWanted)
+      throws InterruptedException, CoreBusyException {
+    List<SignOffRecord> requests =
+        FeedLine.requestsIn(volume).stream()
+            .filter(it -> isWanted.test(it.story()))
+            .sorted(WireRules.ORDER_OF_REQUESTS)
+            .toList();
+    for (SignOffRecord request : requests) {
+      if (decided.add(request.id())) {
+        publisher.publishAgain(publisher.signOffsOf(request.story()), request, clock.instant());
+        toSettle.add(request.story());
       }
     }
   }
 
-  private void noteIfEmbargoed(SignOffRecord signOff) {
-    if (signOff.embargo().isPresent()) {
-      withEmbargoes.add(SignOffs.storedAs(signOff.story()));
+  private void settle(String story) throws InterruptedException, CoreBusyException {
+    SignOffs signOffs = publisher.keepIn(publisher.signOffsOf(story), clock.instant());
+    for (SignOffRecord stop : WireRules.stopsToRepeat(signOffs)) {
+      signOffs = publisher.publishAgain(signOffs, stop, clock.instant());
+    }
+    store.announce(story);
+    for (SignOffRecord words : signOffs.heldAfterLoss()) {
+      LOG.warn("The sign-off {} of {} is held until an editor releases it", words.id(), story);
     }
   }
 
-  private boolean lacksNote(SignOffRecord signOff) throws InterruptedException, CoreBusyException {
+  private boolean lacksNote(FeedLane lane, SignOffRecord signOff)
+      throws InterruptedException, CoreBusyException {
     Instant embargo = signOff.embargo().orElse(null);
     if (embargo == null) {
       return false;
     }
-    Instant hour = embargo.truncatedTo(ChronoUnit.HOURS);
+    var hour = new Hour(lane.number(), embargo.truncatedTo(ChronoUnit.HOURS));
     Set<String> noted = notedByHour.get(hour);
     if (noted == null) {
-      noted = embargoSchedule.idsInHourOf(hour);
+      noted = lane.schedule().idsInHourOf(hour.start);
       notedByHour.put(hour, noted);
     }
     return !noted.contains(signOff.id());
-  }
-
-  private static List<SignOffRecord> signOffsIn(List<Edit.SignOff> edits) {
-    return edits.stream()
-        .map(Edit.SignOff::statement)
-        .filter(statement -> Ballot.Vote.in(statement).isEmpty())
-        .map(SignOffRecord::decode)
-        .toList();
-  }
-
-  /// Not the id, which two attempts share though only one may have come under the embargo.
-  private static long keyOf(SignOffRecord signOff) {
-    return Long.parseUnsignedLong(SignedText.sha256Of(signOff.encode()), 0, 16, 16);
   }
 }

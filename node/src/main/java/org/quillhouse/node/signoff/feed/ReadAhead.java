@@ -5,9 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Future;
-import java.util.concurrent.FutureTask;
+import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.text.edit.Edit;
 
@@ -23,7 +21,7 @@ final class ReadAhead implements AutoCloseable {
   /// @param edits empty if the loader gave up
   record Read(String story, Optional<List<Edit.SignOff>> edits) {}
 
-  private record UnderWay(String story, Future<Optional<Read>> unlessHeavy) {}
+  private record UnderWay(String story, Forked<Optional<Read>> unlessHeavy) {}
 
   private final Iterator<String> stories;
   private final FeedRepair.Loader loader;
@@ -35,7 +33,7 @@ final class ReadAhead implements AutoCloseable {
   }
 
   /// One that never gives up.
-  static ReadAhead of(Iterator<String> stories, SignOffStore store) {
+  static ReadAhead of(Iterator<String> stories, StatementStore store) {
     return new ReadAhead(stories, story -> Optional.of(store.read(story)));
   }
 
@@ -46,26 +44,16 @@ final class ReadAhead implements AutoCloseable {
   Read next() throws InterruptedException, CoreBusyException {
     while (underWay.size() < READS_AT_ONCE && stories.hasNext()) {
       String story = stories.next();
-      var reading = new FutureTask<Optional<Read>>(() -> readUnlessHeavy(story));
-      underWay.add(new UnderWay(story, reading));
-      Thread.startVirtualThread(reading);
+      underWay.add(new UnderWay(story, new Forked<>(() -> readUnlessHeavy(story))));
     }
     UnderWay first = underWay.remove();
-    try {
-      Optional<Read> light = first.unlessHeavy().get();
-      return light.isPresent() ? light.get() : new Read(first.story(), loader.load(first.story()));
-    } catch (ExecutionException e) {
-      switch (e.getCause()) {
-        case RuntimeException problem -> throw problem;
-        case CoreBusyException busy -> throw busy;
-        case null, default -> throw new IllegalStateException("could not read ahead", e);
-      }
-    }
+    Optional<Read> light = first.unlessHeavy().join();
+    return light.isPresent() ? light.get() : new Read(first.story(), loader.load(first.story()));
   }
 
   @Override
   public void close() {
-    underWay.forEach(it -> it.unlessHeavy().cancel(true));
+    underWay.forEach(it -> it.unlessHeavy().cancel());
   }
 
   private Optional<Read> readUnlessHeavy(String story)

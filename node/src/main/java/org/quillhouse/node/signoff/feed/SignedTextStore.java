@@ -6,7 +6,9 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.sync.Names;
 import org.quillhouse.text.edit.Edit;
 
@@ -27,9 +29,9 @@ public final class SignedTextStore {
   /// Starts the id of every internal story that holds words.
   static final String PREFIX = Names.INTERNAL + NAME;
 
-  private final SignOffStore store;
+  private final StatementStore store;
 
-  public SignedTextStore(SignOffStore store) {
+  public SignedTextStore(StatementStore store) {
     this.store = store;
   }
 

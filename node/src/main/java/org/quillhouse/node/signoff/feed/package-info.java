@@ -1,5 +1,5 @@
-/// Sign-offs as they are stored, and the feed that lists them for wire systems. Start at [Feed].
+/// The feed that lists sign-offs for wire systems. It is made of internal stories, and never reads
+/// a draft. Start at [Publisher] for writing, and at [Feed] for reading.
 ///
-/// It is all kept in internal stories, and relies on a read seeing every earlier save (R10). Tests:
-/// `FeedTest`.
+/// Tests, in `trials`: `FeedTest`, `FeedLanesTest` and `WireWithoutATripleTest`.
 package org.quillhouse.node.signoff.feed;

@@ -7,8 +7,8 @@ import java.util.function.Predicate;
 import org.quillhouse.sync.Clock;
 
 /// The time of day by the median of all nodes' clocks, so that one wrong clock cannot hide a story
-/// from the desk's list. It gives bounds, since a peer's reading is older than it seems after a
-/// pause or a suspension. For the node's thread, but any thread may read the time.
+/// from the desk's list, or break an embargo. It gives bounds, since a peer's reading is older than
+/// it seems after a pause or a suspension. For the node's thread, but any thread may read the time.
 public final class DeskTime {
   private final Clock clock;
 
@@ -26,7 +26,10 @@ public final class DeskTime {
   }
 
   void note(String peer, long epochMillis) {
-    leadMillis.put(peer, epochMillis - clock.nowMillis());
+    if (leadMillis.put(peer, epochMillis - clock.nowMillis()) == null) {
+      // A node that has just started must not go by its own clock until the next tick.
+      tick(_ -> true);
+    }
   }
 
   void tick(Predicate<String> isMember) {
@@ -45,6 +48,11 @@ public final class DeskTime {
   /// The earliest time of day that it may have been when [Clock#nowMillis] was `millis`.
   public long earliestAt(long millis) {
     return millis + lowLeadMillis;
+  }
+
+  /// The earliest time of day that it may be now.
+  public long earliest() {
+    return earliestAt(clock.nowMillis());
   }
 
   /// The latest time of day that it may be now.

@@ -12,6 +12,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.quillhouse.trials.faults.history.CallKind;
 import org.quillhouse.trials.faults.history.Findings;
@@ -32,7 +35,7 @@ final class FeedCheck {
   /// How far a node's clock may be from the record's.
   private static final long CLOCKS_DIFFER_MICROS = 250_000;
 
-  private static final int LONGEST_VERSION_SHOWN = 2048;
+  private static final Pattern LATER_EMBARGO = Pattern.compile("under embargo until (\\S+Z)");
   private static final List<String> CHANGING = List.of("followedBy", "conflictsWith", "withdrawn");
 
   /// A sign-off, less the parts that may change.
@@ -73,6 +76,8 @@ final class FeedCheck {
 
   private final Findings findings;
   private final List<Call> answers = new ArrayList<>();
+  private final List<Call> refusals = new ArrayList<>();
+  private final Map<String, Long> firstSentMicros = new HashMap<>();
   private final Map<String, JsonNode> requests = new HashMap<>();
   private final Set<String> stories = new HashSet<>();
   private final Map<List<String>, JsonNode> fieldsAtVersion = new HashMap<>();
@@ -96,6 +101,7 @@ final class FeedCheck {
   void take(Call call) {
     if (call.purpose() == CallKind.SIGN) {
       requests.put(call.request().path("reason").asString(), call.request());
+      firstSentMicros.merge(call.request().path("reason").asString(), call.sentMicros(), Math::min);
       stories.add(call.subject());
     }
     if (call.status() == 200) {
@@ -104,9 +110,7 @@ final class FeedCheck {
         consumer(call).cursor = call.json().path("cursor").asString();
       }
     } else if (!call.wasUnavailable()) {
-      findings.broken(
-          call.purpose() == CallKind.FEED ? Guarantee.WHOLE_FEED : Guarantee.TRUE_SIGN_OFFS,
-          "an honest request was turned down: " + call);
+      refusals.add(call);
     }
   }
 
@@ -134,13 +138,65 @@ final class FeedCheck {
       checkListing(call, byStory.getOrDefault(call.subject(), List.of()));
     }
     consumers.forEach(this::checkNoneMissed);
+    var items =
+        new ItemCheck(findings, signOffs.values().stream().map(it -> it.statement).toList());
+    items.checkEachIsOneLine();
+    for (Call call : refusals) {
+      if (!isRightlyRefused(call, items)) {
+        findings.broken(
+            call.purpose() == CallKind.FEED ? Guarantee.WHOLE_FEED : Guarantee.TRUE_SIGN_OFFS,
+            "an honest request was turned down, or was taken all the same: " + call);
+      }
+    }
     findings.checked(Guarantee.TRUE_SIGN_OFFS, signOffs.size());
+  }
+
+  /// Words may be refused if a colleague was quicker, and killed words are gone.
+  private boolean isRightlyRefused(Call call, ItemCheck items) {
+    JsonNode request = call.request();
+    Predicate<JsonNode> wasSent =
+        it ->
+            firstSentMicros.getOrDefault(it.path("reason").asString(""), RecordedEdit.NEVER)
+                < call.answeredMicros();
+    if (call.purpose() == CallKind.WORDS && call.status() == 410) {
+      return items.killOfWords(request.path("id").asString()).filter(wasSent).isPresent();
+    }
+    return call.purpose() == CallKind.SIGN
+        && call.status() == 422
+        && request.has("words")
+        && !idOfReason.containsKey(request.path("reason").asString())
+        && (items.followerOf(request.path("follows").asString("")).filter(wasSent).isPresent()
+            || namesALaterEmbargo(call));
+  }
+
+  /// One that had not ended, and that the version which was sent does not have.
+  private boolean namesALaterEmbargo(Call call) {
+    Matcher named = LATER_EMBARGO.matcher(call.body());
+    String version = call.request().path("words").path("version").asString();
+    JsonNode fields = fieldsAtVersion.get(List.of(call.subject(), version));
+    if (fields == null || !named.find()) {
+      return false;
+    }
+    Instant end = Instant.parse(named.group(1));
+    return end.isAfter(Instant.parse(fields.path("embargo").asString(Instant.EPOCH.toString())))
+        && ChronoUnit.MICROS.between(Instant.EPOCH, end) - startEpochMicros
+            > call.sentMicros() - CLOCKS_DIFFER_MICROS;
+  }
+
+  /// A hold or a kill of a killed item is answered with that item's kill.
+  private boolean isKillOfItsItem(SignOff answer, JsonNode request) {
+    SignOff followed = signOffs.get(request.path("follows").asString(""));
+    return !request.has("words")
+        && text(answer, "kind").equals("kill")
+        && followed != null
+        && text(followed, "uri").equals(text(answer, "uri"));
   }
 
   private void acknowledged(Call call) {
     SignOff signOff = saw(call.json(), call);
     requireInFeed(signOff, call);
-    if (!text(signOff, "reason").equals(call.request().path("reason").asString())) {
+    if (!text(signOff, "reason").equals(call.request().path("reason").asString())
+        && !isKillOfItsItem(signOff, call.request())) {
       findings.broken(Guarantee.TRUE_SIGN_OFFS, "the answer is to another request: " + call);
     }
   }
@@ -162,7 +218,7 @@ final class FeedCheck {
   }
 
   private SignOff saw(JsonNode item, Call call) {
-    JsonNode statement = ((ObjectNode) item.deepCopy()).without(CHANGING);
+    JsonNode statement = asCustomersSeeIt(item).without(CHANGING);
     String id = item.path("id").asString();
     if (!signOffs.containsKey(id)) {
       checkAgainstRequest(id, statement);
@@ -186,9 +242,13 @@ final class FeedCheck {
     }
     String version = request.path("words").path("version").asString("");
     JsonNode fields = fieldsAtVersion.get(List.of(statement.path("story").asString(), version));
-    ObjectNode asked = (ObjectNode) request.deepCopy();
-    if (version.length() > LONGEST_VERSION_SHOWN) {
-      asked.withObject("words").put("version", "sha256:" + Sha256.of(version));
+    ObjectNode asked = asCustomersSeeIt(request);
+    SignOff followed = signOffs.get(request.path("follows").asString(""));
+    if (!request.has("words")
+        && followed != null
+        && followed.statement.path("uri").equals(statement.path("uri"))) {
+      // A hold or a kill goes after whatever is latest in its item.
+      asked.remove("follows");
     }
     boolean asAsked =
         List.of("kind", "follows", "words").stream()
@@ -197,6 +257,23 @@ final class FeedCheck {
       findings.broken(
           Guarantee.TRUE_SIGN_OFFS, statement + " is not " + request + " with " + fields);
     }
+  }
+
+  /// The feed has only hashes of a version and of an excerpt's anchors, which name users.
+  private static ObjectNode asCustomersSeeIt(JsonNode signOff) {
+    ObjectNode copy = (ObjectNode) signOff.deepCopy();
+    String version = copy.path("words").path("version").asString("sha256:");
+    if (!version.startsWith("sha256:")) {
+      copy.withObject("words").put("version", "sha256:" + Sha256.of(version));
+    }
+    signOff
+        .path("excerpt")
+        .forEachEntry((edge, anchor) -> {
+          if (anchor.asString("").contains(":")) {
+            copy.withObject("excerpt").put(edge, Sha256.of(anchor.asString()));
+          }
+        });
+    return copy;
   }
 
   private void fed(Call call) {
@@ -282,28 +359,21 @@ final class FeedCheck {
     });
   }
 
-  /// The load follows no embargoed sign-off, but it may go on from the one before. A hold, a kill,
-  /// a correction or a higher revision that it asks for there, under that embargo, withdraws it.
+  /// The load follows no embargoed sign-off, but it may hold or kill the one before. That goes
+  /// after the embargoed one, and withdraws it if it is in time.
   private boolean mayBeWithdrawn(SignOff signOff) {
     JsonNode embargo = signOff.statement.path("fields").path("embargo");
     if (!embargo.isString()) {
       return false;
     }
     Instant end = Instant.parse(embargo.asString()).plus(CLOCKS_DIFFER_MICROS, ChronoUnit.MICROS);
-    var line = new HashSet<SignOff>();
-    for (SignOff it = signOff; it != null; it = signOffs.get(text(it, "follows"))) {
-      line.add(it);
-    }
     return signOffs.values().stream()
-        .filter(rival -> text(rival, "uri").equals(text(signOff, "uri")) && !line.contains(rival))
-        .filter(rival -> Instant.parse(text(rival, "signedAt")).isBefore(end))
-        .anyMatch(
-            rival -> !rival.statement.path("words").isObject() || rank(rival) > rank(signOff));
-  }
-
-  private static int rank(SignOff signOff) {
-    return 2 * signOff.statement.path("revision").asInt(0)
-        + (text(signOff, "kind").equals("correction") ? 1 : 0);
+        .filter(next -> text(next, "uri").equals(text(signOff, "uri")))
+        .filter(next ->
+            next.statement.path("revision").asInt(0) >= signOff.statement.path("revision").asInt(0))
+        .anyMatch(next ->
+            !next.statement.path("words").isObject()
+                && Instant.parse(text(next, "signedAt")).isBefore(end));
   }
 
   private long embargoMicros(SignOff signOff) {

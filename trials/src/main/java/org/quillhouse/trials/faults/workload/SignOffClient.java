@@ -51,7 +51,7 @@ final class SignOffClient {
     }
     if (call.status() == 200
         && !call.json().path("fields").has("embargo")
-        && !request.path("kind").asString().equals("kill")) {
+        && !call.json().path("kind").asString().equals("kill")) {
       toFollow.put(story, call.json());
     }
   }

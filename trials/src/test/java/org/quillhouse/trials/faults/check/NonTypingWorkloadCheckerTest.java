@@ -80,6 +80,42 @@ class NonTypingWorkloadCheckerTest {
   }
 
   @Test
+  void anItemIsOneLineOfRevisionsThatEndsAtItsKill() {
+    assertThat(verdict(followed(followed(signed(ITEM), "update", 2, 1), "kill", 3, 2))).isEmpty();
+    assertThat(verdict(followed(followed(signed(ITEM), "update", 2, 1), "update", 3, 1)))
+        .containsExactly(TRUE_SIGN_OFFS);
+    assertThat(verdict(followed(followed(signed(ITEM), "kill", 2, 1), "update", 3, 2)))
+        .containsExactly(TRUE_SIGN_OFFS);
+  }
+
+  @Test
+  void wordsAreRefusedOnlyIfOvertakenAndAreThenNeverShown() {
+    String late = "{'kind':'update','follows':'1','reason':'take 3'," + WORDS + "}";
+    assertThat(verdict(followed(signed(ITEM), "hold", 2, 1).calls(CallKind.SIGN, late, 422, "")))
+        .isEmpty();
+    assertThat(verdict(signed(ITEM).calls(CallKind.SIGN, late, 422, "")))
+        .containsExactly(TRUE_SIGN_OFFS);
+    assertThat(verdict(followed(signed(ITEM), "update", 3, 1).calls(CallKind.SIGN, late, 422, "")))
+        .containsExactly(TRUE_SIGN_OFFS);
+  }
+
+  @Test
+  void wordsAreGoneOnlyOnceTheirKillHasBeenSent() {
+    assertThat(
+            verdict(
+                followed(signed(ITEM), "kill", 2, 1).calls(CallKind.WORDS, "{'id':'1'}", 410, "")))
+        .isEmpty();
+    assertThat(
+            verdict(
+                followed(
+                    signed(ITEM).calls(CallKind.WORDS, "{'id':'1'}", 410, "").after(1),
+                    "kill",
+                    2,
+                    1)))
+        .containsExactly(TRUE_SIGN_OFFS);
+  }
+
+  @Test
   void aSignOffNeitherChangesNorLeavesItsStory() {
     assertThat(verdict(listed(signed(ITEM), ITEM))).isEmpty();
     assertThat(verdict(listed(signed(ITEM), EMBARGOED))).containsExactly(TRUE_SIGN_OFFS);
@@ -231,6 +267,15 @@ class NonTypingWorkloadCheckerTest {
 
   private static HandWrittenHistory signed(String item) {
     return abc().calls(CallKind.SIGN, REQUEST, 200, item);
+  }
+
+  /// The first sign-off has the id 1, and no revision.
+  private static HandWrittenHistory followed(
+      HandWrittenHistory record, String kind, int id, int follows) {
+    String request = "'kind':'%s','follows':'%d','reason':'take %d'".formatted(kind, follows, id);
+    String answer =
+        "{'id':'%d','story':'verdict','revision':%d,%s}".formatted(id, follows, request);
+    return record.calls(CallKind.SIGN, "{" + request + "}", 200, answer);
   }
 
   private static HandWrittenHistory signedTwice() {

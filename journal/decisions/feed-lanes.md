@@ -1,0 +1,46 @@
+# Spare lanes for the feed
+
+A request that cannot be filed in the feed's main log is filed in a *spare lane* on other homes, and at worst on its own
+story's. A poll reads every lane that has ever been opened, and counts what it cannot read as `delayed`.
+
+## The problem
+
+The feed's current volume is one internal story, and so is each hour's embargo schedule. While the triple with either was
+stalled, every release, every kill and every poll got 503, for healthy stories too.
+
+A request must still be filed before its ledger decides, or a node that died between the two would leave a sign-off that no
+customer gets. So the question is where to file, and how readers find that place.
+
+## Options
+
+Only the last was built. The others' figures are worked out, for 30 nodes and 1,024 shards.
+
+| Option | Reads for a poll | Why not |
+| --- | --- | --- |
+| A log for each shard | 2,048 | It needs a new message that lists changed logs, and a cursor too long for a URL. |
+| A log for each triple | 20 | Triples change as shards move. A cursor has up to 270 bytes for each. A kill and its copy would be on the same disks. |
+| An outbox on the story's homes, drained later | 2 | Customers get no kill until the main log is back, unless polls also scan every outbox. |
+| **Spare lanes, opened when needed** | 2, and 2 more for each spare | Chosen. A cluster that has had no such outage pays nothing, and its cursors are unchanged. |
+
+## The design
+
+- Lane N lies in the shard of the story id `laneN`, so it means the same after a move or a restore.
+- A writer tries the main lane, then the lowest lane in reach, then the lowest with its story's homes. So one dead triple opens one lane.
+- A lane is opened by an order that reaches two racks, and all nodes in reach, before anything is filed there. A node that hears
+  of it late reads it from its start. A repair and a restore find lanes by their stories' names.
+- A reader passes over a volume that it cannot read if a later one has been begun, and names it in its cursor like a delayed item.
+- A lane's homes that are known to be silent are not waited for.
+
+## Wrong guesses
+
+- I meant to count an unreadable log as one delayed item. But a poll promises to lack no more than it counts, so it counts as a full volume.
+- `cursor=recent` first began each lane at its last volume. A spare's last volume can be a year old, so a new customer would have
+  got words without the correction that followed in the main lane. Such a cursor now has a time, and passes over older requests in every lane.
+
+## What is left
+
+- A lane is never closed. Each adds up to about 400 characters to a cursor on 30 nodes, and more while it has a delayed item.
+- Homes that answer but cannot serve, as while they wait for an operator, cost each read there its timeout of 2.5 s.
+
+For filters by desk and for pushed delivery, a customer's filter belongs in `FeedPage`, which has the item's whole history.
+So a kill can go to whoever could have had any revision.

@@ -1,0 +1,110 @@
+package org.quillhouse.node.signoff;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.node.net.peer.GossipMap;
+import org.quillhouse.node.signoff.feed.FeedLanes;
+import org.quillhouse.node.signoff.feed.RestoredLedgers;
+import org.quillhouse.node.signoff.item.SignOffRecord;
+import org.quillhouse.sync.node.Backups;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/// Adds what [RestoredLedgers] asks for to a backup's stories, on their way into a new cluster. A
+/// story whose sign-offs cannot be understood is restored as it is, since that must not keep a desk
+/// from its other stories. For one thread.
+public final class WireInBackup {
+  private static final Logger LOG = LoggerFactory.getLogger(WireInBackup.class);
+
+  /// Hands over each story of the backup.
+  public interface Stories {
+    void forEach(Consumer<BackupEntry> each) throws IOException;
+  }
+
+  private final RandomGenerator random = new SecureRandom();
+  private final RestoredLedgers ledgers;
+  private final Map<String, GossipMap.Entry> orders = new HashMap<>();
+
+  public WireInBackup(Instant now) {
+    ledgers = new RestoredLedgers(now, random);
+  }
+
+  /// Without this it amends nothing, which is right only if nothing was signed off after the
+  /// backup.
+  public void holdEmbargoesIn(Stories backup) throws IOException {
+    backup.forEach(this::see);
+  }
+
+  /// The story as it is to be restored.
+  public BackupEntry amend(BackupEntry entry) {
+    FeedLanes.spareOf(entry.story()).map(CoreSignOffStore::orderToOpen).ifPresent(orders::putAll);
+    if (!ledgers.stories().contains(entry.story())) {
+      return entry;
+    }
+    var batches = new ArrayList<>(entry.batches());
+    try {
+      List<String> added = ledgers.statementsFor(entry.story(), Backups.signOffsIn(batches));
+      batches.addAll(Backups.batchesOf(added, random.nextLong()));
+    } catch (RuntimeException e) {
+      warnOf(entry, e);
+    }
+    return new BackupEntry(entry.story(), batches, entry.time());
+  }
+
+  /// The stories to restore that the backup lacks. Ask once [#amend] has had all that it has.
+  public List<BackupEntry> newStories() {
+    return List.copyOf(ledgers.stories()).stream()
+        .map(story -> amend(new BackupEntry(story, List.of())))
+        .filter(entry -> !entry.batches().isEmpty())
+        .toList();
+  }
+
+  /// The orders that open the backup's spare lanes in the new cluster.
+  public Map<String, GossipMap.Entry> orders() {
+    return Map.copyOf(orders);
+  }
+
+  /// For the operator: a line for each item that now waits for an editor, or nothing.
+  public String report() {
+    List<SignOffRecord> held = ledgers.held();
+    return held.isEmpty()
+        ? ""
+        : held.stream()
+            .map(it ->
+                "  %s: version %d by %s%s%n"
+                    .formatted(
+                        it.story(),
+                        it.revision(),
+                        it.by(),
+                        it.embargo().map(end -> ", embargoed until " + end).orElse("")))
+            .collect(
+                Collectors.joining(
+                    "",
+                    "These items may have been killed since the backup, so each is held until an editor releases it:%n"
+                        .formatted(),
+                    ""));
+  }
+
+  private void see(BackupEntry entry) {
+    try {
+      if (RestoredLedgers.isToSee(entry.story())) {
+        ledgers.see(entry.story(), Backups.signOffsIn(entry.batches()));
+      }
+    } catch (RuntimeException e) {
+      warnOf(entry, e);
+    }
+  }
+
+  private static void warnOf(BackupEntry entry, RuntimeException problem) {
+    LOG.warn("{} is restored unchecked: {}", entry.story(), problem.toString());
+  }
+}

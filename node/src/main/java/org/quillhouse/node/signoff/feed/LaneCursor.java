@@ -1,0 +1,167 @@
+package org.quillhouse.node.signoff.feed;
+
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Names;
+import org.quillhouse.text.codec.ByteReader;
+import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.codec.MalformedException;
+
+/// How far a wire system has read one [FeedLane].
+///
+/// @param volume of the [FeedLog]
+/// @param counts how many of that volume's entries have been read, by the nonce of their author
+/// @param schedulePlace how far the [EmbargoSchedule] has been read
+/// @param delayed what it has passed and is still owed, because that story's sign-offs could not be
+///   read
+/// @param overflow more that it is owed, if `delayed` had no room
+record LaneCursor(
+    int volume,
+    Map<Long, Integer> counts,
+    EmbargoSchedule.Place schedulePlace,
+    List<Entry> delayed,
+    @Nullable Overflow overflow) {
+  private static final int FORMAT = 2;
+
+  /// With the counts of a full volume, this keeps a request's line under 4 KB.
+  private static final int MAX_DELAYED_BYTES = 1_400;
+
+  /// A reader goes back for its [Overflow] when an entry that it names can be read again. So the
+  /// room beyond the first of these is kept for other stories, and beyond the second for other
+  /// homes.
+  private static final int BYTES_FOR_ANY_ENTRY = 800;
+
+  private static final int BYTES_FOR_ANY_STORY = 1_100;
+
+  /// A sign-off that a reader has come to, or a volume that it had to pass over.
+  ///
+  /// @param volume where it was found in the feed log, or [#FROM_SCHEDULE]
+  record Entry(String story, String id, int volume) {
+    static final int FROM_SCHEDULE = -1;
+
+    boolean isVolume() {
+      return story.startsWith(FeedLog.PREFIX);
+    }
+  }
+
+  /// Delayed entries that are only counted. To get them, the reader goes back to where the first
+  /// was passed, and reads all that followed again.
+  record Overflow(int volume, EmbargoSchedule.Place schedulePlace, int count) {}
+
+  LaneCursor(int volume, EmbargoSchedule.Place schedulePlace) {
+    this(volume, Map.of(), schedulePlace, List.of(), null);
+  }
+
+  /// Its overflow, after a page that read the schedule `from` there has added `count` entries.
+  @Nullable Overflow overflowWith(int count, EmbargoSchedule.Place from) {
+    if (overflow == null) {
+      return count == 0 ? null : new Overflow(volume, from, count);
+    }
+    return new Overflow(
+        overflow.volume,
+        from.compareTo(overflow.schedulePlace) < 0 ? from : overflow.schedulePlace,
+        Math.clamp((long) overflow.count + count, 0, Integer.MAX_VALUE / 2));
+  }
+
+  int owedCount() {
+    return delayed.size() + (overflow == null ? 0 : overflow.count);
+  }
+
+  /// The same, but at the start of `firstChanged`, or of its own volume if that comes earlier.
+  LaneCursor backTo(int firstChanged) {
+    // Going back for the overflow must never be a jump forwards.
+    Overflow owed =
+        overflow == null
+            ? null
+            : new Overflow(
+                Math.min(overflow.volume, firstChanged), overflow.schedulePlace, overflow.count);
+    return new LaneCursor(Math.min(volume, firstChanged), Map.of(), schedulePlace, delayed, owed);
+  }
+
+  /// Whether a cursor that names the entries `named` should name `entry` too.
+  static boolean hasRoomFor(Entry entry, List<Entry> named, Function<String, Set<String>> homesOf) {
+    int bytes = bytesOf(named) + bytesOf(List.of(entry));
+    if (bytes <= BYTES_FOR_ANY_ENTRY) {
+      return true;
+    }
+    List<String> stories = named.stream().map(Entry::story).toList();
+    if (bytes > MAX_DELAYED_BYTES || stories.contains(entry.story())) {
+      return false;
+    }
+    return bytes <= BYTES_FOR_ANY_STORY
+        || stories.stream().map(homesOf).noneMatch(homesOf.apply(entry.story())::equals);
+  }
+
+  private static int bytesOf(List<Entry> delayed) {
+    var out = new ByteWriter();
+    delayed.forEach(entry -> write(entry, out));
+    return out.toBytes().length;
+  }
+
+  /// Throws an [IllegalArgumentException] or a [MalformedException] if it is none.
+  static LaneCursor parse(String text) {
+    var in = new ByteReader(Base64.getUrlDecoder().decode(text));
+    if (in.readByte() != FORMAT) {
+      throw new MalformedException("an unknown format");
+    }
+    int volume = in.readInt();
+    var counts = new TreeMap<Long, Integer>();
+    for (int left = in.readCount(); left > 0; left--) {
+      counts.put(in.readLong(), in.readInt());
+    }
+    EmbargoSchedule.Place schedulePlace = readPlace(in);
+    var delayed = new ArrayList<Entry>();
+    for (int left = in.readCount(); left > 0; left--) {
+      delayed.add(new Entry(in.readString(), in.readString(), in.readInt() - 1));
+    }
+    Overflow overflow =
+        in.hasMore() ? new Overflow(in.readInt(), readPlace(in), in.readInt()) : null;
+    in.expectEnd();
+    if (bytesOf(delayed) > MAX_DELAYED_BYTES
+        || !delayed.stream().allMatch(it -> it.isVolume() || Names.isValid(it.story()))) {
+      throw new MalformedException("no node delayed these");
+    }
+    return new LaneCursor(volume, counts, schedulePlace, delayed, overflow);
+  }
+
+  String encode() {
+    var out = new ByteWriter();
+    out.writeByte(FORMAT);
+    out.writeVarint(volume);
+    out.writeVarint(counts.size());
+    counts.forEach((nonce, count) -> {
+      out.writeLong(nonce);
+      out.writeVarint(count);
+    });
+    write(schedulePlace, out);
+    out.writeVarint(delayed.size());
+    delayed.forEach(entry -> write(entry, out));
+    if (overflow != null) {
+      out.writeVarint(overflow.volume);
+      write(overflow.schedulePlace, out);
+      out.writeVarint(overflow.count);
+    }
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(out.toBytes());
+  }
+
+  private static EmbargoSchedule.Place readPlace(ByteReader in) {
+    return new EmbargoSchedule.Place(in.readVarint(), in.readString());
+  }
+
+  private static void write(EmbargoSchedule.Place place, ByteWriter out) {
+    out.writeVarint(place.epochMillis());
+    out.writeString(place.id());
+  }
+
+  private static void write(Entry entry, ByteWriter out) {
+    out.writeString(entry.story());
+    out.writeString(entry.id());
+    out.writeVarint(entry.volume() + 1);
+  }
+}

@@ -1,0 +1,120 @@
+package org.quillhouse.node.signoff.item;
+
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
+import java.time.temporal.ChronoUnit;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.Json;
+
+/// A sign-off, as it is filed in the feed and kept in its story's ledger. The ledger decides where
+/// a hold or a kill goes, so the `follows`, `revision` and `fields` that it was filed with may
+/// change.
+///
+/// @param key the same for every attempt at one request. It is also the id, except in an
+///   [EarlierRecord].
+/// @param follows the id of the sign-off that this one updates, corrects, holds, kills or releases
+/// @param origin the first release of its item
+/// @param revision 1 for the first release
+/// @param excerpt where its words stood in the story, unless they were all of it
+/// @param takenAt when a node took the request. That decides whether it came under an embargo, so
+///   no `signedAt` can change that.
+/// @param rebuild the cluster's latest at that time
+public record SignOffRecord(
+    int format,
+    String id,
+    String key,
+    String story,
+    String by,
+    Instant signedAt,
+    SignOffKind kind,
+    @Nullable String follows,
+    Origin origin,
+    int revision,
+    @Nullable SignedText words,
+    SortedMap<String, String> fields,
+    String reason,
+    @Nullable ExcerptAnchors excerpt,
+    Instant takenAt,
+    long rebuild) {
+  public static final int FORMAT = 2;
+  private static final int ID_DIGITS = 32;
+  private static final Instant YEAR_10000 = Instant.parse("+10000-01-01T00:00:00Z");
+
+  public record Origin(String id, Instant signedAt) {}
+
+  /// The hash of all that a request means, however it was spelled.
+  ///
+  /// @param words as [SignedText#shortened] gives them
+  public static String keyOf(
+      String story,
+      String by,
+      Instant signedAt,
+      SignOffKind kind,
+      @Nullable String follows,
+      @Nullable SignedText words,
+      String reason) {
+    return hashOf(Arrays.asList(story, by, signedAt, kind, follows, words, reason));
+  }
+
+  static String hashOf(Object value) {
+    return SignedText.sha256Of(Json.MAPPER.writeValueAsString(value)).substring(0, ID_DIGITS);
+  }
+
+  public static SignOffRecord decode(String json) {
+    if (EarlierRecord.isSpelledBy(json)) {
+      return EarlierRecord.decode(json).inTodaysForm();
+    }
+    SignOffRecord signOff = Json.MAPPER.readValue(json, SignOffRecord.class);
+    if (signOff.format != FORMAT) {
+      throw new IllegalStateException("a sign-off has the unknown format " + signOff.format);
+    }
+    return signOff;
+  }
+
+  public String encode() {
+    return Json.MAPPER.writeValueAsString(this);
+  }
+
+  /// This hold or kill, in the place that the ledger gives it.
+  SignOffRecord placed(@Nullable String after, int number, SortedMap<String, String> labels) {
+    return new SignOffRecord(
+        format, id, key, story, by, signedAt, kind, after, origin, number, null, labels, reason,
+        null, takenAt, rebuild);
+  }
+
+  /// This hold or kill again, as a new sign-off.
+  SignOffRecord repeated(String newId) {
+    return new SignOffRecord(
+        format, newId, newId, story, by, signedAt, kind, id, origin, revision, null, fields, reason,
+        null, takenAt, rebuild);
+  }
+
+  public Optional<Instant> embargo() {
+    return embargoIn(fields);
+  }
+
+  /// Empty if there is none, or the field is not a time. Such words are refused.
+  public static Optional<Instant> embargoIn(Map<String, String> fields) {
+    try {
+      return Optional.ofNullable(fields.get("embargo"))
+          .map(Instant::parse)
+          .filter(SignOffRecord::isPlainTime)
+          .map(time -> time.truncatedTo(ChronoUnit.MILLIS));
+    } catch (DateTimeParseException _) {
+      return Optional.empty();
+    }
+  }
+
+  /// Whether it is in the years 1970 to 9999, which every customer can parse.
+  public static boolean isPlainTime(Instant time) {
+    return !time.isBefore(Instant.EPOCH) && time.isBefore(YEAR_10000);
+  }
+
+  public boolean isEmbargoedAt(Instant time) {
+    return embargo().filter(time::isBefore).isPresent();
+  }
+}

@@ -1,0 +1,236 @@
+package org.quillhouse.node.signoff.item;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.signoff.item.WireEntry.Ended;
+import org.quillhouse.node.signoff.item.WireEntry.Refused;
+import org.quillhouse.node.signoff.item.WireEntry.Taken;
+import org.quillhouse.sync.Names;
+import org.quillhouse.sync.ledger.Ledger;
+import org.quillhouse.text.edit.Edit;
+
+/// What one story's ledger adds up to: a verdict on each request, and the history of each item. All
+/// that an editor or a customer is told comes from here.
+///
+/// The ledger is an internal story, in the shard of the story that it is about. This is immutable,
+/// and is made in O(entries) without decoding any sign-off but the [EarlierSignOffs].
+public final class SignOffs {
+  /// Starts the id of every internal story that is [#storedAs] this.
+  public static final String PREFIX = storedAs("");
+
+  /// What an entry's three statements take, however short it is.
+  private static final int ENTRY_WEIGHT = 600;
+
+  private final String story;
+  private final List<WireEntry> entries = new ArrayList<>();
+  private final Map<String, WireEntry> verdictsByKey = new HashMap<>();
+  private final Map<String, Taken> byId = new LinkedHashMap<>();
+  private final Map<String, ItemHistory> items = new LinkedHashMap<>();
+  private final SignOffWeights signOffWeights = new SignOffWeights();
+  private final SignOffWeights refusalWeights = new SignOffWeights();
+
+  public SignOffs(String story, Ledger ledger) {
+    this.story = story;
+    EarlierSignOffs.entriesIn(ledger.otherStatements()).forEach(this::add);
+    ledger.entries().forEach(it -> add(WireEntry.parse(it.view())));
+  }
+
+  /// Reads the statements of an internal story that is [#storedAs] a ledger.
+  public static SignOffs in(String stored, List<Edit.SignOff> edits) {
+    return new SignOffs(
+        storyOf(stored), new Ledger(edits.stream().map(Edit.SignOff::statement).toList()));
+  }
+
+  /// The id of the internal story that holds the ledger of `story`.
+  public static String storedAs(String story) {
+    return Names.attachedTo(story, "signoffs");
+  }
+
+  /// The reverse of [#storedAs].
+  public static String storyOf(String stored) {
+    return stored.substring(PREFIX.length());
+  }
+
+  private void add(WireEntry entry) {
+    entries.add(entry);
+    switch (entry) {
+      case Taken it -> {
+        byId.putIfAbsent(it.id(), it);
+        verdictsByKey.merge(it.key(), it, (first, _) -> first instanceof Taken ? first : it);
+        items.computeIfAbsent(it.item(), _ -> new ItemHistory()).add(it);
+        // Nothing may refuse the entry that ends a wait, so its room is counted from the start.
+        int count = it.fate() == Fate.WAITING ? 2 : 1;
+        signOffWeights.add(it.user(), (long) count * ENTRY_WEIGHT + it.json().length());
+      }
+      case Refused it -> {
+        verdictsByKey.putIfAbsent(it.key(), it);
+        refusalWeights.add(it.user(), (long) ENTRY_WEIGHT + it.detail().length());
+      }
+      case Ended it ->
+          items.computeIfAbsent(it.item(), _ -> new ItemHistory()).advance(it.id(), it.fate());
+    }
+  }
+
+  public String story() {
+    return story;
+  }
+
+  /// The same on every node, earliest first.
+  public List<WireEntry> entries() {
+    return Collections.unmodifiableList(entries);
+  }
+
+  public SignOffWeights signOffWeights() {
+    return signOffWeights;
+  }
+
+  public SignOffWeights refusalWeights() {
+    return refusalWeights;
+  }
+
+  /// The answer to the request with this key, if it has one yet.
+  ///
+  /// @throws HttpProblem if that is a refusal, or has been lost
+  public Optional<SignOffSummary> answerTo(String key) {
+    return switch (verdictsByKey.get(key)) {
+      case Taken it when history(it.item()).fateOf(it) == Fate.IN_DOUBT ->
+          throw new HttpProblem(
+              410,
+              "Whether this sign-off went out was lost with two disks, or in a restore. It goes to no more customers, so look at its item.");
+      case Taken it -> Optional.of(summaryOf(it.id()));
+      case Refused it -> throw new HttpProblem(it.status(), it.detail().toString());
+      case null, default -> Optional.empty();
+    };
+  }
+
+  /// @param name a sign-off's id, or a request's key
+  public Optional<WireEntry> verdictOn(String name) {
+    return Optional.ofNullable(verdictsByKey.getOrDefault(name, byId.get(name)));
+  }
+
+  /// Of all the sign-offs, earliest first.
+  public Set<String> ids() {
+    return Collections.unmodifiableSet(byId.keySet());
+  }
+
+  public Optional<SignOffRecord> find(String id) {
+    return Optional.ofNullable(byId.get(id)).map(Taken::signOff);
+  }
+
+  public Optional<Fate> fateOf(String id) {
+    return Optional.ofNullable(byId.get(id)).map(it -> history(it.item()).fateOf(it));
+  }
+
+  /// Whether the feed lists it. Another node's clock may have let it out a moment early.
+  public boolean isListedAt(String id, Instant now) {
+    return fateOf(id).equals(Optional.of(Fate.OUT)) && !taken(id).isEmbargoedAt(now);
+  }
+
+  /// Whether the item of this sign-off, one of these, is killed.
+  public boolean isKilled(String id) {
+    return history(taken(id).item()).isKilled();
+  }
+
+  /// The state of the item of this sign-off, one of these.
+  public WireItem itemOf(String id, Instant now) {
+    return history(taken(id).item()).stateAt(story, now);
+  }
+
+  /// The state of each item, in the order of their first releases.
+  public List<WireItem> items(Instant now) {
+    return itemsChanged(ids(), now, now);
+  }
+
+  /// The words that were kept in after a loss, in items that no editor has seen to since.
+  public List<SignOffRecord> heldAfterLoss() {
+    return items.values().stream()
+        .flatMap(item -> item.latest().filter(item::staysIn).stream())
+        .map(Taken::signOff)
+        .toList();
+  }
+
+  /// The items that have one of these sign-offs, or an embargo that ends between the two times.
+  public List<WireItem> itemsChanged(Set<String> ids, Instant then, Instant now) {
+    Predicate<Taken> isChanged =
+        it -> ids.contains(it.id()) || it.isEmbargoedAt(then) != it.isEmbargoedAt(now);
+    return items.values().stream()
+        .filter(item -> item.all().stream().anyMatch(isChanged))
+        .map(item -> item.stateAt(story, now))
+        .toList();
+  }
+
+  /// The sign-offs whose summaries were made or changed by the entries from `first` on.
+  public Set<String> changedFrom(int first) {
+    var ids = new HashSet<String>();
+    for (WireEntry entry : entries.subList(first, entries.size())) {
+      switch (entry) {
+        case Taken it -> {
+          ids.add(it.id());
+          ids.addAll(it.replaces());
+          ids.addAll(history(it.item()).followersOf(it.follows()));
+        }
+        case Ended it -> ids.add(it.id());
+        case Refused _ -> {}
+      }
+    }
+    ids.retainAll(byId.keySet());
+    return ids;
+  }
+
+  /// About the characters of these sign-offs' summaries.
+  public long lengthOf(Set<String> ids) {
+    return ids.stream().mapToLong(id -> taken(id).json().length()).sum();
+  }
+
+  /// In the ledger's order.
+  public List<SignOffSummary> summaries(Set<String> ids) {
+    return byId.keySet().stream().filter(ids::contains).map(this::summaryOf).toList();
+  }
+
+  public SignOffSummary summaryOf(String id) {
+    Taken taken = taken(id);
+    ItemHistory item = history(taken.item());
+    SignOffRecord signOff = taken.signOff();
+    return new SignOffSummary(
+        id,
+        signOff.story(),
+        Ninjs.uriOf(signOff.story(), taken.item()),
+        signOff.revision(),
+        signOff.kind(),
+        signOff.follows(),
+        signOff.by(),
+        signOff.signedAt(),
+        signOff.words(),
+        signOff.excerpt(),
+        signOff.fields(),
+        signOff.reason(),
+        List.copyOf(item.followersOf(id)),
+        item.followersOf(signOff.follows()).stream().filter(other -> !other.equals(id)).toList(),
+        signOff.kind().hasWords() && item.fateOf(taken) == Fate.KEPT_IN);
+  }
+
+  /// An empty one if there is no such item.
+  ItemHistory history(String item) {
+    return Objects.requireNonNullElseGet(items.get(item), ItemHistory::new);
+  }
+
+  Collection<ItemHistory> histories() {
+    return items.values();
+  }
+
+  private Taken taken(String id) {
+    return Objects.requireNonNull(byId.get(id), id);
+  }
+}

@@ -1,0 +1,212 @@
+package org.quillhouse.node.signoff.item;
+
+import java.time.Instant;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.signoff.item.WireEntry.Ended;
+import org.quillhouse.node.signoff.item.WireEntry.Refused;
+import org.quillhouse.node.signoff.item.WireEntry.Taken;
+import org.quillhouse.node.token.ClockSkew;
+
+/// Says which entry comes next in a story's ledger. Each method gives one, and is asked again once
+/// the ledger has grown, until it gives none.
+///
+/// - A request has one verdict. Words are taken only if they follow their item's latest sign-off.
+/// - A hold or a kill goes after whatever is latest. On a killed item it changes nothing.
+/// - Words leave an embargo by an entry of their own. Whatever was taken under the embargo, and
+///   comes before that entry, withdraws them.
+/// - Customers hear of a hold or a kill only if they may have had the item.
+/// - Words from before a loss stay in, unless they are recorded as out. What refused or stopped
+///   them may be what was lost.
+///
+/// @param lastLoss the latest rebuild that may have taken entries from this ledger
+public record WireRules(long lastLoss, Instant now) {
+  /// In which to decide on requests whose verdicts are lost: words before a stop that crossed them.
+  public static final Comparator<SignOffRecord> ORDER_OF_REQUESTS =
+      Comparator.comparingInt(SignOffRecord::revision).thenComparing(SignOffRecord::kind);
+
+  private static final List<String> LABELS = List.of("slug", "headline");
+
+  /// For a ledger in a backup, all of which is from before the loss.
+  public static WireRules afterRestore(Instant now) {
+    return new WireRules(Long.MAX_VALUE, now);
+  }
+
+  /// The next entry on the way to a verdict on a request that is in the feed's log.
+  public Optional<WireEntry> decide(SignOffs signOffs, SignOffRecord filed) {
+    if (signOffs.verdictOn(filed.id()).or(() -> signOffs.verdictOn(filed.key())).isPresent()) {
+      return Optional.empty();
+    }
+    ItemHistory item = signOffs.history(filed.origin().id());
+    if (!filed.kind().hasWords()) {
+      return item.isKilled() && !(filed.kind() == SignOffKind.KILL && mustRepeatStop(item))
+          ? Optional.empty()
+          : Optional.of(place(item, filed));
+    } else if (filed.rebuild() < lastLoss) {
+      List<String> replaces = Stream.ofNullable(filed.follows()).toList();
+      return Optional.of(Taken.of(filed, fateAfterLoss(filed), replaces, List.of(), List.of()));
+    }
+    return Optional.of(
+        objectionTo(filed.kind(), filed.follows(), item)
+            .<WireEntry>map(it -> Refused.of(filed.key(), filed.by(), it))
+            .orElseGet(() -> place(item, filed)));
+  }
+
+  /// Ends the wait of one of these sign-offs, if its embargo is over.
+  public Optional<WireEntry> letOut(SignOffs signOffs, Collection<String> ids) {
+    return waiting(signOffs, ids)
+        .filter(it -> !it.isEmbargoedAt(now))
+        .findFirst()
+        .map(it -> end(signOffs.history(it.origin().id()), it));
+  }
+
+  /// Ends the wait of one of those that were taken before the loss.
+  public Optional<WireEntry> keepIn(SignOffs signOffs) {
+    return waiting(signOffs, signOffs.ids())
+        .filter(it -> it.rebuild() < lastLoss)
+        .findFirst()
+        .map(it -> end(signOffs.history(it.origin().id()), it));
+  }
+
+  /// The oldest builds recorded nothing as out. So in a backup, an [EarlierRecord] that nothing
+  /// stopped counts as out if its embargo had ended by the time at which the backup's feed was
+  /// complete.
+  public static Optional<WireEntry> letOutEarlierRecord(SignOffs signOffs, Instant completeAt) {
+    return waiting(signOffs, signOffs.ids())
+        .filter(it -> !it.id().equals(it.key()) && !it.isEmbargoedAt(completeAt))
+        .findFirst()
+        .map(it -> new Ended(it.id(), it.origin().id(), Fate.OUT));
+  }
+
+  /// For a verdict that was reached outside these rules: a refusal, or a copy of one that was lost.
+  public static Optional<WireEntry> unlessDecided(
+      SignOffs signOffs, String name, WireEntry verdict) {
+    return Optional.of(verdict).filter(_ -> signOffs.verdictOn(name).isEmpty());
+  }
+
+  /// New requests, to be published, that repeat each hold or kill which has met another branch of
+  /// its item. Customers may have that branch, with a higher revision.
+  public static List<SignOffRecord> stopsToRepeat(SignOffs signOffs) {
+    return signOffs.histories().stream()
+        .filter(WireRules::mustRepeatStop)
+        .map(item -> {
+          List<String> ids = item.all().stream().map(Taken::id).sorted().toList();
+          return item.latest().orElseThrow().signOff().repeated(SignOffRecord.hashOf(ids));
+        })
+        .toList();
+  }
+
+  /// Why words of this kind cannot follow `followed`, one of these sign-offs, now or ever.
+  public static Optional<HttpProblem> objectionTo(
+      SignOffs signOffs, SignOffKind kind, SignOffRecord followed) {
+    return objectionTo(kind, followed.id(), signOffs.history(followed.origin().id()));
+  }
+
+  /// The revision of whatever comes next in the item of `earlier`.
+  public static int revisionAfter(SignOffs signOffs, SignOffRecord earlier) {
+    return signOffs.history(earlier.origin().id()).lastRevision() + 1;
+  }
+
+  private static Optional<HttpProblem> objectionTo(
+      SignOffKind kind, @Nullable String follows, ItemHistory item) {
+    Taken latest = item.latest().orElse(null);
+    if (item.isKilled()) {
+      return refusal("This item has been killed. Send new words as a new release.");
+    } else if (!Objects.equals(follows, latest == null ? null : latest.id())) {
+      return refusal(
+          "This item has reached revision %d since. Look at that, and follow it."
+              .formatted(item.lastRevision()));
+    } else if (latest != null && !item.staysIn(latest) && !kind.mayFollow(latest.kind())) {
+      return refusal("No %s can follow this %s.".formatted(kind.word(), latest.kind().word()));
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<HttpProblem> refusal(String detail) {
+    return Optional.of(new HttpProblem(422, detail));
+  }
+
+  /// Puts `filed` last in its item, after letting out the words that were due before it came.
+  private WireEntry place(ItemHistory item, SignOffRecord filed) {
+    List<Taken> ends = item.ends();
+    List<Taken> waiting = ends.stream().filter(it -> item.fateOf(it) == Fate.WAITING).toList();
+    for (Taken words : waiting) {
+      if (!words.isEmbargoedAt(filed.takenAt()) || words.signOff().rebuild() < lastLoss) {
+        return end(item, words.signOff());
+      }
+    }
+    Predicate<Taken> wasEmbargoed = it -> it.isEmbargoedAt(filed.takenAt());
+    boolean cameUnderEmbargo =
+        Stream.concat(ends.stream(), item.find(filed.follows()).stream()).anyMatch(wasEmbargoed);
+    List<Taken> tooLate =
+        ends.stream()
+            .filter(it -> cameUnderEmbargo && it.kind().hasWords() && item.fateOf(it) == Fate.OUT)
+            .toList();
+    if (filed.kind().hasWords()) {
+      Fate fate = filed.isEmbargoedAt(filed.takenAt()) ? Fate.WAITING : Fate.OUT;
+      return Taken.of(filed, fate, idsOf(ends), idsOf(waiting), idsOf(tooLate));
+    }
+    // If what it follows is lost, customers may have had that.
+    boolean isHeard = item.mayBeOut() || item.find(filed.follows()).isEmpty();
+    SignOffRecord stop =
+        filed.placed(
+            item.latest().map(Taken::id).orElse(filed.follows()),
+            Math.max(filed.revision(), item.lastRevision() + 1),
+            labelsOf(item));
+    return Taken.of(
+        stop, isHeard ? Fate.OUT : Fate.KEPT_IN, idsOf(ends), idsOf(waiting), idsOf(tooLate));
+  }
+
+  /// A hold or a kill goes out at once, so it names its item only by words that are out.
+  private static SortedMap<String, String> labelsOf(ItemHistory item) {
+    var labels = new TreeMap<String, String>();
+    item.all().stream()
+        .filter(it -> it.kind().hasWords() && item.fateOf(it) == Fate.OUT)
+        .max(Comparator.comparingInt(Taken::revision))
+        .ifPresent(it -> labels.putAll(it.signOff().fields()));
+    labels.keySet().retainAll(LABELS);
+    return labels;
+  }
+
+  private WireEntry end(ItemHistory item, SignOffRecord waiting) {
+    // Words can be waiting in a stopped item only if a returned disk has brought the stop.
+    Fate usual = item.latest().orElseThrow().kind().hasWords() ? Fate.OUT : Fate.KEPT_IN;
+    Fate fate = waiting.rebuild() < lastLoss ? fateAfterLoss(waiting) : usual;
+    return new Ended(waiting.id(), waiting.origin().id(), fate);
+  }
+
+  private Fate fateAfterLoss(SignOffRecord words) {
+    return words.isEmbargoedAt(now.plus(ClockSkew.DIFFER_BY_AT_MOST))
+        ? Fate.KEPT_IN
+        : Fate.IN_DOUBT;
+  }
+
+  /// Whether the item is stopped, but not by the last thing that customers hear of it.
+  private static boolean mustRepeatStop(ItemHistory item) {
+    return item.latest()
+        .filter(stop -> !stop.kind().hasWords())
+        .filter(stop ->
+            !idsOf(item.ends()).equals(List.of(stop.id()))
+                || (item.mayBeOut() && item.fateOf(stop) != Fate.OUT))
+        .isPresent();
+  }
+
+  private static Stream<SignOffRecord> waiting(SignOffs signOffs, Collection<String> ids) {
+    return ids.stream()
+        .filter(id -> signOffs.fateOf(id).equals(Optional.of(Fate.WAITING)))
+        .flatMap(id -> signOffs.find(id).stream());
+  }
+
+  private static List<String> idsOf(List<Taken> signOffs) {
+    return signOffs.stream().map(Taken::id).toList();
+  }
+}

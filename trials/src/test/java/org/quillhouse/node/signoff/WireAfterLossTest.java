@@ -1,0 +1,218 @@
+package org.quillhouse.node.signoff;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.node.signoff.FakeWire.EMBARGO;
+import static org.quillhouse.node.signoff.FakeWire.NOON;
+import static org.quillhouse.node.signoff.item.SignOffKind.CORRECTION;
+import static org.quillhouse.node.signoff.item.SignOffKind.KILL;
+import static org.quillhouse.node.signoff.item.SignOffKind.RELEASE;
+import static org.quillhouse.node.signoff.item.SignOffKind.UPDATE;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.node.signoff.FakeWire.Ask;
+import org.quillhouse.node.signoff.FakeWire.Customer;
+import org.quillhouse.node.signoff.FakeWire.FakeNode;
+import org.quillhouse.node.signoff.item.SignOffKind;
+import org.quillhouse.node.signoff.item.SignOffSummary;
+import org.quillhouse.node.signoff.item.SignOffs;
+import org.quillhouse.node.signoff.item.WireItem;
+
+/// The wire after a restore, a rebuild, and the return of a disk that was given up.
+/// `AfterRecoverTest` and `BackupTest` have real nodes.
+class WireAfterLossTest {
+  private final FakeWire wire = new FakeWire();
+  private final Customer customer = wire.customer();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anItemWhoseKillWasLostUnderEmbargoWaitsForAnEditor(boolean isRestore) {
+    SignOffSummary first = wire.sign(wire.release("hoax").until(EMBARGO));
+    var old = wire.snapshot();
+    wire.sign(wire.next(KILL, first));
+
+    if (isRestore) {
+      assertThat(wire.restore(old)).containsExactly(first.id());
+    } else {
+      wire.rebuildFrom(old, "_");
+      wire.repair();
+    }
+
+    assertThat(customer.idsAt(EMBARGO)).isEmpty();
+    assertThat(wire.fetch("hoax", first.id())).isEqualTo(410);
+    assertThat(wire.itemOf(first).state()).isEqualTo(WireItem.State.HELD);
+    SignOffSummary again = wire.sign(wire.next(RELEASE, first));
+    assertThat(customer.idsAt(EMBARGO)).containsExactly(again.id());
+  }
+
+  @Test
+  void whatMayHaveGoneOutIsNeitherSentNorCalledWithdrawnAndItsKillIsHeard() {
+    Ask release = wire.release("rates").until(EMBARGO);
+    SignOffSummary first = wire.sign(release);
+    var backup = wire.snapshot();
+    assertThat(customer.idsAt(EMBARGO)).containsExactly(first.id());
+    wire.restore(backup);
+
+    SignOffSummary kill = wire.sign(wire.next(KILL, first));
+
+    assertThat(wire.withdrawnIn("rates")).isEmpty();
+    assertThat(wire.itemOf(first).tooLate()).containsExactly(first.id());
+    assertThat(wire.customer().idsAt(EMBARGO)).containsExactly(kill.id());
+    assertThat(wire.node().statusOf(release)).isEqualTo(410);
+  }
+
+  @Test
+  void aRefusedRequestThatWasFiledStaysOffTheWireThoughItsRefusalIsLost() {
+    Ask release = wire.release("toll");
+    assertThat(wire.node().dyingAtWrite(1).statusOf(release)).isEqualTo(503);
+    wire.now = NOON.plusSeconds(600);
+    assertThat(wire.node().statusOf(release)).isEqualTo(422);
+
+    wire.rebuildFrom(Map.of(), SignOffs.PREFIX);
+    wire.repair();
+
+    assertThat(customer.poll()).isEmpty();
+  }
+
+  /// A backup copies the ledgers before the feed's log.
+  @Test
+  void whatWasSignedOffDuringABackupIsRestoredFromTheFeedsLog() {
+    SignOffSummary first = wire.sign(wire.release("toll"));
+    var ledgers = wire.snapshot();
+    SignOffSummary kill = wire.sign(wire.next(KILL, first));
+    SignOffSummary other = wire.sign(wire.release("weather"));
+    wire.rebuildFrom(ledgers, SignOffs.PREFIX);
+
+    assertThat(wire.restore(wire.snapshot())).isEmpty();
+
+    assertThat(wire.fetch("toll", first.id())).isEqualTo(410);
+    assertThat(customer.idsAt(NOON)).containsExactlyInAnyOrder(first.id(), kill.id(), other.id());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HOLD", "KILL"})
+  void aStopThatADiskBringsBackIsRepeatedAboveAllThatWentOutMeanwhile(SignOffKind kind) {
+    SignOffSummary first = wire.sign(wire.release("libel"));
+    var old = wire.snapshot();
+    wire.sign(wire.next(kind, first));
+    var away = wire.snapshot();
+    wire.rebuildFrom(old, "_");
+    SignOffSummary third = wire.sign(wire.next(UPDATE, wire.sign(wire.next(UPDATE, first))));
+    SignOffSummary waiting = wire.sign(wire.next(UPDATE, third).until(EMBARGO));
+    customer.poll();
+
+    wire.bringBack(away);
+    wire.repair(customer);
+    wire.repair(customer);
+
+    wire.now = EMBARGO;
+    List<SignOffSummary> got = customer.poll();
+    assertThat(got).extracting(SignOffSummary::id).doesNotContain(waiting.id());
+    assertThat(got.getLast().kind()).isEqualTo(kind);
+    assertThat(got.getLast().revision()).isEqualTo(5);
+    assertThat(wire.itemOf(first).latest()).isEqualTo(got.getLast().id());
+  }
+
+  @Test
+  void wordsThatADiskBringsBackAreFlaggedAndTheNextWordsReplaceBothBranches() {
+    SignOffSummary first = wire.sign(wire.release("toll"));
+    var old = wire.snapshot();
+    SignOffSummary correction = wire.sign(wire.next(CORRECTION, first));
+    var away = wire.snapshot();
+    wire.rebuildFrom(old, "_");
+    SignOffSummary update = wire.sign(wire.next(UPDATE, first));
+
+    wire.bringBack(away);
+    wire.repair();
+
+    assertThat(wire.signOffsOf("toll").summaryOf(correction.id()).conflictsWith())
+        .containsExactly(update.id());
+    assertThat(wire.sign(wire.next(UPDATE, correction)).revision()).isEqualTo(3);
+  }
+
+  @Test
+  void aLaterRepairHoldsNothingThatWasSignedOffAfterTheLoss() {
+    wire.sign(wire.release("rates"));
+    wire.rebuildFrom(wire.snapshot(), "_");
+    wire.repair();
+    SignOffSummary later = wire.sign(wire.release("rates").until(EMBARGO));
+
+    wire.bringBack(Map.of());
+    wire.repair();
+
+    assertThat(customer.idsAt(EMBARGO)).contains(later.id());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_wire.0", "_wire.1", "_wire.2", "_wire.", "_embargo.", "_signoffs"})
+  void whateverPartOfTheWireIsLostARepairBringsBackFromTheRest(String lost) {
+    SignOffSummary first = wire.sign(wire.release("rates").until(EMBARGO));
+    SignOffSummary budget = wire.sign(wire.release("budget").until(EMBARGO));
+    var all = new ArrayList<>(List.of("budget", "after"));
+    all.addAll(releaseMany(150));
+    wire.sign(wire.next(KILL, first));
+    customer.poll();
+
+    wire.rebuildFrom(Map.of(), lost);
+    wire.repair(customer);
+
+    if (lost.equals("_signoffs")) {
+      wire.sign(wire.next(RELEASE, budget).until(EMBARGO));
+    }
+    assertThat(wire.withdrawnIn("rates")).containsExactly(first.id());
+    wire.sign(wire.release("after"));
+    assertThat(customer.storiesAt(NOON)).contains("after").doesNotContain("budget");
+    assertThat(customer.storiesAt(EMBARGO)).containsExactly("budget");
+    assertThat(wire.customer().storiesAt(EMBARGO)).hasSameElementsAs(all);
+  }
+
+  /// No read of a story is answered until sixteen are under way.
+  @Test
+  void aRepairReadsManyStoriesAtOnce() throws Exception {
+    releaseMany(40);
+    var underWay = new CountDownLatch(16);
+
+    Set<String> leftOut =
+        wire.newRepair()
+            .run(stored -> {
+              underWay.countDown();
+              assertThat(underWay.await(30, TimeUnit.SECONDS)).as("reads at once").isTrue();
+              return Optional.of(wire.node().read(stored));
+            });
+
+    assertThat(leftOut).isEmpty();
+  }
+
+  @Test
+  void aStoryThatARepairLeftOutGetsItsKillBackLater() throws Exception {
+    SignOffSummary first = wire.sign(wire.release("libel"));
+    var old = wire.snapshot();
+    wire.sign(wire.next(KILL, first));
+    String stored = SignOffs.storedAs("libel");
+    wire.rebuildFrom(old, stored);
+    wire.isDown = stored::equals;
+    assertThat(wire.newRepair().run(_ -> Optional.empty())).containsExactly(stored);
+
+    wire.isDown = _ -> false;
+    wire.newRepair().runFor(stored);
+
+    assertThat(wire.itemOf(first).state()).isEqualTo(WireItem.State.KILLED);
+  }
+
+  private List<String> releaseMany(int count) {
+    FakeNode node = wire.node();
+    return IntStream.range(0, count)
+        .mapToObj(i -> node.sign(wire.release("result-" + i)).story())
+        .toList();
+  }
+}

@@ -1,0 +1,168 @@
+package org.quillhouse.node.signoff.feed;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.quillhouse.node.signoff.FakeWire.EMBARGO;
+import static org.quillhouse.node.signoff.FakeWire.NOON;
+import static org.quillhouse.node.signoff.item.SignOffKind.KILL;
+
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.quillhouse.node.signoff.FakeWire;
+import org.quillhouse.node.signoff.FakeWire.Customer;
+import org.quillhouse.node.signoff.FakeWire.FakeNode;
+import org.quillhouse.node.signoff.item.SignOffSummary;
+import org.quillhouse.node.signoff.item.SignOffs;
+import org.quillhouse.sync.Shards;
+
+/// The wire while whole sets of homes are down. `WireWithoutATripleTest` has real nodes.
+class FeedLanesTest {
+  private static final int TRIPLES = 4;
+
+  private final FakeWire wire = new FakeWire();
+  private final Customer customer = wire.customer();
+  private final Set<String> down = ConcurrentHashMap.newKeySet();
+
+  FeedLanesTest() {
+    wire.tripleOf = FeedLanesTest::tripleOf;
+    wire.isDown = story -> down.contains(tripleOf(story));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,false", "1,false", "2,true", "3,true"})
+  void aStorysOwnHomesAreEnoughToKillItAndToEndAnEmbargo(String up, boolean hidesOutages) {
+    wire.hidesOutages = hidesOutages;
+    String story = storyOn(up::equals);
+    SignOffSummary first = wire.sign(wire.release(story));
+    customer.poll();
+    down.addAll(List.of("0", "1", "2", "3"));
+    down.remove(up);
+
+    SignOffSummary kill = wire.sign(wire.next(KILL, first));
+    SignOffSummary later = wire.sign(wire.release(story).until(EMBARGO));
+
+    wire.hidesOutages = false;
+    assertThat(customer.idsAt(NOON)).containsExactly(kill.id());
+    assertThat(customer.idsAt(EMBARGO)).containsExactly(later.id());
+  }
+
+  @Test
+  void whatAnUnreadableVolumeHoldsIsDelayedAndLaterVolumesAreListed() {
+    down.add(tripleOf("_wire.0"));
+    String story = storyOn(it -> !down.contains(it));
+    down.clear();
+    FakeNode node = wire.node();
+    List<String> all =
+        Stream.generate(() -> node.sign(wire.release(story)).id()).limit(300).toList();
+    down.add(tripleOf("_wire.0"));
+
+    var got = new HashSet<>(customer.idsAt(NOON));
+    assertThat(got).hasSizeBetween(50, 250);
+    assertThat(got.size() + customer.delayed).isGreaterThanOrEqualTo(all.size());
+
+    down.clear();
+    got.addAll(customer.idsAt(NOON));
+    assertThat(got).hasSameElementsAs(all);
+    assertThat(customer.delayed).isZero();
+  }
+
+  @Test
+  void aNodeThatCanReadNothingSaysNotNow() {
+    wire.isDown = _ -> true;
+
+    assertThatThrownBy(customer::poll).hasMessageContaining("two homes are down");
+  }
+
+  @Test
+  void aNewCustomerGetsOnlyTheRecentPartOfASpareLane() throws Exception {
+    down.add(tripleOf("_wire.0"));
+    String story = storyOn(it -> !down.contains(it));
+    wire.sign(wire.release(story));
+    down.clear();
+    wire.now = NOON.plusSeconds(3_600);
+    SignOffSummary first = wire.sign(wire.release(story));
+    down.add(tripleOf("_wire.0"));
+    SignOffSummary kill = wire.sign(wire.next(KILL, first));
+    down.clear();
+    wire.now = NOON.plusSeconds(7_200);
+
+    customer.cursor = wire.node().feed.recent(wire.now);
+
+    assertThat(customer.idsAt(wire.now)).containsExactly(first.id(), kill.id());
+    assertThat(wire.lanes).hasSize(1);
+  }
+
+  @Test
+  void aRepairFindsAKillInASpareLaneThatTheNodesHaveForgotten() {
+    String story = storyOn(it -> !it.equals(tripleOf("_wire.0")));
+    SignOffSummary first = wire.sign(wire.release(story));
+    down.add(tripleOf("_wire.0"));
+    SignOffSummary kill = wire.sign(wire.next(KILL, first));
+    down.clear();
+    wire.lanes.clear();
+
+    wire.rebuildFrom(Map.of(), SignOffs.PREFIX);
+    wire.repair(customer);
+
+    assertThat(customer.idsAt(NOON)).containsExactly(first.id(), kill.id());
+  }
+
+  @Test
+  void whicheverTriplesComeAndGoACustomerMissesNothingAndIsToldOfAllThatIsLate() {
+    for (int seed = 0; seed < 10; seed++) {
+      new FeedLanesTest().playOutages(seed);
+    }
+  }
+
+  private void playOutages(int seed) {
+    var random = new SplittableRandom(seed);
+    var dueAt = new HashMap<String, Instant>();
+    List<FakeNode> nodes = Stream.generate(wire::node).limit(30).toList();
+    for (int step = 0; step < 1_000; step++) {
+      wire.now = wire.now.plusSeconds(10);
+      String story = "story-" + random.nextInt(40);
+      if (random.nextInt(40) == 0) {
+        down.clear();
+        random.ints(random.nextInt(TRIPLES), 0, TRIPLES).forEach(it -> down.add("" + it));
+      } else if (random.nextInt(seed % 2 == 0 ? 10 : 200) == 0) {
+        customer.idsAt(wire.now).forEach(dueAt::remove);
+        assertThat(dueAt.values().stream().filter(wire.now::isAfter).count())
+            .as("seed %d: what the customer lacks", seed)
+            .isLessThanOrEqualTo(customer.delayed);
+        assertThat(customer.cursor.encode()).hasSizeLessThan(3_900);
+      } else if (!wire.isDown.test(story)) {
+        Instant due = wire.now.plusSeconds(random.nextBoolean() ? 0 : random.nextInt(900));
+        dueAt.put(nodes.get(random.nextInt(30)).sign(wire.release(story).until(due)).id(), due);
+      }
+    }
+    down.clear();
+    assertThat(customer.idsAt(wire.now.plusSeconds(900)))
+        .as("seed %d", seed)
+        .containsAll(dueAt.keySet());
+    assertThat(customer.delayed).isZero();
+  }
+
+  private static String tripleOf(String story) {
+    return Integer.toString(Shards.positionOf(story) % TRIPLES);
+  }
+
+  private static String storyOn(Predicate<String> triple) {
+    return IntStream.range(0, 1_000)
+        .mapToObj(i -> "story-" + i)
+        .filter(it -> triple.test(tripleOf(it)))
+        .findFirst()
+        .orElseThrow();
+  }
+}
