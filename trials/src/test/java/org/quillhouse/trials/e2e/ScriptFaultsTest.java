@@ -17,8 +17,7 @@ import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
 
-/// Three users' scripts each read one story and PUT it back with one more word, as fast as they
-/// can, while real nodes are killed and paused in their turns.
+/// Real nodes are killed and paused in the turns of scripts' writes.
 @Timeout(300)
 class ScriptFaultsTest {
   private static final String PATH = "/api/stories/roll/text";
@@ -34,6 +33,7 @@ class ScriptFaultsTest {
     cluster.close();
   }
 
+  /// Three users each read one story and PUT it back with one more word, as fast as they can.
   @Test
   void theStoryIsExactlyTheWritesThatGot200EachMadeAgainstTheOneBefore() {
     saved.add(answerTo("ana", "If-None-Match", "*", "Roll:").status() == 200 ? "Roll:" : "");
@@ -62,6 +62,39 @@ class ScriptFaultsTest {
     assertThat(saved).hasSameSizeAs(text.split(" ", -1)).allMatch(text::startsWith);
     for (Node node : cluster.nodes()) {
       eventually(() -> assertThat(cluster.localText(node, "roll").body()).isEqualTo(text));
+    }
+  }
+
+  /// The other two homes stop while `n1` takes in a long write, and never hear of it. On a busy
+  /// machine the write may be saved before they stop, and the text must be right then too.
+  @Test
+  void aWriteThatOnlyADeadNodeHasDoesNotLandOverALaterOne() {
+    Node n1 = cluster.node("n1");
+    List<Node> others = cluster.nodes().subList(1, 3);
+    answerTo("ana", "If-None-Match", "*", "Dead: 12");
+    var lost = cluster.putOver(n1, PATH, "Dead: " + "3".repeat(3_900_000));
+    var answer = cluster.send(lost, cluster.token("ana", "reporter"));
+    while (!answer.isDone() && cluster.metric(n1, "quillhouse_uploads_bytes") == 0) {
+      Thread.onSpinWait();
+    }
+    cluster.kill(others);
+    eventually(() ->
+        assertThat(answer.isDone() || cluster.localText(n1, "roll").body().length() > 1_000)
+            .isTrue());
+    eventually(() -> assertThat(cluster.metric(n1, "quillhouse_unwritten_bytes")).isZero());
+    cluster.kill(n1);
+    others.forEach(cluster::start);
+    others.forEach(cluster::awaitReady);
+    inUse = others;
+
+    Answer read = SignOffFixture.firstAnswer(() -> cluster.get(others.getFirst(), PATH).join());
+    String tag = read.headers().firstValue("ETag").orElseThrow();
+    assertThat(answerTo("ben", "If-Match", tag, "Dead: 14").status()).isEqualTo(200);
+    cluster.start(n1);
+
+    for (Node node : cluster.nodes()) {
+      eventually(() -> assertThat(cluster.text(node, "roll").body()).isEqualTo("Dead: 14"));
+      eventually(() -> assertThat(cluster.localText(node, "roll").body()).isEqualTo("Dead: 14"));
     }
   }
 

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -233,6 +234,33 @@ final class UserLimitsTest {
     // More puts than the user may have connections, so each must have closed its own.
     for (int i = 0; i < 5; i++) {
       assertThat(put("another-script", "Count " + i).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aScriptPastItsShareOfAStoryIsRefusedAndHoldsUpNoOther() throws IOException {
+    try (var small = LocalCluster.brief(3).init()) {
+      for (Node node : small.nodes()) {
+        setLimits(node, Map.of("bytes_per_story", 60_000));
+        small.start(node);
+      }
+      small.awaitReady();
+      BiFunction<String, String, Integer> put =
+          (role, text) -> {
+            var request = small.putOver(small.node("n1"), "/api/stories/full/text", text);
+            return firstAnswer(() -> small.send(request.copy(), small.token(role, role)).join())
+                .status();
+          };
+
+      assertThat(put.apply("reporter", "x".repeat(100_000))).isEqualTo(403);
+      int taken = 0;
+      while (put.apply("reporter", "Count " + (taken + 1)) == 200) {
+        taken++;
+      }
+
+      assertThat(put.apply("reporter", "Count")).isEqualTo(403);
+      assertThat(small.text(small.node("n1"), "full").body()).isEqualTo("Count " + taken);
+      assertThat(put.apply("editor", "Final")).isEqualTo(200);
     }
   }
 
