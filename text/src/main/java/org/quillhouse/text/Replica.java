@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.ApplyResult;
@@ -23,7 +22,6 @@ import org.quillhouse.text.history.AuthorLog;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Piece;
 import org.quillhouse.text.history.TextBuilder;
-import org.quillhouse.text.history.UnnamedForms;
 import org.quillhouse.text.history.Version;
 import org.quillhouse.text.order.ChangeListener;
 import org.quillhouse.text.order.PieceTree;
@@ -55,7 +53,6 @@ public final class Replica {
   private int transactionStepsLeft;
 
   private @Nullable UnnamedWords unnamedWords;
-  private @Nullable UnnamedForms unnamedForms;
 
   /// Where in the body a typist is making an edit, for as long as that call lasts.
   private @Nullable Span typistsPlace;
@@ -195,7 +192,7 @@ public final class Replica {
     if (target == null) {
       return deleteAll(author, idsBetween(from, to), epochSeconds);
     }
-    Edit edit = deleteFirst(beginDelete(author), target, to - from, epochSeconds);
+    Edit edit = deleteFirst(author, target, to - from, epochSeconds);
     run.deleted(from, to);
     return List.of(edit);
   }
@@ -333,7 +330,7 @@ public final class Replica {
 
   private Edit.Insert stampedIfDue(Edit.Insert bare, @Nullable AuthorLog log, long epochSeconds) {
     CausalStamp stamp =
-        stampIfDue(bare.author(), log, bare.length(), epochSeconds, bare.continuesRun(), List.of());
+        stampIfDue(bare.author(), log, bare.length(), epochSeconds, bare.continuesRun());
     if (stamp == null) {
       return bare;
     }
@@ -342,15 +339,8 @@ public final class Replica {
   }
 
   /// The stamp for the first of the `steps` that one call takes, unless they need none.
-  ///
-  /// @param required authors that it must name, before all others
   private @Nullable CausalStamp stampIfDue(
-      Author author,
-      @Nullable AuthorLog log,
-      int steps,
-      long epochSeconds,
-      boolean continues,
-      List<Author> required) {
+      Author author, @Nullable AuthorLog log, int steps, long epochSeconds, boolean continues) {
     int begun = steps;
     if (transactionStepsLeft > 0) {
       checkArgument(steps <= transactionStepsLeft, "the edit is longer than its transaction");
@@ -359,13 +349,6 @@ public final class Replica {
     }
     UnnamedWords words = searchNearTypist(author, epochSeconds, continues && steps == 1);
     List<Author> near = words == null ? List.of() : words.found();
-    if (!required.isEmpty()) {
-      near =
-          Stream.concat(required.stream(), near.stream())
-              .distinct()
-              .limit(CausalStamp.MAX_SAW)
-              .toList();
-    }
     if (begun <= 1
         && near.isEmpty()
         && !history.causalIndex.isStampDue(log, epochSeconds, continues)) {
@@ -403,21 +386,11 @@ public final class Replica {
     return words;
   }
 
-  private UnnamedForms beginDelete(Author author) {
-    if (unnamedForms == null || !unnamedForms.typist.equals(author)) {
-      unnamedForms = new UnnamedForms(history, author);
-    }
-    unnamedForms.beginDelete();
-    return unnamedForms;
-  }
-
   /// @param steps of the whole delete, of which `target` is the first range
-  private Edit deleteFirst(UnnamedForms forms, IdRange target, int steps, long epochSeconds) {
-    Author author = forms.typist;
+  private Edit deleteFirst(Author author, IdRange target, int steps, long epochSeconds) {
     AuthorLog log = history.logs.find(author);
     boolean continues = log != null && history.lastDeletedBeside(log, target);
-    CausalStamp stamp =
-        stampIfDue(author, log, steps, epochSeconds, continues, forms.take(target.author().user()));
+    CausalStamp stamp = stampIfDue(author, log, steps, epochSeconds, continues);
     var delete = new Edit.Delete(author, log == null ? 0 : log.count(), stamp, target, false);
     history.append(log == null ? history.logs.findOrAdd(author) : log, delete);
     return delete;
@@ -427,15 +400,9 @@ public final class Replica {
     long steps = targets.stream().mapToLong(IdRange::length).sum();
     checkArgument(history.count(author) + steps <= Id.MAX_STEPS, "a step number is out of range");
     var edits = new ArrayList<Edit>(targets.size());
-    UnnamedForms forms = beginDelete(author);
-    edits.add(deleteFirst(forms, targets.getFirst(), (int) steps, epochSeconds));
+    edits.add(deleteFirst(author, targets.getFirst(), (int) steps, epochSeconds));
     for (IdRange target : targets.subList(1, targets.size())) {
-      List<Author> required = forms.take(target.author().user());
-      CausalStamp stamp =
-          required.isEmpty()
-              ? null
-              : history.causalIndex.newStampNaming(author, epochSeconds, required);
-      edits.add(new Edit.Delete(author, edits.getLast().end(), stamp, target, false));
+      edits.add(new Edit.Delete(author, edits.getLast().end(), null, target, false));
       history.append(edits.getLast());
     }
     return edits;

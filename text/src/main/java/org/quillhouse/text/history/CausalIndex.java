@@ -2,9 +2,7 @@ package org.quillhouse.text.history;
 
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.codec.ByteReader;
@@ -211,24 +209,6 @@ public final class CausalIndex {
         .filter(log -> named[log.index] < log.count())
         .map(log -> new Id(log.author, log.count() - 1))
         .toList();
-  }
-
-  /// Authors whose latest steps build on all the steps of `authors`: the frontier, and those whose
-  /// last step no stamp has named. Of a frontier that no stamp could hold it gives only too many.
-  Set<Author> leadingTo(List<Author> authors) {
-    var leaders = new LinkedHashSet<Author>();
-    for (int i = newest;
-        i != END && leaders.size() <= CausalStamp.MAX_SAW;
-        i = latest[i * STRIDE + OLDER]) {
-      leaders.add(logs.get(i).author);
-    }
-    for (Author author : authors) {
-      AuthorLog log = logs.of(author);
-      if (latest[log.index * STRIDE + NAMED] < log.count()) {
-        leaders.add(author);
-      }
-    }
-    return leaders;
   }
 
   /// A burst leaves the frontier once any of its steps is named, but its author may go on typing.

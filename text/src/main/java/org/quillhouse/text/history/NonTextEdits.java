@@ -5,14 +5,11 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
@@ -20,9 +17,6 @@ import org.quillhouse.text.edit.Id;
 /// One story's edits that are not text: field changes, sign-offs and annotations, kept whole. Of
 /// two, the later is the one with the higher Lamport time, and then the higher id.
 public final class NonTextEdits {
-  /// How the body of a recovery's notes begins (R8).
-  public static final String REMAKE_PREFIX = "remade ";
-
   private record TimedEdit(Edit edit, int lamport) {}
 
   private static final Comparator<TimedEdit> EARLIEST_FIRST =
@@ -34,7 +28,6 @@ public final class NonTextEdits {
 
   private final List<TimedEdit> all = new ArrayList<>();
   private final Map<String, TimedEdit> winners = new TreeMap<>();
-  private final Map<String, Set<Author>> writersOfNotes = new TreeMap<>();
   private long sizeBytes;
 
   /// About the memory that keeping `edit` takes. It may be all that keeps the names in it alive.
@@ -52,8 +45,6 @@ public final class NonTextEdits {
     copy.all.addAll(all);
     copy.sizeBytes = sizeBytes;
     copy.winners.putAll(winners);
-    writersOfNotes.forEach(
-        (user, writers) -> copy.writersOfNotes.put(user, new TreeSet<>(writers)));
     return copy;
   }
 
@@ -74,17 +65,9 @@ public final class NonTextEdits {
     var timed = new TimedEdit(edit, lamport);
     all.add(timed);
     sizeBytes += bytesToKeep(edit);
-    if (edit instanceof Edit.Annotation note && note.body().startsWith(REMAKE_PREFIX)) {
-      writersOfNotes.computeIfAbsent(note.author().user(), _ -> new TreeSet<>()).add(note.author());
-    }
     if (edit instanceof Edit.Field field) {
       winners.merge(field.name(), timed, BinaryOperator.maxBy(EARLIEST_FIRST));
     }
-  }
-
-  /// Empty unless lost steps of `user`'s have been made again, so that words may show twice.
-  Set<Author> writersOfNotes(String user) {
-    return writersOfNotes.getOrDefault(user, Set.of());
   }
 
   Edit.@Nullable Field winner(String name) {
