@@ -15,7 +15,8 @@ function issueTokens() {
     "--role",
     "editor",
   );
-  return { ana, ben, robot };
+  const [reader = ""] = desk.cluster.tokens(["rui"], "--role", "reader");
+  return { ana, ben, robot, reader };
 }
 
 let tokens = issueTokens();
@@ -83,13 +84,13 @@ test("a browser and a Java laptop bring back words whose writers never return", 
   machine.proxy.mend();
   const java = new JavaLaptop(desk.cluster);
   onTestFinished(() => java.stop());
-  await java.call("start", { token: tokens.ben, servers: [url] });
+  await java.call("start", { token: tokens.reader, servers: [url] });
   await java.call("open", { story: readInJava });
   await java.call("stop");
   await restore();
 
   const ana = await openAsAna(machine);
-  await java.call("start", { token: tokens.ben, servers: [url] });
+  await java.call("start", { token: tokens.reader, servers: [url] });
 
   await expectSaved(story, "Verdict: not surely guilty.");
   await ana.says("Saved");

@@ -1,4 +1,5 @@
 import { randomUUID } from "node:crypto";
+import { setImmediate as turn } from "node:timers/promises";
 import { beforeEach, expect, test, vi } from "vitest";
 import type { Network } from "../../../src/laptop";
 import type { LogHeader } from "../../../src/laptop/store/storage";
@@ -176,4 +177,23 @@ test.each([
   offline.laptop.renew(tokenOfAnotherDesk);
   const { story } = await offline.open(id);
   expect([story.text(), story.unsaved]).toEqual(["Offline. This is a rehearsal. Verdict: .", 9]);
+});
+
+/** With no receipt, the copy would only wait for Cleo. */
+test("receipts outlast a compaction and a reload, and are false for another story", async () => {
+  const ana = await arrive("ana");
+  for (let key = 0; key < 2_100; key++) {
+    ana.type(".");
+    while (ana.story.unstored > 0) await turn();
+  }
+  await saved(ana);
+  await ana.tab.laptop.stop();
+  idAtCluster = randomUUID();
+  const line = new Line();
+
+  const { story } = await (await ana.machine.tab(line, { network: renaming(line) })).open(id);
+
+  await until(() => expect(story.differsFromDesk).toBe(true));
+  expect([story.live, story.refusal?.retryable]).toEqual([false, false]);
+  expect(await savedText()).not.toContain("Verdict");
 });

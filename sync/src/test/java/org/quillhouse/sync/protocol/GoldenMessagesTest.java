@@ -3,14 +3,12 @@ package org.quillhouse.sync.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.FormatRange;
+import org.quillhouse.sync.HexFile;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.text.edit.Author;
@@ -20,8 +18,6 @@ import org.quillhouse.text.history.Version;
 /// Holds the messages between a laptop and a node to the bytes that browsers already speak. A
 /// change that fails here needs a new protocol number, not new golden files.
 class GoldenMessagesTest {
-  private static final Path FOLDER =
-      Path.of(System.getProperty("quillhouse.root"), "sync/src/test/resources/golden");
   private static final byte[] EMPTY_BATCH = {1, 0};
 
   @Test
@@ -42,7 +38,7 @@ class GoldenMessagesTest {
             new Request.ShowReceipts(
                 1, true, List.of(new Receipt(7, new Author("ana", -1), 300, 9))),
             new Request.Return(1, EMPTY_BATCH));
-    List<byte[]> golden = read("requests.hex");
+    List<byte[]> golden = HexFile.read("requests.hex");
 
     assertThat(requests.stream().map(RequestCodec::encode)).containsExactlyElementsOf(golden);
     assertThat(golden.stream().map(RequestCodec::decode).map(RequestCodec::encode))
@@ -87,19 +83,10 @@ class GoldenMessagesTest {
             new Reply.Lacks(1, steps),
             new Reply.Fetch(1, steps),
             new Reply.Returned(1, steps, List.of(new Author("ana", -1))));
-    List<byte[]> golden = read("replies.hex");
+    List<byte[]> golden = HexFile.read("replies.hex");
 
     assertThat(replies.stream().map(ReplyCodec::encode)).containsExactlyElementsOf(golden);
     assertThat(golden.stream().map(ReplyCodec::decode).map(ReplyCodec::encode))
         .containsExactlyElementsOf(golden);
-  }
-
-  /// One message a line, in hex. Spaces mean nothing, and `#` starts a comment.
-  private static List<byte[]> read(String file) throws IOException {
-    return Files.readAllLines(FOLDER.resolve(file)).stream()
-        .map(line -> line.replaceAll("#.*|\\s", ""))
-        .filter(line -> !line.isEmpty())
-        .map(HexFormat.of()::parseHex)
-        .toList();
   }
 }

@@ -230,6 +230,37 @@ class RestoreIsAMergeTest {
       cluster.pass(random.scaled(1, 400));
     }
 
+    checkOnceAllAgree(all, oracle);
+  }
+
+  /// Nobody can return a colleague's edits, so two laptops may have to take turns.
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void norIsItWithoutTheOldKeysOnceEveryAuthorIsBack(int seed) {
+    cluster = new UncheckedCluster(3, HEAP_BYTES, seed);
+    SeededRandom random = cluster.random.fork();
+    var oracle = new ScreenOracle();
+    List<Journalist> all = Stream.of("ana", "ana", "ben", "cleo").map(this::arrive).toList();
+    var backups = new ArrayList<List<byte[]>>(List.of(List.of()));
+
+    for (int turn = 0; turn < 60; turn++) {
+      Journalist who = random.pick(all);
+      switch (random.nextInt(16)) {
+        case 0 -> backups.add(cluster.savedBatches(STORY));
+        case 1 -> cluster.restore(STORY, random.pick(backups), random.oneIn(3));
+        case 2, 3 -> who.laptop.offline();
+        case 4, 5, 6 -> who.laptop.online();
+        default -> edit(who, random, oracle);
+      }
+      oracle.onShown(who.screen());
+      cluster.pass(random.scaled(1, 400));
+    }
+
+    all.forEach(it -> it.laptop.online());
+    checkOnceAllAgree(all, oracle);
+  }
+
+  private void checkOnceAllAgree(List<Journalist> all, ScreenOracle oracle) {
     all.forEach(it -> oracle.onKept(it.screen()));
     all.forEach(Journalist::catchUp);
     cluster.millisUntil(() -> all.stream().map(Journalist::screen).distinct().count() == 1);
