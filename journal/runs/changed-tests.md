@@ -549,3 +549,12 @@ All of these are in "Decide all that goes on the wire in one ledger for each sto
 - `SignOffLimitTest` has a heap of 4 MB, not 2. An entry weighs more than a record did, and one release exceeded the third editor's share of so small a heap.
 - `AfterRecoverTest`'s case of lost votes now loses a kill and an embargo's end. Its returned disk also meets an update.
 - `SignOffTest` expects the new answers: 422 for the second of two texts, and silence about an item that never went out.
+
+## The split of a story, and the heap budget
+
+- Six planted bugs quote the same code under its new names. ("Split a story into serving, saving, following, copying and memory")
+- The two expected failures of `MemoryInTransitTest` pass with their bodies unchanged. Those of `LongReadsTest` pass with the same
+  sizes, but their stand-in for a loaded story now also tells the budget which history it is. The second used to demand that 384 units
+  be refused after the eviction, and now that 220 are. ("Count all of the heap in one budget")
+- `WaitingReadsTest` went with `WaitingReads`. Its demands that each story is counted once and that too many are refused are now in
+  `LongReadsTest`. Its demand that a lone read goes uncounted was the bug. (The same commit)

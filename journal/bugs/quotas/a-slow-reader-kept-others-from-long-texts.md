@@ -13,7 +13,8 @@
 **Cost.** Two slow readers can keep two stories counted as borrowed, which leaves less for other large work.
 
 **Left.** The second text still needs room: its story twice, beside the slow reader's. So with the default heap, one who slowly reads
-a full story can still have others refused for stories of over about 100 MB. `LongReadsTest.aSlowReader…` is expected to fail.
+a full story can still have others refused for stories of over about 100 MB. `LongReadsTest.aSlowReader…` was expected to fail, until
+[a story was counted only once](../../decisions/heap-budget.md).
 
 ## A dead reader kept its place for two minutes
 

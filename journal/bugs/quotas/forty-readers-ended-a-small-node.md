@@ -1,4 +1,4 @@
-# Forty readers ended a node with a small heap (open)
+# Forty readers ended a node with a small heap
 
 **Found by** the suite, at 895280a5. The same test had passed at 7a701792 and at c6075e07, which has the same node.
 
@@ -11,3 +11,5 @@ Whether a recent fix made it likelier is not known either.
 **Fix.** None has been tried. Begin by running the test's nodes with `-XX:+HeapDumpOnOutOfMemoryError` on a busy machine.
 
 **Test.** `FullMemoryTest` is unchanged, and was not run again. It usually passes, so it cannot be marked as expected to fail.
+
+**Later.** Heap dumps showed closed subscriptions keeping dropped stories alive. That is fixed: see [the heap budget](../../decisions/heap-budget.md).

@@ -126,6 +126,11 @@ public final class TextSnapshot {
         .sum();
   }
 
+  /// Stands for the history whose memory this shares.
+  public Object origin() {
+    return logs.origin();
+  }
+
   /// The memory that this keeps alive, if its story has left memory. O(authors).
   public long keptBytes() {
     return logs.sizeBytes() + nonTextBytes;

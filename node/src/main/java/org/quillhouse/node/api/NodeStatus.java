@@ -1,5 +1,6 @@
 package org.quillhouse.node.api;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Build;
@@ -15,7 +16,7 @@ import org.quillhouse.sync.node.env.Meter;
 /// @param ready what `/ready` says
 /// @param unreachable the members that do not answer this node in time
 /// @param incompatible those of them that speak none of its `protocols`
-/// @param damage what is or was wrong with its disk, or empty
+/// @param damage what is or was wrong with its disk or the stories on it, or empty
 /// @param shards all of them in order, or none until the node has read its disk
 public record NodeStatus(
     String node,
@@ -94,9 +95,18 @@ public record NodeStatus(
   }
 
   private static String damageOf(Node node, String storeDamage) {
+    var faults = new ArrayList<String>();
     long unreadable = node.meter(Meter.STORIES_UNREADABLE);
-    return unreadable == 0
-        ? storeDamage
-        : "damaged stories wait for two other homes to have them: " + unreadable;
+    if (unreadable > 0) {
+      faults.add("damaged stories wait for two other homes to have them: " + unreadable);
+    } else if (!storeDamage.isEmpty()) {
+      faults.add(storeDamage);
+    }
+    node.unloadableStories()
+        .forEach((story, heapBytes) ->
+            faults.add(
+                "the story %s is too large to load, and needs a heap of about %d MB"
+                    .formatted(story, Math.ceilDiv(heapBytes, 32 << 20) * 32)));
+    return String.join("; ", faults);
   }
 }

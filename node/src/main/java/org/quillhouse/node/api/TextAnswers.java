@@ -4,16 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.TextHash;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.LongBody;
 import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.sync.node.replica.HeapLoan;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.TextPieces;
@@ -26,8 +27,9 @@ public final class TextAnswers {
 
   private final HeapBudget heapBudget;
 
-  /// Who is being sent a long text. Nobody may have two, or could keep all others out.
-  private final Set<String> longReaders = new HashSet<>();
+  /// Who is being sent a long text, and how large its story is. Nobody may have two, or could keep
+  /// all others out.
+  private final Map<String, Long> longReaders = new HashMap<>();
 
   TextAnswers(HeapBudget heapBudget) {
     this.heapBudget = heapBudget;
@@ -55,8 +57,7 @@ public final class TextAnswers {
   private ApiResponse of(
       String user, String type, TextPieces text, Iterable<byte[]> slices, long length) {
     if (length > Math.min(LongBody.MAX_WHOLE_BYTES, heapBudget.mostTextBytes())) {
-      long keptBytes = text.keptBytes();
-      return ApiResponse.of(type, new LongBody(length, slices, () -> tryHold(user, keptBytes)));
+      return ApiResponse.of(type, new LongBody(length, slices, () -> tryHold(user, text)));
     }
     text.reserve(length);
     var whole = ByteBuffer.allocate((int) length);
@@ -64,18 +65,24 @@ public final class TextAnswers {
     return ApiResponse.of(type, whole.array());
   }
 
-  private synchronized Optional<Runnable> tryHold(String user, long bytes) {
+  private synchronized Optional<Runnable> tryHold(String user, TextPieces text) {
+    long keptBytes = text.keptBytes();
+    long othersBytes = longReaders.values().stream().mapToLong(Long::longValue).sum();
+    var loan = new HeapLoan(heapBudget);
     if (longReaders.size() == MAX_LONG_READERS
-        || longReaders.contains(user)
-        || !heapBudget.tryBorrow(bytes)) {
+        || longReaders.containsKey(user)
+        || othersBytes + keptBytes > heapBudget.mostSlowlyReadBytes()
+        || !loan.tryKeep(text.origin(), keptBytes)
+        || !loan.tryGrowTo(text.piecesBytes())) {
+      loan.close();
       return Optional.empty();
     }
-    longReaders.add(user);
-    return Optional.of(() -> release(user, bytes));
+    longReaders.put(user, keptBytes);
+    return Optional.of(() -> release(user, loan));
   }
 
-  private synchronized void release(String user, long bytes) {
-    heapBudget.giveBack(bytes);
+  private synchronized void release(String user, HeapLoan loan) {
+    loan.close();
     longReaders.remove(user);
   }
 

@@ -18,6 +18,11 @@ public final class Quotas {
 
   private static final System.Logger LOG = System.getLogger(Quotas.class.getName());
 
+  /// What the objects of a connection, with TLS, and of a subscription take in the heap.
+  private static final int CONNECTION_BYTES = 6 << 10;
+
+  private static final int SUBSCRIPTION_BYTES = 2 << 10;
+
   private record Refusal(Limit limit, String user) {}
 
   private final Map<Limit, Long> values = new EnumMap<>(Limit.class);
@@ -27,20 +32,18 @@ public final class Quotas {
 
   /// @param settings the limits that are not to have their defaults
   /// @param storiesBytes what all the stories in memory take, whoever asked for them
-  public Quotas(Map<Limit, Long> settings, long heapBytes, LongSupplier storiesBytes) {
+  /// @param buffers the memory that users' connections, subscriptions and queues may take together
+  public Quotas(
+      Map<Limit, Long> settings, long heapBytes, LongSupplier storiesBytes, Quota buffers) {
     for (Limit limit : Limit.values()) {
       long value = settings.getOrDefault(limit, limit.defaultFor(heapBytes));
       values.put(limit, value);
       switch (limit) {
-        case CONNECTIONS,
-            LINKS,
-            KEPT_BYTES,
-            HELD_BYTES,
-            QUEUED_BYTES,
-            UNFINISHED_BYTES,
-            INTAKE_BYTES,
-            REQUESTS ->
-            quotas.put(limit, new Quota(value));
+        case CONNECTIONS -> quotas.put(limit, new Quota(value, buffers, CONNECTION_BYTES));
+        case LINKS -> quotas.put(limit, new Quota(value, buffers, SUBSCRIPTION_BYTES));
+        case KEPT_BYTES, HELD_BYTES, QUEUED_BYTES, UNFINISHED_BYTES, INTAKE_BYTES ->
+            quotas.put(limit, new Quota(value, buffers, 1));
+        case REQUESTS -> quotas.put(limit, new Quota(value));
         case STORY_BYTES -> quotas.put(limit, new Quota(value, storiesBytes));
         case WINDOWS_PER_STORY,
             WEIGHT_PER_SECOND,

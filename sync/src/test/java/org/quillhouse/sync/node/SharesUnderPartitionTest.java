@@ -10,6 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.node.replica.UserShareLimits;
 import org.quillhouse.sync.quota.Limit;
+import org.quillhouse.sync.quota.Quota;
 import org.quillhouse.sync.quota.Quotas;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.edit.Author;
@@ -23,7 +24,8 @@ class SharesUnderPartitionTest {
       new Quotas(
           Map.of(Limit.BYTES_PER_STORY, 8L << 20, Limit.AUTHORS_PER_STORY, 1_000L),
           1 << 30,
-          () -> 0);
+          () -> 0,
+          new Quota(1 << 30));
 
   private int made;
 

@@ -18,6 +18,7 @@ public final class AuthorLogs {
   /// How many slots of `byNonce` an author may try.
   private static final int PROBES = 8;
 
+  private Object origin = new Object();
   private AuthorLog[] byIndex = new AuthorLog[1];
   private int size;
 
@@ -34,6 +35,11 @@ public final class AuthorLogs {
   private Author[] sorted = NO_AUTHORS;
 
   private int[] sortedIndexes = {};
+
+  /// The same object for these logs and their frozen copies, which share their memory.
+  public Object origin() {
+    return origin;
+  }
 
   public int size() {
     return size;
@@ -53,6 +59,7 @@ public final class AuthorLogs {
     var frozen = new AuthorLogs();
     frozen.byIndex =
         stream().map(log -> new AuthorLog(log, count.applyAsInt(log))).toArray(AuthorLog[]::new);
+    frozen.origin = origin;
     frozen.size = size;
     frozen.sorted = sorted;
     frozen.sortedIndexes = sortedIndexes;

@@ -68,9 +68,14 @@ public final class TextPieces {
     return utf8Length;
   }
 
+  /// Stands for the history whose memory this shares.
+  public Object origin() {
+    return logs.origin();
+  }
+
   /// The memory that this keeps alive, if its story has left memory. O(authors).
   public long keptBytes() {
-    return piecesBytes() + logs.sizeBytes();
+    return logs.sizeBytes();
   }
 
   /// Asks for room for a copy of this size.
@@ -112,7 +117,8 @@ public final class TextPieces {
     };
   }
 
-  private long piecesBytes() {
+  /// The memory that this takes beside its history.
+  public long piecesBytes() {
     return (long) BLOCK_BYTES * (blocks.size() - 1) + blocks.getLast().capacity();
   }
 

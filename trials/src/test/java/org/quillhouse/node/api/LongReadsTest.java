@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.sync.node.replica.HeapLoan;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Section;
-import org.quillhouse.trials.KnownBug;
 
 /// What reads of the largest stories do to a node's memory.
 class LongReadsTest {
@@ -21,11 +21,8 @@ class LongReadsTest {
   private final TextAnswers answers = new TextAnswers(heap);
 
   @Test
-  @KnownBug("a text beside a slow reader's")
   void aSlowReaderOfAFullStoryKeepsNobodyFromALongText() {
-    TextSnapshot wanted = textOf(125 * UNIT);
-    // Stands for the wanted story itself, which is in memory.
-    assertThat(heap.tryBorrow(wanted.keptBytes())).isTrue();
+    TextSnapshot wanted = loaded(125);
     tryToSend("ana", wanted).orElseThrow().run();
 
     assertThat(tryToSend("slow", textOf(170 * UNIT))).isPresent();
@@ -34,17 +31,64 @@ class LongReadsTest {
   }
 
   @Test
-  @KnownBug("the memory of a story that is being read")
+  void twoSlowReadersLeaveRoomForOtherStories() {
+    assertThat(tryToSend("slow", loaded(170))).isPresent();
+
+    assertThat(tryToSend("slower", loaded(170))).isEmpty();
+  }
+
+  @Test
   void aStoryThatLeavesMemoryWhileItIsReadIsStillCounted() {
-    assertThat(heap.tryBorrow(384L * UNIT)).isTrue();
-    new WaitingReads(heap).join("verdict", 170L * UNIT);
+    TextSnapshot story = loaded(170);
+    long restBytes = 384L * UNIT - story.keptBytes();
+    assertThat(heap.tryBorrow(restBytes)).isTrue();
+    var first = new HeapLoan(heap);
+    var second = new HeapLoan(heap);
+    assertThat(first.tryKeep(story.origin(), story.keptBytes()))
+        .as("a read in a full heap")
+        .isTrue();
+    assertThat(second.tryKeep(story.origin(), story.keptBytes())).isTrue();
 
-    // Stands for its eviction, and that of all the others.
-    heap.giveBack(384L * UNIT);
+    drop(story);
+    heap.giveBack(restBytes);
 
-    assertThat(heap.tryBorrow(384L * UNIT))
+    assertThat(hasRoomFor(200)).as("whether it is counted only once").isTrue();
+    first.close();
+    assertThat(hasRoomFor(220))
         .as("whether the memory of a story that is being read is lent")
         .isFalse();
+    second.close();
+    assertThat(hasRoomFor(384)).isTrue();
+    assertThat(hasRoomFor(385)).isFalse();
+  }
+
+  @Test
+  void aReadOfAStoryThatHasLeftMemoryAlreadyNeedsRoom() {
+    assertThat(new HeapLoan(heap).tryKeep("a", 170L * UNIT)).isTrue();
+    assertThat(new HeapLoan(heap).tryKeep("b", 170L * UNIT)).isTrue();
+
+    assertThat(new HeapLoan(heap).tryKeep("c", 170L * UNIT)).isFalse();
+    assertThat(new HeapLoan(heap).tryKeep("b", 170L * UNIT)).isTrue();
+    assertThat(new HeapLoan(heap).tryKeep("ordinary", 32L * UNIT)).isTrue();
+  }
+
+  /// A loan stands for the story's reservation.
+  private TextSnapshot loaded(int units) {
+    TextSnapshot text = textOf(units * UNIT);
+    assertThat(heap.tryBorrow(text.keptBytes())).isTrue();
+    heap.readers().onLoaded(text.origin());
+    return text;
+  }
+
+  private void drop(TextSnapshot text) {
+    heap.readers().onDropped(text.origin());
+    heap.giveBack(text.keptBytes());
+  }
+
+  private boolean hasRoomFor(int units) {
+    try (var loan = new HeapLoan(heap)) {
+      return loan.tryGrowTo((long) units * UNIT);
+    }
   }
 
   private Optional<Runnable> tryToSend(String user, TextSnapshot text) {

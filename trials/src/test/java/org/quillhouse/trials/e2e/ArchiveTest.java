@@ -223,6 +223,13 @@ class ArchiveTest {
       cluster.nodes().forEach(node -> cluster.start(node, List.of("-Xmx80m")));
       cluster.awaitReady();
       assertThat(cluster.text(cluster.node("n1"), "results").status()).isEqualTo(503);
+      eventually(() ->
+          assertThat(run(cluster, "status").stdout())
+              .containsPattern(
+                  "the story results is too large to load, and needs a heap of about [12]\\d\\d MB"));
+      assertThat(cluster.log(cluster.node("n1")))
+          .content()
+          .contains("The heap of 80 MB is below the 384 MB");
 
       String next = run(cluster, "archive results --without mallory").orThrow().strip();
 

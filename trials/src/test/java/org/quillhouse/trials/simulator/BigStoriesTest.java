@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -111,7 +112,7 @@ class BigStoriesTest {
     }
     for (OpenStory story : stories.subList(5, 10)) {
       var answers = new ArrayList<ReadResult<List<byte[]>>>();
-      cluster.servers.getFirst().node.read(story.id(), answers::add);
+      cluster.servers.getFirst().node.reads().read(story.id(), answers::add);
       cluster.millisUntil(() -> !answers.isEmpty());
       assertThat(answers.getFirst()).isInstanceOf(ReadResult.Found.class);
     }
@@ -273,6 +274,39 @@ class BigStoriesTest {
     assertThat(readBesideABigStoryAfterARefill(64 << 20)).isInstanceOf(ReadResult.Found.class);
   }
 
+  @Test
+  void aHomeNamesAStoryThatItCannotLoadAndAHeapThatLoadsIt() {
+    var cluster = new UncheckedCluster(3, 64 << 20);
+    OpenStory big = cluster.laptop("ana", cluster.servers.getFirst(), true).open("live");
+    for (int paste = 0; paste < 8; paste++) {
+      big.insert(0, TEXT);
+      cluster.millisUntil(() -> big.unsaved() == 0);
+    }
+    big.close();
+    cluster.pass(30_000);
+
+    assertThat(readAfterRestartingWith(cluster, 4 << 20)).isInstanceOf(ReadResult.NotNow.class);
+
+    Map<String, Long> unloadable = cluster.servers.getFirst().node.unloadableStories();
+    assertThat(unloadable).containsOnlyKeys("live");
+    long neededBytes = unloadable.getOrDefault("live", 0L);
+    assertThat(readAfterRestartingWith(cluster, neededBytes / 4 * 3))
+        .isInstanceOf(ReadResult.NotNow.class);
+    assertThat(readAfterRestartingWith(cluster, neededBytes)).isInstanceOf(ReadResult.Found.class);
+    assertThat(cluster.servers.getFirst().node.unloadableStories()).isEmpty();
+  }
+
+  private static ReadResult<List<byte[]>> readAfterRestartingWith(
+      UncheckedCluster cluster, long heapBytes) {
+    cluster.heapBytes = heapBytes;
+    List.copyOf(cluster.servers).forEach(cluster::restart);
+    cluster.pass(5_000);
+    var answers = new ArrayList<ReadResult<List<byte[]>>>();
+    cluster.servers.getFirst().node.reads().read("live", answers::add);
+    cluster.millisUntil(() -> !answers.isEmpty());
+    return answers.getFirst();
+  }
+
   private static ReadResult<TextSnapshot> readBesideABigStoryAfterARefill(long heapBytes) {
     var cluster = new UncheckedCluster(3, 64 << 20);
     Laptop ana = cluster.laptop("ana", cluster.servers.getFirst(), true);
@@ -341,7 +375,7 @@ class BigStoriesTest {
 
     var answers = new ArrayList<ReadResult<List<byte[]>>>();
     for (int i = 0; i < 6; i++) {
-      cluster.servers.getFirst().node.read(story.id(), answers::add);
+      cluster.servers.getFirst().node.reads().read(story.id(), answers::add);
       cluster.pass(10_000);
     }
     return answers.getLast();

@@ -9,6 +9,10 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.feature.ReadResult;
+import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.sync.node.replica.HeapLoan;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 
 /// The budget gives a dropped story's room to others at once, so nothing may keep that story alive.
@@ -35,16 +39,41 @@ class DroppedStoriesTest {
     assertThat(page.refersTo(null)).as("whether the story's first page has gone").isTrue();
   }
 
+  @Test
+  void aStoryThatIsDroppedWhileItIsReadIsCountedUntilTheReadEnds() {
+    Laptop ana = cluster.laptop("ana", guest, true);
+    OpenStory story = ana.open(STORY);
+    story.insert(0, "Not guilty. ".repeat(50_000));
+    cluster.millisUntil(() -> story.unsaved() == 0);
+    ana.machine.offline();
+    TextSnapshot text = guest.node.reads().localText(STORY).orElseThrow();
+    HeapBudget budget = guest.node.heapBudget();
+
+    try (var read = new HeapLoan(budget)) {
+      assertThat(read.tryKeep(text.origin(), text.keptBytes())).isTrue();
+      cluster.pass(30_000);
+      assertThat(budget.storiesBytes()).as("the story, kept for other readers").isPositive();
+      guest.node.onRebuild();
+
+      assertThat(budget.storiesBytes()).isZero();
+      assertThat(budget.countedBytes() - HeapBudget.BASE_BYTES).isGreaterThan(600_000);
+    }
+    assertThat(budget.countedBytes() - HeapBudget.BASE_BYTES).isLessThan(10_000);
+  }
+
   private WeakReference<byte[]> firstPage() {
     var pages = new ArrayList<WeakReference<byte[]>>();
-    guest.node.read(
-        STORY,
-        result -> {
-          if (result instanceof ReadResult.Found(List<byte[]> batches)) {
-            assertThat(batches).as("sealed pages and a tail").hasSizeGreaterThan(1);
-            pages.add(new WeakReference<>(batches.getFirst()));
-          }
-        });
+    guest
+        .node
+        .reads()
+        .read(
+            STORY,
+            result -> {
+              if (result instanceof ReadResult.Found(List<byte[]> batches)) {
+                assertThat(batches).as("sealed pages and a tail").hasSizeGreaterThan(1);
+                pages.add(new WeakReference<>(batches.getFirst()));
+              }
+            });
     cluster.millisUntil(() -> !pages.isEmpty());
     return pages.getFirst();
   }

@@ -7,7 +7,6 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.replica.HeapBudget;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 
@@ -44,7 +43,6 @@ class MemoryInTransitTest {
   }
 
   @Test
-  @KnownBug("a laptop's unfinished paste")
   void norIsWhatALaptopHasOfferedInPart() {
     story.insert(0, PASTE);
     cluster.millisUntil(() -> sender.node.meter(Meter.UPLOADS_BYTES) > 2 * MEGABYTE);
@@ -57,7 +55,6 @@ class MemoryInTransitTest {
   }
 
   @Test
-  @KnownBug("a peer's offers beside a loan")
   void aPeersOffersTakeNoMemoryThatIsLent() {
     assertThat(lendsAllButAMegabyte(receiver)).isTrue();
 
@@ -69,6 +66,22 @@ class MemoryInTransitTest {
           .isLessThan(2L * MEGABYTE);
       return story.unsaved() == 0;
     });
+  }
+
+  @Test
+  void aPasteThatTheOtherHomesHaveSavedWaitsUntilTheLoanIsBack() {
+    HeapBudget budget = receiver.node.heapBudget();
+    long lentBytes = HEAP_BYTES / 4 * 3 - budget.storiesBytes() - MEGABYTE;
+    assertThat(budget.tryBorrow(lentBytes)).isTrue();
+    OpenStory copy = cluster.laptop("ben", receiver, true).open("verdict");
+
+    story.insert(0, PASTE);
+    cluster.millisUntil(() -> story.unsaved() == 0);
+    cluster.pass(5_000);
+
+    assertThat(budget.storiesBytes()).isLessThan(2L * MEGABYTE);
+    budget.giveBack(lentBytes);
+    assertThat(cluster.millisUntil(() -> copy.replica().length() > 0)).isLessThan(5_000);
   }
 
   private void assertThatAMegabyteIsKeptBackUntil(Server server, Runnable mend) {

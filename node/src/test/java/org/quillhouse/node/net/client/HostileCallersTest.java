@@ -74,7 +74,8 @@ final class HostileCallersTest {
           Map.of(
               Limit.UNFINISHED_BYTES, (long) QUOTA_BYTES, Limit.QUEUED_BYTES, (long) QUOTA_BYTES),
           8L * QUOTA_BYTES,
-          () -> 0);
+          () -> 0,
+          new Quota(1 << 30));
   private final Quota unfinished = quotas.get(Limit.UNFINISHED_BYTES);
   private final UnpooledByteBufAllocator buffers = new UnpooledByteBufAllocator(true);
   private final BlockingQueue<ChannelPipeline> pipelines = new LinkedBlockingQueue<>();

@@ -39,6 +39,7 @@ import org.quillhouse.node.net.RecordingReceiver;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.quota.Limit;
+import org.quillhouse.sync.quota.Quota;
 import org.quillhouse.sync.quota.Quotas;
 
 /// Each limit of the public port, made small and then passed, on real sockets.
@@ -265,7 +266,9 @@ final class PortLimitsTest {
             Route.open("/small", _ -> ApiResponse.text("")),
             Route.open("/large", _ -> ApiResponse.text("x".repeat(BYTES / 2))));
     // One user may have half, and to the edge all these laptops are one user's.
-    quotas = new Quotas(Map.of(Limit.UNFINISHED_BYTES, 2L * BYTES), 512L << 20, () -> 0);
+    quotas =
+        new Quotas(
+            Map.of(Limit.UNFINISHED_BYTES, 2L * BYTES), 512L << 20, () -> 0, new Quota(1 << 30));
     var router = new Router(routes, new Tokens(config.secret(), InstantSource.system()), quotas);
     var plan =
         new PublicPort.Plan(

@@ -38,6 +38,7 @@ import org.quillhouse.node.net.RecordingReceiver;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Receiver;
+import org.quillhouse.sync.quota.Quota;
 import org.quillhouse.sync.quota.Quotas;
 
 /// The I/O loops and the core's loop on real sockets, with a test in the place of the core's
@@ -61,7 +62,7 @@ final class PublicPortTest {
     config = TestConfigs.found(dir, false).getFirst();
     var echo =
         Route.open("/echo/{word}", request -> ApiResponse.text("<" + request.name("word") + ">"));
-    var quotas = new Quotas(Map.of(), 512L << 20, () -> 0);
+    var quotas = new Quotas(Map.of(), 512L << 20, () -> 0, new Quota(1 << 30));
     var router =
         new Router(List.of(echo), new Tokens(config.secret(), InstantSource.system()), quotas);
     var plan = new PublicPort.Plan(null, router::serve, this::accept, quotas, drops);

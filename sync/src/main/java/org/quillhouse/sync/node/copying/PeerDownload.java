@@ -104,7 +104,7 @@ public final class PeerDownload {
   }
 
   public void onEdits(byte[] batch) {
-    if (story.isDiskBehind()) {
+    if (story.isDiskBehind() || !story.reservation().hasRoomForArriving(story.replica())) {
       park();
     } else if (!isParked()) {
       afterStream(story.addSaved(Batch.decode(batch, authors, Protocol.MAX_BATCH_WEIGHT)));

@@ -6,6 +6,7 @@ public enum Meter {
   PEERS_REACHABLE("Other nodes that answer in time"),
   STORIES_LOADED("Stories in memory"),
   STORIES_BYTES("What the stories in memory take"),
+  HEAP_COUNTED_BYTES("All that the heap budget counts, which is at least the live heap"),
   LARGEST_STORY_BYTES("The most that a story in memory has of the limit bytes_per_story"),
   LARGEST_STORY_AUTHORS("The most that a story in memory has of the limit authors_per_story"),
   SHARDS("Shards in the cluster"),

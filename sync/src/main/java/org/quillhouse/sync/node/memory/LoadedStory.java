@@ -78,6 +78,7 @@ public final class LoadedStory {
             : null;
     residency = new Residency(context.clock(), owner::onUse);
     sealing = new CoalescingTimer(context.clock(), this::seal);
+    reservation.readers().onLoaded(origin());
     noteActivity();
   }
 
@@ -213,6 +214,11 @@ public final class LoadedStory {
     }
   }
 
+  /// Whether another thread is reading the history, so that dropping the story would free little.
+  public boolean isBeingRead() {
+    return reservation.readers().isBeingRead(origin());
+  }
+
   /// The story has begun to leave memory. [#release] ends that.
   public void markDropped() {
     dropped = true;
@@ -223,6 +229,7 @@ public final class LoadedStory {
       log.abandon();
     }
     meterUnsaved(0);
+    reservation.readers().onDropped(origin());
     reservation.release();
   }
 
@@ -247,5 +254,9 @@ public final class LoadedStory {
 
   private void noteActivity() {
     residency.noteProgress(replica.saved().steps() + replica.arrivingBytes());
+  }
+
+  private Object origin() {
+    return replica.saved().logs.origin();
   }
 }

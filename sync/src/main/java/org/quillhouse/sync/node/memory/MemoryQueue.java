@@ -6,8 +6,10 @@ import static java.util.stream.Collectors.groupingBy;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.quillhouse.sync.Clock;
@@ -57,6 +59,7 @@ public final class MemoryQueue {
   private final Clock clock;
   private final Collection<? extends Resident> loaded;
   private final List<Entry> entries = new ArrayList<>();
+  private final Map<String, Long> tooLarge = new TreeMap<>();
 
   /// @param loaded a view of the stories in memory
   public MemoryQueue(Clock clock, Collection<? extends Resident> loaded) {
@@ -67,6 +70,20 @@ public final class MemoryQueue {
   /// Runs the entry's `go` once its reservation has what it was denied.
   public void await(Entry entry) {
     entries.add(entry);
+    entry
+        .reservation()
+        .heapNeeded()
+        .ifPresent(bytes -> tooLarge.merge(entry.story(), bytes, Math::max));
+  }
+
+  /// The story has been read from disk, so it is not too large.
+  public void onLoaded(String story) {
+    tooLarge.remove(story);
+  }
+
+  /// The stories for which this heap can never have room, each with about the heap that it needs.
+  public Map<String, Long> tooLarge() {
+    return Collections.unmodifiableMap(tooLarge);
   }
 
   public void tick() {
@@ -87,9 +104,12 @@ public final class MemoryQueue {
       if (!entry.isWanted().getAsBoolean()) {
         continue;
       }
-      if (unmet.isAbove(place.need()) && entry.reservation().wasDeniedAsBig()) {
+      // One that can never fit must neither evict others nor keep them waiting.
+      if (entry.reservation().heapNeeded().isPresent()
+          || (unmet.isAbove(place.need()) && entry.reservation().wasDeniedAsBig())) {
         entries.add(entry);
       } else if (entry.reservation().tryAgain() || (mayPush && pushIn(place, turn))) {
+        tooLarge.remove(entry.story());
         entry.go().run();
       } else {
         mayPush = false;

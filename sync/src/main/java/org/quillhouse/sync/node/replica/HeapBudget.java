@@ -1,35 +1,79 @@
 package org.quillhouse.sync.node.replica;
 
-/// Shares the heap among the stories in memory, so that a node makes a story wait instead of
-/// running out of memory.
+import org.quillhouse.sync.quota.Quota;
+
+/// Counts all that a node keeps in its heap, so that work waits instead of running out of memory.
 ///
-/// Stories may fill half of it. Big ones are let in only up to three eighths, so they cannot crowd
-/// out the ordinary ones. A story whose saved edits fit in that is let in regardless once the
-/// others have made room, or it might never be: a log is read as unsaved, which takes several times
-/// as much. Any thread may call it, since stories are read from disk off the node's.
+/// | Account | What it counts | Its own share |
+/// | --- | --- | --- |
+/// | Stories | Each story in memory, by its [HeapReservation] | 1/2; big ones 3/8 |
+/// | Loans | Jobs such as building a text, and dropped stories that are still read | |
+/// | Buffers | Users' connections, subscriptions and queues | 5/16 |
+/// | Transit | Unfinished pastes, and what waits for a peer or the disk | |
+///
+/// Large work, which is a big story, a big loan or a paste, starts only while the four together
+/// stay within three quarters of the heap. Buffers and small work may use a sixteenth more, and
+/// keys never wait for them. The rest is for [#BASE_BYTES] and garbage.
+///
+/// Buffers and transit may be waiting for a story or for a peer's paste. So those two wait for the
+/// total only while memory is lent, which comes back by itself.
+///
+/// Any thread may call it.
 public final class HeapBudget {
   public static final long SMALL_BYTES = 512 << 10;
 
+  /// What does not grow with the load: ZooKeeper, Helix, the index's buffers and the shards'
+  /// digests. An idle node holds up to 30 MB, and the index's buffer adds 8.
+  public static final long BASE_BYTES = 48L << 20;
+
+  /// In a smaller heap, [#BASE_BYTES] leaves too little of the last quarter for garbage.
+  public static final long LEAST_HEAP_BYTES = 8 * BASE_BYTES;
+
   private final long heapBytes;
+  private final Quota buffers;
+  private final HistoryReaders readers = new HistoryReaders(this);
   private long storiesBytes;
   private long lentBytes;
   private long transitBytes;
 
   public HeapBudget(long heapBytes) {
     this.heapBytes = heapBytes;
+    this.buffers = new Quota(heapBytes / 16 * 5, this::buffersUnavailableBytes);
   }
 
-  /// Lends room for a short job, such as building a text, if that leaves a quarter of the heap.
+  public long heapBytes() {
+    return heapBytes;
+  }
+
+  /// At least what would be in use after a full collection.
+  public synchronized long countedBytes() {
+    return BASE_BYTES + totalBytes();
+  }
+
+  /// What the quotas that take memory draw on together. It shrinks as the rest of the heap fills.
+  public Quota buffers() {
+    return buffers;
+  }
+
+  public HistoryReaders readers() {
+    return readers;
+  }
+
+  /// Lends room for a job, such as building a text.
   public synchronized boolean tryBorrow(long bytes) {
-    boolean fits = leavesAQuarter(bytes <= SMALL_BYTES ? bytes : bytes + transitBytes);
+    boolean fits = leavesAQuarter(bytes) && fitsTotal(bytes, bytes);
     lentBytes += fits ? bytes : 0;
     return fits;
   }
 
-  /// Notes what is queued for other nodes, and what they have offered that is in no story yet. Only
-  /// big loans wait for that. A story must not, since those offers may be waiting for it to load.
-  public synchronized void setTransitBytes(long bytes) {
-    transitBytes = bytes;
+  /// Counts a change in what is in transit, room or no room.
+  public synchronized void addTransit(long changeBytes) {
+    transitBytes += changeBytes;
+  }
+
+  /// Whether an unfinished paste of this size, which is counted already, may go on.
+  public synchronized boolean hasRoomForPaste(long bytes, boolean isFromPeer) {
+    return fitsTotal(0, bytes) || (isFromPeer && !isMuchLent());
   }
 
   public synchronized void giveBack(long bytes) {
@@ -39,6 +83,11 @@ public final class HeapBudget {
   /// The longest text, in UTF-8, that can be copied and worked on beside the largest story.
   public long mostTextBytes() {
     return heapBytes / 16;
+  }
+
+  /// How large the stories that slow readers keep alive may be together.
+  public long mostSlowlyReadBytes() {
+    return heapBytes / 8 * 5;
   }
 
   public synchronized long storiesBytes() {
@@ -98,12 +147,14 @@ public final class HeapBudget {
     boolean fits =
         toBytes <= SMALL_BYTES
             ? storiesBytes + more <= heapBytes / 2
-            : storiesBytes + more <= heapBytes / 8 * 3 && leavesAQuarter(more);
+            : storiesBytes + more <= heapBytes / 8 * 3;
+    fits &= fitsTotal(more, toBytes) || !isMuchLent();
     storiesBytes += fits ? more : 0;
     return fits;
   }
 
-  /// The same beyond the big stories' share, if the others have made what room they can.
+  /// The same beyond the big stories' share, if the others have made what room they can. Otherwise
+  /// a story might never be let in: a log is read as unsaved, which takes several times as much.
   ///
   /// @param unsavedBytes how much of `toBytes` is for unsaved edits
   synchronized boolean tryResizeAlone(long fromBytes, long toBytes, long unsavedBytes) {
@@ -111,13 +162,45 @@ public final class HeapBudget {
     boolean fits =
         storiesBytes - fromBytes <= heapBytes / 8
             && toBytes <= mostBytesFor(unsavedBytes)
-            && leavesAQuarter(more - unsavedBytes / 2);
+            && leavesAQuarter(more - unsavedBytes / 2)
+            && (fitsTotal(more - unsavedBytes / 2, toBytes) || !isMuchLent());
     storiesBytes += fits ? more : 0;
     return fits;
   }
 
   synchronized void resize(long fromBytes, long toBytes) {
     storiesBytes += toBytes - fromBytes;
+  }
+
+  /// For memory that is in use already.
+  synchronized void borrowRegardless(long bytes) {
+    lentBytes += bytes;
+  }
+
+  /// A heap that would load a story of this size, with some room for it to grow.
+  static long heapBytesFor(long bytes, long unsavedBytes) {
+    return Math.max(3 * (bytes - unsavedBytes), (bytes - unsavedBytes / 2) / 2 * 3);
+  }
+
+  private long totalBytes() {
+    return storiesBytes + lentBytes + transitBytes + buffers.heldByAll();
+  }
+
+  /// @param workBytes the size of all of the work that wants `moreBytes`
+  private boolean fitsTotal(long moreBytes, long workBytes) {
+    return totalBytes() + moreBytes <= heapBytes / 16 * (workBytes <= SMALL_BYTES ? 13 : 12);
+  }
+
+  private boolean isMuchLent() {
+    return lentBytes > SMALL_BYTES;
+  }
+
+  /// A sixteenth of the heap is always theirs, or nobody could reach a node that one story has
+  /// filled.
+  private synchronized long buffersUnavailableBytes() {
+    long heldBytes = buffers.heldByAll();
+    long freeBytes = Math.max(heapBytes / 16 * 13 - totalBytes(), heapBytes / 16 - heldBytes);
+    return Math.max(heldBytes, buffers.capacity() - freeBytes);
   }
 
   private boolean leavesAQuarter(long moreBytes) {

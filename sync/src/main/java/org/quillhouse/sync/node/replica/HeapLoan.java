@@ -1,9 +1,14 @@
 package org.quillhouse.sync.node.replica;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
 /// What one job has borrowed from the [HeapBudget]. It grows as the job finds out what it needs.
 /// One thread at a time calls it.
 public final class HeapLoan implements AutoCloseable {
   private final HeapBudget heapBudget;
+  private final List<Runnable> histories = new ArrayList<>(1);
   private long borrowedBytes;
 
   public HeapLoan(HeapBudget heapBudget) {
@@ -18,9 +23,18 @@ public final class HeapLoan implements AutoCloseable {
     return bytes <= borrowedBytes;
   }
 
+  /// Says whether the job may keep a story's history alive: see [HistoryReaders].
+  public boolean tryKeep(Object origin, long keptBytes) {
+    Optional<Runnable> leave = heapBudget.readers().tryJoin(origin, keptBytes);
+    leave.ifPresent(histories::add);
+    return leave.isPresent();
+  }
+
   @Override
   public void close() {
     heapBudget.giveBack(borrowedBytes);
     borrowedBytes = 0;
+    histories.forEach(Runnable::run);
+    histories.clear();
   }
 }

@@ -1,10 +1,12 @@
 package org.quillhouse.sync.node.replica;
 
+import java.util.OptionalLong;
+
 /// The part of the [HeapBudget] that one story takes, or has been promised for a download. Like its
 /// [StoryReplica], it belongs to the thread that reads the story from disk, and then to the node's.
 public final class HeapReservation {
   /// What a story costs before it has any text.
-  public static final long EMPTY_BYTES = 6 << 10;
+  public static final long EMPTY_BYTES = 8 << 10;
 
   /// About what typed text takes, with its pages.
   private static final int BYTES_PER_WEIGHT = 2;
@@ -17,6 +19,7 @@ public final class HeapReservation {
   private long savedBytes;
   private long unsavedBytes;
   private long deniedBytes;
+  private int entriesRead;
   private boolean hasWaited;
 
   public HeapReservation(HeapBudget heapBudget) {
@@ -56,6 +59,13 @@ public final class HeapReservation {
         || tryHold(bytesAfter(backlogWeight));
   }
 
+  /// Whether a large transaction that comes in a live stream may go on without first taking its
+  /// room.
+  public boolean hasRoomForArriving(StoryReplica replica) {
+    return replica.arrivingBytes() == 0
+        || heapBudget.hasRoomForPaste(replica.arrivingBytes(), true);
+  }
+
   /// A weight only hints at a size. A story that was admitted fits in what one story can be given,
   /// so the hint stops there, unless what has arrived shows that this one does not.
   private long bytesAfter(long backlogWeight) {
@@ -72,6 +82,25 @@ public final class HeapReservation {
     return heapBudget.couldLoad(usedBytes + moreBytes, unsavedBytes + moreBytes);
   }
 
+  /// If what was last denied is more than this node can ever give, about the heap that could give
+  /// it.
+  public OptionalLong heapNeeded() {
+    return deniedBytes > heapBudget.mostBytesFor(unsavedBytes)
+        ? OptionalLong.of(HeapBudget.heapBytesFor(deniedBytes, unsavedBytes))
+        : OptionalLong.empty();
+  }
+
+  /// A read from disk has stopped after this part of the story's bytes. The rest is taken to be
+  /// alike.
+  public void extrapolate(double partRead) {
+    deniedBytes = (long) (deniedBytes / partRead);
+    unsavedBytes = (long) (unsavedBytes / partRead);
+  }
+
+  public HistoryReaders readers() {
+    return heapBudget.readers();
+  }
+
   public boolean wasDeniedAsBig() {
     return deniedBytes > HeapBudget.SMALL_BYTES;
   }
@@ -84,11 +113,17 @@ public final class HeapReservation {
 
   /// A read from disk has been abandoned. The next asks for a quarter more at its start, so that
   /// few are wasted, but not for more than it can be given.
-  void startOver() {
+  void startOver(int entriesRead) {
+    this.entriesRead = entriesRead;
     release();
     deniedBytes +=
         Math.clamp(heapBudget.mostBytesFor(unsavedBytes) - deniedBytes, 0, deniedBytes / 4);
     usedBytes = EMPTY_BYTES;
+  }
+
+  /// How far the last abandoned read had got.
+  int entriesRead() {
+    return entriesRead;
   }
 
   /// Gives back what was promised and not used.

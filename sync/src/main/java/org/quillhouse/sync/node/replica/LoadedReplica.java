@@ -35,6 +35,7 @@ public record LoadedReplica(
       long nowMillis) {
     var replica = new StoryReplica(checksum);
     var pages = new SnapshotPages(replica);
+    int entriesRead = 0;
     int logRecords = 0;
     int pledgeRecords = 0;
     Optional<ChangeTime> changeTime = Optional.empty();
@@ -45,6 +46,7 @@ public record LoadedReplica(
             new LoadedReplica(replica, pages, reservation, logRecords, pledgeRecords, changeTime));
       }
       Disk.Entry entry = entries.next();
+      entriesRead++;
       try {
         Section section = DiskLayout.sectionOf(entry.key());
         List<Edit> edits =
@@ -79,7 +81,28 @@ public record LoadedReplica(
         throw new UnreadableStoryException(e);
       }
     }
-    reservation.startOver();
+    reservation.startOver(entriesRead);
     return Optional.empty();
+  }
+
+  /// About which part of a story's memory the abandoned read for `reservation` had come to.
+  public static double partRead(Iterator<Disk.Entry> entries, HeapReservation reservation) {
+    long readBytes = 0;
+    long allBytes = 0;
+    for (int index = 0; entries.hasNext(); index++) {
+      allBytes += sizeOf(entries.next());
+      readBytes = index < reservation.entriesRead() ? allBytes : readBytes;
+    }
+    return readBytes == 0 ? 1 : (double) readBytes / allBytes;
+  }
+
+  /// Grows with the memory that the entry's edits take, however well they pack.
+  private static long sizeOf(Disk.Entry entry) {
+    try {
+      return DiskLayout.holdsEdits(entry.key()) ? Batch.bytesToBuild(entry.value()) : 0;
+    } catch (RuntimeException _) {
+      // Damage is reported by a read that has the room to get this far.
+      return 0;
+    }
   }
 }

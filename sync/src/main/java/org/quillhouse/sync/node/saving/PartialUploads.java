@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.Meters;
+import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.MeasuredParts;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.edit.Author;
@@ -83,21 +84,18 @@ public final class PartialUploads {
   private final Clock clock;
   private final Meters meters;
   private final Checksum checksum;
+  private final HeapBudget heapBudget;
   private final long maxBytes;
   private final Map<Owner, Account> accounts = new LinkedHashMap<>();
   private final Map<Sender, Map<Author, Upload>> bySender = new HashMap<>();
   private long bytes;
-  private long bytesFromNodes;
 
-  public PartialUploads(Clock clock, Meters meters, Checksum checksum, long heapBytes) {
+  public PartialUploads(Clock clock, Meters meters, Checksum checksum, HeapBudget heapBudget) {
     this.clock = clock;
     this.meters = meters;
     this.checksum = checksum;
-    maxBytes = Math.max(heapBytes / 8, MAX_USER_BYTES);
-  }
-
-  public long bytesFromNodes() {
-    return bytesFromNodes;
+    this.heapBudget = heapBudget;
+    maxBytes = Math.max(heapBudget.heapBytes() / 8, MAX_USER_BYTES);
   }
 
   /// The upload that `edit` is a later part of, if `sender` has begun it.
@@ -156,6 +154,9 @@ public final class PartialUploads {
     }
     while (bytes > maxBytes && (accounts.size() > 1 || upload.key.node() == null)) {
       makeRoom(Collections.max(accounts.values(), comparingLong(each -> each.bytes)));
+    }
+    if (upload.bytes > 0 && !heapBudget.hasRoomForPaste(upload.bytes, upload.key.node() != null)) {
+      discard(upload, true, "this node is short of memory");
     }
     return upload.bytes > 0;
   }
@@ -217,7 +218,7 @@ public final class PartialUploads {
     upload.bytes = newBytes;
     account.bytes += more;
     bytes += more;
-    bytesFromNodes += upload.key.node() == null ? 0 : more;
+    heapBudget.addTransit(more);
     meters.add(Meter.UPLOADS_BYTES, more);
   }
 

@@ -41,7 +41,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   private static final int DECLINED_MILLIS = 500;
 
   /// What a decoded author takes beyond its bytes in a message, and what one in a table may take.
-  private static final int AUTHOR_BYTES = 72;
+  private static final int AUTHOR_BYTES = 104;
 
   private static final int TABLE_AUTHOR_BYTES = 256;
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.protocol.Vote;
+import org.quillhouse.sync.quota.Quota;
 import org.quillhouse.sync.quota.Quotas;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.edit.ApplyResult;
@@ -32,7 +33,8 @@ class LargeTransactionTest implements StoryReplica.Listener {
   @Test
   void admittingReadsEachPartTwiceEvenIfThePartsBuildOnEachOther() {
     MeasuredParts parts = upload(replica, transaction("x"));
-    var limits = new UserShareLimits(replica, new Quotas(Map.of(), 1 << 30, () -> 0));
+    var limits =
+        new UserShareLimits(replica, new Quotas(Map.of(), 1 << 30, () -> 0, new Quota(1 << 30)));
     long sum = transaction("x").stream().mapToLong(CHECKSUM::of).sum();
     var sendersContent = new Vote(MALLORY, PARTS, sum);
 

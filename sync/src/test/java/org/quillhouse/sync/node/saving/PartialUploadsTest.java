@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.Meters;
+import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.saving.PartialUploads.Upload;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.edit.Author;
@@ -24,7 +25,7 @@ class PartialUploadsTest implements Clock {
 
   private final Meters meters = new Meters();
   private final PartialUploads uploads =
-      new PartialUploads(this, meters, new Checksum(1), 512 << 20);
+      new PartialUploads(this, meters, new Checksum(1), new HeapBudget(512 << 20));
   private long nowMillis;
 
   /// A subscription on which one transaction is sent that never ends.
