@@ -88,7 +88,7 @@ final class LiveHeapTest {
       for (int from = 0; from < 1_750_000; from += 250_000) {
         byte[] part = Batch.encode(List.of(paste.slice(from, from + 250_000)));
         laptop.send(new Request.Offer(RawSocket.SUBSCRIPTION_ID, true, part));
-        laptop.await(Reply.Receipt.class);
+        laptop.await(Reply.Uploaded.class);
       }
     }
     assertThat(meter("uploads_bytes")).isGreaterThan(48 * MEGABYTE);

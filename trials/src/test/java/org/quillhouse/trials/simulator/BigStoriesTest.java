@@ -112,7 +112,7 @@ class BigStoriesTest {
     }
     for (OpenStory story : stories.subList(5, 10)) {
       var answers = new ArrayList<ReadResult<List<byte[]>>>();
-      cluster.servers.getFirst().node.reads().read(story.id(), answers::add);
+      cluster.servers.getFirst().node.read(story.id(), answers::add);
       cluster.millisUntil(() -> !answers.isEmpty());
       assertThat(answers.getFirst()).isInstanceOf(ReadResult.Found.class);
     }
@@ -302,7 +302,7 @@ class BigStoriesTest {
     List.copyOf(cluster.servers).forEach(cluster::restart);
     cluster.pass(5_000);
     var answers = new ArrayList<ReadResult<List<byte[]>>>();
-    cluster.servers.getFirst().node.reads().read("live", answers::add);
+    cluster.servers.getFirst().node.read("live", answers::add);
     cluster.millisUntil(() -> !answers.isEmpty());
     return answers.getFirst();
   }
@@ -375,7 +375,7 @@ class BigStoriesTest {
 
     var answers = new ArrayList<ReadResult<List<byte[]>>>();
     for (int i = 0; i < 6; i++) {
-      cluster.servers.getFirst().node.reads().read(story.id(), answers::add);
+      cluster.servers.getFirst().node.read(story.id(), answers::add);
       cluster.pass(10_000);
     }
     return answers.getLast();

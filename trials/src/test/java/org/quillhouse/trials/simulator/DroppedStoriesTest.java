@@ -63,17 +63,14 @@ class DroppedStoriesTest {
 
   private WeakReference<byte[]> firstPage() {
     var pages = new ArrayList<WeakReference<byte[]>>();
-    guest
-        .node
-        .reads()
-        .read(
-            STORY,
-            result -> {
-              if (result instanceof ReadResult.Found(List<byte[]> batches)) {
-                assertThat(batches).as("sealed pages and a tail").hasSizeGreaterThan(1);
-                pages.add(new WeakReference<>(batches.getFirst()));
-              }
-            });
+    guest.node.read(
+        STORY,
+        result -> {
+          if (result instanceof ReadResult.Found(List<byte[]> batches)) {
+            assertThat(batches).as("sealed pages and a tail").hasSizeGreaterThan(1);
+            pages.add(new WeakReference<>(batches.getFirst()));
+          }
+        });
     cluster.millisUntil(() -> !pages.isEmpty());
     return pages.getFirst();
   }

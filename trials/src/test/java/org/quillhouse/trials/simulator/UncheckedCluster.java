@@ -8,10 +8,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Receiver;
@@ -57,6 +60,9 @@ final class UncheckedCluster {
   long heapBytes;
 
   final Set<String> revoked = new HashSet<>();
+
+  private final Map<SimSocket, String> accepted = new WeakHashMap<>();
+  private @Nullable BiFunction<String, String, SimSocket.Observer> observers;
 
   final EventQueue time = new EventQueue(null);
   final SeededRandom random;
@@ -158,6 +164,13 @@ final class UncheckedCluster {
     var cuts = List.of(new SimNetwork.Cut(alone, others), new SimNetwork.Cut(others, alone));
     cuts.forEach(network::cut);
     return () -> cuts.forEach(network::mend);
+  }
+
+  /// Gives each connection, open now or later, an observer for the names of its caller and its
+  /// node.
+  void observe(BiFunction<String, String, SimSocket.Observer> each) {
+    observers = each;
+    accepted.forEach((socket, node) -> socket.observe(each.apply(socket.remote().name, node)));
   }
 
   void delayBetweenServers(int millis) {
@@ -289,6 +302,11 @@ final class UncheckedCluster {
 
     @Override
     public Receiver accept(SimSocket socket) {
+      if (observers == null) {
+        accepted.put(socket, member.name());
+      } else {
+        socket.observe(observers.apply(socket.remote().name, member.name()));
+      }
       return socket.remote().isLaptop ? node.acceptLaptop(socket) : node.acceptNode(socket);
     }
 
