@@ -24,10 +24,9 @@ function receive(batches: Uint8Array[], isWatched: boolean): Reviewer {
 function work(batches: Uint8Array[]): Replica {
   const watched = receive(batches, true).text;
   const window = receive(batches, false);
-  const { replica, marks } = window;
+  const { replica } = window;
   if (window.text !== watched) throw new Error("two replicas of the same edits differ");
-  marks.catchUp(window.annotations.read());
-  for (marks.scan.sweep(); !marks.scan.finished; ) marks.scan.step();
+  window.cards();
   window.splice(0, 0, "x");
   replica.history.lostFields();
   new Timeline({

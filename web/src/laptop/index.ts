@@ -8,12 +8,16 @@ export type {
   Deed,
   Edit,
   FieldChange,
+  Horizon,
   Id,
   IdRange,
-  Run,
   Section,
+  SectionRange,
+  Step,
+  Version,
+  Way,
 } from "../text";
-export { Author, MAX_PIECES_NEAR, SECTIONS } from "../text";
+export { Author, firstPassing, firstWhere, SECTIONS } from "../text";
 export type { Clock } from "./clock";
 export {
   type CommentEvent,
@@ -25,7 +29,6 @@ export {
 } from "./comment-codec";
 export { type Network, webSockets } from "./connection/network";
 export { Laptop, type LaptopOptions } from "./laptop";
-export { REVIEW_REACH } from "./local-story";
 export type { Person } from "./presence";
 export { isRemake, Remakes } from "./remakes";
 export { parseId, spellId } from "./spelled-id";
@@ -33,5 +36,11 @@ export { letOtherTabsStore } from "./store/database";
 export { IndexedDbStorage } from "./store/indexed-db-storage";
 export { restoreSpareWrites } from "./store/spare-writes";
 export type { Storage, StorySummary } from "./store/storage";
-export { type FieldName, isSection, type Story, type StoryVersion } from "./story";
+export {
+  type FieldName,
+  isSection,
+  type ReadonlyReplica,
+  type Story,
+  type StoryVersion,
+} from "./story";
 export type { StoryState } from "./story-state";

@@ -1,4 +1,4 @@
-import type { Author, Deed, Edit, Story } from "../laptop";
+import type { Author, Edit, Step, Story } from "../laptop";
 
 /**
  * A user who is about to change a word is assumed not to notice a colleague's change for this long.
@@ -15,7 +15,7 @@ export class RecentArrivals {
   }
 
   /** When this step arrived, or undefined if that was more than 3 s ago. */
-  millisOf({ author, step }: Deed): number | undefined {
+  millisOf({ author, step }: Step): number | undefined {
     const arrival = this.#arrivals.get(author)?.findLast((each) => each.step <= step);
     return arrival && performance.now() - arrival.millis < TOO_SOON_MILLIS
       ? arrival.millis

@@ -1,4 +1,4 @@
-/** Degrees on the colour wheel that are left out, since they are near the amber of the review marks. */
+/** Degrees on the colour wheel that are left out, since they are near the amber of the review’s cards. */
 const AMBER = { from: 45, to: 120 };
 
 /** A user's colour. It follows from the name alone, so it is the same on every screen. */

@@ -74,7 +74,7 @@ test("a cloned browser whose unsaved check is dropped shows the mark again, and 
     await tab.type(" too");
   }
   ben.proxy.mend();
-  for (const tab of [ben, cleo]) await tab.marks(["He left too too."]);
+  for (const tab of [ben, cleo]) await tab.cards(["He left too too."]);
   const [twin, clone] = [await arriveAsClone("Saved"), await arriveAsClone("Saved")];
   clone.proxy.cut();
   await twin.headline.fill("Twin");
@@ -82,7 +82,7 @@ test("a cloned browser whose unsaved check is dropped shows the mark again, and 
   await clone.note.fill("Clone");
   await clone.button(/^Review/).click();
   await clone.button("Checked").click();
-  await clone.marks([]);
+  await clone.cards([]);
 
   clone.proxy.mend();
 
@@ -91,7 +91,7 @@ test("a cloned browser whose unsaved check is dropped shows the mark again, and 
   await clone.button("Wire").click();
   await clone.button("Sign off…").click();
   await clone.button("Send to the wire").waitFor();
-  await twin.marks(await clone.page.locator(".cm-line .clash").allTextContents());
+  await twin.cards(await clone.page.locator(".cm-line .clash").allTextContents());
 });
 
 /** Ben and a clone that is cut off change one sentence. Then its twin uses the same ids. */
@@ -116,7 +116,7 @@ test("a sentence that a cloned browser and a colleague changed at once stays mar
 
   clone.proxy.mend();
 
-  for (const tab of [ben, clone]) await tab.marks(["He denied he would not go."]);
+  for (const tab of [ben, clone]) await tab.cards(["He denied he would not go."]);
 });
 
 test("it stays marked if the colleague's edit arrives before the clone learns of its twin", async () => {
@@ -144,7 +144,7 @@ test("it stays marked if the colleague's edit arrives before the clone learns of
   await offers.evaluate((offers) => offers.release());
 
   await ben.shows("He denied he would not go.");
-  for (const tab of [ben, clone]) await tab.marks(["He denied he would not go."]);
+  for (const tab of [ben, clone]) await tab.cards(["He denied he would not go."]);
 });
 
 test("a cloned browser's edit over words that it had not noticed stays marked", async () => {
@@ -163,5 +163,5 @@ test("a cloned browser's edit over words that it had not noticed stays marked", 
 
   clone.proxy.mend();
 
-  for (const tab of [ben, clone]) await tab.marks(["He said he will not ."]);
+  for (const tab of [ben, clone]) await tab.cards(["He said he will not ."]);
 });

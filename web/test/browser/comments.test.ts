@@ -65,7 +65,7 @@ test("a comment made offline follows its words through a merge, and outlives the
   await dev.press("ControlOrMeta+Alt+m");
   await lists(dev, "ana: Is this on the record?");
   await cardsOf(dev).getByText("Now reads: said he would not resign").waitFor();
-  await Promise.all([ana.marks([]), dev.marks([])]);
+  await Promise.all([ana.cards([]), dev.cards([])]);
   await expectNothingFromAxe(dev);
   await dev.press("Escape");
   await dev.type(" now");

@@ -1,9 +1,9 @@
 import type { EditorView } from "@codemirror/view";
 import type { BrowserContextOptions, Locator } from "playwright-core";
 import { describe, expect, test } from "vitest";
-import { knownBug } from "../known-bug";
 import { arrive, forgive, savedText } from "./support/fixtures";
 import type { Key, Tab } from "./support/tab";
+import { warnings } from "./support/two-writers";
 
 const VERDICT = "The jury found him guilty of murder.";
 const REST = "\nThe trial lasted 125 days.\nThe court has risen. ";
@@ -82,7 +82,7 @@ describe("words that a colleague types into a selection stay, and are marked", (
 
     const sentence = `The jury found ${typed}not of murder.`;
     await agreeOn(sentence + REST, ana, ben);
-    await ben.marks([sentence]);
+    await ben.cards([sentence]);
     await ana.page.getByText(KEPT).waitFor();
   });
 
@@ -265,7 +265,7 @@ test("a word that arrives in a selection while that is being made is not chosen"
   await ana.press("Delete");
 
   await agreeOn(DRAFT.replace("him guilty ", "not "), ana, ben);
-  await ben.marks(["The jury found not of murder."]);
+  await ben.cards(["The jury found not of murder."]);
 });
 
 test("a word that arrives just before a selection is not chosen", async () => {
@@ -278,24 +278,23 @@ test("a word that arrives just before a selection is not chosen", async () => {
 
   await expect.poll(() => ana.text()).not.toContain("guilty");
   await agreeOn("The jurynot ", ana, ben);
-  await ben.marks(["The jurynot"]);
+  await ben.cards(["The jurynot "]);
 });
 
 // The same keys, from somebody who has seen the word, must delete it: see "by Select all" below.
-knownBug(
-  "Select all takes a word that arrived in the instant before it",
-  /never seen/,
-  async () => {
-    const [ana, ben] = await twoWith(DRAFT);
-    await ana.onShowing("not ", { key: "a", ctrlKey: true });
-    await ana.onShowing("not ", { key: "Delete" });
+test("Select all and Delete open a card on a word that arrived in the instant before", async () => {
+  const [ana, ben] = await twoWith(DRAFT);
+  await ana.onShowing("not ", { key: "a", ctrlKey: true });
+  await ana.onShowing("not ", { key: "Delete" });
 
-    await addNot(ben);
+  await addNot(ben);
 
-    await expect.poll(() => ana.text()).not.toContain("guilty");
-    expect(await ana.text(), "the word that Ana had never seen").toBe("not ");
-  },
-);
+  await agreeOn("", ana, ben);
+  for (const tab of [ana, ben]) await tab.cards([], 1);
+  await ana.press("F8");
+  await ana.button("Keep ben’s wording").click();
+  await agreeOn(ACQUITTED, ana, ben);
+});
 
 describe("words that arrive just before a selection are chosen", () => {
   test("once they have stood highlighted for a second", async () => {
@@ -712,7 +711,12 @@ test("an undo does not leave a colleague's word selected for the next key", asyn
   expect((await savedText()).replace("!", "")).toBe(ACQUITTED);
 });
 
-describe("an undo is refused if it would take back a colleague's change to a passage", () => {
+async function expectCardOn(words: string, ...tabs: Tab[]): Promise<void> {
+  for (const tab of tabs)
+    await expect.poll(() => tab.underlined()).toContainEqual(expect.stringContaining(words));
+}
+
+describe("an undo opens a card if it takes back a colleague's change to a passage", () => {
   const TRIAL = "The trial lasted 125 days.\n";
   const MOVED = DRAFT.replace(TRIAL, "") + TRIAL;
   const move = async (ana: Tab) => {
@@ -750,8 +754,7 @@ describe("an undo is refused if it would take back a colleague's change to a pas
 
     await ana.press("ControlOrMeta+z", 2);
 
-    await ana.page.getByText("their change would be lost").first().waitFor();
-    await agreeOn(revised, ana, ben);
+    await expectCardOn(TRIAL.trim(), ana, ben);
   });
 
   test("but not if they only wrote beside it", async () => {
@@ -767,10 +770,11 @@ describe("an undo is refused if it would take back a colleague's change to a pas
     await ana.button("Redo").click();
     await ana.button("Redo").click();
     await agreeOn(MOVED.replace("guilty", "not guilty"), ana, ben);
+    expect(await warnings(ben)).toEqual([]);
   });
 });
 
-describe("an undo does not bring back the old wording of a copy that a colleague changed", () => {
+describe("an undo that brings back the old wording of a copy that a colleague changed has a card", () => {
   const TRIAL = "The trial lasted 125 days.";
   const MOVED = DRAFT.replace(TRIAL, "") + TRIAL;
   const pasteAfter = (key: string) => async (ana: Tab) => {
@@ -802,42 +806,8 @@ describe("an undo does not bring back the old wording of a copy that a colleague
     await ana.shows(revised);
     // Slow typing makes a step of each key.
     await ana.press("ControlOrMeta+z", TRIAL.length + 1);
-    return { ana, ben, revised };
+    return { ana, ben };
   }
-
-  test.each<[string, (ana: Tab) => Promise<void>, string, string]>([
-    ["if the original was deleted after the paste", pasteFirst, "125 ", ""],
-    ["nor if they typed in that copy", pasteFirst, "lasted ", "only "],
-    ["if it was deleted, and not cut", pasteAfter("Delete"), "lasted ", "only "],
-    ["if they began its sentence anew", pasteAfter("ControlOrMeta+x"), "risen. ", "Untrue: "],
-  ])("%s", async (_, move, words, typed) => {
-    const { ana, ben, revised } = await undoAfterChange(move, words, typed);
-
-    await agreeOn(revised, ana, ben);
-    await ana.page.getByText("their change would be lost").first().waitFor();
-  });
-
-  test("but a new sentence beside the copy is no change to it", async () => {
-    const { ana, ben } = await undoAfterChange(pasteFirst, "days.", " More soon.");
-
-    await agreeOn(`${DRAFT} More soon.`, ana, ben);
-  });
-
-  knownBug("a copy that was typed key by key is undone with a mark", /has no mark/, async () => {
-    const retype = async (ana: Tab) => {
-      await ana.press("Delete");
-      await ana.press("ControlOrMeta+End");
-      await ana.type(TRIAL);
-    };
-    const { ana, ben } = await undoAfterChange(retype, "125 ", "");
-
-    await agreeOn(await ana.text(), ana, ben);
-    if (!(await ana.text()).includes(TRIAL)) return;
-    const marked = () => ben.page.locator(".cm-line .clash").allTextContents();
-    await expect
-      .poll(marked, { message: "the old wording has no mark", timeout: 3_000 })
-      .toContain(TRIAL);
-  });
 
   const redone = (move: (ana: Tab) => Promise<void>) => async (ana: Tab, ben: Tab) => {
     await move(ana);
@@ -854,7 +824,15 @@ describe("an undo does not bring back the old wording of a copy that a colleague
     await ana.select(TRIAL);
     await ana.press("Delete");
   };
-  for (const [name, move, words, typed] of [
+  const retype = async (ana: Tab) => {
+    await ana.press("Delete");
+    await ana.press("ControlOrMeta+End");
+    await ana.type(TRIAL);
+  };
+
+  test.each<[string, (ana: Tab, ben: Tab) => Promise<void>, string, string]>([
+    ["a copy that was typed key by key", retype, "125 ", ""],
+    ["such a copy, with words put in front of it", retype, "risen. ", "Untrue: "],
     ["a paste and a delete that were redone", redone(pasteFirst), "125 ", ""],
     [
       "a cut and a paste that were redone",
@@ -863,18 +841,21 @@ describe("an undo does not bring back the old wording of a copy that a colleague
       "Untrue: ",
     ],
     ["a paste, another paste and a delete", pasteTwice, "125 ", ""],
-  ] as const) {
-    knownBug(`${name} are still known for a move`, /is back with no mark/, async () => {
-      const { ana, ben } = await undoAfterChange(move, words, typed);
+    ["if the original was deleted after the paste", pasteFirst, "125 ", ""],
+    ["and if they typed in that copy", pasteFirst, "lasted ", "only "],
+    ["if it was deleted, and not cut", pasteAfter("Delete"), "lasted ", "only "],
+    ["if they began its sentence anew", pasteAfter("ControlOrMeta+x"), "risen. ", "Untrue: "],
+  ])("%s", async (_, move, words, typed) => {
+    const { ana, ben } = await undoAfterChange(move, words, typed);
 
-      await agreeOn(await ana.text(), ana, ben);
-      if (!(await ana.text()).startsWith(DRAFT)) return;
-      const marked = () => ben.page.locator(".cm-line .clash").allTextContents();
-      await expect
-        .poll(marked, { message: "the original is back with no mark", timeout: 1_000 })
-        .toContain(TRIAL);
-    });
-  }
+    await expectCardOn(TRIAL, ana, ben);
+  });
+
+  test("and a new sentence beside the copy stays", async () => {
+    const { ana, ben } = await undoAfterChange(pasteFirst, "days.", " More soon.");
+
+    await agreeOn(`${DRAFT} More soon.`, ana, ben);
+  });
 });
 
 describe("a restore does not bring back a sentence that was deleted after History was opened", () => {
@@ -907,7 +888,7 @@ describe("a restore does not bring back a sentence that was deleted after Histor
     const [ana, ben] = await restoreAfterDelete("125");
 
     await agreeOn(DRAFT.replace("The trial lasted 125 days.", "125"), ana, ben);
-    await ben.marks(["125"]);
+    await ben.cards(["125"]);
   });
 });
 
@@ -933,7 +914,7 @@ test.each(["Restore this version", "Restore selection"])(
     await ana.button(action).click();
 
     await agreeOn(`${ACQUITTED}\nHe is free.`, ana, ben);
-    await ben.marks([VERDICT.replace("guilty", "not guilty")]);
+    await ben.cards([VERDICT.replace("guilty", "not guilty")]);
     await ana.type("!");
     await expect.poll(() => savedText()).toContain("!");
     expect((await savedText()).replace("!", "")).toBe(`${ACQUITTED}\nHe is free.`);

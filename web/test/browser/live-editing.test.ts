@@ -75,7 +75,7 @@ test("no button in the top bar moves when a colleague comes, or a sentence is ma
   await ana.select("said");
   await ana.paste("denied");
   ben.proxy.mend();
-  await ana.marks(["He denied he would not resign."]);
+  await ana.cards(["He denied he would not resign."]);
   expect(await places()).toEqual(before);
 });
 

@@ -30,15 +30,15 @@ test("two fixes of one word are marked for both, with who typed what", async () 
   ana.proxy.mend();
 
   const marked = ["She was found guiltyinnocent on Monday.", "The judge said it is not not over."];
-  for (const tab of [ana, ben]) await tab.marks(marked);
+  for (const tab of [ana, ben]) await tab.cards(marked);
   await ana.page.getByText("ben changed 3 places").waitFor();
   await ana.button("Show changes").click();
-  const clashes = ana.page.getByRole("region", { name: "Marks to check" });
+  const clashes = ana.page.getByRole("region", { name: "Cards to check" });
   expect(await clashes.getByRole("listitem").allTextContents()).toEqual([
     expect.stringMatching(/^ana.*deleted “gilty”, typed “guilty”$/),
     expect.stringMatching(/^ben.*deleted “gilty”, typed “innocent”$/),
   ]);
-  await ana.button("Next mark").click();
+  await ana.button("Next card").click();
   expect(await clashes.textContent()).toContain("2 of 2");
   await ana.button("Previous change").click();
   const missed = ana.page.getByRole("region", { name: "While you were away" });
@@ -47,7 +47,7 @@ test("two fixes of one word are marked for both, with who typed what", async () 
   await ana.button("Checked").click();
   await ana.says("Saved");
   await ana.page.reload();
-  for (const tab of [ana, ben]) await tab.marks(marked.slice(0, 1));
+  for (const tab of [ana, ben]) await tab.cards(marked.slice(0, 1));
 });
 
 test("Check all clears every mark, on every screen", async () => {
@@ -63,12 +63,12 @@ test("Check all clears every mark, on every screen", async () => {
     }
   }
   ana.proxy.mend();
-  for (const tab of [ana, ben]) await tab.marks(["He left too too.", "She stayed too too."]);
+  for (const tab of [ana, ben]) await tab.cards(["He left too too.", "She stayed too too."]);
 
   await ana.press("F8");
   await ana.button("Check all").click();
 
-  for (const tab of [ana, ben]) await tab.marks([]);
+  for (const tab of [ana, ben]) await tab.cards([]);
 });
 
 test("of two bylines written at once, the one that lost is shown, and can be chosen", async () => {
@@ -92,9 +92,9 @@ test("of two bylines written at once, the one that lost is shown, and can be cho
   await byline(ben).pressSequentially(" in Lagos");
   await ben.button("Wire").click();
   await ben.button("Sign off…").click();
-  await ben.page.getByText("1 mark not checked").waitFor();
+  await ben.page.getByText("1 card not checked").waitFor();
   await ben.button("Review first").click();
-  const clash = ben.page.getByRole("group", { name: "Mark on the byline" });
+  const clash = ben.page.getByRole("group", { name: "Card on the byline" });
   expect(await clash.getByRole("listitem").allTextContents()).toEqual([
     expect.stringMatching(/^benKept.*Ben Okri in Lagos/),
     expect.stringMatching(/^anaLost.*Ana Silva/),
@@ -122,7 +122,7 @@ async function twoWithTwoMarks() {
   }
   ana.proxy.mend();
   for (const tab of [ana, ben]) {
-    await tab.marks(["He left too too.", "She stayed too too."]);
+    await tab.cards(["He left too too.", "She stayed too too."]);
     await tab.press("F8");
   }
   for (const tab of [ana, ben]) await tab.button("Checked").click({ trial: true });
@@ -133,13 +133,13 @@ async function twoWithTwoMarks() {
 async function expectSecondMarkAlone(ana: Tab, ben: Tab): Promise<void> {
   await ana.headline.fill("Done");
   await ben.shows("Done", ben.headline);
-  await (await arrive("cleo")).marks(["She stayed too too."]);
+  await (await arrive("cleo")).cards(["She stayed too too."]);
 }
 
 test("a double click on Checked does not clear the next mark", async () => {
   const [ana, ben] = await twoWithTwoMarks();
 
-  await ana.page.getByRole("region", { name: "Marks to check" }).evaluate((card) => {
+  await ana.page.getByRole("region", { name: "Cards to check" }).evaluate((card) => {
     for (let click = 0; click < 2; click++) card.querySelector<HTMLElement>(".primary")?.click();
   });
 
@@ -148,7 +148,7 @@ test("a double click on Checked does not clear the next mark", async () => {
 
 test("two editors who check the same mark do not clear the next one", async () => {
   const [ana, ben] = await twoWithTwoMarks();
-  const card = ana.page.getByRole("region", { name: "Marks to check" });
+  const card = ana.page.getByRole("region", { name: "Cards to check" });
   await card.evaluate((card) => {
     const observer = new MutationObserver(() => {
       if (!card.textContent.includes("stayed")) return;
@@ -194,7 +194,7 @@ test("Check all does not cover a change that arrives as it is pressed", async ()
 
   ben.proxy.mend();
 
-  await ben.marks(["She never stayed on too too."]);
+  await ben.cards(["She never stayed on too too."]);
 });
 
 test("keeping a wording does not delete a word that arrives as it is pressed", async () => {
@@ -208,7 +208,7 @@ test("keeping a wording does not delete a word that arrives as it is pressed", a
   expect(await ana.text()).toBe("He left too too late.\nShe stayed too too.");
 });
 
-test("a double click on a marked field does not settle the next one", async () => {
+test("a double click on a field's card does not settle the next one", async () => {
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
   ana.proxy.cut();
   for (const [tab, words] of [
@@ -219,15 +219,15 @@ test("a double click on a marked field does not settle the next one", async () =
       await tab.page.getByRole("textbox", { name }).fill(words);
   }
   ana.proxy.mend();
-  await expect.poll(() => ana.markCount()).toBe(2);
+  await expect.poll(() => ana.cardCount()).toBe(2);
   await ana.button(/^Review/).click();
   await ana.button("Keep this").first().click({ trial: true });
 
-  await ana.page.getByRole("region", { name: "Marked fields" }).evaluate((cards) => {
+  await ana.page.getByRole("region", { name: "Fields to check" }).evaluate((cards) => {
     for (let click = 0; click < 2; click++) cards.querySelector<HTMLElement>(".primary")?.click();
   });
 
-  expect(await ana.markCount()).toBe(1);
+  expect(await ana.cardCount()).toBe(1);
 });
 
 test("after a step that was slow, the review leaves the page four times as long to itself", async () => {
@@ -235,13 +235,13 @@ test("after a step that was slow, the review leaves the page four times as long 
   await ana.paste("The jury is out");
   await ben.shows("The jury is out");
   const steps = await ana.page.evaluateHandle(() => {
-    const { toSorted } = Array.prototype;
+    const { slice } = Array.prototype;
     const now = performance.now.bind(performance);
     const millis: number[] = [];
     let isInStep = false;
-    // A step sorts the changes to a sentence that two people wrote. The first seems to take 0.6 s.
-    Array.prototype.toSorted = function (this: { burst?: number }[], compare) {
-      if (this[0]?.burst !== undefined && !isInStep) {
+    // A round begins by taking the spans that have arrived. The first seems to take 0.6 s.
+    Array.prototype.slice = function (this: { arrival?: number }[], ...range) {
+      if (this[0]?.arrival !== undefined && !isInStep) {
         performance.now = () => now() + 600;
         millis.push(now());
         isInStep = true;
@@ -249,7 +249,7 @@ test("after a step that was slow, the review leaves the page four times as long 
           isInStep = false;
         });
       }
-      return toSorted.call(this, compare);
+      return slice.apply(this, range);
     };
     return millis;
   });

@@ -44,7 +44,7 @@ test("an unchecked mark must be reviewed or accepted first", async () => {
 
   await ben.button("Wire").click();
   await ben.button("Sign off…").click();
-  await ben.page.getByText("1 mark not checked").waitFor();
+  await ben.page.getByText("1 card not checked").waitFor();
   await expectNothingFromAxe(ben);
   await ben.button("Send to the wire").click();
   await ben.button("Review first").click();

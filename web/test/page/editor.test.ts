@@ -1,7 +1,6 @@
 import { EditorState, Text, Transaction } from "@codemirror/state";
 import fc from "fast-check";
 import { expect, test } from "vitest";
-import { revertsRevision } from "../../src/page/editor/revised-passages";
 import { composed } from "../../src/page/editor/story-binding";
 import { dividerIfDue, myHistory, redoMine, undoMine } from "../../src/page/editor/undo";
 import { wordCount } from "../../src/page/editor/word-count";
@@ -39,36 +38,6 @@ test("others' changes, shown all at once, give the text and word count of each i
   );
 });
 
-test("with nobody else in the story, no undo or redo is refused", () => {
-  const kinds = ["input.type", "input.paste", "delete.cut", "delete.backward", "move.drop"];
-  const edit = fc.record({
-    at: fc.nat(),
-    cut: fc.nat(12),
-    insert: fc.string({ maxLength: 12 }),
-    userEvent: fc.constantFrom(...kinds, "input.type.compose", undefined),
-  });
-  fc.assert(
-    fc.property(fc.array(fc.oneof(edit, fc.constantFrom(undoMine, redoMine))), (actions) => {
-      let state = EditorState.create({ doc: "The court has risen.", extensions: myHistory });
-      const dispatch = (transaction: Transaction) => {
-        expect(revertsRevision(transaction)).toBe(false);
-        state = transaction.state;
-      };
-      for (const action of [...actions, ...actions.map(() => undoMine)]) {
-        if (typeof action === "function") {
-          action({ state, dispatch });
-          continue;
-        }
-        const { at, cut, insert, userEvent } = action;
-        const from = at % (state.doc.length + 1);
-        const to = Math.min(from + cut, state.doc.length);
-        dispatch(state.update({ changes: { from, to, insert }, userEvent }));
-      }
-    }),
-    { numRuns: 2_000 },
-  );
-});
-
 test("moves can be undone while others write on another line, and never break the history", () => {
   const PASSAGE = "He was freed.";
   const edit = fc.record({
@@ -81,7 +50,6 @@ test("moves can be undone while others write on another line, and never break th
     fc.property(fc.array(fc.oneof(edit, edit, fc.constantFrom(undoMine, redoMine))), (actions) => {
       let state = EditorState.create({ doc: `Theirs\n${PASSAGE}`, extensions: myHistory });
       const dispatch = (transaction: Transaction) => {
-        expect(revertsRevision(transaction)).toBe(false);
         state = transaction.state.update({
           changes: { from: 0, insert: "b" },
           annotations: [Transaction.remote.of(true), Transaction.addToHistory.of(false)],

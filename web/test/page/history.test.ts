@@ -44,9 +44,8 @@ function storyOf(replica: Replica) {
       stretches: (from: number, to: number) => replica.stretches(from, to, name),
     }),
     length: replica.length,
-    stretches: replica.stretches.bind(replica),
+    stretches: (from: number, to: number) => replica.stretches(from, to),
     text: () => replica.text(),
-    stretchAt: (position: number) => replica.stretchAt(position, "body"),
     positionOf: replica.positionOf.bind(replica),
     fieldChanges: replica.fieldChanges.bind(replica),
   };

@@ -1,137 +1,154 @@
 import { expect, test } from "vitest";
 import type { Story } from "../../src/laptop";
 import { CaretSurroundings } from "../../src/page/editor/caret-surroundings";
-import { Author } from "../../src/text";
+import { judge, neighboursOf } from "../../src/page/review/clashes";
+import { EditRun } from "../../src/page/review/edit-run";
+import { Author, type Horizon } from "../../src/text";
 import { deleteEdit, fieldEdit, insertEdit } from "../../src/text/edit/edit";
 import { idRange } from "../../src/text/edit/id";
 import { knownBug } from "../known-bug";
 import { Reviewer } from "./support/reviewer";
 
 const STAMP = { epochSeconds: 0, saw: [], transactionSteps: 0 };
-const [RUNS, LENGTH] = [60, 256];
 
-/** How often a review asks who had seen what, of a text that one user has cut `cuts` times. */
-function questionsFor(cuts: number): number {
-  const { replica, story, marks } = new Reviewer("eve");
+/** How often `work` reads a piece of the text, or asks who had seen what. */
+function costOf({ replica }: Reviewer, work: () => unknown): number {
+  const { causalIndex } = replica.history;
+  const [{ wereUnaware }, { epochSeconds }] = [replica, causalIndex];
+  let cost = 0;
+  replica.wereUnaware = (a, b) => {
+    cost++;
+    return wereUnaware.call(replica, a, b);
+  };
+  // Each step on each piece that is read is given its time.
+  causalIndex.epochSeconds = (burst) => {
+    cost++;
+    return epochSeconds.call(causalIndex, burst);
+  };
+  work();
+  replica.wereUnaware = wereUnaware;
+  causalIndex.epochSeconds = epochSeconds;
+  return cost;
+}
+
+function costOfCuts(cuts: number): number {
+  const [RUNS, LENGTH] = [60, 256];
+  const eve = new Reviewer("eve");
   const author = (nonce: number) => Author.of("mallory", String(nonce).padStart(16, "0"));
   const typist = author(0);
   for (let run = 0, step = 0; run < RUNS; run++, step += LENGTH + 1) {
-    replica.apply(insertEdit(typist, step, STAMP, undefined, "right", "x".repeat(LENGTH)));
-    replica.apply(fieldEdit(typist, step + LENGTH, STAMP, "slug", ""));
+    eve.replica.apply(insertEdit(typist, step, STAMP, undefined, "right", "x".repeat(LENGTH)));
+    eve.replica.apply(fieldEdit(typist, step + LENGTH, STAMP, "slug", ""));
   }
   for (let cut = 1; cut <= cuts; cut++) {
     const start = (cut % RUNS) * (LENGTH + 1);
     const target = idRange(typist, start + ((cut * 37) % (LENGTH - 8)), start + LENGTH);
-    replica.apply(deleteEdit(author(cut), 0, STAMP, target, false));
+    eve.replica.apply(deleteEdit(author(cut), 0, STAMP, target, false));
   }
-  let questions = 0;
-  const { concurrent } = story;
-  story.concurrent = (a, b) => {
-    questions++;
-    return concurrent(a, b);
-  };
-  while (!marks.scan.finished) marks.scan.step();
-  return questions;
+  return costOf(eve, () => eve.cards());
 }
 
-test("overlapping cuts that all look like moves cost a review no more than their number", () => {
-  expect(questionsFor(1_200)).toBeLessThan(4 * questionsFor(300));
+test("1,200 overlapping cuts cost a review a bounded amount for each deleted character", () => {
+  expect(costOfCuts(1_200) / (1_200 * 128)).toBeLessThan(100);
 });
 
-/** The same for one edit to a sentence whose figure two writers have often replaced at once. */
-function questionsAfter(races: number): number {
+/** The costs of reviewing a figure that two writers have often replaced at once, and of one more race. */
+function costsOfRaces(races: number): { all: number; oneMore: number } {
   const ana = new Reviewer("ana").rewrite("[|Votes: 100000 now.]");
   const ben = new Reviewer("ben").receive(ana);
-  for (let race = 0; race < races; race++) {
+  const race = (figure: number) => {
     for (const writer of [ana, ben]) {
       writer.seconds += 11;
-      writer.splice(
-        "Votes: ".length,
-        writer.text.length - "Votes:  now.".length,
-        `${100_000 + race}`,
-      );
+      writer.splice("Votes: ".length, writer.text.length - "Votes:  now.".length, `${figure}`);
     }
     ben.receive(ana.receive(ben));
-  }
-  ana.marked();
-  let questions = 0;
-  const { concurrent } = ana.story;
-  ana.story.concurrent = (a, b) => {
-    questions++;
-    return concurrent(a, b);
   };
-  ana.rewrite("Votes[| in]").marked();
-  return questions;
+  for (let count = 0; count < races; count++) race(100_000 + count);
+  const all = costOf(ana, () => expect(ana.cards()).toHaveLength(1));
+  race(7);
+  return { all, oneMore: costOf(ana, () => ana.rewrite("Votes[| in]").cards()) };
 }
 
-knownBug(
-  "four times the clashes at one figure cost a key under eight times as much",
-  /questions/,
-  () => {
-    expect(questionsAfter(200), "questions").toBeLessThan(8 * questionsAfter(50));
-  },
-);
+test("a thousand clashes at one figure cost a review, and the next key, no more than their number", () => {
+  const [few, many] = [costsOfRaces(250), costsOfRaces(1_000)];
 
-const LETTERS = 420_000;
-
-/** Hides separate letters at one end of the text. */
-function hideLetters({ replica, marks }: Reviewer, letters = LETTERS): void {
-  const mallory = Author.of("mallory", "0000000000000001");
-  for (let step = 0; step < letters; step++) {
-    replica.apply(insertEdit(mallory, step, step ? undefined : STAMP, undefined, "right", "x"));
-  }
-  replica.apply(deleteEdit(mallory, letters, STAMP, idRange(mallory, 0, letters), false));
-  marks.scan.sweep();
-}
-
-function countReading({ story }: Reviewer): { pieces: number } {
-  const reading = { pieces: 0 };
-  const counted = <T>(found: readonly T[]) => {
-    reading.pieces += found.length;
-    return found;
-  };
-  const { stretches } = story;
-  story.stretches = (from, to) => counted(stretches(from, to));
-  return reading;
-}
-
-knownBug("a step of a review reads few of the pieces hidden at one place", /in one step/, () => {
-  const eve = new Reviewer("eve").rewrite("[|The jury is out.]");
-  hideLetters(eve, 20_000);
-  const reading = countReading(eve);
-  while (!eve.marks.scan.finished) {
-    reading.pieces = 0;
-    eve.marks.scan.step();
-    expect(reading.pieces, "pieces read in one step").toBeLessThan(10_000);
-  }
+  expect(many.all).toBeLessThan(5 * few.all);
+  expect(many.oneMore).toBeLessThan(5 * few.oneMore);
 });
 
-test("one robot's tally is not marked, however often it changes", () => {
-  const eve = new Reviewer("eve").rewrite("[|Polls have closed. Votes:]");
-  const [robot, { replica }] = [Author.of("robot", "0000000000000001"), eve];
-  replica.insert(robot, replica.length, " ", 2_000);
-  for (let step = 1; step < 420_000; step += 2) {
+const LETTERS = 1_000_000;
+
+test("a million hidden letters cost little to a review, to a clash beside them, and to a caret", () => {
+  const eve = new Reviewer("eve").rewrite("[|Polls have closed. Votes: so far.]");
+  const ben = new Reviewer("ben").receive(eve).rewrite("[so far|in all]");
+  const [robot, { replica, review }] = [Author.of("robot", "0000000000000001"), eve];
+  const caret = "Polls have closed. Votes: ".length;
+  replica.insert(robot, caret - 1, " ", 2_000);
+  for (let step = 1; step < 2 * LETTERS; step += 2) {
     replica.apply(insertEdit(robot, step, undefined, { author: robot, number: 0 }, "right", "7"));
     replica.apply(deleteEdit(robot, step + 1, undefined, idRange(robot, step, step + 1), false));
   }
-  eve.marks.scan.sweep();
-
-  expect(eve.marked(), "a needless mark").toEqual([]);
-});
-
-knownBug("a caret that is put beside hidden pieces reads few of them", /pieces read/, () => {
-  const eve = new Reviewer("eve").rewrite("[|The jury is out.]");
-  hideLetters(eve);
-  let read = 0;
-  const stretches = (from: number, to: number) => {
-    const found = eve.replica.stretches(from, to);
-    read += found.length;
-    return found;
-  };
-
-  new CaretSurroundings({ ...eve.story, stretches } as unknown as Story, () => false).onPlaced(
-    eve.replica.stretches(0, eve.text.length).find(({ length }) => length === 0)?.at ?? 0,
+  expect(costOf(eve, () => expect(eve.flagged(), "one robot's tally").toEqual([]))).toBeLessThan(
+    100,
   );
 
-  expect(read, "pieces read").toBeLessThan(LETTERS / 2);
+  // Ben's edits are given a stamp that says that he had the whole tally.
+  const saw = [{ author: robot, number: 2 * LETTERS }];
+  eve.rewrite("Votes[| cast]");
+  for (const edit of ben.replica.history.editsOf(ben.author, 0, Infinity))
+    replica.apply({ ...edit, stamp: edit.stamp && { ...edit.stamp, saw } });
+  expect(
+    costOf(eve, () => eve.cards()),
+    "a clash",
+  ).toBeLessThan(5_000);
+  expect(review.all("unchecked")).toHaveLength(1);
+  expect(
+    costOf(eve, () => expect(eve.wordings()).toHaveLength(2)),
+    "wordings",
+  ).toBeLessThan(1_000);
+
+  const story = {
+    caretAt: replica.caretAt.bind(replica),
+    positionOf: replica.positionOf.bind(replica),
+    stretches: (from: number, to: number, isPast: Horizon["isPast"]) =>
+      replica.stretches(from, to, "body", isPast),
+  };
+  const surroundings = new CaretSurroundings(story as unknown as Story, () => false);
+  expect(
+    costOf(eve, () => surroundings.onPlaced(caret + " cast".length)),
+    "a caret",
+  ).toBeLessThan(1_000);
+});
+
+const MALLORY = Author.of("mallory", "0000000000000001");
+
+/** Somebody who had not seen the story types separate letters at its start, and then hides them. */
+function flooded(letters: number): Reviewer {
+  const eve = new Reviewer("eve").rewrite("[|The jury is out.]");
+  for (let step = 0; step < letters; step++)
+    eve.replica.apply(insertEdit(MALLORY, step, step ? undefined : STAMP, undefined, "right", "x"));
+  eve.replica.apply(deleteEdit(MALLORY, letters, STAMP, idRange(MALLORY, 0, letters), false));
+  return eve;
+}
+
+test("a step of a review reads few of the pieces hidden at one place", () => {
+  const { replica, annotations } = flooded(20_000);
+  const { walk } = replica;
+  let pieces = 0;
+  replica.walk = (character, way, horizon, visit) =>
+    walk.call(replica, character, way, horizon, (each) => ++pieces > 0 && visit(each));
+
+  for (let step = 999; step < 40_000; step += 1_000) {
+    for (const work of [neighboursOf, judge]) {
+      pieces = 0;
+      work(new EditRun(replica, annotations, MALLORY, step));
+      expect(pieces, "pieces read in one step").toBeLessThan(10_000);
+    }
+  }
+});
+
+knownBug("a flood of separate letters in one sentence delays cards little", /each letter/, () => {
+  const eve = flooded(1_000);
+
+  expect(costOf(eve, () => eve.cards()) / 1_000, "reads for each letter").toBeLessThan(500);
 });

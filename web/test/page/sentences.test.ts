@@ -1,7 +1,6 @@
 import fc from "fast-check";
 import { expect, test } from "vitest";
-import { sentencesAround, sentencesOf } from "../../src/page/review/sentences";
-import { Reviewer } from "./support/reviewer";
+import { hasFirmEnd, sentencesOf } from "../../src/page/review/sentences";
 
 test.each([
   "He left. |She stayed! |Why? |Nobody knows",
@@ -26,35 +25,31 @@ test.each([
   expect(sentences).toEqual(marked.split("|").map((sentence) => sentence.trim()));
 });
 
-test("looking at a part of a text finds the same sentences as looking at all of it", () => {
-  const words = fc.constantFrom(
-    "Mr. ",
-    "U.S. ",
-    "He ",
-    "left",
-    ". ",
-    "\n",
-    "😀",
+test("a firm end parts two sentences, whatever is written on either side of it", () => {
+  const word = fc.constantFrom(
+    "Mr",
+    "U.S",
+    "He",
+    "left the long meeting",
+    ".",
+    " ",
+    '"',
+    "5",
+    "no",
     "。",
-    "a ".repeat(150),
+    "と",
   );
-  const huge = fc
-    .nat(4_000)
-    .map((count) => Array.from({ length: count }, (_, index) => index).join(" "));
-  const part = fc.oneof({ arbitrary: words, weight: 30 }, { arbitrary: huge, weight: 1 });
+  const text = fc.array(word, { maxLength: 12, size: "max" }).map((words) => words.join(""));
   fc.assert(
-    fc.property(fc.array(part, { maxLength: 200, size: "max" }), fc.nat(), (parts, anywhere) => {
-      const text = parts.join("");
-      const ana = new Reviewer("ana");
-      ana.splice(0, 0, text);
-      const at = anywhere % (text.length + 1);
+    fc.property(text, text, text, (before, middle, after) => {
+      fc.pre(hasFirmEnd(middle));
 
-      const found = sentencesAround(ana.story, { from: at, to: at });
-
-      expect(found.map(({ from, to, runsOn }) => ({ from, to, runsOn }))).toEqual(
-        sentencesOf(text).filter(({ from, to }) => from <= at && at <= to),
+      const across = sentencesOf(before + middle + after).filter(
+        ({ from, to }) => from <= before.length && to >= before.length + middle.length,
       );
+
+      expect(across).toEqual([]);
     }),
-    { numRuns: 300 },
+    { numRuns: 1_000 },
   );
 });

@@ -112,7 +112,7 @@ test("a part of a long version keeps the user's own authors and the busiest othe
 test("an insert among its author's own pieces describes none of them", () => {
   const replica = new Replica(400);
   for (let piece = 0; piece < 300; piece++) replica.insert(MALLORY, 0, "y", 0);
-  const described = vi.spyOn(replica.history.causalIndex, "isFull");
+  const described = vi.spyOn(replica.history.causalIndex, "leader");
 
   replica.insert(MALLORY, 150, "z", 0);
 

@@ -23,7 +23,7 @@ export function authorship(story: Story): Extension {
 function tints(story: Story, view: EditorView): DecorationSet {
   const ranges: { from: number; to: number; user: string }[] = [];
   for (const visible of view.visibleRanges) {
-    for (const stretch of story.stretches(visible.from, visible.to)) {
+    for (const stretch of story.stretches(visible.from, visible.to, () => true)) {
       const from = Math.max(visible.from, stretch.at);
       const to = Math.min(visible.to, stretch.at + stretch.length);
       if (from >= to) continue;

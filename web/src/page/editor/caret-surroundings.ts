@@ -1,4 +1,4 @@
-import type { AttributedText, Caret, Deed, Story } from "../../laptop";
+import type { AttributedText, Caret, Id, Step, Story } from "../../laptop";
 
 type Side = "behind" | "ahead";
 
@@ -20,21 +20,21 @@ interface Belief {
  */
 export class CaretSurroundings {
   readonly #story: Story;
-  readonly #isUnseen: (deed: Deed) => boolean;
+  readonly #isUnseen: (step: Step) => boolean;
   /** The character that the caret sticks to, as in `PinnedSelection`. */
   #pin: Caret = { left: undefined };
   #beliefs: Belief[] = [];
   /** Those that the edit under way pushes along in front of the caret. */
   #pushed: Belief[] = [];
 
-  constructor(story: Story, isUnseen: (deed: Deed) => boolean) {
+  constructor(story: Story, isUnseen: (step: Step) => boolean) {
     this.#story = story;
     this.#isUnseen = isUnseen;
   }
 
   /** The user has put the caret down, on an unknown side of whatever has only just gone from there. */
   onPlaced(caret: number): void {
-    this.#remember(caret, "behind", this.#withoutBelief(this.#story.stretches(caret, caret)));
+    this.#remember(caret, "behind", this.#withoutBelief(this.#stretches(caret, caret)));
     const sidesAt = (at: number): Side[] =>
       at === caret ? ["behind", "ahead"] : [at < caret ? "behind" : "ahead"];
     const seen = new Map<Belief["gone"], Set<number>>();
@@ -58,7 +58,7 @@ export class CaretSurroundings {
     this.#remember(caret, "behind", behind);
     this.#remember(caret, "ahead", ahead);
     if (from < caret)
-      this.#remember(from, "behind", this.#withoutBelief(this.#story.stretches(from, from)));
+      this.#remember(from, "behind", this.#withoutBelief(this.#stretches(from, from)));
     this.#pushed = this.#beliefs.filter(
       (each) => each.side === "ahead" && this.#positionOf(each) === caret,
     );
@@ -82,7 +82,7 @@ export class CaretSurroundings {
         .filter((each) => each.side === side && isMet(this.#positionOf(each)))
         .flatMap(({ gone }) => gone),
       ...this.#sidesOf(caret)[side],
-      ...this.#story.stretches(from, to).filter(({ at }) => at !== caret && isMet(at)),
+      ...this.#stretches(from, to).filter(({ at }) => at !== caret && isMet(at)),
     ];
     return met.some((gone) => this.#isJustGone(gone) && !this.#isUnseen(gone.typed));
   }
@@ -90,7 +90,7 @@ export class CaretSurroundings {
   /** What has just gone from the caret, and has no belief yet. One stretch may lie on both sides. */
   #sidesOf(caret: number): Record<Side, AttributedText[]> {
     const { left } = this.#pin;
-    const all = this.#story.stretches(caret, caret);
+    const all = this.#stretches(caret, caret);
     const pinned = all.findIndex(
       ({ typed, typedLast }) =>
         typed.author === left?.author && typed.step <= left.number && left.number <= typedLast.step,
@@ -117,6 +117,20 @@ export class CaretSurroundings {
     // New letters would go in front of a place whose own character has since been deleted.
     for (const each of this.#beliefs) each.place = this.#story.caretAt(this.#positionOf(each));
     if (gone.length > 0) this.#beliefs.push({ gone, side, place: this.#story.caretAt(position) });
+  }
+
+  /** Without old tombstones, unless the caret may stick to one of them. */
+  #stretches(from: number, to: number): readonly AttributedText[] {
+    const { left } = this.#pin;
+    const isPinGone = left !== undefined && this.#isDeleted(left);
+    const mayBePin = ({ author, step }: Step) =>
+      isPinGone && author === left.author && step >= left.number;
+    return this.#story.stretches(from, to, (step) => !this.#isUnseen(step) && !mayBePin(step));
+  }
+
+  #isDeleted(character: Id): boolean {
+    const { left } = this.#story.caretAt(this.#story.positionOf({ left: character }) ?? 0);
+    return left?.author !== character.author || left.number !== character.number;
   }
 
   #positionOf({ place }: Belief): number {

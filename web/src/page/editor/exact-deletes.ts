@@ -8,7 +8,7 @@ import {
   type TransactionSpec,
 } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
-import type { AttributedText, Author, Deed, Story } from "../../laptop";
+import type { AttributedText, Author, Step, Story } from "../../laptop";
 import { RecentArrivals } from "../recent-arrivals";
 import { READING_MILLIS } from "../review/reading-delay";
 import { CaretSurroundings } from "./caret-surroundings";
@@ -28,7 +28,7 @@ interface Replacement extends Range {
 type FirstUnseen = (author: Author) => number;
 
 /** On an edit whose place was chosen before some steps arrived. It says which, for the review. */
-export const chosenBefore = Annotation.define<(deed: Deed) => boolean>();
+export const chosenBefore = Annotation.define<(step: Step) => boolean>();
 
 /** On an edit whose maker has itself made sure that the user chose all that it deletes. */
 export const alreadyChosen = Annotation.define<true>();
@@ -46,7 +46,7 @@ const CHANGED = "A colleague has just changed those words. Look at them, and try
  *   been on the screen for a second. The rest stays, just as if it had arrived after the delete, and
  *   the user is told. Moving its end chooses what it holds, but for what has arrived in the last 3 s.
  * - What was named, and not aimed at, needs no time to be read: a match that was searched for, the
- *   whole text, and positions that a script gives.
+ *   whole text, and positions that a script gives. If it takes words of the last second, a card opens.
  * - Any other change is left out if its characters changed in the last 3 s, unless the user has
  *   read them since. That covers Backspace, word deletes, corrections and Replace all.
  *   A colleague's delete on the caret's other side is no such change.
@@ -147,7 +147,9 @@ export function exactDeletes(
       const { head } = selected;
       if (!only || !selected.empty || (head !== change.from && head !== change.to))
         return !hasChanged(story, change, firstTooRecent);
-      const visible = story.stretches(change.from, change.to).filter(({ length }) => length > 0);
+      const visible = story
+        .stretches(change.from, change.to, () => true)
+        .filter(({ length }) => length > 0);
       return (
         !hasChanged(story, change, firstTooRecent, visible) &&
         !surroundings.isInTheWay(head, head === change.to ? change.from : change.to)
@@ -265,7 +267,7 @@ function sparing(
 /** The parts of a range that the user has seen. */
 function seenIn(story: Story, { from, to }: Range, firstUnseen: FirstUnseen): Range[] {
   return story
-    .stretches(from, to)
+    .stretches(from, to, () => true)
     .map((each) => ({
       from: Math.max(from, each.at),
       to: Math.min(to, endOfSeen(each, firstUnseen)),
@@ -278,9 +280,9 @@ function hasChanged(
   story: Story,
   { from, to }: Range,
   firstUnseen: FirstUnseen,
-  stretches = story.stretches(from, to),
+  stretches = story.stretches(from, to, ({ author, step }) => step < firstUnseen(author)),
 ): boolean {
-  const isUnseen = ({ author, step }: Deed) => step >= firstUnseen(author);
+  const isUnseen = ({ author, step }: Step) => step >= firstUnseen(author);
   return stretches.some((each) =>
     each.length === 0
       ? !isUnseen(each.typed) && each.deleted.every(isUnseen)

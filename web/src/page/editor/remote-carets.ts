@@ -14,7 +14,6 @@ import { redraw } from "./unreported-selection";
 
 /** More carets than this would hide the text, so only the most recently moved are drawn. */
 const MAX_DRAWN = 24;
-const MAX_STRETCHES = 20_000;
 const NAMED_MILLIS = 4_000;
 const REFRESH_MILLIS = 100;
 
@@ -73,14 +72,17 @@ function peopleOnScreen(story: Story, view: EditorView): Person[] {
 
 /**
  * Returns a test for whether a caret is on screen. It compares ids, since finding the positions of
- * a thousand carets would take a whole frame. If the screen hides so many pieces that reading them
- * would take longer, every caret passes.
+ * a thousand carets would take a whole frame. If the screen hides long rows of deleted pieces,
+ * those are not read, and every caret passes.
  */
 function drawnCharacters(story: Story, view: EditorView): (anchor: Caret) => boolean {
-  const stretches = view.visibleRanges.flatMap(({ from, to }) =>
-    story.firstStretches(from, to, MAX_STRETCHES),
-  );
-  if (stretches.length >= MAX_STRETCHES) return () => true;
+  let hidesMuch = false;
+  const skip = () => {
+    hidesMuch = true;
+    return true;
+  };
+  const stretches = view.visibleRanges.flatMap(({ from, to }) => story.stretches(from, to, skip));
+  if (hidesMuch) return () => true;
   const byAuthor = new Map<Deed["author"], AttributedText[]>();
   for (const stretch of stretches) {
     const own = byAuthor.get(stretch.typed.author) ?? [];

@@ -17,7 +17,6 @@ import {
   type TransactionSpec,
 } from "@codemirror/state";
 import { ViewPlugin } from "@codemirror/view";
-import { revertsRevision, revisedPassages } from "./revised-passages";
 import { redraw } from "./unreported-selection";
 
 /** About half a minute of the busiest story. */
@@ -49,17 +48,15 @@ export function dividerIfDue(state: EditorState): TransactionSpec | undefined {
   return { effects: divider.of(null), annotations: isolateHistory.of("full") };
 }
 
-/** Repeats a command until it has changed the text, is refused, or has nothing left to do. */
+/** Repeats a command until it has changed the text, or has nothing left to do. */
 function pastDividers(command: StateCommand): StateCommand {
   return ({ state, dispatch }) => {
     let current = state;
-    let isRefused = false;
     const follow = (transaction: Transaction) => {
-      isRefused = revertsRevision(transaction);
       current = transaction.state;
       dispatch(transaction);
     };
-    while (current.doc === state.doc && !isRefused) {
+    while (current.doc === state.doc) {
       if (!command({ state: current, dispatch: follow })) break;
     }
     return true;
@@ -72,7 +69,6 @@ export const redoMine = pastDividers(redo);
 /** Undo and redo of the user's own edits only. Their positions are mapped over others' changes. */
 export const myHistory: Extension = [
   history({ minDepth: MAX_STEPS }),
-  revisedPassages,
   changesSinceDivider,
   invertedEffects.of(({ effects }) => effects.filter((effect) => effect.is(divider))),
   ViewPlugin.define((view) => {

@@ -14,7 +14,7 @@ export interface Restoration {
   readonly splitsRewrite?: boolean;
 }
 
-type Source = Pick<Story, "length" | "stretches" | "positionOf" | "stretchAt" | "text">;
+type Source = Pick<Story, "length" | "stretches" | "positionOf" | "text">;
 type Character = Pick<Deed, "author" | "step"> & { text: string };
 
 /** The characters of a version that were selected, and those on either side of them. */
@@ -82,8 +82,8 @@ export function restoration(
 /** Empty outside the text. */
 function unitAt(story: Source, position: number): string {
   if (position < 0 || position >= story.length) return "";
-  const { at, text } = story.stretchAt(position);
-  return text.charAt(position - at);
+  const [stretch] = story.stretches(position + 1, position + 1, () => true);
+  return stretch?.text.charAt(position - stretch.at) ?? "";
 }
 
 /** The changes that leave exactly the `wanted` of the `listed` characters between two positions. */

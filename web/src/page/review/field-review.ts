@@ -1,21 +1,16 @@
-import type { FieldChange, FieldName, Laptop, Section, Story } from "../../laptop";
+import type { FieldChange, Laptop, Story } from "../../laptop";
 import { avatar } from "../avatar";
 import { button, element, fill } from "../element";
-import { FIELD_LABELS, inWords, REPLACED_FIELDS } from "../fields";
-import { moment, names } from "../format";
+import { FIELD_LABELS, inWords } from "../fields";
+import { moment } from "../format";
+import { whoChecked } from "./card-view";
+import { type FieldCard, fieldCards } from "./field-clashes";
 import { ReadingDelay } from "./reading-delay";
-import type { ReviewAnnotations } from "./review-annotations";
-
-/** A field whose values were lost to a change by somebody who had not seen them. */
-interface FieldMark {
-  name: Exclude<FieldName, Section>;
-  lost: FieldChange[];
-  status: "unchecked" | "checked";
-  checkedBy: string[];
-}
+import { mayCheck, type ReviewAnnotations } from "./review-annotations";
+import { rangeOf } from "./steps";
 
 export interface FieldReviewOptions {
-  /** Holds the fields' controls, which get the marks. */
+  /** Holds the fields' controls, which get the cards. */
   header: HTMLElement;
   laptop: Laptop;
   annotations: ReviewAnnotations;
@@ -33,8 +28,8 @@ export class FieldReview {
   readonly #readingDelay = new ReadingDelay(this.#cards);
   readonly element = element(
     "section",
-    { class: "stepper", "aria-label": "Marked fields", hidden: "" },
-    element("h3", { class: "eyebrow" }, "Marked fields"),
+    { class: "stepper", "aria-label": "Fields to check", hidden: "" },
+    element("h3", { class: "eyebrow" }, "Fields to check"),
     element(
       "p",
       { class: "remark" },
@@ -51,57 +46,44 @@ export class FieldReview {
     this.#options = options;
   }
 
-  /** The marks that no editor has checked. */
-  marks(): FieldMark[] {
-    const checkersOf = (change: FieldChange) =>
-      this.#options.annotations.checkersOf(stepOf(change));
-    const all = this.#story
-      .lostFieldValues()
-      .filter((change) => !checkersOf(change).some(({ isEditor }) => isEditor));
-    return REPLACED_FIELDS.flatMap((name) => {
-      const lost = all.filter((change) => change.name === name);
-      if (lost.length === 0) return [];
-      const checkers = lost.map(checkersOf);
-      const isChecked = checkers.every(({ length }) => length > 0);
-      const checkedBy = isChecked ? [...new Set(checkers.flat().map(({ user }) => user))] : [];
-      return { name, lost, status: isChecked ? "checked" : "unchecked", checkedBy };
-    });
+  open(): FieldCard[] {
+    return fieldCards(this.#story, this.#options.annotations);
   }
 
   refresh(): void {
-    const marks = this.marks();
+    const cards = this.open();
     const missed = this.#options.missed();
     for (const control of this.#options.header.querySelectorAll("[name]")) {
       const isIt = ({ name }: { name: string }) => name === control.getAttribute("name");
-      const isMarked = marks.some((mark) => isIt(mark) && mark.status === "unchecked");
-      control.classList.toggle("clash", isMarked);
-      control.classList.toggle("missed", !isMarked && missed.some(isIt));
-      control.ariaDescription = isMarked ? "Two people changed this at once. See Review." : null;
+      const hasCard = cards.some((card) => isIt(card) && card.status === "unchecked");
+      control.classList.toggle("clash", hasCard);
+      control.classList.toggle("missed", !hasCard && missed.some(isIt));
+      control.ariaDescription = hasCard ? "Two people changed this at once. See Review." : null;
     }
-    this.element.hidden = marks.length === 0;
+    this.element.hidden = cards.length === 0;
     // Drawing them again would take the focus from their buttons.
     const shown = JSON.stringify(
-      marks.map(({ name, lost, checkedBy }) => [
+      cards.map(({ name, lost, sides, status }) => [
         name,
         this.#story.field(name),
-        lost.map(({ value, set }) => [value, set.step]),
-        checkedBy,
+        lost.length,
+        sides.map(({ value, set }) => [value, set.step]),
+        status,
       ]),
     );
-    if (shown !== this.#shown) fill(this.#cards, ...marks.map((mark) => this.#card(mark)));
+    if (shown !== this.#shown) fill(this.#cards, ...cards.map((card) => this.#card(card)));
     this.#shown = shown;
     this.#readingDelay.onDrawn(shown);
   }
 
-  #card({ name, lost, status, checkedBy }: FieldMark): HTMLElement {
+  #card({ name, lost, sides, status }: FieldCard): HTMLElement {
     const { laptop, annotations, onChecked } = this.#options;
+    const steps = lost.map(({ set }) => rangeOf(set));
     const choose = (value?: string) => () => {
       if (value !== undefined) this.#story.setField(name, value);
-      annotations.check(lost.map(stepOf), laptop.isEditor);
+      annotations.check(steps, laptop.isEditor);
       onChecked();
     };
-    // Each key is a change, so two people typing at once lose many values. Show each user's last.
-    const lastLost = new Map(lost.map((change) => [change.set.author.user, change]));
     const row = (verb: string, { value, set }: FieldChange, action: Node | false) =>
       element(
         "li",
@@ -113,33 +95,25 @@ export class FieldReview {
         action,
       );
     const kept = this.#story.fieldChange(name) as FieldChange;
-    const mayChoose = status === "checked" ? laptop.isEditor : laptop.role !== "reader";
+    const mayChoose = mayCheck(laptop, status);
+    const others = sides.filter(({ value }) => value !== kept.value);
     return element(
       "div",
-      { class: "card choice", role: "group", "aria-label": `Mark on the ${name}` },
+      { class: "card choice", role: "group", "aria-label": `Card on the ${name}` },
       element("h4", { class: "card-head" }, FIELD_LABELS[name]),
       element(
         "ul",
         { class: "deeds" },
         row("Kept", kept, mayChoose && button({ class: "button primary" }, choose(), "Keep this")),
-        ...[...lastLost.values()].map((change) =>
+        ...others.map((change) =>
           row(
             "Lost",
             change,
             mayChoose && button({ class: "button" }, choose(change.value), "Use this instead"),
           ),
         ),
+        ...whoChecked(annotations.checkersOf(steps)),
       ),
-      status === "checked" &&
-        element(
-          "p",
-          { class: "remark why" },
-          `Checked by ${names(checkedBy)}, but not by an editor.`,
-        ),
     );
   }
-}
-
-function stepOf({ set: { author, step } }: FieldChange) {
-  return { author, first: step, step };
 }

@@ -1,5 +1,5 @@
-import type { Author, Deed, Edit, Story } from "../../laptop";
-import { groupBy } from "./edit-effects";
+import type { Author, Deed, Edit, Step, Story } from "../../laptop";
+import { groupBy } from "./steps";
 
 /**
  * An edit counts as made offline if it arrives this many seconds later than is usual for its user.
@@ -57,6 +57,10 @@ export class LateArrivals {
 
   missed({ author, step }: Deed): boolean {
     return this.#late.get(author)?.some(({ from, to }) => from <= step && step < to) ?? false;
+  }
+
+  isEarlier({ author, step }: Step): boolean {
+    return this.#late.get(author)?.every(({ from }) => step < from) ?? true;
   }
 
   forget(): void {

@@ -1,12 +1,13 @@
-import type { Deed, FieldChange, Section, Story } from "../../laptop";
+import type { Deed, FieldChange, Section, Step, Story } from "../../laptop";
 import { button, element } from "../element";
 import { FIELD_LABELS, REPLACED_FIELDS } from "../fields";
 import { count, listed, names } from "../format";
 import type { Notices } from "../notices";
-import { ClashScan, type Findings, type Place } from "./clash-scan";
-import { describePassage } from "./clash-view";
-import { MarkNavigator, SECTIONS_IN_ORDER } from "./mark-navigator";
+import { SECTIONS_IN_ORDER } from "./card-index";
+import { type Findings, type Place, PlaceScan } from "./place-scan";
 import type { Range } from "./sentences";
+import { Stepper } from "./stepper";
+import { describePassage } from "./tracked-passage";
 
 const CONTEXT_LENGTH = 56;
 const MAX_PLACE_LENGTH = 400;
@@ -15,6 +16,8 @@ const MAX_PLACE_LENGTH = 400;
 export interface Missed {
   readonly isEmpty: boolean;
   missed(deed: Deed): boolean;
+  /** Whether its author's steps up to this one were all seen. */
+  isEarlier(step: Step): boolean;
   forget(): void;
 }
 
@@ -33,8 +36,8 @@ export interface MissedChangesOptions {
 
 /** Highlights changes that the user did not see being made, says so once, and steps through them. */
 export class MissedChanges {
-  readonly markNavigator: MarkNavigator<Set<string>>;
-  readonly scans: ReadonlyMap<Section, ClashScan<Set<string>>>;
+  readonly stepper: Stepper<Place<Set<string>>>;
+  readonly scans: ReadonlyMap<Section, PlaceScan<Set<string>>>;
   readonly #story: Story;
   readonly #options: MissedChangesOptions;
   #isUnannounced = false;
@@ -46,20 +49,21 @@ export class MissedChanges {
     this.scans = new Map(
       SECTIONS_IN_ORDER.map((section) => {
         const text = story.section(section);
-        return [section, new ClashScan(text, (range) => find(text, source, range))];
+        return [section, new PlaceScan(text, (range) => find(text, source, range))];
       }),
     );
-    this.markNavigator = new MarkNavigator<Set<string>>({
+    this.stepper = new Stepper<Place<Set<string>>>({
       title,
       noun: "change",
       places: () => this.#places(),
       remark: () => (this.#places().length > 0 ? explanation : ""),
       draw: (place) => ({
         passage: describePassage(
-          story.section(place.text.sectionName),
+          story.section(place.section),
           place,
           CONTEXT_LENGTH,
           (deed) => source.missed(deed),
+          (step) => source.isEarlier(step),
         ),
         actions: [
           element(
@@ -132,7 +136,8 @@ function find(text: Story, source: Missed, range: Range): Findings<Set<string>> 
   const found: { from: number; to: number; finding: Set<string> }[] = [];
   if (source.isEmpty)
     return { searched: { from: 0, to: text.length }, settled: text.length, found };
-  for (const { at, length, typed, typedLast, deleted } of text.stretches(range.from, range.to)) {
+  const stretches = text.stretches(range.from, range.to, (step) => source.isEarlier(step));
+  for (const { at, length, typed, typedLast, deleted } of stretches) {
     // Text that came and went unseen changed nothing for the user.
     const fleeting = source.missed(typed);
     const deeds = length > 0 ? [fleeting ? typed : typedLast] : fleeting ? [] : deleted;

@@ -1,4 +1,4 @@
-import type { Author, Deed, Story, StoryVersion } from "../../laptop";
+import type { Author, Deed, Step, Story, StoryVersion } from "../../laptop";
 
 /** A shorter period, such as a failover to another node, is not reported. */
 const MIN_PERIOD_MILLIS = 2_000;
@@ -44,6 +44,10 @@ export class OfflinePeriods {
       deed.author.user !== this.#user &&
       this.#ended.some(({ before, after }) => !before.has(deed) && after.has(deed))
     );
+  }
+
+  isEarlier(step: Step): boolean {
+    return step.author.user === this.#user || this.#ended.every(({ before }) => before.has(step));
   }
 
   #leave(sinceMillis: number): void {

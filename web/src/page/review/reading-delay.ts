@@ -4,7 +4,7 @@ export const READING_MILLIS = 1_000;
 /**
  * Turns a card's buttons off for a moment whenever what it shows, or its place on the screen,
  * changes. Otherwise a double click, or a click that was aimed before a colleague's check arrived,
- * would check the mark that has taken the place of the one that was read.
+ * would check the card that has taken the place of the one that was read.
  */
 export class ReadingDelay {
   readonly #buttons: HTMLElement;

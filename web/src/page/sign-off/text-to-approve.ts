@@ -5,8 +5,9 @@ import { button, element, fill } from "../element";
 import { readEmbargo } from "../embargo";
 import { inWords } from "../fields";
 import { count } from "../format";
-import type { Place } from "../review/clash-scan";
+import type { Card } from "../review/card-set";
 import type { Review } from "../review/review";
+import { CardWarning } from "./card-warning";
 import { ChangesSinceSent } from "./changes-since-sent";
 import type { Range } from "./excerpt";
 import { fieldList } from "./field-list";
@@ -29,7 +30,7 @@ export interface TextToApproveOptions {
   isUpdate: boolean;
   /** The label of the choice to start with, when the dialog is opened anew. */
   chosen: string | undefined;
-  onReview(clash: Place | undefined): void;
+  onReview(card: Card | undefined): void;
   /** Takes the invisible characters out of the fields and out of this part of the story. */
   onRemoveInvisible(range: Range, chosen: string): void;
   onUrgency(urgency: string, chosen: string): void;
@@ -57,10 +58,12 @@ export class TextToApprove {
   readonly #stopListening: (() => void)[];
   #earlierText: string | undefined;
   #choice: Choice | undefined;
+  #cardWarning: CardWarning | undefined;
 
   constructor(options: TextToApproveOptions) {
     const { story, history, earlier } = options;
     this.#options = options;
+    options.review.finish();
     this.#versionedText = new VersionedText(story);
     const { choices, first, hint } = textChoices(story, this.#versionedText, options);
     this.obstacle = obstacleTo(this.#versionedText, choices);
@@ -85,6 +88,10 @@ export class TextToApprove {
       story.onChange(onChange),
       story.onFields(onChange),
       story.onStatus(onStatus),
+      options.review.onRefresh(() => {
+        this.#cardWarning?.refresh();
+        this.#showCards();
+      }),
     ];
     const chosen = choices.find(({ label }) => label === options.chosen) ?? first;
     this.elements = [
@@ -124,6 +131,13 @@ export class TextToApprove {
     );
   }
 
+  /** Whether the editor has faced every card that is open now. If not, the dialog shows them. */
+  hasFacedCards(): boolean {
+    const isConfirmed = this.#cardWarning?.isConfirmed() ?? false;
+    this.#showCards();
+    return isConfirmed;
+  }
+
   words(): Promise<Words> {
     if (!this.#choice) throw new Error("the form lets nothing be sent before a choice");
     return this.#versionedText.words(this.#choice.from, this.#choice.to);
@@ -152,10 +166,10 @@ export class TextToApprove {
 
   #option(choice: Choice, isChosen: boolean): HTMLElement {
     // Others' typing will move these positions, so all that needs them is looked up now.
-    const { story, review } = this.#options;
-    const clashes = review.clashesIn(choice.from, choice.to);
+    const { story, review, onReview } = this.#options;
     const [start, end] = [story.caretAt(choice.from), story.caretAt(choice.to)];
     const rangeNow = () => ({ from: story.positionOf(start) ?? 0, to: story.positionOf(end) ?? 0 });
+    const cardWarning = new CardWarning(review, rangeNow, onReview);
     const radio = element("input", { type: "radio", name: "words", required: "" });
     const choose = () => {
       this.#choice = choice;
@@ -164,8 +178,10 @@ export class TextToApprove {
         this.#widening(choice),
         this.#stillAFlash(choice),
         this.#invisibleCharacters(choice, rangeNow),
-        this.#uncheckedMarks(clashes),
       );
+      this.#cardWarning = cardWarning;
+      cardWarning.refresh();
+      this.#showCards();
     };
     radio.checked = isChosen;
     if (isChosen) choose();
@@ -253,22 +269,10 @@ export class TextToApprove {
     );
   }
 
-  #uncheckedMarks(clashes: Place[]): HTMLElement | undefined {
-    const { review, onReview } = this.#options;
-    const [first] = clashes;
-    const unchecked = clashes.length + review.fieldClashes;
-    if (unchecked === 0) return undefined;
-    return warning(
-      `${count(unchecked, "mark")} not checked by an editor.`,
-      [
-        first && "Changes were merged here that their authors had not seen together.",
-        review.fieldClashes > 0 && "Two people changed the same field, and one change was lost.",
-      ]
-        .filter(Boolean)
-        .join(" "),
-      button({ class: "button" }, () => onReview(first), "Review first"),
-      confirmation("Send as it reads"),
-    );
+  #showCards(): void {
+    if (this.#cardWarning?.isNeeded && this.#cardWarning.element.parentNode !== this.#warnings)
+      this.#warnings.append(this.#cardWarning.element);
+    else if (!this.#cardWarning?.isNeeded) this.#cardWarning?.element.remove();
   }
 
   #textOf({ from, to }: Range): string {

@@ -54,6 +54,8 @@ function wordsIn(state: EditorState): string {
 function authorAtCaret(state: EditorState, story: Story): string {
   if (!state.field(colouredByAuthor)) return "";
   const { head } = state.selection.main;
-  const typed = [...story.stretches(head, head)].find((stretch) => stretch.length > 0)?.typed;
+  const typed = story
+    .stretches(head, head, () => true)
+    .find((stretch) => stretch.length > 0)?.typed;
   return typed ? `Typed by ${typed.author.user}, ${moment(typed.timeMillis)}` : "";
 }

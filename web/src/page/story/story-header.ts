@@ -1,6 +1,8 @@
 import type { FieldName, Section, Story } from "../../laptop";
-import { element } from "../element";
+import { element, say } from "../element";
 import { FIELD_LABELS, URGENCIES } from "../fields";
+import { claimUnseen } from "../review/review-annotations";
+import { rangeOf } from "../review/steps";
 import { embargoField } from "./embargo-field";
 import type { SetField } from "./field-undo";
 
@@ -13,6 +15,7 @@ export type SectionHosts = Record<"headline" | "note", HTMLElement>;
 
 /** The story's fields. Each key is an edit at once, so the save state covers them as well. */
 export function storyHeader(
+  user: string,
   story: Story,
   setField: SetField,
   readOnly: boolean,
@@ -20,8 +23,25 @@ export function storyHeader(
   onRefused: (reason: string) => void,
 ): HTMLElement {
   const field = (name: Exclude<FieldName, Section>, control: Control) => {
-    const show = () => showKeepingCaret(control, story.field(name));
+    const rival = element("small", { class: "rival", role: "status" });
+    let shown = "";
+    const show = () => {
+      shown = story.field(name);
+      showKeepingCaret(control, shown);
+      say(rival, "");
+    };
+    /** A colleague's change that the control does not show. */
+    const unshown = () => (story.field(name) === shown ? undefined : story.fieldChange(name));
+    // A line does not change under the caret, or the next key would make one value of two.
+    const onChanged = () => {
+      const isInUse = !readOnly && control.matches("input:focus");
+      const change = isInUse && control.value !== story.field(name) && unshown();
+      if (change && change.set.author.user !== user)
+        say(rival, `${change.set.author.user} has made it “${change.value}”`);
+      else show();
+    };
     control.name = name;
+    control.ariaLabel = FIELD_LABELS[name];
     control.toggleAttribute(
       control instanceof HTMLSelectElement ? "disabled" : "readonly",
       readOnly,
@@ -31,19 +51,24 @@ export function storyHeader(
     control.addEventListener("input", () => {
       // A `maxlength` would cut a paste short and say nothing. A script may have set a longer value.
       if (control.value.length <= Math.max(MAX_LINE_LENGTH, story.field(name).length)) {
-        setField(name, control.value.toWellFormed());
+        const replaced = unshown();
+        if (replaced) claimUnseen(story, [rangeOf(replaced.set)], 1, "too-soon");
+        shown = control.value.toWellFormed();
+        setField(name, shown);
       } else {
         show();
         onRefused(`The ${name} has at most ${MAX_LINE_LENGTH} characters.`);
       }
     });
-    story.onFields(show);
+    control.addEventListener("blur", show);
+    story.onFields(onChanged);
     show();
     return element(
       "label",
       { class: `field ${name}` },
       element("span", {}, FIELD_LABELS[name]),
       control,
+      rival,
     );
   };
   const line = (placeholder: string) =>

@@ -67,7 +67,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<SectionVi
   const find = new Find(story, readOnly, () => views);
   const undoOrder = new UndoOrder(story, () => views);
   const { setField } = new FieldUndo(story, undoOrder);
-  const header = storyHeader(story, setField, readOnly, hosts, onRefused);
+  const header = storyHeader(laptop.user, story, setField, readOnly, hosts, onRefused);
   const review = new Review(laptop, story, header, notices, panel);
   const comments = new CommentsPane(laptop, story, panel);
   const title = element("h1", { class: "unseen" });

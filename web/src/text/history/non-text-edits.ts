@@ -55,17 +55,14 @@ export class NonTextEdits {
     );
   }
 
-  /** Changes that lost unseen, oldest first for each field, unless a later one says the same. */
+  /** Changes that lost unseen, oldest first for each field. */
   lost(): Field[] {
-    return [...this.#fields.values()].flatMap(({ winner, byAuthor, unreplaced }) => {
-      if (unreplaced.size === 1) return [];
-      const all = [...byAuthor.values()].flat().sort(compare);
-      const lastToSay = new Map(all.map((setting) => [setting.field.value, setting]));
-      return all
-        .filter((setting) => setting !== winner && unreplaced.has(setting))
-        .filter((setting) => lastToSay.get(setting.field.value) === setting)
-        .map(({ field }) => field);
-    });
+    return [...this.#fields.values()].flatMap(({ winner, unreplaced }) =>
+      [...unreplaced]
+        .filter((setting) => setting !== winner)
+        .sort(compare)
+        .map(({ field }) => field),
+    );
   }
 }
 

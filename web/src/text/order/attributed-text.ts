@@ -1,19 +1,21 @@
 import type { Author } from "../edit/author";
 import type { AuthorLog } from "../history/author-log";
 import type { CausalIndex } from "../history/causal-index";
-import type { Deletion, Piece } from "./piece";
+import { type Deletion, MAX_DELETIONS, type Piece } from "./piece";
 
-/** One step, with its author and about when it was taken: the time is that of its burst. */
-export interface Deed {
+/** One step of one author. */
+export interface Step {
   readonly author: Author;
   readonly step: number;
-  readonly timeMillis: number;
   /** The burst's number, which means something only in the replica that gave it. */
   readonly burst: number;
-  /** The same, but for a transaction of several bursts it is the first of them. */
+}
+
+/** A step, and about when it was taken: the time is that of its burst. */
+export interface Deed extends Step {
+  readonly timeMillis: number;
+  /** As `burst`, but for a transaction of several bursts it is the first of them. */
   readonly leadingBurst: number;
-  /** Whether its stamp may have had no room to name the words near it. */
-  readonly isStampFull: boolean;
 }
 
 const NONE: readonly Deed[] = [];
@@ -27,6 +29,7 @@ export class AttributedText {
   readonly deleted = NONE;
   readonly #log: AuthorLog;
   readonly #to: number;
+  readonly #deletion: Deletion | undefined;
 
   constructor(
     readonly at: number,
@@ -40,6 +43,29 @@ export class AttributedText {
     }
     this.#log = piece.log;
     this.#to = piece.to;
+    this.#deletion = piece.deletion;
+  }
+
+  /** How many characters it has, even if they are deleted. */
+  get size(): number {
+    return this.#to - this.typed.step;
+  }
+
+  /** Whether more deletes may have hit it than `deleted` has room for. */
+  get mayLackDeletes(): boolean {
+    return this.deleted.length === MAX_DELETIONS;
+  }
+
+  /** The step that typed its `index`th character, and then the steps that deleted that. */
+  stepsOn(index: number): Step[] {
+    const { author, step: first, burst } = this.typed;
+    const steps: Step[] = [];
+    for (let by = this.#deletion; by; by = by.earlier) {
+      const step = by.step + Math.abs(first + index - by.log.spanOf(by.step).targetStep);
+      steps.push({ author: by.log.author, step, burst: by.burst });
+    }
+    steps.push({ author, step: first + index, burst });
+    return steps.reverse();
   }
 
   /** As `typed`, which is of the first character, but of the last. */
@@ -71,11 +97,10 @@ export function deed(
     timeMillis: 1000 * causalIndex.epochSeconds(burst),
     burst,
     leadingBurst: causalIndex.leader(burst),
-    isStampFull: causalIndex.isFull(burst),
   };
 }
 
-function lastStepOn({ from, to }: Piece, { log, step }: Deletion): number {
+export function lastStepOn({ from, to }: Piece, { log, step }: Deletion): number {
   const { kind, targetStep } = log.spanOf(step);
   return step + (kind === "forward" ? to - 1 - targetStep : targetStep - from);
 }

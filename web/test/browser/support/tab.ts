@@ -48,18 +48,22 @@ export class Tab {
   }
 
   /** The figure on the Review button. */
-  async markCount(): Promise<number> {
+  async cardCount(): Promise<number> {
     const badge = this.button(/^Review/)
       .first()
       .locator(".badge");
     return (await badge.isVisible()) ? Number(await badge.textContent()) : 0;
   }
 
-  /** Waits until these are the sentences that are marked, the body's first, and the count agrees. */
-  async marks(sentences: unknown[]): Promise<void> {
-    const marked = () => this.page.locator(".cm-line .clash").allTextContents();
-    await expect.poll(marked).toEqual(sentences);
-    await expect.poll(() => this.markCount()).toBe(sentences.length);
+  /** The text that cards underline, a line at a time, the body's first. */
+  underlined(): Promise<string[]> {
+    return this.page.locator(".cm-line .clash").allTextContents();
+  }
+
+  /** Waits until this is what is underlined, and the Review button has this count. */
+  async cards(underlined: unknown[], count = underlined.length): Promise<void> {
+    await expect.poll(() => this.underlined()).toEqual(underlined);
+    await expect.poll(() => this.cardCount()).toBe(count);
   }
 
   async type(text: string, delay = 0): Promise<void> {

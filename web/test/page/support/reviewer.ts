@@ -1,17 +1,23 @@
-import { type Wording, wordingsOf } from "../../../src/page/review/alternative-wordings";
-import { ClashMarks, type Markable } from "../../../src/page/review/clash-marks";
-import type { MarkStatus } from "../../../src/page/review/clashes";
-import { ReviewAnnotations } from "../../../src/page/review/review-annotations";
+import { deepStrictEqual } from "node:assert";
+import type { Card } from "../../../src/page/review/card-set";
+import { Cards } from "../../../src/page/review/cards";
+import {
+  CARD_STATUSES,
+  type CardStatus,
+  claimUnseen,
+  ReviewAnnotations,
+  type UnseenReason,
+} from "../../../src/page/review/review-annotations";
+import { type Wording, wordingsOf } from "../../../src/page/review/wordings";
 import { Author, type Edit, Replica, type SectionChange } from "../../../src/text";
 import { lacking } from "../../text/support/random-writers";
 
-/** One person's replica of a story, with the marks that their page would show. */
+/** One person's replica of a story, with the cards that their page would show. */
 export class Reviewer {
   readonly replica: Replica;
   readonly author: Author;
   readonly annotations: ReviewAnnotations;
-  readonly marks: ClashMarks;
-  readonly story: Markable;
+  readonly review: Cards;
   seconds = 1_000;
   /** For a Java laptop, the latest step that it has named of each author. */
   readonly #named: Map<Author, number> | undefined;
@@ -23,27 +29,15 @@ export class Reviewer {
     this.replica = replica;
     this.#named = reach === 0 ? new Map() : undefined;
     this.author = Author.of(user, nonce);
-    this.story = {
-      sectionName: "body",
-      get length() {
-        return replica.length;
-      },
-      slice: (from, to) => replica.text(from, to),
-      caretAt: (position) => replica.caretAt(position),
-      positionOf: (caret) => replica.positionOf(caret),
-      stretches: (from, to) => replica.stretches(from, to),
-      stretchAt: (position) => replica.stretchAt(position),
-      concurrent: (a, b) => replica.wereUnaware(a, b),
-      counts: () => replica.history.version(),
-      runs: replica.runs.bind(replica),
-    };
     this.annotations = new ReviewAnnotations({
-      annotations: replica.history.annotations,
+      get annotations() {
+        return replica.history.annotations;
+      },
       annotate: (body, isPrivileged) =>
         void replica.annotate(isPrivileged ? privileged : this.author, isPrivileged, body),
       count: (author) => replica.history.count(author),
     });
-    this.marks = new ClashMarks(this.story, this.annotations);
+    this.review = new Cards(replica, this.annotations);
   }
 
   get text(): string {
@@ -53,12 +47,15 @@ export class Reviewer {
   splice(at: number, deleted: number, inserted: string): Edit[] {
     const edits: Edit[] = [];
     if (this.#hasUnnamedWords()) this.replica.endBurst();
-    if (deleted > 0)
-      edits.push(...this.replica.delete(this.author, at, at + deleted, this.seconds));
-    if (inserted !== "") edits.push(this.replica.insert(this.author, at, inserted, this.seconds));
+    const { replica, author, seconds } = this;
+    const make = () => {
+      if (deleted > 0) edits.push(...replica.delete(author, at, at + deleted, seconds));
+      if (inserted !== "") edits.push(replica.insert(author, at, inserted, seconds));
+    };
+    if (deleted > 0 && inserted !== "") replica.transact(author, seconds, make);
+    else make();
     for (const { author, number } of edits.flatMap(({ stamp }) => stamp?.saw ?? []))
       this.#named?.set(author, number);
-    this.marks.scan.changed(at, at + inserted.length);
     return edits;
   }
 
@@ -90,44 +87,78 @@ export class Reviewer {
     for (const { replica } of others) {
       const changes: SectionChange[] = [];
       for (const edit of lacking(this.replica, replica)) this.replica.apply(edit, changes);
-      this.marks.scan.received(changes);
     }
     return this;
   }
 
-  marked(status: MarkStatus = "unchecked"): string[] {
-    this.#finish();
-    return this.marks.all(status).map(({ from, to }) => this.replica.text(from, to));
+  /** Says that the next `steps` are made unaware of all that `others` have done so far. */
+  claim(others: readonly Reviewer[], steps: number, reason: UnseenReason = "too-soon"): this {
+    const { replica } = this;
+    const all = others.map(({ author }) => ({
+      author,
+      from: 0,
+      to: replica.history.count(author),
+    }));
+    const annotate = (body: string) => void replica.annotate(this.author, false, body);
+    claimUnseen({ annotate }, all, steps, reason);
+    return this;
   }
 
-  /** Each sentence that has a clash, by where it starts. */
-  statuses(): Record<number, MarkStatus> {
-    this.#finish();
-    return Object.fromEntries(
-      this.marks.scan.places.map(({ from, finding }) => [from, finding.status]),
-    );
+  cards(status: CardStatus = "unchecked"): Card[] {
+    while (!this.review.isFinished) this.review.step();
+    return this.review.all(status);
   }
 
-  check(asEditor: boolean, range = { from: 0, to: this.replica.length }): this {
-    this.#finish();
+  /** The text of each card. */
+  flagged(status: CardStatus = "unchecked"): string[] {
+    return this.cards(status).map(({ from, to }) => this.replica.text(from, to).trim());
+  }
+
+  /** All the text that is underlined, which includes the hints. */
+  underlined(): string[] {
+    this.cards();
+    return this.review
+      .drawnIn({ section: "body", from: 0, to: this.replica.length }, "unchecked")
+      .map(([, range]) => range)
+      .sort((a, b) => a.from - b.from)
+      .flatMap(({ from, to }) => this.replica.text(from, to).trim() || []);
+  }
+
+  /** Every card, with all that another replica must agree on. */
+  summary(): string[] {
+    return CARD_STATUSES.flatMap((status) => this.cards(status)).map((card) => {
+      const steps = card.steps.map(({ author, from, to }) => `${author.user} ${from}-${to}`);
+      return `${card.status} ${card.from}-${card.to}: ${steps.sort().join(", ")}`;
+    });
+  }
+
+  check(asEditor: boolean, cards = this.cards().concat(this.cards("checked"))): this {
     this.annotations.check(
-      this.marks.examine(range).flatMap(({ effects }) => effects),
+      cards.flatMap(({ steps }) => steps),
       asEditor,
     );
     return this;
   }
 
-  wordings(index = 0): Wording[] {
-    this.#finish();
-    const mark = this.marks.all("unchecked")[index];
-    return mark ? wordingsOf(this.story, this.marks.examine(mark), "unchecked") : [];
+  wordings(card = this.cards()[0]): Wording[] {
+    return card ? wordingsOf(this.replica, card) : [];
   }
 
-  #finish(): void {
-    this.marks.catchUp(this.annotations.read());
-    for (let steps = 0; !this.marks.scan.finished; steps++) {
-      if (steps > 2_000) throw new Error("the survey does not end");
-      this.marks.scan.step();
-    }
+  /** The text that keeping a wording would leave. */
+  textWith({ splices }: Wording): string {
+    return splices.reduceRight(
+      (text, { from, to, insert }) => text.slice(0, from) + insert + text.slice(to),
+      this.text,
+    );
   }
+}
+
+/** Somebody who opens the story once all have everything. All must then have the same cards. */
+export function merged(...people: Reviewer[]): Reviewer {
+  const late = new Reviewer("late").receive(...people);
+  for (const person of people) {
+    person.cards();
+    deepStrictEqual(person.receive(late).summary(), late.summary());
+  }
+  return late;
 }

@@ -1,4 +1,4 @@
-import type { AttributedText, Deed, Story } from "../../laptop";
+import type { AttributedText, Deed, Horizon, Story } from "../../laptop";
 import { avatar } from "../avatar";
 import { element } from "../element";
 import { moment } from "../format";
@@ -14,6 +14,8 @@ interface Part {
   text: string;
   verb: "typed" | "deleted" | undefined;
   deeds: Deed[];
+  /** If typed words have been deleted since, those deletes that are to be told of. */
+  goneBy?: Deed[];
 }
 
 /** A place shown as tracked changes, then in words: who typed and who deleted what. */
@@ -22,11 +24,12 @@ export function describePassage(
   place: Range,
   contextLength: number,
   concerns: (deed: Deed) => boolean,
+  isPast: Horizon["isPast"],
 ): Node[] {
   const range = { from: place.from, to: place.to };
   const from = Math.max(0, range.from - contextLength);
   const to = Math.min(story.length, range.to + contextLength, from + MAX_SHOWN_LENGTH);
-  const parts = partsOf(story, from, to, (stretch, deed) => {
+  const parts = partsOf(story.stretches(from, to, isPast), from, to, (stretch, deed) => {
     const inPlace = stretch.at <= range.to && stretch.at + stretch.length >= range.from;
     return inPlace && concerns(deed);
   });
@@ -39,14 +42,15 @@ export function describePassage(
 }
 
 function partsOf(
-  story: Story,
+  stretches: readonly AttributedText[],
   from: number,
   to: number,
   concernsIn: (stretch: AttributedText, deed: Deed) => boolean,
 ): Part[] {
   const parts: Part[] = [];
-  const users = ({ deeds }: Part) => deeds.map(({ author }) => author.user).join("\n");
-  for (const stretch of story.stretches(from, to)) {
+  const users = ({ deeds, goneBy }: Part) =>
+    JSON.stringify([deeds, goneBy].map((some) => some?.map(({ author }) => author.user)));
+  for (const stretch of stretches) {
     const concerns = (deed: Deed) => concernsIn(stretch, deed);
     let next: Part;
     if (stretch.length > 0) {
@@ -55,11 +59,15 @@ function partsOf(
       next = { text, verb: deeds.length > 0 ? "typed" : undefined, deeds };
     } else {
       const deeds = stretch.deleted.filter(concerns);
+      const isNew = concerns(stretch.typed) && concerns(stretch.typedLast);
       // Text that its own author typed and deleted within this clash was never seen by anybody
       // else.
-      const slip = deeds.every(({ author }) => author.key === stretch.typed.author.key);
-      if (deeds.length === 0 || (slip && concerns(stretch.typed))) continue;
-      next = { text: stretch.text, verb: "deleted", deeds };
+      const isSlip =
+        deeds.length > 0 && deeds.every(({ author }) => author === stretch.typed.author);
+      if (isNew ? isSlip : deeds.length === 0) continue;
+      next = isNew
+        ? { text: stretch.text, verb: "typed", deeds: [stretch.typed], goneBy: deeds }
+        : { text: stretch.text, verb: "deleted", deeds };
     }
     const last = parts.at(-1);
     if (last && last.verb === next.verb && users(last) === users(next)) last.text += next.text;
@@ -82,15 +90,22 @@ function trimToWords(parts: Part[], cutBefore: boolean, cutAfter: boolean): void
   }
 }
 
-function tracked({ text, verb, deeds: [deed] }: Part): Node | string {
+function tracked({ text, verb, goneBy, deeds: [deed] }: Part): Node | string {
   if (!deed) return text;
-  const shown = element(verb === "typed" ? "ins" : "del", {}, shortened(text, MAX_SHOWN_LENGTH));
+  const shown = element(
+    verb === "typed" && !goneBy ? "ins" : "del",
+    {},
+    shortened(text, MAX_SHOWN_LENGTH),
+  );
   return inColourOf(deed.author.user, shown);
 }
 
 function whoDidWhat(parts: Part[]): HTMLElement[] {
   const byUser = new Map<string, { timeMillis: number; deleted: string[]; typed: string[] }>();
-  for (const { text, verb, deeds } of parts) {
+  const deletions = parts.map(
+    (part): Part => ({ ...part, verb: "deleted", deeds: part.goneBy ?? [] }),
+  );
+  for (const { text, verb, deeds } of parts.concat(deletions)) {
     if (!verb) continue;
     for (const { author, timeMillis } of deeds) {
       const done = byUser.get(author.user) ?? { timeMillis, deleted: [], typed: [] };

@@ -1,9 +1,5 @@
 import { describe, expect, test } from "vitest";
-import { ClashScan } from "../../src/page/review/clash-scan";
-import { typing } from "../../src/page/review/edit-effects";
-import { sentencesOf } from "../../src/page/review/sentences";
-import type { AttributedText } from "../../src/text";
-import { Reviewer } from "./support/reviewer";
+import { merged, Reviewer } from "./support/reviewer";
 
 const FIRST = "Mr. Lee said he is gilty of thee theft.";
 const SECOND = "The court sits in May.";
@@ -16,12 +12,7 @@ function desk(draft = DRAFT, reach?: number): [Reviewer, Reviewer, Reviewer] {
   return [new Reviewer("ana", reach).receive(cleo), new Reviewer("ben", reach).receive(cleo), cleo];
 }
 
-/** The marks once all have everything, which must be those of somebody who opens the story then. */
-function agreed(...people: Reviewer[]): string[] {
-  const marked = new Reviewer("late").receive(...people).marked();
-  for (const person of people) expect(person.receive(...people).marked()).toEqual(marked);
-  return marked;
-}
+const agreed = (...people: Reviewer[]) => merged(...people).underlined();
 
 const first = (old: string, wanted: string) => [FIRST.replace(old, wanted)];
 
@@ -64,7 +55,12 @@ describe.each([
       "[May|June]",
       ["Mr. Lee said he is gilty of thee theft, and the court sits in June."],
     ],
-    ["one splits a sentence", "said[ |\n]", "is [|not ]", ["he is not gilty of thee theft."]],
+    [
+      "one splits a sentence",
+      "said[ |\n]",
+      "is [|not ]",
+      ["Mr. Lee said\nhe is not gilty of thee theft."],
+    ],
     ["one writes in a sentence that the other cuts", `[${SECOND}|]`, "sits [|Monday ]", ["Monday"]],
     [
       "one joins two sentences by a cut, and the other cuts the first",
@@ -76,7 +72,7 @@ describe.each([
       "both retype a sentence and its line break",
       `[${SECOND}\n|It sits in June.\n]`,
       `[${SECOND}\n|It sits in July.\n]`,
-      ["It sits in June.", "It sits in July."],
+      ["It sits in June.\nIt sits in July."],
     ],
     [
       "one retypes a sentence and its space, and the other cuts words from it",
@@ -88,33 +84,39 @@ describe.each([
       "one changes the first word, and the other splits the sentence",
       "[The|No]",
       "sits [|\n]",
-      ["No court sits"],
+      ["No court sits \nin May."],
     ],
     [
       "one splits a sentence before a name, with new lines",
       "sits in [|\nOne.\nTwo.\n]",
       "May[| 2027]",
-      ["May 2027."],
+      ["The court sits in \nOne.\nTwo.\nMay 2027."],
     ],
-    ["both cut the same word", "[gilty |]", "[gilty |]", []],
+    ["both cut the same word", "[gilty |]", "[gilty |]", first("gilty ", "")],
     ["they change neighbouring sentences", "[theft|fraud]", "[The court|A jury]", []],
-    ["one cuts the sentence before", `[${FIRST} |]`, "[The court|A jury]", []],
+    ["one cuts the sentence before", `[${FIRST} |]`, "[court|jury]", []],
+    ["one writes at the edge of a cut", `[${FIRST} |]`, "[The court|A jury]", ["A jury"]],
     ["one cuts the sentence after", `[ ${SECOND}|]`, "[theft|fraud]", []],
-    ["one cuts the line before", `[ ${SECOND}\n|\n]`, "[More|Nothing]", []],
+    ["one cuts the line before", `[ ${SECOND}\n|\n]`, "[follows|later]", []],
     ["one adds a sentence before", "theft. [|He wept. ]", "[May|June]", []],
     ["one adds a line after", "follows[|\nEnds]", "[More|Nothing]", []],
-    ["each adds a sentence", "May.[| Ana wrote this.]", "May.[| Ben wrote that.]", []],
-    ["each adds a paragraph", "follows[|\nAna's]", "follows[|\nBen's]", []],
-  ])("when %s", (_, anasEdit, bensEdit, marked) => {
+    [
+      "each adds a sentence",
+      "May.[| Ana wrote this.]",
+      "May.[| Ben wrote that.]",
+      ["Ana wrote this. Ben wrote that."],
+    ],
+    ["each adds a paragraph", "follows[|\nAna's]", "follows[|\nBen's]", ["Ana's\nBen's"]],
+  ])("when %s", (_, anasEdit, bensEdit, underlined) => {
     const [ana, ben] = desk(DRAFT, reach);
     ana.rewrite(anasEdit);
     ben.rewrite(bensEdit);
-    expect([...ana.marked(), ...ben.marked()]).toEqual([]);
+    expect([...ana.flagged(), ...ben.flagged()]).toEqual([]);
 
-    expect(agreed(ana, ben)).toEqual(marked);
+    expect(agreed(ana, ben)).toEqual(underlined);
   });
 
-  test("taking turns is never marked, though an earlier stamp named only part of a burst", () => {
+  test("taking turns opens no card, though an earlier stamp named only part of a burst", () => {
     const [ana, ben, cleo] = desk(DRAFT, reach);
     const type = (keys: string) => {
       for (const key of keys) ana.splice(ana.text.length, 0, key);
@@ -133,7 +135,7 @@ describe.each([
     ["cut first", MOVE],
     ["copied first", MOVE.toReversed()],
     ["moved on again", [...MOVE, `[\n${FIRST}|]`, `May.[| ${FIRST}]`]],
-  ])("a delete inside a passage that was %s marks the passage where it now is", (_, move) => {
+  ])("a delete inside a passage that was %s underlines the passage where it now is", (_, move) => {
     const [ana, ben] = desk(DRAFT, reach);
     ana.rewrite("[ of thee theft|]");
     for (const step of move) ben.rewrite(step);
@@ -141,7 +143,7 @@ describe.each([
     expect(agreed(ana, ben)).toEqual([FIRST]);
   });
 
-  test("a fix inside a moved passage is marked where it stayed and where the passage went", () => {
+  test("a fix inside a moved passage is underlined where it stayed and where the passage went", () => {
     const [ana, ben] = desk(DRAFT, reach);
     ana.rewrite("is [|not ]");
     ben.rewrite(...MOVE);
@@ -149,29 +151,28 @@ describe.each([
     expect(agreed(ana, ben)).toEqual([`not ${SECOND}`, FIRST]);
   });
 
-  test("a paste that comes after the colleague's delete has arrived is marked", () => {
+  test("a paste that comes after the colleague's delete has arrived has a card", () => {
     const [ana, ben] = desk(DRAFT, reach);
     ana.rewrite("[ of thee theft|]");
     ben.rewrite(MOVE[0] as string);
-    expect(agreed(ana, ben)).toEqual([]);
+    expect(merged(ana, ben).flagged()).toEqual([""]);
 
     ben.rewrite(MOVE[1] as string);
 
     expect(agreed(ana, ben)).toEqual([FIRST]);
-    expect(ben.wordings()).toMatchObject([{ users: ["ana"], text: "Mr. Lee said he is gilty." }]);
+    expect(ben.wordings()[0]).toMatchObject({ users: ["ana"], text: "Mr. Lee said he is gilty. " });
   });
 
-  test("a paragraph that both moved has one mark on each copy, and either can be removed", () => {
+  test("a paragraph that both moved has a card that underlines each copy", () => {
     const paragraph = `${FIRST} ${SECOND}`;
     const [ana, ben] = desk(`${DRAFT}\nEnds`, reach);
     ana.rewrite(`[${paragraph}\n|]`, `follows[|\n${paragraph}]`);
     ben.rewrite(`[${paragraph}\n|]`, `Ends[|\n${paragraph}]`);
 
-    expect(agreed(ana, ben)).toEqual([paragraph, paragraph]);
-    expect(ana.wordings(1)).toMatchObject([{ text: "" }]);
+    expect(agreed(ana, ben)).toEqual([FIRST, SECOND, FIRST, SECOND]);
   });
 
-  test("moving a passage marks nothing, but a mark goes with it", () => {
+  test("moving a passage opens no card, but an underline goes with it", () => {
     const [ana, ben, cleo] = desk(DRAFT, reach);
     ana.rewrite("[May|June]");
     ben.rewrite(...MOVE);
@@ -185,48 +186,15 @@ describe.each([
   });
 });
 
-describe("with more contested cuts than are followed", () => {
-  const lines = Array.from({ length: 300 }, (_, index) => `Ward ${index} has not voted for Lee.`);
-  const results = lines.join("\n");
-  const draft = `${results}\n${DRAFT}`;
-
-  test.each([
-    ["in one cut", [results]],
-    ["one by one", lines.toReversed()],
-  ])("every sentence that was moved %s is marked, until it is checked", (_, passages) => {
-    const [ana, ben] = desk(draft);
-    for (const line of lines) ana.rewrite(line.replace(/not .*/, "[not |]"));
-    for (const passage of passages) ben.rewrite(`[${passage}|]`, `follows[|\n${passage}]`);
-
-    expect(agreed(ana, ben)).toEqual(lines);
-    expect(agreed(ana.check(false), ben)).toEqual([]);
-    expect(ben.marked("checked")).toEqual(lines);
-    expect(ben.receive(ana.check(true)).marked("checked")).toEqual([]);
-  });
-
-  test("a later move is marked too, and its mark goes with it", () => {
-    const [ana, ben, cleo] = desk(draft);
-    for (const person of [ana, ben]) person.rewrite(`[${results}\n|]`);
-    expect(agreed(ana, ben)).toEqual([]);
-
-    ana.rewrite("[ of thee theft|]");
-    ben.rewrite(`[${FIRST} |]`, `follows[|\n${FIRST}]`);
-    expect(agreed(ana, ben)).toEqual([FIRST]);
-
-    cleo.receive(ana, ben).rewrite(`[\n${FIRST}|]`, `May.[| ${FIRST}]`);
-    expect(agreed(ana, ben, cleo)).toEqual([FIRST]);
-  });
-});
-
-test("a slip that was taken back before anyone saw it is not marked", () => {
+test("a slip that was taken back before anyone saw it has a card too", () => {
   const [ana, ben] = desk();
   ana.rewrite("g[|u]");
   ben.rewrite("gilty[|x]", "gilty[x|]");
 
-  expect(agreed(ana, ben)).toEqual([]);
+  expect(agreed(ana, ben)).toEqual(first("gilty", "guilty"));
 });
 
-test("typing on into a tunnel is marked with what a colleague does to that sentence", () => {
+test("typing on into a tunnel shares a card with what a colleague does to that sentence", () => {
   const [ana, ben] = desk();
   ana.rewrite("is [|n]");
   ben.receive(ana).rewrite("[theft|fraud]");
@@ -235,7 +203,7 @@ test("typing on into a tunnel is marked with what a colleague does to that sente
   expect(agreed(ana, ben)).toEqual(["Mr. Lee said he is not gilty of thee fraud."]);
 });
 
-test("going on with my own words after a colleague's turn is not marked", () => {
+test("going on with my own words after a colleague's turn has no card", () => {
   const [ana, ben] = desk();
   ana.rewrite("follows[| at]");
   ben.receive(ana).rewrite("May.\n[|URGENT: ]");
@@ -244,7 +212,7 @@ test("going on with my own words after a colleague's turn is not marked", () => 
   expect(agreed(ana, ben)).toEqual([]);
 });
 
-test("a colleague's change that arrives in the middle of a slowly typed word is marked", () => {
+test("a colleague's change that arrives in the middle of a slowly typed word has a card", () => {
   const [ana, ben] = desk();
   ana.rewrite("is [|n]");
   ana.receive(ben.receive(ana).rewrite("[said|denied]"));
@@ -265,7 +233,7 @@ test("a clash is found among more unseen authors than the concurrency index list
   ana.rewrite("[said|denied]");
   ben.rewrite("is [|not ]");
 
-  expect(hub.receive(ana, ben).marked()).toEqual(["Mr. Lee denied he is not gilty of thee theft."]);
+  expect(hub.receive(ana, ben).flagged()[0]).toBe("Mr. Lee denied he is not gilty of thee theft.");
 });
 
 test("a clash is found across hundreds of deleted stretches", () => {
@@ -277,22 +245,15 @@ test("a clash is found across hundreds of deleted stretches", () => {
   expect(agreed(ana, ben)).toEqual(["Mr. Lee denied he is not gilty of thee theft."]);
 });
 
-test("in a huge sentence, two close changes have one mark wherever its parts are cut", () => {
-  const words = Array.from({ length: 4_000 }, (_, index) => `w${index}`);
-  const draft = words.join(" ");
-  const cuts = sentencesOf(draft).filter(({ runsOn }) => runsOn);
-  expect(cuts.length).toBeGreaterThan(10);
+test("in a sentence with no end, two changes that are 8,000 characters apart have a card", () => {
+  const [ana, ben] = desk(Array.from({ length: 4_000 }, (_, index) => `w${index}`).join(" "));
+  ana.splice(5_000, 0, "A");
+  ben.splice(13_000, 0, "B");
 
-  for (const { to } of cuts.slice(0, 10)) {
-    const [ana, ben] = desk(draft);
-    ana.splice(to - 50, 0, "A");
-    ben.splice(to + 50, 0, "B");
-
-    expect(agreed(ana, ben)).toEqual([expect.stringMatching(/A.*B/)]);
-  }
+  expect(agreed(ana, ben)).toEqual([expect.stringMatching(/A.*B/)]);
 });
 
-test.each([", ", ". "])("a live tally whose entries end in '%s' has one mark", (end) => {
+test.each([", ", ". "])("a live tally whose entries end in '%s' has one card", (end) => {
   const [hub] = desk("Tally: ");
   const typists = Array.from({ length: 30 }, (_, index) => new Reviewer(`t${index}`, 0));
   for (let round = 0; round < 20; round++) {
@@ -300,38 +261,21 @@ test.each([", ", ". "])("a live tally whose entries end in '%s' has one mark", (
       typist.receive(hub).splice(typist.text.length, 0, round % 2 ? `${round}${end}` : "Ward ");
     }
     hub.receive(...typists);
-    hub.marked();
+    hub.flagged();
   }
   for (const typist of typists.slice(0, 2)) {
     const { text } = typist.receive(hub);
     for (const { index } of [...text.matchAll(/\d\d/g)].reverse()) typist.splice(index, 0, "1");
   }
 
-  expect(hub.receive(...typists).marked()).toHaveLength(1);
-  expect(hub.check(true).marked()).toEqual([]);
-  expect(hub.marked("checked")).toEqual([]);
-});
-
-test("a scan ends though its finder's places depend on where it looks", () => {
-  const [ana] = desk("x".repeat(10_000));
-  const scan = new ClashScan(ana.story, (range) => {
-    const found = [];
-    for (let from = range.from; from < range.to; from += 300)
-      found.push({ from, to: Math.min(from + 300, range.to), finding: true });
-    return { searched: range, settled: range.to, found };
-  });
-
-  for (const sweep of [1, 2]) {
-    ana.splice(0, 0, "y".repeat(77 * sweep));
-    scan.sweep();
-    for (let steps = 0; steps < 20; steps++) scan.step();
-
-    expect(scan.finished).toBe(true);
-    expect(scan.places.at(-1)?.to).toBe(ana.text.length);
-  }
+  expect(hub.receive(...typists).flagged()).toHaveLength(1);
+  expect(hub.check(true).flagged()).toEqual([]);
+  expect(hub.flagged("checked")).toEqual([]);
 });
 
 describe("a check", () => {
+  const statusIn = (summary: string) => summary.split(" ")[0];
+
   function clash() {
     const [ana, ben, cleo] = desk();
     ana.rewrite("[said|denied]");
@@ -339,20 +283,30 @@ describe("a check", () => {
     return [ana.receive(ben), ben.receive(ana), cleo] as const;
   }
 
-  test("reaches everybody, and only an editor's clears the mark for the sign-off", () => {
+  test("reaches everybody, and only an editor's closes the card for the sign-off", () => {
     const [ana, ben] = clash();
 
-    expect(ben.receive(ana.check(false)).statuses()).toEqual({ 0: "checked" });
-    expect(ana.receive(ben.check(true)).statuses()).toEqual({ 0: "cleared" });
+    expect(ben.receive(ana.check(false)).summary().map(statusIn)).toEqual(["checked"]);
+    expect(ana.receive(ben.check(true)).summary().map(statusIn)).toEqual(["cleared"]);
   });
 
   test("outlasts later edits in turn, and lapses with one that its checker had not seen", () => {
     const [ana, ben, cleo] = clash();
     cleo.rewrite("[theft|fraud]");
     ben.receive(ana.check(true)).rewrite("[Mr.|Ms.]");
-    expect(ana.receive(ben).statuses()).toEqual({ 0: "cleared" });
+    expect(ana.receive(ben).summary().map(statusIn)).toEqual(["cleared"]);
 
-    expect(ana.receive(cleo).statuses()).toEqual({ 0: "unchecked" });
+    expect(ana.receive(cleo).summary().map(statusIn)).toEqual(["unchecked"]);
+  });
+
+  test("by release 0.1, which listed all that was typed and deleted in the sentence, still counts", () => {
+    const [ana, ben] = clash();
+    const steps = (user: string, ...ends: number[]) => [user, "0000000000000001", ...ends];
+    const check = [steps("cleo", 0, 8, 12, FIRST.length), steps("ana", 0, 10), steps("ben", 0, 4)];
+
+    ben.replica.annotate(ben.author, true, JSON.stringify({ check, at: 0 }));
+
+    expect(ana.receive(ben).summary().map(statusIn)).toEqual(["cleared"]);
   });
 
   test("of one sentence does not cover another", () => {
@@ -360,7 +314,7 @@ describe("a check", () => {
     ana.rewrite("[May|June]", "[said|denied]");
     ben.rewrite("[The|A]", "is [|not ]");
 
-    ana.receive(ben).check(true, { from: 0, to: 1 });
+    ana.receive(ben).check(true, ana.cards().slice(0, 1));
 
     expect(agreed(ana, ben)).toEqual(["A court sits in June."]);
   });
@@ -388,11 +342,14 @@ describe("a check", () => {
     ];
     for (const body of bodies) ben.replica.annotate(ben.author, true, body);
 
-    expect(ana.receive(ben).statuses()).toEqual({ 0: "unchecked" });
+    expect(ana.receive(ben).summary().map(statusIn)).toEqual(["unchecked"]);
   });
 });
 
 describe("one click keeps", () => {
+  /** The story after keeping each wording. */
+  const kept = (reader: Reviewer) =>
+    Object.fromEntries(reader.wordings().map((it) => [it.users.join(), reader.textWith(it)]));
   const offered = (anasEdit: string, bensEdit: string) => {
     const [ana, ben] = desk();
     const wordings = ana.rewrite(anasEdit).receive(ben.rewrite(bensEdit)).wordings();
@@ -412,47 +369,106 @@ describe("one click keeps", () => {
     });
   });
 
-  test("whole words, though one person had seen the start of the other's", () => {
-    const [ana, ben] = desk();
-    ben.rewrite("is [|n]");
-    ana.receive(ben).rewrite("[said|denied]");
-    ben.rewrite("is n[|ot ]");
+  test("a figure whose last digit had been replaced, with its digits in order", () => {
+    const [ana, ben] = desk("12 people were killed, police said.");
+    ana.receive(ben.rewrite("1[2|3]")).rewrite("[police|medics]");
+    ben.rewrite("13[|15]", "[13|]");
 
-    const texts = ana
-      .receive(ben)
-      .wordings()
-      .map(({ text }) => text);
-
-    expect(texts.sort()).toEqual([...first("said", "denied"), ...first("is", "is not")]);
+    expect(kept(merged(ana, ben))).toEqual({
+      ana: "13 people were killed, medics said.",
+      ben: "15 people were killed, police said.",
+    });
   });
 
-  test("either side of an edit that came too soon after another", () => {
-    const [ana, ben] = desk();
-    ben.receive(ana.rewrite("[May|June]"));
-    const at = ben.text.indexOf("June");
-    const june = ben.replica.stretches(at + 1, at + 1)[0] as AttributedText;
-    const all = { ...typing(june), first: 0 };
-    ben.annotations.claimUnseen([all], 8, "too-soon");
-    ben.rewrite("[June|July]");
+  test("an opening that was written in pieces and then deleted", () => {
+    const [ana, ben] = desk("Macron said so.");
+    ana.receive(ben.rewrite("[| evening, ]", "[|Tuesday]", "[|On ]")).rewrite("[so|no]");
+    ben.rewrite("[On Tuesday evening, |]");
 
-    expect(agreed(ana, ben)).toEqual(["The court sits in July."]);
-    expect(
-      ana
-        .wordings()
-        .map(({ text }) => text)
-        .sort(),
-    ).toEqual(["The court sits in July.", "The court sits in June."]);
+    expect(kept(merged(ana, ben)).ana).toBe("On Tuesday evening, Macron said no.");
+  });
+
+  test("a whole sentence that the other writer has split", () => {
+    const [ana, ben] = desk("Two people were hurt, and the driver was arrested.");
+    ana.rewrite("[Two|Three]");
+    ben.rewrite("[, and the|. The]");
+
+    expect(kept(merged(ana, ben))).toEqual({
+      ana: "Three people were hurt, and the driver was arrested.",
+      ben: "Two people were hurt. The driver was arrested.",
+    });
+  });
+
+  test("a whole sentence whose first word has since been replaced", () => {
+    const [ana, ben] = desk("12 died 😀 today.");
+    ana.rewrite("[died|were hurt]").receive(ben.rewrite("[today|then]")).rewrite("[12|13]");
+
+    expect(kept(ana)).toEqual({ ana: "12 were hurt 😀 today.", ben: "12 died 😀 then." });
+  });
+
+  test("only words that its writer had, among three writers", () => {
+    const ana = new Reviewer("ana").rewrite("[|He is not guilty.]");
+    const ben = new Reviewer("ben").receive(ana).rewrite("[not |]");
+    const cleo = new Reviewer("cleo").receive(ana.rewrite("He [|really ]"));
+    cleo.rewrite("[really |]", "guilty[| yet]").receive(ben);
+
+    expect(kept(cleo)).toEqual({
+      ana: "He really is not guilty.",
+      ben: "He is guilty.",
+      cleo: "He is not guilty yet.",
+    });
+  });
+
+  test("no figure that ten writers had all replaced", () => {
+    const [first] = desk("12 died.");
+    const writers = Array.from({ length: 10 }, (_, index) =>
+      new Reviewer(`u${index}`).receive(first).rewrite(`[12|2${index}]`),
+    );
+
+    const wordings = Object.entries(kept(first.receive(...writers)));
+
+    expect(wordings.length).toBeGreaterThan(1);
+    for (const [user, text] of wordings) expect(text).toBe(`2${user.slice(1)} died.`);
   });
 });
 
-test("a change in the middle of a retyped passage is marked there", () => {
-  const old = "Smith was held.\nHe is not a suspect.\nPolice gave no details.";
-  const [ana, ben] = desk(`It begins.\n${old}\nIt ends.`);
-  ana.rewrite("[not |]");
-  ben.rewrite(`[${old}|Smith was arrested.\nHe is not a suspect yet.\nNo details were given.]`);
+test("a card on words that came and went stays when a script changes the sentence", () => {
+  const ana = new Reviewer("ana").rewrite("[|He is not guilty.]");
+  const ben = new Reviewer("ben").receive(ana).rewrite("guilty[| yet]", "[not |]");
+  const cleo = new Reviewer("cleo").receive(ana.rewrite("He [|really ]")).rewrite("[really |]");
+  const script = new Reviewer("script", 0).receive(ana.receive(ben).rewrite("[ yet|]"), cleo);
 
-  const marked = agreed(ana, ben);
+  script.rewrite("guilty[|, police said]");
 
-  expect(marked).not.toEqual([]);
-  expect(marked, "marked elsewhere").toContain("He is not a suspect yet.");
+  expect(script.flagged()).toEqual(["He is guilty, police said."]);
+});
+
+test("a card stays when all of its text is deleted", () => {
+  const [ana, ben] = desk();
+  ana.rewrite("[said|denied]").receive(ben.rewrite("is [|not ]"));
+
+  ana.splice(0, ana.text.length, "");
+
+  expect(merged(ana, ben).flagged()).toEqual([""]);
+});
+
+test("a checked card opens again when more arrives in the same gap, lines away", () => {
+  const [ana, ben, cleo] = desk();
+  ana.rewrite("follows[| “No,” she said.]");
+  cleo.receive(ana, ben.rewrite("follows[|\nOne.\nTwo.]")).check(true);
+  expect(cleo.flagged()).toEqual([]);
+
+  ben.rewrite("Two.[|\nRuiz attacked it.]");
+
+  expect(merged(cleo, ben).flagged()).toEqual([expect.stringContaining("Ruiz attacked it.")]);
+});
+
+test("each part of a transaction has its own card, and its own check", () => {
+  const [ana, ben] = desk();
+  ana.replica.transact(ana.author, 0, () => ana.rewrite("[said|denied]", "[May|June]"));
+  ana.receive(ben.rewrite("is [|not ]", "[The|A]"));
+
+  ana.check(true, ana.cards().slice(0, 1));
+
+  expect(agreed(ana, ben)).toEqual(["A court sits in June."]);
 });

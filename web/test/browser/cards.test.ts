@@ -5,24 +5,14 @@ import { LAUNCHER } from "./support/cluster";
 import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/fixtures";
 import { JavaLaptop } from "./support/java-laptop";
 import type { Tab } from "./support/tab";
+import { apartWith, replace, twoWith, warnings } from "./support/two-writers";
 
 const LEAD = "The minister said he would resign over the affair.";
 const TOLL = "At least 12 people died.";
 const LAST = "He was found gilty in May.";
 const DRAFT = `${LEAD}\n${TOLL}\n${LAST}`;
 
-/** Two editors with the draft, which neither saw being typed. */
-async function twoWithTheDraft() {
-  const ana = await arrive("ana");
-  await ana.paste(DRAFT);
-  await ana.says("Saved");
-  return [ana, await arrive("ben", 1)] as const;
-}
-
-async function replace(tab: Tab, old: string, wanted: string): Promise<void> {
-  await tab.select(old);
-  await (wanted === "" ? tab.press("Delete") : tab.type(wanted));
-}
+const twoWithTheDraft = () => twoWith(DRAFT);
 
 async function moveLeadAfter(tab: Tab, words: string): Promise<void> {
   await tab.read();
@@ -35,14 +25,8 @@ async function moveLeadAfter(tab: Tab, words: string): Promise<void> {
 }
 
 /** Ana does one thing offline while Ben does another. */
-async function apart(anas: (ana: Tab) => Promise<void>, bens: (ben: Tab) => Promise<void>) {
-  const [ana, ben] = await twoWithTheDraft();
-  ana.proxy.cut();
-  await Promise.all([anas(ana), bens(ben)]);
-  await ben.says("Saved");
-  ana.proxy.mend();
-  return [ana, ben] as const;
-}
+const apart = (anas: (ana: Tab) => Promise<void>, bens: (ben: Tab) => Promise<void>) =>
+  apartWith(DRAFT, anas, bens);
 
 const deniedAndNot = () =>
   apart(
@@ -54,31 +38,18 @@ const deniedAndNot = () =>
   );
 const GARBLED = "The minister denied he would not resign over the affair.";
 
-async function warnings(tab: Tab): Promise<string[]> {
-  await tab.button(/^Wire/).click();
-  await tab.button("Sign off…").click();
-  await tab.button("Send to the wire").waitFor();
-  const said = await tab.page
-    .getByRole("dialog")
-    .getByText(/marks? not checked/)
-    .allTextContents();
-  await tab.press("Escape");
-  await tab.button(/^Wire/).click();
-  return said;
-}
-
-test("two changes to one sentence are marked until somebody checks it, and an editor clears it", async () => {
+test("two changes to one sentence have a card until somebody checks it, and an editor clears it", async () => {
   const [ana, ben] = await deniedAndNot();
-  for (const tab of [ana, ben]) await tab.marks([GARBLED]);
+  for (const tab of [ana, ben]) await tab.cards([GARBLED]);
   const dev = await arrive("dev", 2);
-  await dev.marks([GARBLED]);
+  await dev.cards([GARBLED]);
 
   await dev.press("F8");
   await expectNothingFromAxe(dev);
   await dev.button("Checked").click();
 
-  for (const tab of [ana, ben, dev]) await tab.marks([]);
-  expect(await warnings(ben)).toEqual([expect.stringMatching(/^1 mark /)]);
+  for (const tab of [ana, ben, dev]) await tab.cards([]);
+  expect(await warnings(ben)).toEqual([expect.stringMatching(/^1 card /)]);
   await ben.press("F8");
   const waiting = ben.page.getByRole("region", { name: "Waiting for an editor" });
   await ben.button(/^Review/).click();
@@ -92,7 +63,7 @@ test("two changes to one sentence are marked until somebody checks it, and an ed
   expect(await warnings(ana)).toEqual([]);
 });
 
-test("lines that were typed over a colleague's correction are each marked, and say why", async () => {
+test("lines that were typed over a colleague's correction share a card", async () => {
   const lines = ["The minister will go.", "Twelve are dead.", "A court convicted him."];
   const [ana, ben] = await apart(
     (ana) => replace(ana, "At least ", ""),
@@ -103,33 +74,32 @@ test("lines that were typed over a colleague's correction are each marked, and s
       await ben.type(lines.join("\n"));
     },
   );
-  for (const tab of [ana, ben]) await tab.marks(lines);
+  for (const tab of [ana, ben]) await tab.cards(lines, 1);
 
   await ben.press("F8");
-  await ben.page.getByText("deleted “At least ” in the old passage").waitFor();
-  await ben.page.getByText("in the place of a passage that ana was changing").waitFor();
+  await ben.page.getByText("deleted “At least ”").waitFor();
   await ben.button("Checked").click();
 
-  for (const tab of [ana, ben]) await tab.marks(lines.slice(1));
+  for (const tab of [ana, ben]) await tab.cards([]);
 });
 
 test("a check lapses when a change that its maker had not seen arrives", async () => {
   const [ana, ben] = await deniedAndNot();
-  await ana.marks([GARBLED]);
-  await ben.marks([GARBLED]);
+  await ana.cards([GARBLED]);
+  await ben.cards([GARBLED]);
   ana.proxy.cut();
   await replace(ana, "affair", "leak");
   await replace(ben, "minister", "mayor");
   await ben.press("F8");
   await ben.button("Checked").click();
-  await ben.marks([]);
+  await ben.cards([]);
 
   ana.proxy.mend();
 
-  await ben.marks(["The mayor denied he would not resign over the leak."]);
+  await ben.cards(["The mayor denied he would not resign over the leak."]);
 });
 
-test("two people typing in one sentence at once are marked, and taking turns is not", async () => {
+test("two people typing in one sentence at once have a card, and taking turns has none", async () => {
   const [ana, ben] = await twoWithTheDraft();
   await ana.caretAfter("died");
   await ana.type(" today");
@@ -143,10 +113,10 @@ test("two people typing in one sentence at once are marked, and taking turns is 
 
   await Promise.all([ana.type("denied", 40), ben.type(" not", 40)]);
 
-  for (const tab of [ana, ben]) await tab.marks([GARBLED]);
+  for (const tab of [ana, ben]) await tab.cards([GARBLED]);
 });
 
-test("two slow typists in one sentence are marked, though each key arrives before the next", async () => {
+test("two slow typists in one sentence have a card, though each key arrives before the next", async () => {
   const [ana, ben] = await twoWithTheDraft();
   await Promise.all([ana.select("said"), ben.caretAfter("would")]);
 
@@ -155,10 +125,10 @@ test("two slow typists in one sentence are marked, though each key arrives befor
     ben.page.waitForTimeout(200).then(() => ben.type(" not", 400)),
   ]);
 
-  for (const tab of [ana, ben]) await tab.marks([GARBLED]);
+  for (const tab of [ana, ben]) await tab.cards([GARBLED]);
 });
 
-test("a sentence that changes between placing the caret and typing is marked, with both wordings", async () => {
+test("a sentence that changes between placing the caret and typing has a card, with both wordings", async () => {
   const [ana, ben] = await twoWithTheDraft();
   await Promise.all([ana.select("said"), ben.caretAfter("would")]);
 
@@ -166,13 +136,14 @@ test("a sentence that changes between placing the caret and typing is marked, wi
   await ben.shows(DRAFT.replace("said", "denied"));
   await ben.type(" not");
 
-  for (const tab of [ana, ben]) await tab.marks([GARBLED]);
+  for (const tab of [ana, ben]) await tab.cards([GARBLED]);
   await ben.press("F8");
-  await ben.button("Keep ben’s wording").click();
-  await ana.shows(DRAFT.replace("would", "would not"));
+  await ben.page.getByText("ben had, as it reads now").waitFor();
+  await ben.button("Keep ana’s wording").click();
+  await ana.shows(DRAFT.replace("said", "denied"));
 });
 
-test("a sentence that changes after placing the caret is marked, although it had only just come", async () => {
+test("a sentence that changes after placing the caret has a card, although it had only just come", async () => {
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
   // However slow the machine is, all that follows takes less than 3 s by Ben's clock.
   await ben.page.evaluate(() => {
@@ -187,10 +158,10 @@ test("a sentence that changes after placing the caret is marked, although it had
   await ben.shows(DRAFT.replace("said", "denied"));
   await ben.type(" not");
 
-  await ana.marks([GARBLED]);
+  await ana.cards([GARBLED]);
 });
 
-test("a sentence that changes in a catch-up, between placing the caret and typing, is marked", async () => {
+test("a sentence that changes in a catch-up, between placing the caret and typing, has a card", async () => {
   const [ana, ben] = await twoWithTheDraft();
   await Promise.all([ana.select("said"), ben.caretAfter("would")]);
   ben.proxy.cut();
@@ -202,14 +173,14 @@ test("a sentence that changes in a catch-up, between placing the caret and typin
 
   ben.proxy.mend();
 
-  for (const tab of [ana, ben]) await tab.marks([GARBLED]);
+  for (const tab of [ana, ben]) await tab.cards([GARBLED]);
 });
 
 test.each([
   ["would", " not", "would ", "not "],
   ["would ", "not ", "would", " not"],
 ])(
-  "a word that both add, on each side of a space, is marked (%#)",
+  "a word that both add, on each side of a space, has a card (%#)",
   async (anas, first, bens, second) => {
     const [ana, ben] = await twoWithTheDraft();
     await Promise.all([ana.caretAfter(anas), ben.caretAfter(bens)]);
@@ -218,37 +189,37 @@ test.each([
     await ben.shows(DRAFT.replace("would", "would not"));
     await ben.type(second);
 
-    for (const tab of [ana, ben]) await tab.marks([LEAD.replace("would", "would not not")]);
+    for (const tab of [ana, ben]) await tab.cards([LEAD.replace("would", "would not not")]);
   },
 );
 
 test("one click keeps one person's wording", async () => {
   const [ana, ben] = await deniedAndNot();
-  await ben.marks([GARBLED]);
+  await ben.cards([GARBLED]);
   await ben.press("F8");
 
   await ben.button("Keep ana’s wording").click();
 
   await ana.shows(DRAFT.replace("said", "denied"));
-  for (const tab of [ana, ben]) await tab.marks([]);
+  for (const tab of [ana, ben]) await tab.cards([]);
 });
 
 test("one click keeps one copy of the same fix", async () => {
   const fix = (tab: Tab) => replace(tab, "gilty", "guilty");
   const [ana, ben] = await apart(fix, fix);
-  await ben.marks([LAST.replace("gilty", "guiltyguilty")]);
+  await ben.cards([LAST.replace("gilty", "guiltyguilty")]);
   await ben.press("F8");
 
   await ben.button("Keep one copy").click();
 
   await ana.shows(DRAFT.replace("gilty", "guilty"));
-  await ana.marks([]);
+  await ana.cards([]);
 });
 
 test("two people who keep one copy at once keep the same one", async () => {
   const fix = (tab: Tab) => replace(tab, "gilty", "guilty");
   const [ana, ben] = await apart(fix, fix);
-  for (const tab of [ana, ben]) await tab.marks([LAST.replace("gilty", "guiltyguilty")]);
+  for (const tab of [ana, ben]) await tab.cards([LAST.replace("gilty", "guiltyguilty")]);
   ana.proxy.cut();
 
   for (const tab of [ana, ben]) {
@@ -260,10 +231,9 @@ test("two people who keep one copy at once keep the same one", async () => {
 
   await ana.says("Saved");
   expect(await savedText()).toBe(DRAFT.replace("gilty", "guilty"));
-  for (const tab of [ana, ben]) await tab.marks([]);
 });
 
-test("typing over a figure that a colleague has replaced keeps both, marked, and one click keeps one", async () => {
+test("typing over a figure that a colleague has replaced keeps both, with a card, and one click keeps one", async () => {
   const [ana, ben] = await twoWithTheDraft();
   await Promise.all([ana.select("12"), ben.select("12")]);
 
@@ -272,29 +242,31 @@ test("typing over a figure that a colleague has replaced keeps both, marked, and
   await ben.type("15");
 
   await ana.shows(DRAFT.replace("12", "1415"));
-  for (const tab of [ana, ben]) await tab.marks([TOLL.replace("12", "1415")]);
+  for (const tab of [ana, ben]) await tab.cards([TOLL.replace("12", "1415")]);
   await ana.press("F8");
   await ana.page.getByText("ben changed these words a moment after ana did.").waitFor();
   await ana.button("Keep ana’s wording").click();
   await ben.shows(DRAFT.replace("12", "14"));
 });
 
-test("a delete inside a passage that a colleague moved is marked where the passage went", async () => {
+test("a delete inside a passage that a colleague moved underlines the copy, which keeps the card open", async () => {
   const [ana, ben] = await apart(
     (ana) => replace(ana, " over the affair", ""),
     (ben) => moveLeadAfter(ben, "May."),
   );
-  for (const tab of [ana, ben]) await tab.marks([LEAD]);
+  // Where nothing is left, the character beside the cut is underlined.
+  for (const tab of [ana, ben]) await tab.cards(["A", LEAD], 1);
   await ben.press("F8");
-  await ben.page.getByText("deleted “ over the affair” at its old place").waitFor();
+  await ben.page.getByText("deleted “ over the affair”").waitFor();
 
   await ben.button("Keep ana’s wording").click();
 
-  await ana.shows(`${TOLL}\n${LAST}\nThe minister said he would resign.`);
-  await ana.marks([]);
+  await ana.shows(`The minister said he would resign.\n${TOLL}\n${LAST}\n${LEAD}`);
+  await ben.button("Show the copy").click();
+  await ana.cards(["The minister said he would resign.", LEAD], 1);
 });
 
-test("so is a delete inside a sentence that a colleague moved to the headline", async () => {
+test("so does a delete inside a sentence that a colleague moved to the headline", async () => {
   const [ana, ben] = await apart(
     (ana) => replace(ana, " over the affair", ""),
     async (ben) => {
@@ -307,10 +279,6 @@ test("so is a delete inside a sentence that a colleague moved to the headline", 
     await expect.poll(() => tab.headline.locator(".clash").allTextContents()).toEqual([LEAD]);
   }
   expect(await warnings(ben)).toHaveLength(1);
-  await ben.button(/^Review/).click();
-  await ben.button("Keep ana’s wording").click();
-  await ana.shows("The minister said he would resign.", ana.headline);
-  await ana.marks([]);
 });
 
 test("and one inside a headline that a colleague moved to the body, which left it empty", async () => {
@@ -335,87 +303,55 @@ test("and one inside a headline that a colleague moved to the body, which left i
 
   ana.proxy.mend();
 
-  for (const tab of [ana, ben, await arrive("dev", 2)]) await tab.marks([headline]);
+  for (const tab of [ana, ben, await arrive("dev", 2)]) await tab.cards([headline]);
   expect(await warnings(ben)).toHaveLength(1);
 });
 
-test("a passage that both moved is marked twice, and one click removes a copy", async () => {
+test("a passage that both moved has a card that underlines both copies", async () => {
   const [ana, ben] = await apart(
     (ana) => moveLeadAfter(ana, "died."),
     (ben) => moveLeadAfter(ben, "May."),
   );
-  for (const tab of [ana, ben]) await tab.marks([LEAD, LEAD]);
-  await ben.press("F8");
 
-  await ben.button("Remove this copy").click();
-
-  await ana.shows(`${TOLL}\n${LAST}\n${LEAD}`);
-  await ana.marks([]);
+  for (const tab of [ana, ben]) await tab.cards(["A", LEAD, LEAD], 1);
 });
 
-test("two people who each remove a different copy do not lose the passage", async () => {
-  const [ana, ben] = await apart(
-    (ana) => moveLeadAfter(ana, "died."),
-    (ben) => moveLeadAfter(ben, "May."),
-  );
-  for (const tab of [ana, ben]) await tab.marks([LEAD, LEAD]);
-  ana.proxy.cut();
-
-  await ana.press("F8");
-  await ben.press("F8", 2);
-  for (const tab of [ana, ben]) await tab.button("Remove this copy").click();
-  await ben.shows(`${TOLL}\n${LEAD}\n${LAST}`);
-  await ben.says("Saved");
-  await ben.marks([]);
-  ana.proxy.mend();
-
-  for (const tab of [ana, ben]) await tab.marks([expect.stringContaining(LEAD)]);
-  expect((await savedText()).split(LEAD)).toHaveLength(2);
-});
-
-test("an undo over a colleague's rewrite is marked, however much later", async () => {
+test("an undo over a colleague's rewrite has a card, however much later", async () => {
   const [ana, ben] = await twoWithTheDraft();
   await replace(ana, "gilty", "guilty");
   await ben.shows(DRAFT.replace("gilty", "guilty"));
   await ben.page.waitForTimeout(3_100);
   await replace(ben, "guilty", "innocent");
   await ana.shows(DRAFT.replace("gilty", "innocent"));
-  await ana.marks([]);
+  await ana.cards([]);
 
   await ana.press("ControlOrMeta+z");
 
   for (const tab of [ana, ben])
-    await tab.marks([expect.stringMatching(/giltyinnocent|innocentgilty/)]);
+    await tab.cards([expect.stringMatching(/giltyinnocent|innocentgilty/)]);
   await ben.press("F8");
-  await ben.page.getByText("ana undid an edit after ben had changed the same words.").waitFor();
+  await ben.page.getByText("ana undid an edit after ben had changed these words").waitFor();
   await ben.button("Keep ben’s wording").click();
   await ana.shows(DRAFT.replace("gilty", "innocent"));
 });
 
 const VERDICT = "Smith was found not guilty of murder but guilty of fraud.";
 
-async function twoWith(text: string) {
-  const ana = await arrive("ana");
-  await ana.paste(text);
-  await ana.says("Saved");
-  return [ana, await arrive("ben", 1)] as const;
-}
-
-test("an undo that puts a word back where a colleague has since cut others is marked", async () => {
+test("an undo that puts a word back where a colleague has since cut others has a card", async () => {
   const [ana, ben] = await twoWith(VERDICT);
   await replace(ana, "not ", "");
   await ben.shows("Smith was found guilty of murder but guilty of fraud.");
   await ben.page.waitForTimeout(3_100);
   await replace(ben, "guilty of murder but ", "");
   await ana.shows("Smith was found guilty of fraud.");
-  await ana.marks([]);
+  await ana.cards([]);
 
   await ana.press("ControlOrMeta+z");
 
-  for (const tab of [ana, ben]) await tab.marks(["Smith was found not guilty of fraud."]);
+  for (const tab of [ana, ben]) await tab.cards(["Smith was found not guilty of fraud."]);
 });
 
-test("so is one that takes a word away from one that a colleague has since changed", async () => {
+test("so has one that takes a word away from one that a colleague has since changed", async () => {
   const [ana, ben] = await twoWith("Twelve people died.");
   await ana.caretAfter("people");
   await ana.paste(" never");
@@ -423,14 +359,14 @@ test("so is one that takes a word away from one that a colleague has since chang
   await ben.page.waitForTimeout(3_100);
   await replace(ben, "died", "survived");
   await ana.shows("Twelve people never survived.");
-  await ana.marks([]);
+  await ana.cards([]);
 
   await ana.press("ControlOrMeta+z");
 
-  for (const tab of [ana, ben]) await tab.marks(["Twelve people survived."]);
+  for (const tab of [ana, ben]) await tab.cards(["Twelve people survived."]);
 });
 
-test("a word that is typed just as a colleague cuts those around the caret is marked", async () => {
+test("a word that is typed just as a colleague cuts those around the caret has a card", async () => {
   const [ana, ben] = await twoWith("Smith was found guilty of murder but guilty of fraud.");
   await ana.caretAfter("found");
   await ana.paste(" today");
@@ -440,25 +376,26 @@ test("a word that is typed just as a colleague cuts those around the caret is ma
 
   await replace(ben, " found today guilty of murder but", "");
 
-  for (const tab of [ana, ben]) await tab.marks(["Smith was not guilty of fraud."]);
+  for (const tab of [ana, ben]) await tab.cards(["Smith was not guilty of fraud."]);
 });
 
-test("the headline and the note are marked, and a sign-off of an excerpt warns of them but goes", async () => {
+test("the headline and the note have cards, and a sign-off of an excerpt warns of them but goes", async () => {
   const write = (words: string) => async (tab: Tab) => {
     await tab.headline.fill(words);
     await tab.note.fill(words);
     await replace(tab, "gilty", words);
   };
   const [, ben] = await apart(write("Nine"), write("Ten"));
-  await ben.marks(["NineTen", "NineTen", LAST.replace("gilty", "NineTen")].reverse());
+  await ben.cards(["NineTen", "NineTen", LAST.replace("gilty", "NineTen")].reverse());
 
   await ben.select(TOLL);
   await ben.button(/^Wire/).click();
   await ben.button("Sign off…").click();
   await ben.page.getByRole("radio", { name: /whole story/ }).check();
-  await ben.page.getByText("3 marks not checked").waitFor();
+  await ben.page.getByText("3 cards not checked").waitFor();
   await ben.page.getByRole("radio", { name: /selection/ }).check();
-  await ben.page.getByText("2 marks not checked").waitFor();
+  await ben.page.getByText("In these words: 2").waitFor();
+  await ben.page.getByText("Elsewhere: 1").waitFor();
   await ben.page.getByRole("checkbox", { name: "Send as it reads" }).check();
   await ben.button("Send to the wire").click();
   await ben.page.getByRole("dialog").waitFor({ state: "detached" });
@@ -466,7 +403,7 @@ test("the headline and the note are marked, and a sign-off of an excerpt warns o
 
 test("an editor who loses the role while offline still gets her words saved, and her check as anybody's", async () => {
   const [ana, ben] = await deniedAndNot();
-  await ana.marks([GARBLED]);
+  await ana.cards([GARBLED]);
   await ana.readyForOffline();
   ana.proxy.cut();
   await ana.press("F8");
@@ -482,8 +419,8 @@ test("an editor who loses the role while offline still gets her words saved, and
 
   await demoted.says("Saved");
   expect(await savedText()).toContain("guilty");
-  await ben.marks([]);
-  expect(await warnings(ben)).toEqual([expect.stringMatching(/^1 mark /)]);
+  await ben.cards([]);
+  expect(await warnings(ben)).toEqual([expect.stringMatching(/^1 card /)]);
 });
 
 test("those who stayed are shown what a returning reporter changed", async () => {
@@ -500,7 +437,7 @@ test("those who stayed are shown what a returning reporter changed", async () =>
   await ben.button("Show changes").click();
   const late = ben.page.getByRole("region", { name: "Made offline" });
   expect(await late.textContent()).toContain("deleted “12”, typed “30”");
-  await ben.marks([]);
+  await ben.cards([]);
 });
 
 test("a reporter who types on into a tunnel is shown, and again after a shorter one", async () => {
@@ -523,7 +460,7 @@ test("a reporter who types on into a tunnel is shown, and again after a shorter 
   await tunnel(" now", 3_100);
 });
 
-test("a Java laptop's offline edits are marked and shown too, and a put in its turn is not", async () => {
+test("a Java laptop's offline edits have a card and are shown too, and a put in its turn has none", async () => {
   const [ana, ben] = await twoWithTheDraft();
   const java = new JavaLaptop(cluster);
   onTestFinished(() => java.stop());
@@ -537,7 +474,7 @@ test("a Java laptop's offline edits are marked and shown too, and a put in its t
   await java.call("online");
 
   await ben.page.getByText("cleo changed 1 place.").waitFor();
-  await ben.marks([GARBLED]);
+  await ben.cards([GARBLED]);
   await replace(ana, "gilty", "guilty");
   await ana.says("Saved");
   const wanted = (await savedText()).replace("May", "June");
@@ -546,10 +483,10 @@ test("a Java laptop's offline edits are marked and shown too, and a put in its t
     stdio: "pipe",
   });
   await ben.shows(wanted);
-  await (await arrive("dev")).marks([GARBLED]);
+  await (await arrive("dev")).cards([GARBLED]);
 });
 
-test("a cut leaves off the clipboard the words that it keeps, and the moved sentence is marked", async () => {
+test("a cut leaves off the clipboard the words that it keeps, and the moved sentence is underlined", async () => {
   const [ana, ben] = await twoWithTheDraft();
   await ana.select(LEAD);
   await ben.caretAfter("would ");
@@ -562,7 +499,7 @@ test("a cut leaves off the clipboard the words that it keeps, and the moved sent
   await ana.press("ControlOrMeta+v");
 
   await ben.shows(`not \n${TOLL}\n${LAST}\n${LEAD}`);
-  await ben.marks(["not", LEAD]);
+  await ben.cards(["not ", LEAD], 1);
 });
 
 test("colleagues are told when somebody wipes most of the story", async () => {
@@ -595,7 +532,7 @@ test("a reporter who wrote and dropped a long passage offline has not wiped the 
   expect(await ben.page.getByRole("alert").count()).toBe(0);
 });
 
-test("a live list of results that browsers and a Java laptop type in has one mark", async () => {
+test("a live list of results that browsers and a Java laptop type in has one card", async () => {
   const java = new JavaLaptop(cluster);
   onTestFinished(() => java.stop());
   await java.call("start", { token: tokenOf("cleo"), servers: [cluster.node(2).url] });
@@ -617,7 +554,7 @@ test("a live list of results that browsers and a Java laptop type in has one mar
 
   await Promise.all([ana.says("Saved"), ben.says("Saved")]);
   const reader = await (await Machine.start()).open(tokenOf("rui"));
-  for (const tab of [ana, ben, reader]) await expect.poll(() => tab.markCount()).toBe(1);
+  for (const tab of [ana, ben, reader]) await expect.poll(() => tab.cardCount()).toBe(1);
 });
 
 test.each([

@@ -1,49 +1,45 @@
-import type { Section } from "../../laptop";
+import { firstWhere, type SectionRange } from "../../laptop";
 import { type Child, element, fill, say } from "../element";
 import { figure } from "../format";
 import { iconButton } from "../icons";
-import type { Place } from "./clash-scan";
-import { firstWhere } from "./edit-effects";
+import { SECTIONS_IN_ORDER } from "./card-index";
 import { ReadingDelay } from "./reading-delay";
-
-/** In the order of the page. */
-export const SECTIONS_IN_ORDER = ["headline", "note", "body"] as const satisfies Section[];
 
 const WHERE = { headline: " · in the headline", note: " · in the note", body: "" };
 
-export interface Card {
+export interface Drawing {
   passage: Child[];
   actions: Child[];
   /** If the actions vouch for what the card shows: something that differs whenever that does. */
   toRead?: string;
 }
 
-export interface MarkNavigatorOptions<Finding> {
+export interface StepperOptions<Place extends SectionRange> {
   title: string;
   /** Follows "Next" and "Previous" on the buttons. */
   noun: string;
   /** In the order of the page. */
-  places(): readonly Place<Finding>[];
+  places(): readonly Place[];
   remark(): string;
   /** The card for a place. Its buttons must look the place up when pressed, since they are kept. */
-  draw(place: Place<Finding>): Card;
-  onStep(place: Place<Finding>): void;
+  draw(place: Place): Drawing;
+  onStep(place: Place): void;
 }
 
 /** A section of the review pane that goes through some places one at a time. */
-export class MarkNavigator<Finding> {
+export class Stepper<Place extends SectionRange> {
   readonly element: HTMLElement;
-  readonly #options: MarkNavigatorOptions<Finding>;
+  readonly #options: StepperOptions<Place>;
   readonly #remark = element("p", { class: "remark" });
   readonly #counter = element("span");
   readonly #passage = element("div", { "aria-live": "polite" });
   readonly #actions = element("div");
   readonly #readingDelay = new ReadingDelay(this.#actions);
   readonly #card: HTMLElement;
-  /** Rescans replace place objects, so the selected one is found again by its position. */
+  /** If it has been replaced, the one that now has its position is taken. */
   #selected: Place | undefined;
 
-  constructor(options: MarkNavigatorOptions<Finding>) {
+  constructor(options: StepperOptions<Place>) {
     this.#options = options;
     this.#card = element(
       "div",
@@ -71,7 +67,7 @@ export class MarkNavigator<Finding> {
     return this.#options.places().length;
   }
 
-  get place(): Place<Finding> | undefined {
+  get place(): Place | undefined {
     const places = this.#options.places();
     return places[this.#indexIn(places)];
   }
@@ -100,12 +96,9 @@ export class MarkNavigator<Finding> {
     this.#card.hidden = !place;
     say(this.#remark, remark);
     if (!place) return;
-    // A mark that arrives further up must not take the place of the one that is being read.
+    // A card that arrives further up must not take the place of the one that is being read.
     this.take(place);
-    say(
-      this.#counter,
-      `${figure(index + 1)} of ${figure(places.length)}${WHERE[place.text.sectionName]}`,
-    );
+    say(this.#counter, `${figure(index + 1)} of ${figure(places.length)}${WHERE[place.section]}`);
     const { passage, actions, toRead } = this.#options.draw(place);
     redraw(this.#passage, passage);
     redraw(this.#actions, actions);
@@ -114,7 +107,8 @@ export class MarkNavigator<Finding> {
 
   #indexIn(places: readonly Place[]): number {
     if (!this.#selected) return 0;
-    const rank = ({ text }: Place) => SECTIONS_IN_ORDER.indexOf(text.sectionName);
+    if (places.includes(this.#selected)) return places.indexOf(this.#selected);
+    const rank = ({ section }: Place) => SECTIONS_IN_ORDER.indexOf(section);
     const { from, to } = this.#selected;
     const own = rank(this.#selected);
     const reach = Math.min(from + 1, to);
@@ -132,8 +126,8 @@ function redraw(host: HTMLElement, children: Child[]): void {
   if (!drawn.isEqualNode(host.firstChild)) fill(host, drawn);
 }
 
-/** A `MarkNavigator` of any kind of finding. */
-export type AnyMarkNavigator = Pick<
-  MarkNavigator<unknown>,
+/** A `Stepper` through any kind of place. */
+export type AnyStepper = Pick<
+  Stepper<SectionRange>,
   "element" | "size" | "place" | "step" | "refresh"
 >;

@@ -1,17 +1,20 @@
-import type { Caret, Change, Story } from "../../laptop";
-import { firstWhere } from "./edit-effects";
+import { type Caret, firstWhere, type Section, type SectionRange, type Story } from "../../laptop";
 import type { Range } from "./sentences";
 
 export type Anchoring = Pick<Story, "length" | "caretAt" | "positionOf" | "sectionName">;
 
 /** A range of one of a story's texts, pinned to characters so that it follows them. */
-export class Place<Finding = unknown> implements Range {
+export class Place<Finding = unknown> implements SectionRange {
   constructor(
     readonly text: Anchoring,
     readonly start: Caret,
     readonly end: Caret,
     readonly finding: Finding,
   ) {}
+
+  get section(): Section {
+    return this.text.sectionName;
+  }
 
   get from(): number {
     return this.text.positionOf(this.start) ?? 0;
@@ -47,13 +50,11 @@ const NEAR = 64;
  * overlapping.
  *
  * Places are pinned to characters and not to positions, so a change elsewhere costs nothing and the
- * places on screen are found in O(log² n). The text is swept once, and after that only changed
- * ranges are rescanned, all in steps small enough to fit between two frames.
+ * places on screen are found in O(log² n). The text is swept in steps small enough to fit between
+ * two frames.
  */
-export class ClashScan<Finding> {
+export class PlaceScan<Finding> {
   readonly text: Anchoring;
-  /** Rises whenever `places` may have changed. */
-  revision = 0;
   readonly #finder: Finder<Finding>;
   #places: Place<Finding>[] = [];
   #waiting: Place[] = [];
@@ -67,21 +68,12 @@ export class ClashScan<Finding> {
     this.#finder = finder;
   }
 
-  /**
-   * A place becomes a new object when it or the text just before it is rescanned, so callers can
-   * cache by identity.
-   */
   get places(): readonly Place<Finding>[] {
     return this.#places;
   }
 
   get finished(): boolean {
     return this.#sweep === undefined && this.#waiting.length + this.#due.length === 0;
-  }
-
-  /** Whether the next step, if there is one, starts a new batch of changes. */
-  get isBetweenBatches(): boolean {
-    return this.#sweep === undefined && this.#due.length === 0;
   }
 
   /** Queues a scan of the whole text. A running sweep ends first, or none would in a busy story. */
@@ -94,35 +86,12 @@ export class ClashScan<Finding> {
 
   clear(): void {
     this.#places = [];
-    this.revision++;
   }
 
-  changed(from: number, to: number): void {
-    this.revisit(this.text.caretAt(from), this.text.caretAt(to));
-  }
-
-  revisit(start: Caret, end: Caret): void {
+  #revisit(start: Caret, end: Caret): void {
     if (this.#waiting.push(new Place(this.text, start, end, undefined)) < MAX_WAITING) return;
     this.#waiting = joined(this.#waiting);
     if (this.#waiting.length > MAX_WAITING / 2) this.sweep();
-  }
-
-  /** Queues a rescan for changes that were just applied in this order, even if they cancel out. */
-  received(changes: readonly Change[]): void {
-    if (changes.length > MAX_WAITING / 2) {
-      this.sweep();
-      return;
-    }
-    const ranges: { from: number; to: number }[] = [];
-    for (const { at, deleted, inserted } of changes) {
-      const growth = inserted.length - deleted;
-      for (const range of ranges) {
-        if (range.from > at) range.from = Math.max(at, range.from + growth);
-        if (range.to > at) range.to = Math.max(at, range.to + growth);
-      }
-      ranges.push({ from: at, to: at + inserted.length });
-    }
-    for (const { from, to } of ranges) this.changed(from, to);
   }
 
   /** Scans about 2,048 characters. A sweep has priority, or it would never end in a busy story. */
@@ -177,15 +146,12 @@ export class ClashScan<Finding> {
     let end = first;
     for (let old = this.#places[end]; old; old = this.#places[++end]) {
       if (old.from >= searched.to && old.to > searched.to) break;
-      if (old.from < searched.from || old.to > searched.to) this.revisit(old.start, old.end);
+      if (old.from < searched.from || old.to > searched.to) this.#revisit(old.start, old.end);
     }
     const places = found.map(
       (each) => new Place(text, text.caretAt(each.from), text.caretAt(each.to), each.finding),
     );
-    const next = this.#places[end];
-    if (next) places.push(new Place(text, next.start, next.end, next.finding));
-    this.#places.splice(first, end + 1 - first, ...places);
-    this.revision++;
+    this.#places.splice(first, end - first, ...places);
     return findings;
   }
 }

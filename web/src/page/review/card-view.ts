@@ -1,0 +1,103 @@
+import type { IdRange, Step, Story } from "../../laptop";
+import { button, type Child, element } from "../element";
+import { listed, names } from "../format";
+import type { Card } from "./card-set";
+import type { Clash } from "./clashes";
+import type { Checker } from "./review-annotations";
+import { groupBy } from "./steps";
+import { deedRow, describePassage, shortened } from "./tracked-passage";
+import type { Wording } from "./wordings";
+
+const MAX_ROWS = 4;
+/** Of what an undo claims, a row quotes this many steps of each range. */
+const MAX_STEPS_QUOTED = 80;
+
+/** The reasons that say most come first. */
+const REASONS: Clash["reason"][] = ["remade", "undo", "too-soon", "concurrent", "crowded"];
+
+/** How a card's sentences came to read as they do, and why it was opened. */
+export function describeCard(text: Story, card: Card, checkers: readonly Checker[]): Child[] {
+  const byAuthor = groupBy(card.steps, ({ author }) => author);
+  const concerns = ({ author, step }: Step) =>
+    byAuthor.get(author)?.some(({ from, to }) => from <= step && step < to) ?? false;
+  const isPast = ({ author, step }: Step) => step < (byAuthor.get(author)?.[0]?.from ?? Infinity);
+  const clash = [...card.clashes].reduce((a, b) =>
+    REASONS.indexOf(b.reason) < REASONS.indexOf(a.reason) ? b : a,
+  );
+  const elsewhere = clash.claimed.filter(({ author }) => !byAuthor.has(author));
+  return [
+    ...describePassage(text, card, 0, concerns, isPast),
+    element("ul", { class: "deeds" }, ...doneElsewhere(text, elsewhere), ...whoChecked(checkers)),
+    card.status !== "cleared" && element("p", { class: "remark why" }, why(clash)),
+  ];
+}
+
+/** Each writer's wording. With `onKeep`, those that differ from the story have a button. */
+export function showWordings(
+  wordings: readonly Wording[],
+  onKeep: ((text: string) => void) | undefined,
+): Child[] {
+  return wordings.map(({ users, text, splices }) => {
+    const isEmpty = text.trim() === "";
+    const had = `${names(users)} had${isEmpty ? " nothing here" : ""}`;
+    const label =
+      users.length > 1 && wordings.length === 1 && !isEmpty
+        ? "Keep one copy"
+        : `Keep ${listed(users.map((user) => `${user}’s`))} wording`;
+    return element(
+      "div",
+      { class: "wording" },
+      element("p", { class: "remark" }, splices.length > 0 ? had : `${had}, as it reads now`),
+      !isEmpty && element("blockquote", { dir: "auto" }, text.trim()),
+      onKeep && splices.length > 0 && button({ class: "button" }, () => onKeep(text), label),
+    );
+  });
+}
+
+export function whoChecked(checkers: readonly Checker[]): HTMLElement[] {
+  return [...groupBy(checkers, ({ user }) => user)].slice(0, MAX_ROWS).map(([user, same]) => {
+    const said = same.some(({ isEditor }) => isEditor) ? "checked it, as an editor" : "checked it";
+    return deedRow(user, Math.max(...same.map(({ timeMillis }) => timeMillis)), said);
+  });
+}
+
+function why({ reason, edit: { author }, others, claimed }: Clash): string {
+  const users = new Set(others.concat(claimed).map((range) => range.author.user));
+  if (users.size > 1) users.delete(author.user);
+  const colleagues = names([...users]) || "a colleague";
+  switch (reason) {
+    case "concurrent":
+      return "Neither had seen the other’s change, so both were kept.";
+    case "too-soon":
+      return `${author.user} changed these words a moment after ${colleagues} did.`;
+    case "undo":
+      return `${author.user} undid an edit after ${colleagues} had changed these words, or what may be a copy of them.`;
+    case "crowded":
+      return `${author.user} deleted words that many others had deleted at the same time.`;
+    case "remade":
+      return "A laptop put these edits back after the desk was restored from a backup. Words may be missing, doubled or out of order.";
+  }
+}
+
+function doneElsewhere({ replica: { history } }: Story, steps: readonly IdRange[]): HTMLElement[] {
+  const here = steps.filter(({ author, to }) => to <= history.count(author));
+  return [...groupBy(here, ({ author }) => author)].slice(0, MAX_ROWS).map(([author, ranges]) => {
+    const said = ranges
+      .flatMap(({ from, to }) =>
+        history.editsOf(author, from, Math.min(to, from + MAX_STEPS_QUOTED)),
+      )
+      .flatMap((edit) => {
+        if (edit.kind === "insert") return `typed “${edit.text}”`;
+        if (edit.kind !== "delete") return [];
+        const { author, from, to } = edit.target;
+        return `deleted “${history.logs.of(author).characters.text(from, to)}”`;
+      });
+    const burst = history.logs.of(author).burstOf(ranges[0]?.from ?? 0);
+    const words = shortened(said.join(", ").replaceAll("\n", "¶"));
+    return deedRow(
+      author.user,
+      1000 * history.causalIndex.epochSeconds(burst),
+      `${words} elsewhere`,
+    );
+  });
+}

@@ -1,0 +1,152 @@
+import {
+  type Author,
+  firstPassing,
+  type Id,
+  type IdRange,
+  type ReadonlyReplica,
+  type Step,
+  type Version,
+} from "../../laptop";
+import type { CardIndex } from "./card-index";
+import type { Card } from "./card-set";
+import { judge, type Neighbours, neighboursOf } from "./clashes";
+import { EditRun } from "./edit-run";
+import type { ReviewAnnotations } from "./review-annotations";
+import { had, StepSet, stepOf } from "./steps";
+
+/** Work that may be paused wherever it yields. The story may change during a pause. */
+export type Work = Generator<void, void>;
+
+interface Round {
+  readonly version: Version;
+  readonly judged: StepSet;
+  /** What each author's edits have been compared with. Their later ones are unaware of no more. */
+  readonly asked: Map<Author, Set<Card | Author>>;
+}
+
+/**
+ * Decides which edits have to be judged when new ones come, so that the result is the same as if all
+ * were judged. A new edit can matter to:
+ *
+ * - itself, and the unaware edits around it;
+ * - an edit further off, whose author had not seen the sentence end between them. Whatever made that
+ *   end has clashed with it already, so its card reaches the new edit's surroundings;
+ * - if the unaware edits around it go on beyond its reach, all that their authors did unaware of it.
+ */
+export class ClashSearch {
+  readonly #replica: ReadonlyReplica;
+  readonly #annotations: ReviewAnnotations;
+  readonly #index: CardIndex;
+  #searched: Version = new Map();
+  /** An edit need not look at later bursts, which will look at it. */
+  #lastBurst = -1;
+  /** Whoever had seen these steps had seen all that have been searched. The oldest is first. */
+  readonly #frontier = new Map<Author, Step>();
+
+  constructor(replica: ReadonlyReplica, annotations: ReviewAnnotations, index: CardIndex) {
+    this.#replica = replica;
+    this.#annotations = annotations;
+    this.#index = index;
+  }
+
+  /** Files the clashes that the steps up to `version` have made or changed. */
+  *advanceTo(version: Version): Work {
+    const round: Round = { version, judged: new StepSet(), asked: new Map() };
+    const looked = new StepSet();
+    for (const span of this.#spansUpTo(version)) {
+      this.#lastBurst = Math.max(this.#lastBurst, span.last.burst);
+      const isInTurn = this.#followsAll(span.last);
+      if (!isInTurn || this.#annotations.claimOn(span) || this.#annotations.isRemade(span)) {
+        for (const run of this.#runsIn(span, looked, this.#lastBurst)) {
+          const neighbours = neighboursOf(run);
+          for (const range of neighbours.own) looked.add(range);
+          yield;
+          for (const range of this.#affectedBy(run, neighbours, round))
+            yield* this.#judge(range, round);
+        }
+      }
+      if (span.cut) for (const card of this.#index.overlapping(span.cut)) this.#index.onCut(card);
+      yield;
+    }
+    this.#searched = version;
+  }
+
+  #affectedBy(run: EditRun, neighbours: Neighbours, { version, asked }: Round): IdRange[] {
+    const { own, unaware, isCut } = neighbours;
+    const affected = unaware.length > 0 || run.ownReason ? own.concat(unaware) : [];
+    const already = asked.get(run.author) ?? new Set();
+    const isNew = (subject: Card | Author) => !already.has(subject) && already.add(subject);
+    asked.set(run.author, already);
+    // In the first round, all that has been judged was judged with every edit present.
+    for (const card of this.#searched.size > 0 ? this.#index.overlapping(neighbours) : []) {
+      for (const clash of isNew(card) ? card.clashes : [])
+        if (!had(this.#replica, run.last, clash.edit)) affected.push(clash.own[0] as IdRange);
+    }
+    for (const { author, from } of isCut ? unaware.filter(({ author }) => isNew(author)) : []) {
+      const isUnseen = (step: number) =>
+        !had(this.#replica, run.last, stepOf(this.#replica, author, step));
+      affected.push({
+        author,
+        from: firstPassing(0, from, isUnseen),
+        to: version.get(author) ?? 0,
+      });
+    }
+    return affected;
+  }
+
+  *#judge(range: IdRange, { judged }: Round): Work {
+    for (const run of this.#runsIn(range, judged)) {
+      for (const { own, clash } of judge(run)) {
+        this.#index.file(run.author, (own[0] as IdRange).from, clash);
+        for (const each of own) judged.add(each);
+      }
+      yield;
+    }
+  }
+
+  /** The runs of those steps that are not `done`. The caller adds to `done` what it has dealt with. */
+  *#runsIn({ author, from, to }: IdRange, done: StepSet, lastBurst?: number): Generator<EditRun> {
+    for (
+      let step = done.firstAbsent(author, from);
+      step < to;
+      step = done.firstAbsent(author, step + 1)
+    ) {
+      if (this.#replica.history.characterOf(author, step))
+        yield new EditRun(this.#replica, this.#annotations, author, step, lastBurst);
+    }
+  }
+
+  /** The new steps that typed or deleted, in an order in which they could have arrived. */
+  *#spansUpTo(version: Version) {
+    const { history } = this.#replica;
+    const searched = (author: Author) => this.#searched.get(author) ?? 0;
+    let [start, end] = [Infinity, 0];
+    for (const [author, count] of version) {
+      if (count === searched(author)) continue;
+      const log = history.logs.of(author);
+      start = Math.min(start, log.spanOf(searched(author)).arrival);
+      end = Math.max(end, log.spanOf(count - 1).arrival + 1);
+    }
+    for (const span of history.spans.slice(start, end)) {
+      const { author } = span.log;
+      const from = Math.max(span.start, searched(author));
+      const to = Math.min(span.end, version.get(author) ?? 0);
+      if (from >= to || span.kind === "non-text") continue;
+      const ends = span.kind === "backward" ? [to - 1, from] : [from, to - 1];
+      const [first, last] = ends.map((step) => history.characterOf(author, step)) as [Id, Id];
+      const cut = (span.kind === "forward" || span.kind === "backward") && { first, last };
+      yield { author, from, to, cut, last: { author, step: to - 1, burst: span.burst } };
+    }
+  }
+
+  /** Whether a step's author had seen all the steps before it. It then joins them. */
+  #followsAll(step: Step): boolean {
+    const frontier = this.#frontier;
+    frontier.delete(step.author);
+    for (const earlier of frontier.values()) {
+      if (!had(this.#replica, step, earlier)) break;
+      frontier.delete(earlier.author);
+    }
+    return frontier.set(step.author, step).size === 1;
+  }
+}

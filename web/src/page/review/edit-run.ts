@@ -1,0 +1,156 @@
+import {
+  type AttributedText,
+  type Author,
+  firstPassing,
+  type Id,
+  type IdRange,
+  type ReadonlyReplica,
+  type Step,
+} from "../../laptop";
+import type { ReviewAnnotations, UnseenClaim } from "./review-annotations";
+import { had, rangesOn, stepOf } from "./steps";
+import { type Reading, type Role, readBeyond, stretchOf, type Versions } from "./surroundings";
+import { Weave } from "./weave";
+
+/**
+ * Edits that are judged together, since their author knew the same of everybody else during all of
+ * them: one transaction, or up to 64 keys of one burst on neighbouring characters.
+ *
+ * It gives every step of the story a *time*. The run's own edits have the times 0, 1, 2 and so on.
+ * What its author had seen is at -Infinity, and what came after seeing the whole run is at Infinity.
+ * A step whose author had seen just `n` of its edits is at `n - 0.5`. So a step is *unaware* of the
+ * edit at time `t` exactly if its time is a fraction below `t`.
+ */
+export class EditRun implements IdRange, Versions {
+  readonly author: Author;
+  readonly from: number;
+  readonly to: number;
+  readonly last: Step;
+  readonly lastBurst: number;
+  readonly isTransaction: boolean;
+  readonly claim: UnseenClaim | undefined;
+  /** The character that the run was asked for. A transaction is judged one part at a time. */
+  readonly character: Id;
+  /** The step that touched that character, and the one after the run's steps on its stretch. */
+  readonly firstStep: number;
+  readonly nextStep: number;
+  /** Why it needs a card even if nothing has landed in its place. */
+  readonly ownReason: "undo" | "remade" | "crowded" | undefined;
+  readonly #replica: ReadonlyReplica;
+  readonly #stretch: AttributedText;
+  /** By a step's burst, its time unless the run's author had seen it. */
+  readonly #times = new Map<number, number>();
+
+  /**
+   * The run that goes on from a step which typed or deleted.
+   *
+   * @param lastBurst it takes no notice of what later bursts typed
+   */
+  constructor(
+    replica: ReadonlyReplica,
+    annotations: ReviewAnnotations,
+    author: Author,
+    step: number,
+    lastBurst = Infinity,
+  ) {
+    const transaction = replica.history.transactionOf(author, step);
+    const edit = transaction ?? { author, from: step, to: step + 1 };
+    this.#replica = replica;
+    this.character = replica.history.characterOf(author, step) as Id;
+    this.#stretch = stretchOf(replica, this.character);
+    const onStretch = rangesOn(this.#stretch).find(
+      (each) => each.author === author && each.from <= step && step < each.to,
+    );
+    this.claim = annotations.claimOn(edit);
+    this.firstStep = step;
+    this.nextStep = Math.min(
+      onStretch?.to ?? replica.history.logs.of(author).spanOf(step).end,
+      transaction?.to ?? this.claim?.to ?? Infinity,
+    );
+    this.author = author;
+    this.from = edit.from;
+    this.to = transaction?.to ?? this.nextStep;
+    this.last = stepOf(replica, author, this.to - 1);
+    this.lastBurst = Math.max(lastBurst, this.last.burst);
+    this.isTransaction = transaction !== undefined;
+    if (!onStretch) this.ownReason = "crowded";
+    else if (annotations.isRemade(edit)) this.ownReason = "remade";
+    else if (this.claim?.isAnywhere) this.ownReason = "undo";
+  }
+
+  readonly timeOf = (step: Step): number => {
+    if (step.author === this.author) {
+      if (step.step < this.from) return -Infinity;
+      if (step.step >= this.to) return Infinity;
+      return this.isTransaction ? 0 : step.step - this.from;
+    }
+    if (had(this.#replica, this.last, step) && !this.isClaimed(step)) return -Infinity;
+    const time = this.#times.get(step.burst) ?? this.#timeOfUnseen(step);
+    this.#times.set(step.burst, time);
+    return time;
+  };
+
+  /** Whether the run's author says that they had not noticed a step, though it may have arrived. */
+  isClaimed({ author, step }: Pick<Step, "author" | "step">): boolean {
+    return this.#claims(
+      (range) => range.author === author && range.from <= step && step < range.to,
+    );
+  }
+
+  isPast(step: Step): boolean {
+    if (step.author === this.author) return step.step < this.from;
+    const isAtOrBefore = ({ author, from }: IdRange) => author === step.author && from <= step.step;
+    return had(this.#replica, this.last, step) && !this.#claims(isAtOrBefore);
+  }
+
+  isFuture(step: Step): boolean {
+    return step.author === this.author ? step.step >= this.to : had(this.#replica, step, this.last);
+  }
+
+  roleOf(stretch: AttributedText): Role {
+    if (stretch.length > 0 && this.isPast(lastTypingOf(stretch))) return "steady";
+    const firsts = stretch.stepsOn(0).map(this.timeOf);
+    const lasts = stretch.size > 1 ? stretch.stepsOn(stretch.size - 1).map(this.timeOf) : firsts;
+    if (firsts.some(Number.isInteger) || lasts.some(Number.isInteger)) return "edited";
+    if (firsts.some((time, index) => Number.isFinite(time) || time !== lasts[index]))
+      return "varying";
+    return firsts.every((time, index) => time < 0 === (index === 0)) ? "steady" : "absent";
+  }
+
+  /** The stretches around `character`, to the ends of its sentences or `reach` characters each way. */
+  read(reach: number): Reading {
+    const before = readBeyond(this.#replica, this.character, "previous", this, reach);
+    const after = readBeyond(this.#replica, this.character, "next", this, reach);
+    const stretches = before.stretches.concat(this.#stretch, after.stretches);
+    return { stretches, isCut: before.isCut || after.isCut };
+  }
+
+  /** The same, with each step labelled by its time. */
+  weave({ stretches }: Reading): Weave {
+    return new Weave(stretches, this.timeOf, !this.claim);
+  }
+
+  #claims(test: (range: IdRange) => boolean): boolean {
+    return this.claim !== undefined && (this.claim.hasMore || this.claim.ranges.some(test));
+  }
+
+  #timeOfUnseen({ author, step }: Step): number {
+    const replica = this.#replica;
+    // A transaction is made on one screen, though only its last stamp may show all of that.
+    const end = replica.history.transactionOf(author, step)?.to ?? step + 1;
+    const other = stepOf(replica, author, end - 1);
+    if (had(replica, other, this.last)) return Infinity;
+    if (this.isTransaction) return -0.5;
+    const isUnseen = (key: number) => !had(replica, other, { ...this.last, step: key });
+    return firstPassing(this.from, this.to, isUnseen) - this.from - 0.5;
+  }
+}
+
+function lastTypingOf({ typed: { author, step, burst }, size }: AttributedText): Step {
+  return { author, step: step + size - 1, burst };
+}
+
+/** Whether a step at this time was made unaware of some edit of the run. */
+export function isUnaware(time: number): boolean {
+  return Number.isFinite(time) && !Number.isInteger(time);
+}

@@ -1,0 +1,202 @@
+import { invertedEffects } from "@codemirror/commands";
+import { type Extension, StateEffect, type Text, type Transaction } from "@codemirror/state";
+import type { Author, Deed, IdRange, Section, SectionRange, Story, Version } from "../../laptop";
+import { beforeEdit } from "../editor/story-binding";
+import { REACHES } from "./clashes";
+import { claimUnseen, type ReviewAnnotations } from "./review-annotations";
+import { hasFirmEnd, type Range, sentencesOf } from "./sentences";
+import { joined, stepsOn } from "./steps";
+import { stepsOf } from "./unseen-edits";
+import { changedSentences, hull, overlap } from "./weave";
+
+/** Keys that come closer together than this make one undo step, so they can share a version. */
+const UNDO_STEP_MILLIS = 500;
+
+/** What the replica had just before an edit. It is filled in when the edit reaches the story. */
+interface Moment {
+  order: number;
+  version: Version;
+}
+
+/** Stored with each edit in the undo history. */
+const madeAt = StateEffect.define<Moment>();
+
+/**
+ * An undo or a redo is made blind, so it claims as unseen what has happened since the edit that it
+ * reverses. Such a claim opens a card on the undo, wherever the claimed steps lie. It names:
+ *
+ * - colleagues' changes in its place;
+ * - the steps in its place that have been checked since, as it may undo what settled their card;
+ * - if it puts words back, colleagues' changes to whatever this user wrote after those words, since
+ *   that may be their copy. The undos just before it may have removed the copy, so it repeats their claims.
+ */
+export class UndoClaims {
+  readonly #user: string;
+  readonly #story: Story;
+  readonly #annotations: ReviewAnnotations;
+  readonly #docOf: (section: Section) => Text;
+  readonly #moments = new WeakMap<Transaction, Moment>();
+  #last: Moment = { order: 0, version: new Map() };
+  #typedMillis = -Infinity;
+  #claimedInARow: IdRange[] = [];
+
+  constructor(
+    user: string,
+    story: Story,
+    annotations: ReviewAnnotations,
+    docOf: (section: Section) => Text,
+  ) {
+    this.#user = user;
+    this.#story = story;
+    this.#annotations = annotations;
+    this.#docOf = docOf;
+  }
+
+  extensionFor(section: Section): Extension {
+    return [
+      invertedEffects.of((edit) => (edit.docChanged ? [madeAt.of(this.#momentOf(edit))] : [])),
+      beforeEdit.of((edit) => {
+        this.#note(edit);
+        this.#claim(section, edit);
+      }),
+    ];
+  }
+
+  #momentOf(edit: Transaction): Moment {
+    const moment = this.#moments.get(edit) ?? { ...this.#last };
+    this.#moments.set(edit, moment);
+    return moment;
+  }
+
+  #note(edit: Transaction): void {
+    const isKey = edit.isUserEvent("input.type");
+    if (!isKey || performance.now() - this.#typedMillis >= UNDO_STEP_MILLIS)
+      this.#last = { order: this.#last.order + 1, version: this.#story.counts() };
+    this.#typedMillis = isKey ? performance.now() : -Infinity;
+    Object.assign(this.#momentOf(edit), this.#last);
+  }
+
+  #claim(section: Section, edit: Transaction): void {
+    const moments = edit.effects.flatMap((effect) => (effect.is(madeAt) ? effect.value : []));
+    if (moments.length === 0) {
+      this.#claimedInARow = [];
+      return;
+    }
+    const since = moments.reduce((a, b) => (b.order < a.order ? b : a)).version;
+    const checked = this.#annotations.checkedSince(since);
+    const inPlace: IdRange[][] = [];
+    const claims: IdRange[][] = [];
+    const putBack: Range[] = [];
+    edit.changes.iterChanges((from, to, _from, _to, inserted) => {
+      const place = { section, ...placeOf(edit.startState.doc, { from, to }, inserted.toString()) };
+      inPlace.push(this.#changesIn(place, since));
+      claims.push(this.#checkedIn(place, checked));
+      // What colleagues have typed against its ends is in the same gap.
+      for (const edge of [from, to])
+        inPlace.push(this.#changesIn({ section, from: edge - 1, to: edge + 1 }, since, false));
+      if (inserted.length > 0) putBack.push({ from, to });
+    });
+    if (putBack.length > 0) {
+      claims.push(this.#claimedInARow);
+      for (const words of this.#writtenAfter(this.#oldestCut(section, putBack, since))) {
+        const sentences = sentencesNear(this.#docOf(words.section), words);
+        const whole = hull(sentences.filter((each) => overlap(each, words)).concat(words));
+        claims.push(this.#changesIn({ section: words.section, ...whole }, since));
+      }
+    }
+    const claimed = joined(inPlace.concat(claims).flat());
+    // Otherwise one change would put a card on every part of an undone Replace all.
+    const isAnywhere = sizeOf(claimed) > sizeOf(joined(inPlace.flat()));
+    this.#claimedInARow = joined(this.#claimedInARow.concat(claimed));
+    if (claimed.length > 0) claimUnseen(this.#story, claimed, stepsOf(edit), "undo", isAnywhere);
+  }
+
+  #changesIn(range: SectionRange, since: Version, hasEnds = true): IdRange[] {
+    const firstNew = (author: Author) =>
+      author.user === this.#user ? Infinity : (since.get(author) ?? 0);
+    return stepsOn(this.#story.section(range.section), range, firstNew, hasEnds);
+  }
+
+  #checkedIn(range: SectionRange, checked: readonly IdRange[]): IdRange[] {
+    if (checked.length === 0) return [];
+    const first = (author: Author) =>
+      checked.find((each) => each.author === author)?.from ?? Infinity;
+    return stepsOn(this.#story.section(range.section), range, first).flatMap(
+      ({ author, from, to }) =>
+        checked
+          .filter((each) => each.author === author && overlap(each, { from, to }))
+          .map((each) => ({ author, from: Math.max(from, each.from), to: Math.min(to, each.to) })),
+    );
+  }
+
+  /** The typing of the oldest words that this user has deleted at these spots since then. */
+  #oldestCut(section: Section, spots: readonly Range[], since: Version): Deed | undefined {
+    const isPast = ({ author, step }: Pick<Deed, "author" | "step">) =>
+      author.user !== this.#user || step < (since.get(author) ?? 0);
+    return spots
+      .flatMap(({ from, to }) => this.#story.section(section).stretches(from, to, isPast))
+      .filter(({ deleted }) => !deleted.every(isPast))
+      .map(({ typedLast }) => typedLast)
+      .sort((a, b) => a.burst - b.burst || a.step - b.step)[0];
+  }
+
+  /** Where each run is that this user typed after a step, or with none, ever. */
+  #writtenAfter(typed: Deed | undefined): SectionRange[] {
+    const { replica } = this.#story;
+    return replica.history.authorsOf(this.#user).flatMap((author) => {
+      const log = replica.history.logs.of(author);
+      let first = typed ? log.startOf(typed.burst) : 0;
+      if (author === typed?.author)
+        first = replica.history.transactionOf(author, typed.step)?.to ?? typed.step + 1;
+      return log.spans
+        .filter(({ kind, end }) => end > first && (kind === "left" || kind === "right"))
+        .flatMap(({ start, end }) => {
+          const from = { author, number: Math.max(start, first) };
+          return replica.rangeOf(from, { author, number: end - 1 }) ?? [];
+        });
+    });
+  }
+}
+
+function sizeOf(ranges: readonly Range[]): number {
+  return ranges.reduce((sum, { from, to }) => sum + to - from, 0);
+}
+
+/** A change, widened to the sentences that it will change, in the text as it is before it. */
+function placeOf(doc: Text, change: Range, inserted: string): Range {
+  const around = contextOf(doc, change);
+  const text =
+    doc.sliceString(around.from, change.from) + inserted + doc.sliceString(change.to, around.to);
+  // The two versions are compared by their offsets in a text that has the old words and then the new.
+  const withRoom = (at: number, room: number) => (each: Range) => ({
+    from: each.from + (each.from >= at ? room : 0),
+    to: each.to + (each.to > at ? room : 0),
+  });
+  const both = { from: change.from, to: change.to + inserted.length };
+  const before = sentencesNear(doc, change).map(withRoom(change.to, inserted.length));
+  const after = sentencesOf(text)
+    .map(withRoom(0, around.from))
+    .map(withRoom(change.from, change.to - change.from));
+  const { from, to } = hull(changedSentences(before, after, both).concat(both));
+  return { from, to: to - inserted.length };
+}
+
+function sentencesNear(doc: Text, range: Range): Range[] {
+  const around = contextOf(doc, range);
+  return sentencesOf(doc.sliceString(around.from, around.to)).map(({ from, to }) => ({
+    from: around.from + from,
+    to: around.from + to,
+  }));
+}
+
+/** A range with enough on each side to hold the end of a sentence. */
+function contextOf(doc: Text, { from, to }: Range): Range {
+  const marginOf = (read: (margin: number) => string) => {
+    let margin = 64;
+    while (margin < REACHES[1] && !hasFirmEnd(read(margin))) margin *= 2;
+    return margin;
+  };
+  const before = marginOf((margin) => doc.sliceString(Math.max(0, from - margin), from));
+  const after = marginOf((margin) => doc.sliceString(to, to + margin));
+  return { from: Math.max(0, from - before), to: Math.min(doc.length, to + after) };
+}

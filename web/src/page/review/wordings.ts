@@ -1,0 +1,128 @@
+import type { Author, ReadonlyReplica, SectionRange, Step } from "../../laptop";
+import type { Card } from "./card-set";
+import { REACHES } from "./clashes";
+import type { Range } from "./sentences";
+import { groupBy, had, stepOf } from "./steps";
+import { readBetween, readBeyond, type Versions } from "./surroundings";
+import { type Fragment, firstOf, hull, overlap, stands, textOf, Weave } from "./weave";
+
+/** A card shows the wordings of this many writers, the latest first, and of no larger passage. */
+const MAX_WRITERS = 8;
+const MAX_STRETCHES = 4_096;
+
+export interface Splice extends Range {
+  readonly insert: string;
+}
+
+/** How a card's sentences read on one writer's screen. */
+export interface Wording {
+  /** More than one if their screens read the same. */
+  readonly users: readonly string[];
+  readonly text: string;
+  /** What makes the story read so. None if it does. */
+  readonly splices: readonly Splice[];
+}
+
+/**
+ * What each writer in a card had on screen, at the end of their last burst of typing in it. All the
+ * wordings run between the same two characters. Those are inside no sentence, and inside no change, on
+ * any of the screens or in the story as it is now. So keeping one leaves no part of another behind.
+ */
+export function wordingsOf(replica: ReadonlyReplica, card: Card): Wording[] {
+  const screens = screensOf(replica, card);
+  // A step's label has a bit for each screen that had it. The highest is for the story as it is now.
+  const now = 1 << screens.length;
+  const all = 2 * now - 1;
+  const labelOf = (step: Step) =>
+    screens.reduce((bits, screen, at) => bits | (Number(had(replica, screen, step)) << at), now);
+  const versions: Versions = {
+    isPast: (step) => labelOf(step) === all,
+    roleOf: ({ length, typedLast, deleted }) => {
+      if (length > 0) return labelOf(typedLast) === all ? "steady" : "varying";
+      return deleted.some(versions.isPast) ? "absent" : "varying";
+    },
+  };
+  const inside = readBetween(replica, card, versions, MAX_STRETCHES);
+  if (inside.isCut) return [];
+  const before = readBeyond(replica, card.first, "previous", versions, REACHES[1]).stretches;
+  const after = readBeyond(replica, card.last, "next", versions, REACHES[1]).stretches;
+  const weave = new Weave(before.concat(inside.stretches, after), labelOf);
+  const shownBy = (bit: number) => (each: Fragment) => stands(each, (label) => (label & bit) !== 0);
+
+  const bits = [...screens.map((_, at) => 1 << at), now];
+  const sentences = bits.flatMap((bit) => weave.sentences(shownBy(bit)));
+  const own = hull([card.first, card.last].map((end) => weave.offsetsOf(end) as Range));
+  const fragments = weave.within(
+    widened(own, sentences.concat(differences(weave, bits.map(shownBy)))),
+  );
+
+  const wordings = screens.flatMap(({ author }, at) => {
+    const shown = fragments.filter(shownBy(1 << at));
+    // This writer may be one whose delete was not recorded.
+    if (shown.some(({ stretch }) => stretch.mayLackDeletes)) return [];
+    return { author, text: textOf(shown), shows: shownBy(1 << at) };
+  });
+  const present = textOf(fragments.filter(shownBy(now)));
+  return [...groupBy(wordings, ({ text }) => text)].map(([text, same]) => ({
+    users: [...new Set(same.map(({ author }) => author.user))],
+    text,
+    splices: text === present ? [] : splicesTo(replica, fragments, same[0]?.shows ?? Boolean),
+  }));
+}
+
+/** In the same order on every replica, so two people who keep one wording keep the same characters. */
+function screensOf(replica: ReadonlyReplica, card: Card): Step[] {
+  const { history } = replica;
+  const ends = new Map<Author, number>();
+  for (const { author, to } of card.steps) ends.set(author, to);
+  // Whoever undoes what had settled a card goes back to their side of it.
+  for (const { edit, claimed } of card.clashes)
+    for (const { author, to } of claimed) if (author === edit.author) ends.set(author, to);
+  return [...ends]
+    .map(([author, end]) => {
+      const log = history.logs.of(author);
+      const burst = log.burstOf((history.transactionOf(author, end - 1)?.to ?? end) - 1);
+      return stepOf(replica, author, log.startOf(burst + 1) - 1);
+    })
+    .sort((a, b) => b.burst - a.burst)
+    .slice(0, MAX_WRITERS)
+    .sort((a, b) => (a.author.key < b.author.key ? -1 : 1));
+}
+
+/** The ranges between the characters that all the versions show. */
+function differences(weave: Weave, versions: readonly ((each: Fragment) => boolean)[]): Range[] {
+  const ranges: Range[] = [];
+  for (const fragment of weave.fragments) {
+    if (versions.every((shows) => shows(fragment))) continue;
+    const last = ranges.at(-1)?.to === fragment.from ? ranges.pop() : undefined;
+    ranges.push({ from: (last ?? fragment).from, to: fragment.to });
+  }
+  return ranges;
+}
+
+/** The least range around `range` whose ends are inside none of `wholes`. */
+function widened(range: Range, wholes: readonly Range[]): Range {
+  const wider = hull(wholes.filter((each) => overlap(each, range)).concat(range));
+  return wider.to - wider.from > range.to - range.from ? widened(wider, wholes) : range;
+}
+
+function splicesTo(
+  replica: ReadonlyReplica,
+  fragments: readonly Fragment[],
+  shows: (fragment: Fragment) => boolean,
+): Splice[] {
+  const splices: Splice[] = [];
+  for (const fragment of fragments) {
+    const isWanted = shows(fragment);
+    if (isWanted === fragment.stretch.length > 0) continue;
+    const { from } = replica.rangeOf(firstOf(fragment), firstOf(fragment)) as SectionRange;
+    // Touching splices are made one, since an editor may reorder inserts at one position.
+    const last = splices.at(-1)?.to === from ? splices.pop() : undefined;
+    splices.push({
+      from: last?.from ?? from,
+      to: isWanted ? from : from + fragment.text.length,
+      insert: (last?.insert ?? "") + (isWanted ? fragment.text : ""),
+    });
+  }
+  return splices;
+}
