@@ -1,9 +1,8 @@
 import type { ClusterIdentity, Member } from "../laptop/protocol/reply";
-import type { LogHeader, Revision, SpareWrite, Storage } from "../laptop/store/storage";
+import type { LogHeader, Revision, Storage } from "../laptop/store/storage";
 
 /** Storage that lasts as long as the process. Edits outlive an outage, but not a crash. */
 export class MemoryStorage implements Storage {
-  readonly isShared = false;
   readonly #logs = new Map<string, Pick<Revision, "header" | "entries">>();
 
   async read(story: string, from: number): ReturnType<Storage["read"]> {
@@ -15,12 +14,15 @@ export class MemoryStorage implements Storage {
     };
   }
 
-  async write(story: string, revise: Parameters<Storage["write"]>[1]): Promise<void> {
+  async write(
+    story: string,
+    revise: Parameters<Storage["write"]>[1],
+  ): ReturnType<Storage["write"]> {
     // Not in the caller's turn, as with any other storage.
     await undefined;
     const log = this.#logs.get(story);
     const revision = revise(structuredClone(log?.header));
-    if (!revision) return;
+    if (!revision) return undefined;
     let entries = log?.entries ?? [];
     if (revision.removeBelow > 0)
       entries = entries.filter(({ number }) => number >= revision.removeBelow);
@@ -28,21 +30,13 @@ export class MemoryStorage implements Storage {
       entries.splice(entries.findLastIndex(({ number }) => number < entry.number) + 1, 0, entry);
     }
     this.#logs.set(story, { header: structuredClone(revision.header), entries });
+    return revision.header;
   }
 
   async headers(which: "all" | "unsaved"): Promise<LogHeader[]> {
     const headers = Array.from(this.#logs.values(), ({ header }) => header);
     return headers.filter(({ unsaved }) => which === "all" || unsaved > 0);
   }
-
-  /** Nothing locks these logs, and they die with their only writer. */
-  async keepSpareWrite(): Promise<void> {}
-
-  async spareWrites(): Promise<SpareWrite[]> {
-    return [];
-  }
-
-  async dropSpareWrites(): Promise<void> {}
 
   watch(): void {}
 

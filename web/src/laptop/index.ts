@@ -32,9 +32,7 @@ export { Laptop, type LaptopOptions } from "./laptop";
 export type { Person } from "./presence";
 export { isRemake, Remakes } from "./remakes";
 export { parseId, spellId } from "./spelled-id";
-export { letOtherTabsStore } from "./store/database";
 export { IndexedDbStorage } from "./store/indexed-db-storage";
-export { restoreSpareWrites } from "./store/spare-writes";
 export type { Storage, StorySummary } from "./store/storage";
 export {
   type FieldName,

@@ -14,7 +14,6 @@ import type { ClusterIdentity, Member, Role } from "./protocol/reply";
 import { Desks, storyOf } from "./store/desks";
 import { IndexedDbStorage } from "./store/indexed-db-storage";
 import { describeFailure } from "./store/persistent-replica";
-import { restoreSpareWrites } from "./store/spare-writes";
 import {
   isFromAnotherCluster,
   type LogHeader,
@@ -27,8 +26,6 @@ import { claimsOf, issuerOf } from "./token";
 const STORY_ID = /^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$/;
 /** How often storage is searched for edits that another tab left, and how old they must be. */
 const SWEEP_MILLIS = 2_000;
-/** Younger spare writes are left to their own tab, except at a start. */
-const SPARE_WRITE_MILLIS = 10_000;
 /** How many stories that nobody has open are in memory at once, to be sent. */
 const MAX_BACKGROUND_STORIES = 16;
 /** The subject of a storage failure that belongs to no story. */
@@ -58,7 +55,6 @@ export class Laptop {
   readonly #context: LaptopContext;
   readonly #failover: Failover;
   readonly #sweeping: CoalescingTimer;
-  readonly #restoring: CoalescingTimer;
   readonly #listeners = new Listeners();
   readonly #localStories = new Map<string, LocalStory>();
   readonly #open = new Map<string, Promise<Story>>();
@@ -95,9 +91,6 @@ export class Laptop {
       random: Math.random,
     };
     this.#sweeping = new CoalescingTimer(this.#context.clock, () => this.#sweep(SWEEP_MILLIS));
-    this.#restoring = new CoalescingTimer(this.#context.clock, () =>
-      this.#restoreSpareWrites(SPARE_WRITE_MILLIS),
-    );
     this.#failover = new Failover(this.#context, servers, token, {
       onConnection: () => this.#onConnection(),
       onWelcome: ({ role, cluster }) => {
@@ -123,7 +116,6 @@ export class Laptop {
     laptop.#failover.connect();
     laptop.#context.storage.watch((story) => laptop.#onWrittenElsewhere(story));
     void laptop.#recallMembers();
-    if (laptop.#context.storage.isShared) void laptop.#restoreSpareWrites(0);
     return laptop;
   }
 
@@ -239,7 +231,6 @@ export class Laptop {
   async stop(): Promise<void> {
     this.#isStopped = true;
     this.#sweeping.cancel();
-    this.#restoring.cancel();
     for (const story of await Promise.all(this.#open.values())) story.close();
     for (const localStory of this.#localStories.values()) this.#release(localStory);
     this.#failover.disconnect();
@@ -336,18 +327,6 @@ export class Laptop {
     for (const id of story === undefined ? this.#localStories.keys() : [storyOf(story)])
       void this.#localStories.get(id)?.stored.read();
     this.#listeners.tell();
-  }
-
-  /** It goes on offline too, or the user would miss those words and type them again. */
-  async #restoreSpareWrites(minAgeMillis: number): Promise<void> {
-    const { storage, clock } = this.#context;
-    // After a failure they are still there for the next time.
-    await restoreSpareWrites(
-      storage,
-      (epochMillis) => Math.abs(clock.epochMillis() - epochMillis) >= minAgeMillis,
-      (copy) => this.#onWrittenElsewhere(copy),
-    ).catch(() => {});
-    if (!this.#isStopped) this.#restoring.runWithin(SWEEP_MILLIS);
   }
 
   /** Loads and sends stories whose unsaved edits are so old that their tab has probably closed. */

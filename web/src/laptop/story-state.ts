@@ -6,7 +6,7 @@
  * seen, so a hand-in or a spike that was made meanwhile stands.
  */
 import type { Annotation, Author, Edit, Field, History, Id } from "../text";
-import { spellId } from "./spelled-id";
+import { parseId, spellId } from "./spelled-id";
 
 export type StoryState = "draft" | "ready" | "spiked";
 
@@ -54,6 +54,18 @@ export function unspike(spikeId: string): string {
 /** The value of the field that takes a hand-in back. */
 export function takeBack(handIn: Id): string {
   return TAKE_BACK + spellId(handIn);
+}
+
+/** The same value of a field, for a history in which hand-ins have other ids. */
+export function withNewIds({ name, value }: Field, follow: (handIn: Id) => Id): string {
+  if (name !== STATE_FIELD || !value.startsWith(TAKE_BACK)) return value;
+  try {
+    return takeBack(follow(parseId(value.slice(TAKE_BACK.length))));
+  } catch (cause) {
+    // A program may set the field to anything.
+    if (cause instanceof RangeError) return value;
+    throw cause;
+  }
 }
 
 /** It reads only the edits that are new. */

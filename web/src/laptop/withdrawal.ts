@@ -47,3 +47,7 @@ export class Withdrawal {
     return replica;
   }
 }
+
+export function editsIn({ history }: Replica): Edit[] {
+  return history.lacking(() => 0, Infinity);
+}

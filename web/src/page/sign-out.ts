@@ -2,7 +2,7 @@
  * Signing out removes a user's stories from this browser, except those with unsaved edits. Those
  * stay, and are sent when that user next signs in here.
  */
-import { IndexedDbStorage, type Laptop, restoreSpareWrites } from "../laptop";
+import { IndexedDbStorage, type Laptop } from "../laptop";
 import { issuerOf } from "../laptop/token";
 import { ask } from "./confirm-dialog";
 import type { Leaver } from "./durable-token";
@@ -122,8 +122,6 @@ function coverPage(user: string): () => void {
 
 /** It is safe to repeat until that user signs in again, and each page does, in case of a crash. */
 export async function eraseSavedStories({ user, savedAt }: Leaver): Promise<void> {
-  // A story with a spare write has unsaved edits, and no spare write may outlast its story.
-  await withStorage(user, (storage) => restoreSpareWrites(storage));
   await withStorage(user, (storage) => storage.eraseSaved(savedAt));
 }
 

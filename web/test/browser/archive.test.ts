@@ -4,6 +4,7 @@ import { expect, test } from "vitest";
 import { LAUNCHER } from "./support/cluster";
 import { onTheWire } from "./support/feed-client";
 import { arrive, cluster, forgive, savedText, story } from "./support/fixtures";
+import { changeStoredHeader } from "./support/stored-header";
 
 const archive = () =>
   execFileSync(LAUNCHER, ["archive", story, "--dir", cluster.dir], { stdio: "pipe" })
@@ -47,19 +48,8 @@ test("a copy from before a restore is not erased because the story has been arch
   await ana.says("Saved");
   const address = ana.page.url();
   await ana.page.goto(new URL("/ready", address).href);
-  await ana.page.evaluate(async (id) => {
-    const done = <T>(request: IDBRequest<T>) =>
-      new Promise<T>((resolve) =>
-        request.addEventListener("success", () => resolve(request.result)),
-      );
-    const database = await done(indexedDB.open("quillhouse/ana"));
-    const covers = database.transaction("covers", "readwrite").objectStore("covers");
-    const header = await done(covers.get(id));
-    // The page may have been left before it had stored the acknowledgement.
-    await done(covers.put({ ...header, tallies: {}, unsaved: 0, issuer: "the old desk" }));
-    await done(database.transaction("covers").objectStore("covers").count());
-    database.close();
-  }, story);
+  // The page may have been left before it had stored the acknowledgement.
+  await changeStoredHeader(ana.page, story, { tallies: {}, unsaved: 0, issuer: "the old desk" });
   archive();
 
   await ana.page.goto(address);

@@ -116,12 +116,11 @@ describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () =
     await ana.says(/^Saved/);
     proxy.cut();
     await ana.page.evaluate(() => {
-      const { put } = IDBObjectStore.prototype;
-      IDBObjectStore.prototype.put = function (this: IDBObjectStore, value, key) {
-        if (this.name !== "batches") return put.call(this, value, key);
+      const { add } = IDBObjectStore.prototype;
+      IDBObjectStore.prototype.add = function (this: IDBObjectStore, value, key) {
         // The second fails for its key, as a request does for which there is no room.
-        this.add(value, key);
-        return this.add(value, key);
+        if (this.name === "entries") add.call(this, value, key);
+        return add.call(this, value, key);
       };
     });
 
@@ -136,7 +135,8 @@ describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () =
           request.addEventListener("success", () => resolve(request.result)),
         );
       const database = await result(indexedDB.open("quillhouse/ana"));
-      const header = await result(database.transaction("covers").objectStore("covers").get(id));
+      const heads = await result(database.transaction("heads").objectStore("heads").getAll());
+      const { header } = heads.filter((head) => head.header.id === id).at(-1);
       database.close();
       return Object.values<{ stored: number }>(header.tallies).map(({ stored }) => stored);
     }, story);

@@ -1,6 +1,7 @@
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { expect, test } from "vitest";
+import { expectNothingFromAxe } from "./support/accessibility";
 import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/fixtures";
 
 /** A `Rejected` reply that may not be retried. */
@@ -188,7 +189,7 @@ test("a tab that asks whether to leave does not keep another from storing", () =
 
 test("nor does one that stops without warning", () => typeBesideAStoppedTab("alert"));
 
-test("keys that are typed offline beside a tab that has stopped mid-write outlive a crash", async () => {
+test("typing stops while storage is held up, goes on only at a click, and then outlives a crash", async () => {
   const profile = join(cluster.dir, "..", story);
   const doomed = await Machine.start({}, profile);
   const before = await doomed.open(tokenOf("ana"));
@@ -196,7 +197,7 @@ test("keys that are typed offline beside a tab that has stopped mid-write outliv
   await before.says("Saved");
   const other = await doomed.visit(`${cluster.node(0).url}/icon.svg`);
   doomed.proxy.cut();
-  // It holds the lock on storage for good, as a frozen tab does.
+  // It holds the lock on storage, as only a process that is stopped inside a call can.
   await other.page.evaluate(async () => {
     const opening = indexedDB.open("quillhouse/ana");
     await new Promise((resolve) => opening.addEventListener("success", resolve));
@@ -212,7 +213,15 @@ test("keys that are typed offline beside a tab that has stopped mid-write outliv
     });
   });
   await before.page.bringToFront();
-  await before.type("not guilty");
+  await before.type("not");
+  await before.page.getByRole("alertdialog").waitFor();
+  await expectNothingFromAxe(before);
+  await other.page.close();
+  await before.says("Offline, 3 edits on this laptop");
+  await before.type(" at all\n");
+  await before.button("Go on typing").click();
+  await before.shows("He is not");
+  await before.type(" guilty");
   await before.says("Offline, 10 edits on this laptop");
 
   await doomed.crash();

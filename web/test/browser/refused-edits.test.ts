@@ -1,6 +1,7 @@
 import { expect, test } from "vitest";
 import { expectNothingFromAxe } from "./support/accessibility";
 import { arrive, cluster, savedText, story, tokenOf } from "./support/fixtures";
+import { changeStoredHeader } from "./support/stored-header";
 
 const REFUSED = "Not saved: a reader may not edit";
 
@@ -74,17 +75,7 @@ test("a copy of another desk's story is not sent, and the page offers this desk'
   ana.proxy.cut();
   // The copy becomes a rehearsal's, and the browser forgets that it has reached this cluster.
   await ana.page.goto(`${cluster.node(0).url}/`);
-  await ana.page.evaluate(async (id) => {
-    const opening = indexedDB.open("quillhouse/ana");
-    await new Promise((resolve) => opening.addEventListener("success", resolve));
-    const change = opening.result.transaction(["covers", "notes"], "readwrite");
-    change.objectStore("notes").clear();
-    const header = change.objectStore("covers").get(id);
-    header.onsuccess = () =>
-      change.objectStore("covers").put({ ...header.result, issuer: "another", deskId: "another" });
-    await new Promise((resolve) => change.addEventListener("complete", resolve));
-    opening.result.close();
-  }, story);
+  await changeStoredHeader(ana.page, story, { issuer: "another", deskId: "another" }, true);
   await ana.page.goto(`${cluster.node(0).url}/stories/${story}`);
   await ana.shows("Real news.");
   await ana.editor.click();

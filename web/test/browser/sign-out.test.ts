@@ -25,11 +25,17 @@ function storedStories({ page }: Tab, user: string): Promise<string[]> {
         request.addEventListener("success", () => resolve(request.result)),
       );
     const database = await result(indexedDB.open(name));
-    const keysOf = (store: string) =>
-      result(database.transaction(store).objectStore(store).getAllKeys());
-    const keys = [...(await keysOf("covers")), ...(await keysOf("batches"))];
+    const store = (name: string) => database.transaction(name).objectStore(name);
+    const keys = [
+      ...(await result(store("heads").getAllKeys())),
+      ...(await result(store("entries").getAllKeys())),
+    ];
+    const copies = new Map<string, string>(
+      keys.map((key) => [String((key as string[])[0]), "of no story"]),
+    );
+    for (const { log, copy } of await result(store("logs").getAll())) copies.set(log, copy);
     database.close();
-    return [...new Set(keys.map((key) => String(Array.isArray(key) ? key[0] : key)))];
+    return [...new Set(copies.values())];
   }, `quillhouse/${user}`);
 }
 

@@ -1,8 +1,9 @@
 import { expect, test, vi } from "vitest";
-import { firstDifference, Rebase } from "../../src/laptop/rebase";
+import { firstDifference } from "../../src/laptop/rebase";
 import { Author, ByteWriter, Replica } from "../../src/text";
 import { LaptopFixture } from "./support/laptop-fixture";
 import { Machine } from "./support/machine";
+import { rebaseInPlace } from "./support/rebase";
 
 test("an action may change 300,000 separately typed pieces, and no more", async () => {
   const { story } = await (await new LaptopFixture().tab(new Machine(undefined, "a1"))).open(
@@ -50,7 +51,7 @@ test("a clone's large paste over a selection is made again as one transaction", 
     replica.insert(CLONE, 0, "x".repeat(400_000), 0);
   });
 
-  new Rebase(replica, { author: CLONE, number: 0 }, new Map([[CLONE, 0]]), SUCCESSOR, 0);
+  rebaseInPlace(replica, { author: CLONE, number: 0 }, new Map([[CLONE, 0]]), SUCCESSOR, 0);
 
   const [first] = replica.history.lacking((by) => (by === SUCCESSOR ? 0 : Infinity), Infinity);
   expect(first?.stamp?.transactionSteps).toBe(400_006);

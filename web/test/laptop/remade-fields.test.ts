@@ -1,7 +1,7 @@
 import { expect, test } from "vitest";
-import { Rebase } from "../../src/laptop/rebase";
 import { stateOf, takeBack } from "../../src/laptop/story-state";
 import { Author, Replica } from "../../src/text";
+import { rebaseInPlace } from "./support/rebase";
 
 const authorOf = (user: string, nonce = 1) => Author.of(user, String(nonce).padStart(16, "0"));
 const [ANA, CARL, ROBOT] = [authorOf("ana"), authorOf("carl"), authorOf("robot")];
@@ -15,7 +15,13 @@ const copyOf = (replica: Replica) => pull(new Replica(), replica);
 
 /** Makes all of an author's steps from `number` on again, as a cloned laptop does. */
 function rebase(clone: Replica, author: Author, number: number): void {
-  new Rebase(clone, { author, number }, new Map([[author, number]]), authorOf(author.user, 2), 0);
+  rebaseInPlace(
+    clone,
+    { author, number },
+    new Map([[author, number]]),
+    authorOf(author.user, 2),
+    0,
+  );
 }
 
 function embargoOf(replica: Replica) {

@@ -1,10 +1,10 @@
 import fc from "fast-check";
 import { expect, test } from "vitest";
-import { Rebase } from "../../src/laptop/rebase";
-import { ReplacementMerge, withdrawnRanges } from "../../src/laptop/replacement-merge";
-import type { Replacement } from "../../src/laptop/store/storage";
-import { takeBack } from "../../src/laptop/story-state";
+import type { RebaseRecord } from "../../src/laptop/rebase-record";
+import { ReplacementMerge } from "../../src/laptop/replacement-merge";
+import { stateOf, takeBack } from "../../src/laptop/story-state";
 import { Author, covers, Replica } from "../../src/text";
+import { rebaseInPlace } from "./support/rebase";
 
 const author = (user: string, digit: string) => Author.of(user, digit.repeat(16));
 const [ANA, BEN] = [author("ana", "5"), author("ben", "5")];
@@ -33,78 +33,101 @@ function copyOf({ history }: Replica): Replica {
 }
 
 /** Also checks that the changes give the new text, and that the log has lost nothing. */
-function merge(tab: Replica, log: Replica, replacement: Replacement, from = 0): boolean {
+function merge(tab: Replica, log: Replica, records: RebaseRecord[], from = 0): void {
   let shown = tab.text();
+  const logged = log.history.version();
   const own = { unacknowledged: new Map([[ANA, from]]), successor: SUCCESSOR, epochSeconds: 0 };
-  const merged = ReplacementMerge.attempt(tab, log, replacement, own);
-  for (const { at, deleted, inserted } of merged?.changes ?? [])
+  for (const { at, deleted, inserted } of new ReplacementMerge(tab, log, records, own).changes)
     shown = shown.slice(0, at) + inserted + shown.slice(at + deleted);
   expect(shown).toBe(tab.text());
-  if (merged) expect(covers(tab.history.version(), log.history.version())).toBe(true);
-  return !!merged;
+  expect(covers(tab.history.version(), logged)).toBe(true);
 }
 
-function rebase(log: Replica, from: number): Replacement {
-  const had = log.history.version();
-  const fork = { author: ANA, number: from };
-  const { withdrawn } = new Rebase(log, fork, new Map([[ANA, from]]), EARLIER, 0);
-  const steps = log.history.count(EARLIER);
-  return {
-    withdrawn: withdrawnRanges(withdrawn, had),
-    rebase: { fork: { nonce: ANA.nonce, number: from }, successor: EARLIER.nonce, steps },
-  };
+function redo(log: Replica, from: number, forked = ANA, successor = EARLIER): RebaseRecord {
+  return rebaseInPlace(
+    log,
+    { author: forked, number: from },
+    new Map([[forked, from]]),
+    successor,
+    0,
+  );
 }
 
-test("after another tab's rebase, the text is as it was, with the twin's words", () => {
+test("after one rebase or two in other tabs, the text is as it was, with the twin's words", () => {
   fc.assert(
-    fc.property(keys(0), keys(0), keys(1), keys(1), (bens, saved, forked, unstored) => {
-      const tab = new Replica();
-      press(tab, BEN, bens);
-      press(tab, ANA, saved);
-      const twin = copyOf(tab);
-      twin.insert(ANA, 0, "twin", 0);
-      press(tab, ANA, forked);
-      const log = copyOf(tab);
-      press(tab, ANA, unstored);
-      const typed = tab.text();
-      const replacement = rebase(log, saved.length);
-      for (const edit of twin.history.lacking(() => 0, Infinity)) log.apply(edit);
+    fc.property(
+      keys(0),
+      keys(0),
+      keys(1),
+      keys(1),
+      fc.boolean(),
+      (bens, saved, forked, unstored, isTwice) => {
+        const tab = new Replica();
+        press(tab, BEN, bens);
+        press(tab, ANA, saved);
+        const twin = copyOf(tab);
+        twin.insert(ANA, 0, "twin", 0);
+        press(tab, ANA, forked);
+        const log = copyOf(tab);
+        press(tab, ANA, unstored);
+        const typed = tab.text();
+        const records = [redo(log, saved.length)];
+        if (isTwice) records.push(redo(log, 0, EARLIER, author("ana", "2")));
+        for (const edit of twin.history.lacking(() => 0, Infinity)) log.apply(edit);
 
-      expect(merge(tab, log, replacement, saved.length)).toBe(true);
+        merge(tab, log, records, saved.length);
 
-      expect([tab.text().replace("twin", ""), tab.length]).toEqual([typed, typed.length + 4]);
-    }),
+        expect([tab.text().replace("twin", ""), tab.length]).toEqual([typed, typed.length + 4]);
+      },
+    ),
     { numRuns: Number(process.env.RUNS ?? 300) },
   );
 });
 
-test("keys are not made again in a text that is not the one they were typed in", () => {
+test("keys go beside the words that they were typed at, though the other tab had more", () => {
   const tab = new Replica();
-  tab.insert(ANA, 0, "He is guilty", 0);
+  tab.insert(BEN, 0, ": ", 0);
+  tab.insert(ANA, 2, "He is guilty", 0);
   const log = copyOf(tab);
-  log.insert(ANA, 0, "Ben: ", 0);
-  tab.insert(ANA, 6, "not ", 0);
+  log.insert(BEN, 0, "Ben", 0);
+  tab.insert(ANA, 8, "not ", 0);
 
-  expect(merge(tab, log, rebase(log, 0))).toBe(false);
+  merge(tab, log, [redo(log, 0)]);
 
-  expect(tab.text()).toBe("He is not guilty");
+  expect(tab.text()).toBe("Ben: He is not guilty");
 });
 
-test("nor is a log merged that has a twin's steps under the ids of those keys", () => {
+test("a late delete of a letter that the rebase found deleted takes no other", () => {
+  const tab = new Replica();
+  tab.insert(ANA, 0, "123", 0);
+  const log = copyOf(tab);
+  const otherTab = author("ana", "7");
+  log.delete(otherTab, 1, 2, 0);
+  tab.delete(ANA, 1, 2, 0);
+  const both = new Map([ANA, otherTab].map((it) => [it, 0]));
+
+  merge(tab, log, [rebaseInPlace(log, { author: ANA, number: 0 }, both, EARLIER, 0)]);
+
+  expect(tab.text()).toBe("13");
+});
+
+test("keys are kept beside a twin's steps that the log has under their ids", () => {
   const [tab, log] = [new Replica(), new Replica()];
   tab.insert(ANA, 0, "exempt", 0);
   log.insert(ANA, 0, "guilty", 0);
 
-  expect(merge(tab, log, { withdrawn: [] })).toBe(false);
+  merge(tab, log, []);
 
-  expect(tab.text()).toBe("exempt");
+  expect(tab.text()).toBe("exemptguilty");
 });
 
-test("nor is a hand-in taken back by an id that a rebase has replaced", () => {
+test("a hand-in is taken back, though a rebase has given it another id", () => {
   const tab = new Replica();
   const handIn = tab.setField(ANA, "state", "ready", 0);
   const log = copyOf(tab);
   tab.setField(ANA, "state", takeBack(handIn), 0);
 
-  expect(merge(tab, log, rebase(log, 0))).toBe(false);
+  merge(tab, log, [redo(log, 0)]);
+
+  expect(stateOf(tab.history)).toBe("draft");
 });

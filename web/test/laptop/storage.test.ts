@@ -1,10 +1,9 @@
 import { setTimeout as sleep, setImmediate as turn } from "node:timers/promises";
 import fc from "fast-check";
 import { expect, test, vi } from "vitest";
-import { systemClock } from "../../src/laptop/clock";
-import { PersistentReplica } from "../../src/laptop/store/persistent-replica";
-import { knownBug } from "../known-bug";
-import { type Editor, Line, Machine, pause, type Tab, unsignedToken } from "./support/machine";
+import { LocalStory } from "../../src/laptop/local-story";
+import { watchStorageLag } from "../../src/page/story/storage-lag";
+import { type Editor, Machine, pause, type Tab, unsignedToken } from "./support/machine";
 
 const until = (check: () => unknown) => vi.waitFor(check, { timeout: 20_000, interval: 1 });
 const stored = ({ story }: Editor) => until(() => expect(story.unstored).toBe(0));
@@ -12,6 +11,19 @@ const FULL = new DOMException("", "QuotaExceededError");
 
 async function afterReload(machine: Machine): Promise<Editor> {
   return (await machine.offlineTab()).open("budget");
+}
+
+/** `rebase` acts as if a node had said that a clone has used the ids of the oldest unsaved steps. */
+async function openForRebases(tab: Tab) {
+  const subscribing = vi.spyOn(LocalStory.prototype, "resubscribe");
+  const editor = await tab.open("budget");
+  const local = subscribing.mock.contexts.at(-1) as LocalStory;
+  subscribing.mockRestore();
+  const rebase = () => {
+    const [oldest] = local.unsavedEdits.unacknowledged();
+    if (oldest) local.onFork({ author: oldest[0], number: oldest[1] });
+  };
+  return { editor, local, rebase };
 }
 
 test("what is typed offline survives a crash, and is still counted as unsaved", async () => {
@@ -128,19 +140,16 @@ test("storage that never answers is reported, and does not keep a story from ope
   expect(laptop.storageFailure).toBe("its storage does not answer");
 });
 
-knownBug("while storage lags, a tab soon takes no more keys", /keys that were lost/, async () => {
+test("while storage lags, a tab soon takes no more keys", async () => {
   const machine = new Machine();
   const tab = await machine.offlineTab();
   const editor = await tab.open("budget");
   const resume = pause(tab, "beforeWrite");
-  vi.spyOn(tab.storage, "keepSpareWrite").mockImplementation(() => tab.storage.beforeWrite());
+  const stop = vi.fn();
+  watchStorageLag(tab.laptop, editor.story, stop);
 
-  for (let key = 0; key < 100; key++) {
-    try {
-      editor.type("x");
-    } catch {
-      // A key that is refused is not on the screen, and so is not lost.
-    }
+  for (let key = 0; key < 100 && stop.mock.calls.length === 0; key++) {
+    editor.type("x");
     await sleep(20);
   }
   await sleep(250);
@@ -203,9 +212,19 @@ test("an afternoon's keystrokes are compacted, while another tab follows and typ
   expect([story.text(), story.unsaved]).toEqual([one.shown, 2_300]);
 });
 
-test("whatever tabs do, fail at or die of, all that was reported stored is there", async () => {
+test("whatever tabs do, redo, fail at or die of, all that was reported stored is there once", async () => {
   const act = fc.record({
-    does: fc.constantFrom("type", "type", "type", "wait", "wait", "fail", "mend", "crash"),
+    does: fc.constantFrom(
+      "type",
+      "type",
+      "type",
+      "wait",
+      "wait",
+      "fail",
+      "mend",
+      "crash",
+      "rebase",
+    ),
     who: fc.nat(2),
     at: fc.nat(),
   });
@@ -215,7 +234,7 @@ test("whatever tabs do, fail at or die of, all that was reported stored is there
       const promised: string[] = [];
       const arrive = async () => {
         const tab = await machine.offlineTab();
-        return { tab, editor: await tab.open("budget"), typed: [] as string[] };
+        return { tab, ...(await openForRebases(tab)), typed: [] as string[] };
       };
       const leave = ({ tab }: { tab: Tab }) => tab.crash();
       const writers = [await arrive(), await arrive(), await arrive()];
@@ -227,7 +246,8 @@ test("whatever tabs do, fail at or die of, all that was reported stored is there
           typed.push(String.fromCharCode(0x4e00 + i));
           editor.type(typed.at(-1) as string, at % (editor.shown.length + 1));
         }
-        if (does === "wait") for (let turns = at % 12; turns > 0; turns--) await turn();
+        if (does === "wait") for (let turns = at % 60; turns > 0; turns--) await turn();
+        if (does === "rebase") writer.rebase();
         if (does === "fail") tab.storage.beforeWrite = () => Promise.reject(FULL);
         if (does === "mend") tab.storage.beforeWrite = async () => {};
         expect(editor.shown).toBe(editor.story.text());
@@ -239,7 +259,9 @@ test("whatever tabs do, fail at or die of, all that was reported stored is there
       const last = await arrive();
       expect(last.tab.laptop.storageFailure).toBeUndefined();
       expect(promised.filter((key) => !last.editor.shown.includes(key))).toEqual([]);
-      expect(last.editor.story.unsaved).toBe(last.editor.shown.length);
+      const { shown, story } = last.editor;
+      expect(new Set(shown).size, "letters that are there once").toBe(shown.length);
+      expect(story.unsaved).toBe(shown.length + story.annotations.length);
       await leave(last);
     }),
     { numRuns: Number(process.env.RUNS ?? 150) },
@@ -296,64 +318,28 @@ test("a key that is too late for the file stays in its tab, which says so", asyn
   expect((await afterReload(machine)).shown).toBe("");
 });
 
-/** Ana types in one tab. The other wants to replace the log, as on a clone, during a key's write. */
-async function rebaseDuringAKey(pauseMillis: number, times = 1) {
-  const machine = new Machine();
-  const tab = await machine.offlineTab();
-  const typist = await tab.open("budget");
-  // The other tab's time all but stands still, so that a busy machine makes no pause.
-  const time = { skippedMillis: 0 };
-  const nowMillis = () => time.skippedMillis + performance.now() / 1_000;
-  const other = await machine.tab(new Line(() => "refused"), {
-    clock: { ...systemClock, nowMillis },
-  });
-  const reading = vi.spyOn(PersistentReplica.prototype, "read");
-  const idle = await other.open("budget");
-  const idleLog = reading.mock.contexts[0] as PersistentReplica;
-  reading.mockRestore();
-  typist.type("He is ");
-  await until(() => expect(idle.shown).toBe("He is "));
-  await idleLog.read();
-  time.skippedMillis += pauseMillis;
+test.each([1, 2, 3])(
+  "a key is stored in its place, though another tab has rebased %i times meanwhile",
+  async (times) => {
+    const machine = new Machine();
+    const tab = await machine.offlineTab();
+    const typist = await tab.open("budget");
+    const idle = await openForRebases(await machine.offlineTab());
+    typist.type("He is guilty");
+    await until(() => expect(idle.editor.shown).toBe("He is guilty"));
+    const resumers = [pause(tab, "beforeWrite"), pause(tab, "beforeRead")];
+    typist.type("not ", 6);
 
-  // A rebase that begins after her last step, and so takes nothing out.
-  const [nonce = ""] = Object.keys((await other.storage.read("budget", 0)).header?.tallies ?? {});
-  const withdrawn = [{ user: "ana", nonce, from: 6, to: 6 }];
-  const rebase = { fork: { nonce, number: 6 }, successor: "0".repeat(16), steps: 0 };
-  const writing = vi.spyOn(other.storage, "write");
-  tab.storage.beforeWrite = async () => {
-    tab.storage.beforeWrite = async () => {};
     for (let time = 0; time < times; time++) {
-      idleLog.rebase(() => ({ withdrawn, rebase }));
-      await until(() => expect(writing.mock.settledResults[time]?.type).toBe("fulfilled"));
+      idle.rebase();
+      await until(() => expect(idle.local.rebases).toHaveLength(time + 1));
     }
-  };
-  typist.type("not");
-  await until(() => expect(typist.story.unstored === 0 || typist.story.isSetAside).toBe(true));
-  return { machine, typist, time };
-}
+    for (const resume of resumers) resume();
 
-test("a tab does not replace the log while somebody is typing in another", async () => {
-  const { machine, typist, time } = await rebaseDuringAKey(0);
-  expect(typist.story.unstored, "stranded keys").toBe(0);
-
-  await until(() => {
-    time.skippedMillis += 3_000;
-    expect(typist.story.isSetAside).toBe(true);
-  });
-
-  expect((await afterReload(machine)).shown).toBe("He is not");
-});
-
-test("the first key after a pause is stored, though another tab replaces the log just then", async () => {
-  const { machine, typist } = await rebaseDuringAKey(60_000);
-
-  expect(typist.story.unstored, "stranded keys").toBe(0);
-  expect((await afterReload(machine)).shown).toBe("He is not");
-});
-
-knownBug("and so it is if the log is replaced twice", /stranded keys/, async () => {
-  const { typist } = await rebaseDuringAKey(60_000, 2);
-
-  expect(typist.story.unstored, "stranded keys").toBe(0);
-});
+    await stored(typist);
+    expect([typist.shown, (await afterReload(machine)).shown]).toEqual([
+      "He is not guilty",
+      "He is not guilty",
+    ]);
+  },
+);

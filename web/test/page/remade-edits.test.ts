@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
-import { Rebase } from "../../src/laptop/rebase";
 import { Author } from "../../src/text";
+import { rebaseInPlace } from "../laptop/support/rebase";
 import { Reviewer } from "./support/reviewer";
 
 const SUCCESSOR = Author.of("ana", "0000000000000002");
@@ -14,7 +14,7 @@ function withDraft(draft: string) {
 const cardsOf = (laptop: Reviewer) => new Reviewer("reader").receive(laptop).flagged();
 
 function rebase({ replica, author }: Reviewer): void {
-  new Rebase(replica, { author, number: 0 }, new Map([[author, 0]]), SUCCESSOR, 0);
+  rebaseInPlace(replica, { author, number: 0 }, new Map([[author, 0]]), SUCCESSOR, 0);
 }
 
 test("a clone's edit that is made again still clashes with one that it had not seen", () => {

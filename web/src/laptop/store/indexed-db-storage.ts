@@ -1,163 +1,102 @@
 import type { ClusterIdentity, Member } from "../protocol/reply";
-import { Database, type Schema, type Stores } from "./database";
-import {
-  hasUserSteps,
-  isFromAnotherCluster,
-  type LogHeader,
-  type Revision,
-  type SpareWrite,
-  type Storage,
-} from "./storage";
+import { Database, type Schema } from "./database";
+import { importSpareWrites, upgradeLogs } from "./format-1";
+import { Logs } from "./logs";
+import { hasUserSteps, isFromAnotherCluster, type LogHeader, type Storage } from "./storage";
 
-const LOGS: Schema = {
-  stores: ["covers", "batches", "notes"],
-  create(database) {
-    database.createObjectStore("covers", { keyPath: "id" }).createIndex("unsaved", "unsaved");
-    database.createObjectStore("batches");
-    database.createObjectStore("notes");
+const SCHEMA: Schema = {
+  stores: ["logs", "heads", "entries", "notes"],
+  upgrade(upgrade, from) {
+    upgrade.db.createObjectStore("logs", { autoIncrement: true }).createIndex("copy", "copy");
+    upgrade.db.createObjectStore("heads").createIndex("unsaved", "header.unsaved");
+    upgrade.db.createObjectStore("entries");
+    if (from === 0) upgrade.db.createObjectStore("notes");
+    else upgradeLogs(upgrade);
   },
-};
-
-const SPARE_WRITES: Schema = {
-  stores: ["writes"],
-  create: (database) => database.createObjectStore("writes", { keyPath: ["writer", "number"] }),
 };
 
 /**
  * A user's storage in IndexedDB. Writes ask for strict durability, so they are on the disk when
- * they resolve. Tabs need no lock, because transactions that write run one at a time.
- *
- * The object store "covers" has each story's `LogHeader`, "batches" has the logs' entries, and
- * "notes" has the cluster's members. Spare writes are in a database of their own, which has its own lock.
+ * they resolve. `Logs` has the stories, and the object store "notes" what is known of clusters.
  */
 export class IndexedDbStorage implements Storage {
-  readonly isShared = true;
-  readonly #logs: Database;
-  readonly #spares: Database;
+  readonly #user: string;
+  readonly #database: Database;
+  readonly #logs: Logs;
   readonly #channel: BroadcastChannel;
+  #importing: Promise<void> | undefined;
   #isClosed = false;
 
   constructor(user: string) {
-    this.#logs = new Database(`quillhouse/${user}`, LOGS);
-    this.#spares = new Database(`quillhouse.spare/${user}`, SPARE_WRITES);
+    this.#user = user;
+    this.#database = new Database(`quillhouse/${user}`, SCHEMA);
+    this.#logs = new Logs(this.#database);
     this.#channel = new BroadcastChannel(`quillhouse/${user}`);
   }
 
-  async read(
-    story: string,
-    from: number,
-  ): Promise<{ header: LogHeader | undefined; batches: Uint8Array[] }> {
-    const [header, batches] = await this.#logs.transact(
-      "readonly",
-      (store) =>
-        [
-          store("covers").get(story),
-          store("batches").getAll(entries(story, from, Infinity)),
-        ] as const,
-    );
-    return { header: header.result, batches: batches.result };
+  async read(story: string, from: number): ReturnType<Storage["read"]> {
+    return (await this.#upgraded()).read(story, from);
   }
 
   async write(
     story: string,
-    revise: (header: LogHeader | undefined) => Revision | undefined,
-  ): Promise<void> {
-    let wasRevised = false;
-    await this.#logs.update(
-      (store) => store("covers").get(story),
-      (present: LogHeader | undefined, store) => {
-        const revision = revise(present);
-        // The caller would take its earlier revision, which gave way, for written.
-        if (wasRevised && !revision) throw new Error("a write was abandoned");
-        wasRevised = !!revision;
-        if (revision) put(story, revision, store);
-      },
-    );
-    if (!this.#isClosed) this.#channel.postMessage(story);
+    revise: Parameters<Storage["write"]>[1],
+  ): ReturnType<Storage["write"]> {
+    const written = await (await this.#upgraded()).write(story, revise);
+    if (written && !this.#isClosed) this.#channel.postMessage(story);
+    return written;
   }
 
   async headers(which: "all" | "unsaved"): Promise<LogHeader[]> {
-    const headers = await this.#logs.transact("readonly", (store) =>
-      which === "all"
-        ? store("covers").getAll()
-        : store("covers").index("unsaved").getAll(IDBKeyRange.lowerBound(1)),
-    );
-    return headers.result;
-  }
-
-  async keepSpareWrite(write: SpareWrite): Promise<void> {
-    await this.#spares.transact("readwrite", (store) => store("writes").put(write));
-  }
-
-  async spareWrites(): Promise<SpareWrite[]> {
-    return (await this.#spares.transact("readonly", (store) => store("writes").getAll())).result;
-  }
-
-  async dropSpareWrites(writer: string, below: number): Promise<void> {
-    const keys = IDBKeyRange.bound([writer], [writer, below], false, true);
-    await this.#spares.transact("readwrite", (store) => store("writes").delete(keys));
+    return (await this.#upgraded()).headers(which);
   }
 
   /** Removes every story whose edits are all saved in the cluster that is named `issuer`. */
   async eraseSaved(issuer: string): Promise<void> {
-    // A spare write is of no use without the log that it continues.
-    const spares = await this.spareWrites().catch(() => []);
-    const continued = new Set(spares.map(({ header }) => header.id));
-    await this.#logs.update(
-      (store) => store("covers").index("unsaved").getAll(0),
-      (saved: LogHeader[], store) => {
-        for (const header of saved) {
-          if (continued.has(header.id)) continue;
-          if (isFromAnotherCluster(header, issuer) && hasUserSteps(header)) continue;
-          store("batches").delete(entries(header.id, 0, Infinity));
-          store("covers").delete(header.id);
-        }
-      },
-    );
+    const isOnlyHere = (header: LogHeader) =>
+      header.unsaved > 0 || (isFromAnotherCluster(header, issuer) && hasUserSteps(header));
+    await (await this.#upgraded()).erase((header) => !isOnlyHere(header));
   }
 
   watch(listener: (story?: string) => void): void {
-    this.#logs.onTakenAway = listener;
+    this.#database.onTakenAway = listener;
     this.#channel.onmessage = ({ data }) => listener(data);
   }
 
   async members(): Promise<Member[]> {
     return (
-      (await this.#logs.transact("readonly", (store) => store("notes").get("members"))).result ?? []
+      (await this.#database.transact("readonly", (store) => store("notes").get("members")))
+        .result ?? []
     );
   }
 
   async rememberMembers(members: readonly Member[]): Promise<void> {
-    await this.#logs.transact("readwrite", (store) => store("notes").put(members, "members"));
+    await this.#database.transact("readwrite", (store) => store("notes").put(members, "members"));
   }
 
   async clusters(): Promise<ClusterIdentity[]> {
     const keys = IDBKeyRange.bound("cluster ", "cluster!");
-    return (await this.#logs.transact("readonly", (store) => store("notes").getAll(keys))).result;
+    return (await this.#database.transact("readonly", (store) => store("notes").getAll(keys)))
+      .result;
   }
 
   async rememberCluster(cluster: ClusterIdentity): Promise<void> {
     const key = `cluster ${cluster.issuer}`;
-    await this.#logs.transact("readwrite", (store) => store("notes").put(cluster, key));
+    await this.#database.transact("readwrite", (store) => store("notes").put(cluster, key));
   }
 
   close(): void {
     this.#isClosed = true;
     this.#channel.close();
-    this.#logs.close();
-    this.#spares.close();
+    this.#database.close();
   }
-}
 
-function put(story: string, revision: Revision, store: Stores): void {
-  if (revision.removeBelow > 0) store("batches").delete(entries(story, 0, revision.removeBelow));
-  for (const { number, batches } of revision.entries) {
-    batches.forEach((batch, part) => void store("batches").put(batch, [story, number, part]));
+  async #upgraded(): Promise<Logs> {
+    this.#importing ??= importSpareWrites(this.#user, this.#logs).catch((failure) => {
+      this.#importing = undefined;
+      throw failure;
+    });
+    await this.#importing;
+    return this.#logs;
   }
-  store("covers").put(revision.header);
-}
-
-/** The keys of the entries from `from` up to `to`. A shorter key sorts before those that extend it. */
-function entries(story: string, from: number, to: number): IDBKeyRange {
-  return IDBKeyRange.bound([story, from], [story, to]);
 }

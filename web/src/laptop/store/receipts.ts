@@ -1,8 +1,6 @@
-import { type Author, ByteReader, ByteWriter, decodeRows, EditRows } from "../../text";
+import { type Author, ByteReader, ByteWriter } from "../../text";
 import { type Receipt, readReceipts, writeReceipts } from "../protocol/receipt";
-
-/** The first byte of a record of receipts. No batch of edits begins with it. */
-const RECORD = 0x80;
+import { RecordKind } from "./stored-batches";
 
 /**
  * A story's receipts on this laptop: the twin of Java's `Receipts`. For each author and issuer it
@@ -31,7 +29,7 @@ export class Receipts {
 
   /** Takes the receipts of something in the log, once all before it has been applied. */
   restore(stored: Uint8Array): void {
-    if (stored[0] !== RECORD) return;
+    if (stored[0] !== RecordKind.RECEIPTS) return;
     for (const receipt of readReceipts(new ByteReader(stored.subarray(1))))
       if (this.#hasStepsOf(receipt)) this.#keep(receipt);
   }
@@ -51,8 +49,11 @@ export class Receipts {
     this.#settle();
     const receipts = [...this.#unwritten, ...this.#pending];
     this.#unwritten.clear();
-    if (receipts.length === 0) return undefined;
-    return writeReceipts(new ByteWriter().writeByte(RECORD), receipts).toBytes();
+    return receipts.length === 0 ? undefined : recordOf(receipts);
+  }
+
+  recordOfAll(): Uint8Array {
+    return recordOf(this.all());
   }
 
   #settle(): void {
@@ -78,7 +79,6 @@ export class Receipts {
   }
 }
 
-/** The edits of something in a log. A record of receipts has none. */
-export function storedRows(stored: Uint8Array): EditRows {
-  return stored[0] === RECORD ? EditRows.NONE : decodeRows(stored, Infinity);
+function recordOf(receipts: readonly Receipt[]): Uint8Array {
+  return writeReceipts(new ByteWriter().writeByte(RecordKind.RECEIPTS), receipts).toBytes();
 }

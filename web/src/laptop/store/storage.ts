@@ -39,18 +39,10 @@ export interface LogHeader extends StorySummary {
   deskId?: string;
   owed?: OwedRanges;
   leftOut?: LeftOut;
-  /** A tab that finds this raised has edits that the user has given up, and must not store them. */
+  /** A tab that finds this raised has edits that were given up or redone, and must not store them. */
   timesSetAside?: number;
-  /** Why it was last raised, unless the user gave the edits up. The next compaction drops it. */
-  replacement?: Replacement;
-}
-
-/** How a tab has rewritten a log. Another tab needs this to keep the keys that it had yet to store. */
-export interface Replacement {
-  /** The steps that were taken out. */
-  withdrawn: { user: string; nonce: string; from: number; to: number }[];
-  /** The step that the rebase began at, and the author and steps that it made. 0.1 may have stored none. */
-  rebase?: { fork: { nonce: string; number: number }; successor: string; steps: number };
+  /** From this value on it was raised only by rebases, whose records the log has. */
+  rebasedSince?: number;
 }
 
 /** Whether the copy may have steps that only another cluster has saved. */
@@ -78,42 +70,26 @@ export interface Revision {
   entries: { number: number; batches: readonly Uint8Array[] }[];
 }
 
-/** Edits that a tab could not write to a log, because that was locked: see `SpareWriter`. */
-export interface SpareWrite {
-  /** Names the tab and the story. Each of its writes builds on those with lower numbers. */
-  writer: string;
-  number: number;
-  /** As it would be if the log had been empty. */
-  header: LogHeader;
-  /** That of the log which the edits belong to. */
-  timesSetAside: number;
-  batches: Uint8Array[];
-}
-
 /**
  * Where one user's stories are kept on a laptop, shared by all of that user's tabs. Each story is a
  * header and a log of numbered entries. A failure rejects the promise, and the next call tries
  * again.
  */
 export interface Storage {
-  /** Whether other tabs may leave spare writes in it. */
-  readonly isShared: boolean;
   /** The header and the batches of the entries from `from` on, in order, from one transaction. */
   read(
     story: string,
     from: number,
   ): Promise<{ header: LogHeader | undefined; batches: Uint8Array[] }>;
-  /** Writes what `revise` returns for the current header. Resolves once that is durable. */
+  /**
+   * Writes what `revise` returns for the current header, and asks again if another tab writes first.
+   * Resolves to the new header once that is durable.
+   */
   write(
     story: string,
     revise: (header: LogHeader | undefined) => Revision | undefined,
-  ): Promise<void>;
+  ): Promise<LogHeader | undefined>;
   headers(which: "all" | "unsaved"): Promise<LogHeader[]>;
-  /** Resolves once that is durable. It does not wait for any write to a log. */
-  keepSpareWrite(write: SpareWrite): Promise<void>;
-  /** By writer, and then by number. */
-  spareWrites(): Promise<SpareWrite[]>;
-  dropSpareWrites(writer: string, below: number): Promise<void>;
   /**
    * Has `listener` told of the stories that other tabs write to. A tab that crashes may not tell.
    * With no story, any may have changed, as when the browser empties the storage.

@@ -57,11 +57,11 @@ export class SaveIndicator {
     const { node, rejection, storageFailure } = this.#laptop;
     const state = saveState({
       unsaved: this.#story.unsaved,
-      unstored: this.#story.unkept,
+      unstored: this.#story.unstored,
       allAcknowledged: this.#story.isAcknowledged,
       connected: node !== undefined || now - this.#startedAt < FIRST_CONNECT_MILLIS,
       signedOut: rejection !== undefined,
-      storageFailed: storageFailure !== undefined && !this.#story.usesSpareWrites,
+      storageFailed: storageFailure !== undefined,
       live: this.#story.live,
       isBlank: this.#story.isBlank,
       refusal: this.#story.refusal,

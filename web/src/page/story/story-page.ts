@@ -1,5 +1,5 @@
 import type { Extension } from "@codemirror/state";
-import { type Laptop, letOtherTabsStore, type Story } from "../../laptop";
+import type { Laptop, Story } from "../../laptop";
 import { CommentsPane } from "../comments/comments-pane";
 import { authorship } from "../editor/authorship";
 import { type EditorOptions, mountEditor, type SectionViews } from "../editor/editor";
@@ -34,6 +34,7 @@ import { SaveIndicator } from "./save-indicator";
 import { SidePanel } from "./side-panel";
 import { StateControls } from "./state-controls";
 import { StatusLine } from "./status-line";
+import { stopTyping, watchStorageLag } from "./storage-lag";
 import { storyHeader } from "./story-header";
 import { toolbar } from "./toolbar";
 
@@ -226,11 +227,9 @@ function guardUnsavedWork(laptop: Laptop, story: Story, notices: Notices): void 
   story.onStatus(report);
   laptop.onStatus(report);
   addEventListener("beforeunload", (event) => {
-    if (story.unstored === 0) return;
-    event.preventDefault();
-    letOtherTabsStore();
+    if (story.unstored > 0) event.preventDefault();
   });
-  addEventListener("beforeprint", letOtherTabsStore);
+  watchStorageLag(laptop, story, stopTyping);
   // Everything is saved as it is typed; the habit should not bring up the browser's "Save page".
   addEventListener("keydown", (event) => {
     if (event.key === "s" && (event.ctrlKey || event.metaKey)) event.preventDefault();

@@ -105,7 +105,7 @@ class FallibleStorage extends IndexedDbStorage {
     return super.read(...call);
   }
 
-  override async write(...call: Parameters<Storage["write"]>): Promise<void> {
+  override async write(...call: Parameters<Storage["write"]>): ReturnType<Storage["write"]> {
     await this.beforeWrite();
     return super.write(...call);
   }

@@ -157,10 +157,7 @@ test("the words of a closed tab, and a later tab's among them, are saved once", 
   await twinSaves("guilty as charged");
 
   for (const line of lines) line.mend();
-  await until(() =>
-    expect([later, beside].filter(({ story }) => story.isSetAside)).toHaveLength(1),
-  );
-  await saved(later.story.isSetAside ? beside : later);
+  for (const editor of [later, beside]) await saved(editor);
 
   const text = await savedText();
   expect(["guilty as charged[not exempt]", "[not exempt]guilty as charged"]).toContain(text);
