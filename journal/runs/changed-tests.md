@@ -558,3 +558,13 @@ All of these are in "Decide all that goes on the wire in one ledger for each sto
   be refused after the eviction, and now that 220 are. ("Count all of the heap in one budget")
 - `WaitingReadsTest` went with `WaitingReads`. Its demands that each story is counted once and that too many are refused are now in
   `LongReadsTest`. Its demand that a lone read goes uncounted was the bug. (The same commit)
+
+## Let a tab only add records to the browser's storage
+
+- `offline.test.ts` had a foreign script hold the storage's lock for good, and expected keys to outlive a crash in spare writes. It now
+  expects typing to stop, and the keys to outlive a crash once the lock is free. **That is weaker:** the product's own tabs can no
+  longer hold the lock, but if anything does, up to 900 ms of keys are only in memory.
+- `spare-writes.test.ts` went with its code. `logs.test.ts` stops tabs between any two transactions, and imports old spare writes.
+- `storage.test.ts`'s random tabs also rebase, and no letter may be there twice. Its test that a rebase waits for a typist went,
+  since no tab is set aside by one now. Its two expected failures pass.
+- Three tests of `replacement-merge.test.ts` expected a merge to give up. They now expect the right text.
