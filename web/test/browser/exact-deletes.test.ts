@@ -359,6 +359,16 @@ describe("a selection that the browser has yet to report", () => {
     );
   }
 
+  /** A keyboard selects and edits in one go, so no redraw for a colleague's caret comes between. */
+  function hideFromRedraws({ page }: Tab): Promise<void> {
+    return page.evaluate(() => {
+      const hide = (event: Event) => event.stopImmediatePropagation();
+      addEventListener("selectionchange", hide, true);
+      for (const edit of ["keydown", "beforeinput"])
+        addEventListener(edit, () => removeEventListener("selectionchange", hide, true), true);
+    });
+  }
+
   function pasteHtml({ editor }: Tab, html: string): Promise<void> {
     return editor.evaluate((editor, html) => {
       const clipboardData = new DataTransfer();
@@ -391,6 +401,7 @@ describe("a selection that the browser has yet to report", () => {
 
   test("chooses no fresh letter otherwise, since a keyboard's correction looks the same", async () => {
     const [ana, ben] = await justAfterAFive();
+    await hideFromRedraws(ana);
     await selectUnreported(ana.editor, 6, 9);
 
     await ana.page.keyboard.insertText("twelve");
@@ -467,6 +478,7 @@ describe("a selection that the browser has yet to report", () => {
     await ben.type("5");
     await ana.shows("Dead: 125.");
     await letTimePass(ana, 2_000);
+    await hideFromRedraws(ana);
     await selectUnreported(ana.editor, 6, 10);
 
     await softBackspace(ana);
