@@ -87,9 +87,10 @@ test("after one rebase or two in other tabs, the text is as it was, with the twi
 test("keys go beside the words that they were typed at, though the other tab had more", () => {
   const tab = new Replica();
   tab.insert(BEN, 0, ": ", 0);
+  const bens = copyOf(tab).insert(BEN, 0, "Ben", 0);
   tab.insert(ANA, 2, "He is guilty", 0);
   const log = copyOf(tab);
-  log.insert(BEN, 0, "Ben", 0);
+  log.apply(bens);
   tab.insert(ANA, 8, "not ", 0);
 
   merge(tab, log, [redo(log, 0)]);
