@@ -29,7 +29,8 @@ keep that checksum already, for votes. The checksum is a keyed sum and not a cry
 nodes, so a forger must find a collision blind. That is unproven, though R5 rests on it too.
 
 **The acknowledgement has no receipt.** A typist gets each key back in the stream, with its receipt, and needs none
-to return her own user's edits. A second tag would have taken a key from 37 bytes to 45, and the target is 40.
+to return her own user's edits. One tag took `bench train` from 29.3 to 34.0 bytes a key, where keys
+share offers. A key that travels alone pays all 8 bytes, so a second tag would leave little or no room under the target of 40.
 
 ## How a node takes a return
 
@@ -48,6 +49,25 @@ ordinary admission. The laptop only answers fetches, so the hard part exists onc
 
 Returned edits meet the story's limits (R17) like any others. They fitted before the restore, so they are refused only if the
 story has filled since. An exemption would have needed a flag on every forward.
+
+## What was measured
+
+These are single runs on four cores of a busy machine, with three real nodes.
+
+| Case | Result |
+| --- | --- |
+| A reader's closed copy returns 2 million pasted characters and 24,840 keys by 30 typists | 7.3 s, with the same text |
+| Those 30 typists return it at once, and a node is killed 3 s later | All equal 7.5 s after the kill |
+| Two disks are lost, and `cluster recover` gives an old text | One laptop brought back a colleague's words too |
+| 1,000 simulated runs with random restores, half with a forger and power cuts, half with lost keys | Nothing lost, doubled, swapped, undeleted or forged |
+
+The tests caught three planted bugs: no comparison of the tag, none of the second pass, and a compaction that forgets receipts.
+
+A return is as slow as its history is deep. R6 lets an edit in only once what it needs of others is saved, so each
+turn between typists costs one save. An hour of a crowded story would take minutes, and that was not measured.
+
+One gap is left. A laptop whose line breaks inside a large transaction may have no receipt for that author's
+edits just before it, until it next connects. After a restore in between, those wait for any other laptop.
 
 ## Wrong guesses
 

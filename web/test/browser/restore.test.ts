@@ -88,6 +88,8 @@ test("a browser and a Java laptop bring back words whose writers never return", 
   await java.call("open", { story: readInJava });
   await java.call("stop");
   await restore();
+  // This script runs again too soon.
+  await putAsScript(readInJava, "Rain.");
 
   const ana = await openAsAna(machine);
   await java.call("start", { token: tokens.reader, servers: [url] });
@@ -96,12 +98,24 @@ test("a browser and a Java laptop bring back words whose writers never return", 
   await ana.says("Saved");
   await ana.shows("Verdict: not surely guilty.");
   await expectSaved(onlyRead, "Tally: 7 😀");
-  await expectSaved(readInJava, "Rain.");
+  await expectSaved(readInJava, "Rain.Rain.");
+  const reviewer = await openAsAna(machine, readInJava);
+  await reviewer.shows("Rain.Rain.");
+  await reviewer.button(/^Review/).click();
+  await reviewer.page.getByText("rui’s laptop returned edits").first().waitFor();
   forgive(/status of 40[14]/);
 }, 180_000);
 
 test("without the old keys, words wait for their author, and the page says so", async () => {
   const { machine, startBen } = await backUpAndGoOn();
+  const tally = `${story}-tally`;
+  await putAsScript(tally, "Tally: 7");
+  const typist = await openAsAna(machine, tally);
+  await typist.shows("Tally: 7");
+  await typist.caretAfter("7");
+  await typist.type(" to 5");
+  await typist.says("Saved");
+  await typist.page.close();
   desk.loseKeys();
   expect(await restore()).toContain("only their own user's edits");
 
@@ -116,5 +130,15 @@ test("without the old keys, words wait for their author, and the page says so", 
   await expectSaved(story, "Verdict: not surely guilty.");
   await ana.says("Saved");
   expect(await ana.page.getByText("It lacks words by").count()).toBe(0);
-  forgive(/status of 401/);
+
+  // No laptop will ever bring the script's words, so she keeps her copy as a file and starts again.
+  const stranded = await openAsAna(machine, tally);
+  await stranded.button("Set this copy aside").click();
+  expect(await stranded.download("Download the file")).toContain("Tally: 7 to 5");
+  await stranded.button("Remove them from this laptop").click();
+  await stranded.says("Nothing written");
+  await stranded.editor.click();
+  await stranded.type("Recount.");
+  await expectSaved(tally, "Recount.");
+  forgive(/status of 40[14]/);
 }, 180_000);
