@@ -1,7 +1,7 @@
 import { test } from "vitest";
 
 /**
- * A test that shows a bug which is still open, and is listed under the README's known issues. The
+ * A test that shows a bug which is still open, and is listed among the known issues. The
  * body states the right behaviour. It counts as passed only if it fails for the reason given, so
  * the suite fails once the bug is gone or the scene has broken.
  */
@@ -16,5 +16,5 @@ export async function requireFailure(reason: RegExp, body: () => unknown): Promi
     if (reason.test(String(failure))) return;
     throw new Error(`This test should have failed with ${reason}`, { cause: failure });
   }
-  throw new Error("This known bug no longer shows. Make it a test, and take it out of the README.");
+  throw new Error("This known bug no longer shows. Make it a test, and unlist it.");
 }

@@ -36,6 +36,6 @@ final class ExpectedFailure implements InvocationInterceptor {
       throw new AssertionError("This test should have failed with: " + reason, failure);
     }
     throw new AssertionError(
-        "This known bug no longer shows. Remove @KnownBug, and its line in the README.");
+        "This known bug no longer shows. Remove @KnownBug, and its line in the known issues.");
   }
 }
