@@ -59,6 +59,25 @@ base does not allow it.
 The oracle catches the planted bug `pastes-go-uncounted`. It cannot see an error of less than what the
 base has to spare, which is up to 25 MB.
 
+## Two runs by hand
+
+Three nodes had the minimum heap, and four stories of 57 MB each. Two readers stalled in the text of two
+of them, and laptops then opened the other two, which evicted the first. A key in a new story was still saved.
+
+| Moment | Live, MB | Counted, MB |
+| --- | --: | --: |
+| Two slow readers | 140 | 163 |
+| One of their stories evicted | 197 | 221 |
+| Both evicted | 255 | 278 |
+| Everybody has left | 23 | 48 |
+| The highest of six looks, while twelve clients read all four headlines | 150 | 185 |
+
+Only two of those stories fit at once, so the twelve got 49 answers and 95 times 503. We did not run that on a18607f3.
+
+The forty readers, with heaps of 96 MB on four cores of a busy machine, took 59 s and 47 s in two rounds, and
+no node ended. One round at a18607f3 took 110 s. That shows no slowing, and it does not prove the cure, since
+the crash was seen only once.
+
 ## What is left
 
 - The base is a measured constant, from three nodes. The list of revocations and archived stories grows
