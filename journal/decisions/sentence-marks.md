@@ -4,6 +4,8 @@ A sentence is marked while two of the changes that make its wording were made un
 and nobody has checked it with both. Every other case (a change that came too soon, an undo, a moved
 passage) is turned into such a pair, and a check is a replicated list of steps.
 
+[Cards](cards.md) have since replaced this design.
+
 ## The problem
 
 The [first review](merge-review.md) marked concurrent changes to one word, or to two words side by
