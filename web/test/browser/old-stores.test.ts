@@ -66,10 +66,7 @@ async function expectEverything(cluster: Cluster, answers: Answers): Promise<voi
   expect(await editor.text(tally)).toBe("Lee 140\nRuiz 98\n");
 }
 
-describe.each([
-  { release: "dde8ae29", signsCursors: false },
-  { release: "a18607f3", signsCursors: true },
-])("what $release stored", { timeout: 180_000 }, ({ release, signsCursors }) => {
+describe.each(["dde8ae29", "a18607f3"])("what %s stored", { timeout: 180_000 }, (release) => {
   test("opens in place, and both laptops send the edits that they had kept", async () => {
     const { stores, answers } = unpack(release);
     const cluster = start(stores.cluster);
@@ -82,7 +79,7 @@ describe.each([
     const resumed = await new Api(tokenOf(cluster, "customer", "wire")).send(
       `wire?cursor=${answers.cursor}`,
     );
-    expect(resumed.status).toBe(signsCursors ? 200 : 409);
+    expect(resumed.status).toBe(200);
 
     const java = new JavaLaptop(cluster, stores.laptops);
     onTestFinished(() => java.stop());
@@ -103,7 +100,7 @@ describe.each([
     const { dir, stores, answers } = unpack(release);
     const restored = join(dir, "restored");
     execFileSync(LAUNCHER, ["init", "--dir", restored, ...NODE_OPTIONS], { stdio: "pipe" });
-    new Cluster(restored).command("restore", stores.backup);
+    expect(new Cluster(restored).command("restore", stores.backup)).toContain("rates: version 1");
 
     await expectEverything(start(restored), answers);
   });

@@ -6,9 +6,9 @@ import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 import org.junit.jupiter.api.extension.ExtendWith;
 
-/// Marks a test that shows a bug which is still open, and is listed among the known
-/// issues. The test states the right behaviour and runs like any other. It counts as passed only if
-/// it fails for the reason given, so the suite fails once the bug is gone or the scene has broken.
+/// Marks a test that shows a bug which is still open, and is listed among the known issues. The
+/// test states the right behaviour and runs like any other. It counts as passed only if it fails
+/// for the reason given, so the suite fails once the bug is gone or the scene has broken.
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailure.class)

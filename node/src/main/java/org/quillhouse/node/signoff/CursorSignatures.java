@@ -7,7 +7,9 @@ import java.util.Arrays;
 import java.util.Base64;
 import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.orders.Rebuilds;
+import org.quillhouse.node.signoff.feed.Feed;
 import org.quillhouse.node.signoff.feed.FeedCursor;
 
 /// Signs the feed's cursors. A cursor says which stories a poll loads, so one that a customer made
@@ -34,12 +36,13 @@ final class CursorSignatures {
     return cursor + "." + Base64.getUrlEncoder().encodeToString(signature);
   }
 
-  Checked check(String signed) {
+  Checked check(String signed, Feed feed) throws InterruptedException, CoreBusyException {
     String[] parts = signed.split("\\.", -1);
     FeedCursor cursor = FeedCursor.parse(parts[0]);
     boolean namesRebuild = parts.length == 3;
     String bare = namesRebuild ? parts[0] + "." + parts[1] : parts[0];
-    if (!MessageDigest.isEqual(sign(bare).getBytes(UTF_8), signed.getBytes(UTF_8))) {
+    if (!MessageDigest.isEqual(sign(bare).getBytes(UTF_8), signed.getBytes(UTF_8))
+        && !(parts.length == 1 && feed.mayBeUnsigned(cursor))) {
       throw new HttpProblem(409, "That cursor is not from this feed. Start again without one.");
     }
     return new Checked(cursor, namesRebuild ? Long.parseLong(parts[1]) : Rebuilds.NONE);

@@ -206,7 +206,7 @@ public final class SignOffRoutes implements Feature {
         switch (given) {
           case "" -> Feed.beginning(now);
           case "recent" -> current.feed().recent(now);
-          default -> feeds.resume(cursors.check(given), current);
+          default -> feeds.resume(cursors.check(given, current.feed()), current);
         };
     Feed.Page page = current.feed().after(cursor, now);
     return ApiResponse.json(

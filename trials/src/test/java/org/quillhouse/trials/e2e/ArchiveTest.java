@@ -6,6 +6,7 @@ import static org.quillhouse.trials.e2e.Eventually.eventually;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,6 +18,8 @@ import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.node.archive.ArchiveRoutes;
 import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.signoff.item.SignOffKind;
+import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
@@ -95,11 +98,14 @@ class ArchiveTest {
       Story story = desk.write("toll", "Three dead.", Map.of());
       String release = desk.sign(n1, "toll", SignOffFixture.release(story));
       String next = run(cluster, "archive toll").orThrow().strip();
-      JsonNode kill = SignOffFixture.request("kill").put("follows", release).put("revision", 3);
+      JsonNode toHold = SignOffFixture.request("hold").put("follows", release);
+      Instant heldAt = Instant.parse(toHold.get("signedAt").asString());
+      String hold = SignOffRecord.keyOf("toll", "eve", heldAt, SignOffKind.HOLD, release, null, "");
+      JsonNode kill = SignOffFixture.request("kill").put("follows", hold);
       var first = SignOffFixture.firstAnswer(() -> desk.post(n1, desk.editorToken, "toll", kill));
       assertThat(first.status()).isEqualTo(422);
-      // Revision 3 is now the right one.
-      String hold = desk.sign(n1, next, SignOffFixture.request("hold").put("follows", release));
+      // What it follows now exists.
+      assertThat(desk.sign(n1, next, toHold)).isEqualTo(hold);
 
       var second = SignOffFixture.firstAnswer(() -> desk.post(n1, desk.editorToken, next, kill));
 

@@ -58,6 +58,14 @@ public final class Feed {
     return new FeedCursor(new LaneCursor(volume, EmbargoSchedule.Place.at(now)), since);
   }
 
+  /// Whether a build that signed no cursors can have made this one, and it names no story to load.
+  public boolean mayBeUnsigned(FeedCursor cursor) throws InterruptedException, CoreBusyException {
+    return cursor.lanes().size() == 1
+        && cursor.lanes().firstEntry().getValue().owedCount() == 0
+        && FeedLine.requestsIn(lanes.get(FeedLane.MAIN).log().entriesOf(0)).stream()
+            .anyMatch(SignOffRecord::cameBeforeLedgers);
+  }
+
   public Page after(FeedCursor cursor, Instant now) throws InterruptedException, CoreBusyException {
     var places = new TreeMap<>(cursor.lanes());
     lanes

@@ -93,6 +93,11 @@ public record SignOffRecord(
         null, takenAt, rebuild);
   }
 
+  /// Whether it was stored as an [EarlierRecord].
+  public boolean cameBeforeLedgers() {
+    return !id.equals(key);
+  }
+
   public Optional<Instant> embargo() {
     return embargoIn(fields);
   }

@@ -82,7 +82,7 @@ public record WireRules(long lastLoss, Instant now) {
   /// complete.
   public static Optional<WireEntry> letOutEarlierRecord(SignOffs signOffs, Instant completeAt) {
     return waiting(signOffs, signOffs.ids())
-        .filter(it -> !it.id().equals(it.key()) && !it.isEmbargoedAt(completeAt))
+        .filter(it -> it.cameBeforeLedgers() && !it.isEmbargoedAt(completeAt))
         .findFirst()
         .map(it -> new Ended(it.id(), it.origin().id(), Fate.OUT));
   }
