@@ -21,7 +21,7 @@ const cases = readFileSync(RECORDED, "utf8")
   .split("\n")
   .map((line): Case => JSON.parse(line));
 
-test.each(cases.filter(({ name }) => name !== "the other such row"))(
+test.each(cases)(
   "a note that is typed during a PUT has a card that shows its row: $name",
   (each) => {
     const reader = new Reviewer("reader");

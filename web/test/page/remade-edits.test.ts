@@ -84,3 +84,15 @@ test("the claim that a cloned Java laptop writes opens a card", () => {
 
   expect(cardsOf(ana)).toEqual(["He never said he would not go."]);
 });
+
+test("words that release 0.1 made again after a restore have cards, until those are checked", () => {
+  const { ana } = withDraft("Talks ended.\nIt rained.");
+  for (const [index, key] of [..." He left. She stayed."].entries())
+    ana.replica.insert(SUCCESSOR, "Talks ended.".length + index, key, 0);
+  expect(ana.flagged()).toEqual([]);
+
+  ana.replica.annotate(SUCCESSOR, false, "remade ");
+
+  expect(ana.flagged()).toEqual(["He left.", "She stayed."]);
+  expect(cardsOf(ana.check(true))).toEqual([]);
+});

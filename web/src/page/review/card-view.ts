@@ -13,7 +13,14 @@ const MAX_ROWS = 4;
 const MAX_STEPS_QUOTED = 80;
 
 /** The reasons that say most come first. */
-const REASONS: Clash["reason"][] = ["remade", "undo", "too-soon", "concurrent", "crowded"];
+const REASONS: Clash["reason"][] = [
+  "remade",
+  "undo",
+  "shifted",
+  "too-soon",
+  "concurrent",
+  "crowded",
+];
 
 /** How a card's sentences came to read as they do, and why it was opened. */
 export function describeCard(text: Story, card: Card, checkers: readonly Checker[]): Child[] {
@@ -72,6 +79,8 @@ function why({ reason, edit: { author }, others, claimed }: Clash): string {
       return `${author.user} changed these words a moment after ${colleagues} did.`;
     case "undo":
       return `${author.user} undid an edit after ${colleagues} had changed these words, or what may be a copy of them.`;
+    case "shifted":
+      return `A script moved these lines while ${author.user} was changing them. Make sure that the change is in the right row.`;
     case "crowded":
       return `${author.user} deleted words that many others had deleted at the same time.`;
     case "remade":

@@ -12,6 +12,7 @@ import type { Card } from "./card-set";
 import { judge, type Neighbours, neighboursOf } from "./clashes";
 import { EditRun } from "./edit-run";
 import type { ReviewAnnotations } from "./review-annotations";
+import { ShiftedLines } from "./shifted-lines";
 import { had, StepSet, stepOf } from "./steps";
 
 /** Work that may be paused wherever it yields. The story may change during a pause. */
@@ -37,6 +38,7 @@ export class ClashSearch {
   readonly #replica: ReadonlyReplica;
   readonly #annotations: ReviewAnnotations;
   readonly #index: CardIndex;
+  readonly #shifted: ShiftedLines;
   #searched: Version = new Map();
   /** An edit need not look at later bursts, which will look at it. */
   #lastBurst = -1;
@@ -47,12 +49,13 @@ export class ClashSearch {
     this.#replica = replica;
     this.#annotations = annotations;
     this.#index = index;
+    this.#shifted = new ShiftedLines(replica);
   }
 
   /** Files the clashes that the steps up to `version` have made or changed. */
   *advanceTo(version: Version): Work {
     const round: Round = { version, judged: new StepSet(), asked: new Map() };
-    const looked = new StepSet();
+    const [looked, noted] = [new StepSet(), new StepSet()];
     for (const span of this.#spansUpTo(version)) {
       this.#lastBurst = Math.max(this.#lastBurst, span.last.burst);
       const isInTurn = this.#followsAll(span.last);
@@ -65,6 +68,12 @@ export class ClashSearch {
             yield* this.#judge(range, round);
         }
       }
+      const transaction = this.#replica.history.transactionOf(span.author, span.from);
+      if (transaction && !noted.has(transaction)) {
+        noted.add(transaction);
+        const afresh = { ...round, judged: new StepSet() };
+        for (const range of this.#shifted.add(transaction)) yield* this.#judge(range, afresh);
+      }
       if (span.cut) for (const card of this.#index.overlapping(span.cut)) this.#index.onCut(card);
       yield;
     }
@@ -73,7 +82,8 @@ export class ClashSearch {
 
   #affectedBy(run: EditRun, neighbours: Neighbours, { version, asked }: Round): IdRange[] {
     const { own, unaware, isCut } = neighbours;
-    const affected = unaware.length > 0 || run.ownReason ? own.concat(unaware) : [];
+    const isShifted = this.#shifted.over(run.last, run.character).length > 0;
+    const affected = unaware.length > 0 || run.ownReason || isShifted ? own.concat(unaware) : [];
     const already = asked.get(run.author) ?? new Set();
     const isNew = (subject: Card | Author) => !already.has(subject) && already.add(subject);
     asked.set(run.author, already);
@@ -96,7 +106,7 @@ export class ClashSearch {
 
   *#judge(range: IdRange, { judged }: Round): Work {
     for (const run of this.#runsIn(range, judged)) {
-      for (const { own, clash } of judge(run)) {
+      for (const { own, clash } of judge(run, this.#shifted)) {
         this.#index.file(run.author, (own[0] as IdRange).from, clash);
         for (const each of own) judged.add(each);
       }

@@ -11,8 +11,8 @@
 import type { AttributedText, Id, IdRange, Step } from "../../laptop";
 import { type EditRun, isUnaware } from "./edit-run";
 import type { Range } from "./sentences";
+import type { ShiftedLines } from "./shifted-lines";
 import { idOf, joined, rangesOn } from "./steps";
-import type { Reading } from "./surroundings";
 import { changedSentences, type Fragment, hull, overlap, stands, type Weave } from "./weave";
 
 /**
@@ -37,7 +37,7 @@ export interface Clash {
   /** The first and last characters of the part, of the sentences that it changed, and of `others`. */
   readonly first: Id;
   readonly last: Id;
-  readonly reason: "concurrent" | "too-soon" | NonNullable<EditRun["ownReason"]>;
+  readonly reason: "concurrent" | "too-soon" | "shifted" | NonNullable<EditRun["ownReason"]>;
 }
 
 export interface Verdict {
@@ -55,7 +55,7 @@ interface Part extends Range {
 }
 
 /** Judges each key of a run, or the part of a transaction that holds its `character`. */
-export function judge(run: EditRun): Verdict[] {
+export function judge(run: EditRun, shifted?: ShiftedLines): Verdict[] {
   if (run.ownReason === "crowded") return [crowded(run)];
   let verdicts: Verdict[] = [];
   for (const reach of REACHES) {
@@ -64,7 +64,7 @@ export function judge(run: EditRun): Verdict[] {
     const meet = meetingsIn(weave);
     verdicts = partsOf(run, weave).map((part, index) => ({
       own: part.own,
-      clash: verdicts[index]?.clash ?? clashOf(run, weave, part, meet),
+      clash: verdicts[index]?.clash ?? clashOf(run, weave, part, meet, shifted),
     }));
     if (!reading.isCut || verdicts.every(({ clash }) => clash)) break;
   }
@@ -87,20 +87,21 @@ export function neighboursOf(run: EditRun): Neighbours {
   const { character } = run;
   if (run.ownReason === "crowded")
     return { own: crowded(run).own, unaware: [], isCut: false, first: character, last: character };
-  const unawareIn = ({ stretches, isCut }: Reading) => {
-    const unsteady = stretches.filter((each) => run.roleOf(each) !== "steady");
-    return stepsIn(run.weave({ stretches: unsteady, isCut }).fragments, isUnaware);
+  const read = (reach: number) => {
+    const reading = run.read(reach);
+    const unsteady = reading.stretches.filter((each) => run.roleOf(each) !== "steady");
+    const { fragments } = run.weave({ ...reading, stretches: unsteady });
+    return { ...reading, fragments, unaware: stepsIn(fragments, isUnaware) };
   };
-  let reading = run.read(REACHES[0]);
-  let unaware = unawareIn(reading);
-  if (reading.isCut && unaware.length === 0) {
-    reading = run.read(REACHES[1]);
-    unaware = unawareIn(reading);
-  }
-  const { stretches, isCut } = reading;
-  const own = run.isTransaction
-    ? (partsOf(run, run.weave(reading))[0] as Part).own
-    : [stepsOf(run)];
+  let reading = read(REACHES[0]);
+  if (reading.isCut && reading.unaware.length === 0) reading = read(REACHES[1]);
+  const { stretches, fragments, unaware, isCut } = reading;
+  let own: readonly IdRange[] = [stepsOf(run)];
+  // Between two firm sentence ends, all the parts of a transaction have the same neighbours.
+  if (run.isTransaction)
+    own = isCut
+      ? (partsOf(run, run.weave(reading))[0] as Part).own
+      : stepsIn(fragments, Number.isInteger);
   const first = idOf((stretches[0] as AttributedText).typed);
   return { own, unaware, isCut, first, last: idOf((stretches.at(-1) as AttributedText).typedLast) };
 }
@@ -151,23 +152,28 @@ function clashOf(
   weave: Weave,
   part: Part,
   meet: ReturnType<typeof meetingsIn>,
+  shifted: ShiftedLines | undefined,
 ): Clash | undefined {
   const changed = changedBy(part, weave, "own").concat(changedBy(part, weave, "merged"));
   const met = meet(hull(changed.concat(part.gap)), part.time);
-  const { others } = met;
+  const step = (part.own[0] as IdRange).from;
+  const edit = run.isTransaction ? run.last : { ...run.last, step };
+  const puts = shifted?.over(edit, run.character) ?? NONE;
+  const others = puts.length > 0 ? met.others.concat(puts) : met.others;
   if (others.length === 0 && !(run.ownReason && changed.length > 0)) return undefined;
   const { from, to } = hull(changed.concat(part, met));
   const isClaimed = others.some(({ author, from }) => run.isClaimed({ author, step: from }));
-  const step = (part.own[0] as IdRange).from;
   return {
     step,
-    edit: run.isTransaction ? run.last : { ...run.last, step },
+    edit,
     own: part.own,
     others,
     claimed: run.claim?.reason === "undo" ? run.claim.ranges : NONE,
     first: weave.characterAt(from),
     last: weave.characterAt(to - 1),
-    reason: run.ownReason ?? ((isClaimed && run.claim?.reason) || "concurrent"),
+    reason:
+      run.ownReason ??
+      ((isClaimed && run.claim?.reason) || (puts.length > 0 ? "shifted" : "concurrent")),
   };
 }
 

@@ -2,6 +2,7 @@ import { firstWhere, type SectionRange } from "../../laptop";
 import { type Child, element, fill, say } from "../element";
 import { figure } from "../format";
 import { iconButton } from "../icons";
+import { repeatable } from "../single-press";
 import { SECTIONS_IN_ORDER } from "./card-index";
 import { ReadingDelay } from "./reading-delay";
 
@@ -48,8 +49,8 @@ export class Stepper<Place extends SectionRange> {
         "div",
         { class: "card-head" },
         this.#counter,
-        iconButton("previous", `Previous ${options.noun}`, () => this.step(-1)),
-        iconButton("next", `Next ${options.noun}`, () => this.step(1)),
+        repeatable(iconButton("previous", `Previous ${options.noun}`, () => this.step(-1))),
+        repeatable(iconButton("next", `Next ${options.noun}`, () => this.step(1))),
       ),
       this.#passage,
       this.#actions,

@@ -1,0 +1,86 @@
+import type { Id, IdRange, ReadonlyReplica, Step } from "../../laptop";
+import { had, rangeOf, rangesOn, stepOf } from "./steps";
+import { readBetween } from "./surroundings";
+
+/** A PUT's transaction begins by setting this field. */
+const PUT_FIELD = "put";
+
+interface Shift {
+  /** The PUT's last step. */
+  readonly put: Step;
+  readonly first: Id;
+  readonly last: Id;
+}
+
+/**
+ * A PUT sends only the new text, and a diff guesses its changes. If the diff adds lines on one side of
+ * a row and removes lines on the other, the script may instead have meant that every row stays and gets
+ * other contents: both send the same bytes. So a PUT's place includes the rows that it shifts in that way.
+ */
+export class ShiftedLines {
+  readonly #replica: ReadonlyReplica;
+  readonly #shifts: Shift[] = [];
+
+  constructor(replica: ReadonlyReplica) {
+    this.#replica = replica;
+  }
+
+  /** Takes note of a transaction, and returns the unaware steps on the rows that it shifted. */
+  add({ author, from, to }: IdRange): IdRange[] {
+    const replica = this.#replica;
+    const [opening] = replica.history.editsOf(author, from, from + 1);
+    if (opening?.kind !== "field" || opening.name !== PUT_FIELD) return [];
+    const put = stepOf(replica, author, to - 1);
+    const breaks = this.#lineBreaksOf({ author, from, to });
+    const total = breaks.reduce((sum, { change }) => sum + change, 0);
+    let above = 0;
+    const shifts: Shift[] = [];
+    for (const [index, { id, change }] of breaks.entries()) {
+      above += change;
+      if (above * (total - above) >= 0) continue;
+      const before = shifts.at(-1)?.last === id ? shifts.pop() : undefined;
+      shifts.push({ put, first: before?.first ?? id, last: breaks[index + 1]?.id as Id });
+    }
+    return shifts.flatMap((shift) => {
+      this.#shifts.push(shift);
+      return readBetween(replica, shift, { isPast: (step) => had(replica, put, step) }, Infinity)
+        .stretches.flatMap((stretch) => rangesOn(stretch))
+        .filter((range) => replica.wereUnaware(put, stepOf(replica, range.author, range.to - 1)));
+    });
+  }
+
+  /** A step of each PUT that shifted the row of an edit's character, unaware of that edit. */
+  over(edit: Step, character: Id): IdRange[] {
+    const replica = this.#replica;
+    const puts: IdRange[] = [];
+    // Each PUT has seen those before it.
+    for (let at = this.#shifts.length - 1; at >= 0; at--) {
+      const { put, first, last } = this.#shifts[at] as Shift;
+      if (had(replica, edit, put)) break;
+      if (had(replica, put, edit)) continue;
+      if (replica.precedes(first, character) && replica.precedes(character, last))
+        puts.push(rangeOf(put));
+    }
+    return puts;
+  }
+
+  /** Those that the steps typed or deleted, in the order of the text. */
+  #lineBreaksOf({ author, from, to }: IdRange): { id: Id; change: number }[] {
+    const replica = this.#replica;
+    const breaks: { id: Id; change: number }[] = [];
+    for (const edit of replica.history.editsOf(author, from, to)) {
+      if (edit.kind !== "insert" && edit.kind !== "delete") continue;
+      const range =
+        edit.kind === "delete" ? edit.target : { author, from: edit.number, to: edit.end };
+      const change = edit.kind === "delete" ? -1 : 1;
+      let number = range.from;
+      for (const each of replica.history.logs
+        .of(range.author)
+        .characters.text(range.from, range.to)) {
+        if (each === "\n") breaks.push({ id: { author: range.author, number }, change });
+        number++;
+      }
+    }
+    return breaks.sort((a, b) => (replica.precedes(a.id, b.id) ? -1 : 1));
+  }
+}
