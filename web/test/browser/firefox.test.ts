@@ -163,6 +163,7 @@ describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () =
     await ben.shows("Aye. Aye. ");
     await ben.type("No. ");
     await ana.shows("No. Aye. Aye. ");
+    await ben.read();
 
     await ana.click("History");
     await ana.click("Earlier");

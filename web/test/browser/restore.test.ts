@@ -3,6 +3,7 @@ import { forgive, Machine, story } from "./support/fixtures";
 import { JavaLaptop } from "./support/java-laptop";
 import { RestorableDesk } from "./support/restorable-desk";
 import type { Tab } from "./support/tab";
+import { openSignOff } from "./support/two-writers";
 
 const desk = await RestorableDesk.start();
 const { url } = desk.cluster.node(0);
@@ -104,6 +105,29 @@ test("a browser and a Java laptop bring back words whose writers never return", 
   await reviewer.button(/^Review/).click();
   await reviewer.page.getByText("rui’s laptop returned edits").first().waitFor();
   forgive(/status of 40[14]/);
+}, 180_000);
+
+test("edits that return to a story that has changed open a card, which names who returned them", async () => {
+  const { machine } = await backUpAndGoOn();
+  await restore();
+  const ben = await (await Machine.start()).visit(`${url}/stories/${story}#token=${tokens.ben}`);
+  await ben.shows("Verdict: .");
+  await ben.press("ControlOrMeta+End");
+  await ben.type("\nNot guilty.");
+  await ben.says("Saved");
+
+  const ana = await openAsAna(machine);
+
+  const card = ({ page }: Tab) =>
+    page.getByRole("group", { name: "Edits came back after a restore" });
+  await ana.button(/^Review/).click();
+  await card(ana).getByText("ana’s laptop returned edits").waitFor();
+  await openSignOff(ben);
+  await ben.page.getByRole("dialog").getByText("Edits came back after a restore").waitFor();
+  await ben.button("Review first").click();
+  await card(ben).getByRole("button", { name: "Checked" }).click();
+  await card(ana).waitFor({ state: "detached" });
+  forgive(/status of 401/);
 }, 180_000);
 
 test("without the old keys, words wait for their author, and the page says so", async () => {

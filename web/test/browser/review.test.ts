@@ -5,10 +5,11 @@ import type { Tab } from "./support/tab";
 
 const DRAFT = "She was found gilty on Monday.\nThe judge said it is over.\nSentencing is in May.";
 
-test("two fixes of one word are marked for both, with who typed what", async () => {
+test("two fixes of one word have a card for both, with who typed what", async () => {
   const [ana, ben, cleo] = await Promise.all([arrive("ana"), arrive("ben", 1), arrive("cleo", 2)]);
   await cleo.paste(DRAFT);
   for (const tab of [ana, ben]) await tab.shows(DRAFT);
+  await ben.read();
 
   ana.proxy.cut();
   await ana.says(/^Offline/);
@@ -29,8 +30,11 @@ test("two fixes of one word are marked for both, with who typed what", async () 
   await ana.says(/^Offline/);
   ana.proxy.mend();
 
-  const marked = ["She was found guiltyinnocent on Monday.", "The judge said it is not not over."];
-  for (const tab of [ana, ben]) await tab.cards(marked);
+  const underlined = [
+    "She was found guiltyinnocent on Monday.",
+    "The judge said it is not not over.",
+  ];
+  for (const tab of [ana, ben]) await tab.cards(underlined);
   await ana.page.getByText("ben changed 3 places").waitFor();
   await ana.button("Show changes").click();
   const clashes = ana.page.getByRole("region", { name: "Cards to check" });
@@ -47,10 +51,10 @@ test("two fixes of one word are marked for both, with who typed what", async () 
   await ana.button("Checked").click();
   await ana.says("Saved");
   await ana.page.reload();
-  for (const tab of [ana, ben]) await tab.cards(marked.slice(0, 1));
+  for (const tab of [ana, ben]) await tab.cards(underlined.slice(0, 1));
 });
 
-test("Check all clears every mark, on every screen", async () => {
+test("Check all closes every card, on every screen", async () => {
   const ana = await arrive("ana");
   await ana.paste("He left.\nShe stayed.");
   await ana.says("Saved");

@@ -99,6 +99,16 @@ test("a quote and a new paragraph that were added at one spot share a card", asy
   expect(await warnings(editor)).toHaveLength(1);
 });
 
+test("so they do if the quote arrives while the caret is waiting at that spot", async () => {
+  const [reporter, editor] = await twoWith("The minister defended the plan.");
+  for (const tab of [reporter, editor]) await tab.caretAfter("plan.");
+  await reporter.onShowing("she said.", { key: "Enter" });
+
+  await editor.paste(' "We will not back down," she said.');
+
+  for (const tab of [reporter, editor]) await expect.poll(() => tab.cardCount()).toBe(1);
+});
+
 const fourteenAndFifteen = (first?: string) =>
   apartWith(
     "12 people died.",
