@@ -161,9 +161,11 @@ describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () =
     await ana.type("Aye. ");
     for (const chord of ["Control+a", "Control+c", "End", "Control+v"]) await ana.press(chord);
     await ben.shows("Aye. Aye. ");
+    await ben.press("Home");
     await ben.type("No. ");
     await ana.shows("No. Aye. Aye. ");
-    await ben.read();
+    // Otherwise the restore comes too soon after his words, and opens a card.
+    await ben.page.waitForTimeout(3_100);
 
     await ana.click("History");
     await ana.click("Earlier");
