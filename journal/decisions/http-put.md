@@ -4,6 +4,8 @@ A node answers `PUT /api/stories/ID/text` by running the steps of `quillhouse pu
 its own process, signed in with the caller's token. A text's ETag is its SHA-256, and `If-Match` is
 checked against the very text that the edit is worked out from.
 
+[script-writes.md](script-writes.md) has since replaced the turns, the tag and the laptop inside the node.
+
 ## The problem
 
 A script could read over HTTP, but needed our command or a client library to write. A write whose

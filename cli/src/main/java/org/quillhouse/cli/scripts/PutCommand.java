@@ -44,9 +44,7 @@ public final class PutCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException, IOException {
     StoryTarget target = options.target();
-    // A shell takes the quotation marks off a tag that is pasted.
-    Optional<String> tag =
-        Optional.ofNullable(othersWords.tag).map(it -> '"' + it.strip().replace("\"", "") + '"');
+    Optional<String> tag = Optional.ofNullable(othersWords.tag).map(this::quoted);
     boolean onlyOwn = tag.isEmpty() && !othersWords.overwrite;
     String path = "text?allow-empty=" + allowEmpty + "&only-own=" + onlyOwn;
     var put = new RepeatedPut(target, path, readInput(), options.timeout);
@@ -64,6 +62,13 @@ public final class PutCommand implements Callable<Integer> {
     boolean changed = Json.MAPPER.readTree(answer.body()).path("changed").asBoolean();
     System.err.println(changed ? "Saved." : "Unchanged.");
     return 0;
+  }
+
+  /// A shell takes the quotation marks off a tag that is pasted.
+  private String quoted(String given) {
+    String tag = given.strip().replace("\"", "");
+    options.require(tag.matches("\\p{Graph}+"), "--if-match takes a tag from `cat --save-tag`");
+    return '"' + tag + '"';
   }
 
   /// A node would refuse the same files, but only once they had been sent.

@@ -63,7 +63,7 @@ final class TargetOptions {
     }
   }
 
-  private void require(boolean condition, String otherwise) {
+  void require(boolean condition, String otherwise) {
     if (!condition) {
       throw new ParameterException(spec.commandLine(), otherwise);
     }

@@ -14,7 +14,7 @@ import org.quillhouse.sync.Receiver;
 /// A laptop's connection to the node in whose process it runs. As a WebSocket's do, its messages
 /// wait for their user's turn in the [FairQueue].
 ///
-/// It is called on the laptop's thread. The pace of its [OfferSession] bounds what waits here.
+/// It is called on the laptop's thread. Its [OfferSession] has one offer waiting at a time.
 final class InProcessConnection implements Connection {
   private final CoreLoop core;
   private final Function<Connection, Receiver> accept;

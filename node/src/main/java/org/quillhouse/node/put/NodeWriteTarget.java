@@ -1,7 +1,6 @@
 package org.quillhouse.node.put;
 
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -31,12 +30,6 @@ final class NodeWriteTarget implements WriteTarget {
   private static final Duration RETRY = Duration.ofMillis(250);
   private static final int FIRST_POLL_MILLIS = 2;
   private static final int LONGEST_POLL_MILLIS = 40;
-
-  /// A first try counts on the burst that a node allows one user.
-  private static final int FIRST_WEIGHT_PER_MILLI = 16_000;
-
-  /// A little under the steady rate that a node allows one user by default.
-  private static final int LATER_WEIGHT_PER_MILLI = 800;
 
   /// What all requests use of the node.
   record Ports(
@@ -69,19 +62,18 @@ final class NodeWriteTarget implements WriteTarget {
     return saved;
   }
 
-  /// Offering an edit twice does no harm, so each try offers all of them.
+  /// Offering an edit twice does no harm.
   @Override
   public History offer(List<Edit> transaction) throws InterruptedException {
     Edit first = transaction.getFirst();
     History saved = readSaved();
-    int weightPerMilli = FIRST_WEIGHT_PER_MILLI;
     while (saved.count(first.author()) <= first.number()) {
-      // A node takes a step only from a sender that has shown it the same earlier ones.
-      var edits = new ArrayList<>(saved.editsOf(first.author(), 0, first.number()));
-      edits.addAll(transaction);
       try (var session = new OfferSession(node.core(), node.acceptLaptop(), request)) {
-        session.offer(edits, weightPerMilli, this::checkDeadline);
-        weightPerMilli = LATER_WEIGHT_PER_MILLI;
+        // A node takes a step only from a sender that has shown it the same earlier ones.
+        for (Edit earlier : saved.editsOf(first.author(), 0, first.number())) {
+          session.offer(List.of(earlier), this::checkDeadline);
+        }
+        session.offer(transaction, this::checkDeadline);
         for (int millis = FIRST_POLL_MILLIS; ; millis = Math.min(2 * millis, LONGEST_POLL_MILLIS)) {
           Optional<OfferSession.Refusal> refusal = session.listenFor(Duration.ofMillis(millis));
           saved = readSaved();

@@ -28,6 +28,7 @@ import org.quillhouse.text.edit.Edit;
 /// what is saved. It is of no more use after its first refusal. For one thread, which it blocks.
 final class OfferSession implements Receiver, AutoCloseable {
   private static final int SUBSCRIPTION = 1;
+  private static final Duration BETWEEN_CHECKS = Duration.ofMillis(100);
 
   record Refusal(boolean retryable, String reason) {}
 
@@ -37,6 +38,7 @@ final class OfferSession implements Receiver, AutoCloseable {
   private final Connection connection;
   private Optional<Refusal> refusal = Optional.empty();
   private boolean isForked;
+  private int uploadedSteps;
 
   OfferSession(CoreLoop core, Function<Connection, Receiver> accept, ApiRequest request) {
     connection = new InProcessConnection(core, accept, request.user(), deliveries::add, this);
@@ -44,26 +46,29 @@ final class OfferSession implements Receiver, AutoCloseable {
     send(new Request.Watch(SUBSCRIPTION, request.name("story")));
   }
 
-  /// Stops early if it is refused.
+  /// Sends each part of a long transaction once the node has the one before, and leaves out those
+  /// that it has kept from an earlier session. Stops early if it is refused.
   ///
-  /// @param check runs before each message, and throws if the edits are no longer wanted
-  void offer(List<Edit> edits, int weightPerMilli, Runnable check) throws InterruptedException {
-    var parts = new ArrayList<Edit>();
-    edits.forEach(edit -> cutInto(parts, edit));
-    for (List<Edit> some : EditLists.cut(parts)) {
-      check.run();
-      send(new Request.Offer(SUBSCRIPTION, true, Batch.encode(some)));
-      if (listenFor(Duration.ofMillis(EditLists.weight(some) / weightPerMilli)).isPresent()) {
-        return;
+  /// @param check runs while this waits, and throws if the edits are no longer wanted
+  void offer(List<Edit> transaction, Runnable check) throws InterruptedException {
+    int lastEnd = transaction.getLast().end();
+    for (List<Edit> some : messagesOf(transaction)) {
+      int end = some.getLast().end();
+      if (uploadedSteps < end && refusal.isEmpty()) {
+        send(new Request.Offer(SUBSCRIPTION, true, Batch.encode(some)));
+      }
+      while (uploadedSteps < end && refusal.isEmpty() && end < lastEnd) {
+        check.run();
+        listenFor(BETWEEN_CHECKS);
       }
     }
   }
 
-  /// Gives the first refusal, if there has been one by the end of `time`.
+  /// Waits up to `time` for the node to say anything. Gives the first refusal, if there has been
+  /// one.
   Optional<Refusal> listenFor(Duration time) throws InterruptedException {
-    long endNanos = System.nanoTime() + time.toNanos();
-    Runnable delivery;
-    while ((delivery = deliveries.poll(endNanos - System.nanoTime(), NANOSECONDS)) != null) {
+    Runnable delivery = deliveries.poll(time.toNanos(), NANOSECONDS);
+    for (; delivery != null; delivery = deliveries.poll()) {
       delivery.run();
     }
     return refusal;
@@ -80,8 +85,10 @@ final class OfferSession implements Receiver, AutoCloseable {
     if (reply instanceof Reply.Refused refused) {
       note(refused.retryable(), refused.reason());
     } else if (reply instanceof Reply.Rejected rejected) {
-      // The next try may have another token.
+      // If the token has become void, the next read answers 401.
       note(true, rejected.reason());
+    } else if (reply instanceof Reply.Uploaded uploaded) {
+      uploadedSteps = uploaded.count();
     } else if (reply instanceof Reply.Forked) {
       isForked = true;
     } else if (reply instanceof Reply.Archived) {
@@ -107,6 +114,18 @@ final class OfferSession implements Receiver, AutoCloseable {
 
   private void send(Request message) {
     connection.send(RequestCodec.encode(message));
+  }
+
+  /// A long one's first edit goes alone, so that asking how far it has got costs its user little.
+  private static List<List<Edit>> messagesOf(List<Edit> transaction) {
+    if (EditLists.weight(transaction) <= Protocol.OFFER_WEIGHT) {
+      return List.of(transaction);
+    }
+    var parts = new ArrayList<Edit>();
+    transaction.forEach(edit -> cutInto(parts, edit));
+    var messages = new ArrayList<>(List.of(List.of(parts.removeFirst())));
+    messages.addAll(EditLists.cut(parts));
+    return messages;
   }
 
   /// By halves, since finding a code point in a long text costs its length.

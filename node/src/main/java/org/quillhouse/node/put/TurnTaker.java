@@ -23,7 +23,7 @@ final class TurnTaker {
 
   private static final int LONGEST_TURN_MILLIS = 25_000;
 
-  /// Under half of the speed at which a plan is offered.
+  /// About a third of the steady rate that a node allows one user by default.
   private static final int WEIGHT_PER_MILLI = 300;
 
   /// @param changed false if there was nothing to do

@@ -239,12 +239,7 @@ final class UserLimitsTest {
 
   @Test
   void aScriptPastItsShareOfAStoryIsRefusedAndHoldsUpNoOther() throws IOException {
-    try (var small = LocalCluster.brief(3).init()) {
-      for (Node node : small.nodes()) {
-        setLimits(node, Map.of("bytes_per_story", 60_000));
-        small.start(node);
-      }
-      small.awaitReady();
+    try (var small = clusterWith(Map.of("bytes_per_story", 20_000))) {
       BiFunction<String, String, Integer> put =
           (role, text) -> {
             var request = small.putOver(small.node("n1"), "/api/stories/full/text", text);
@@ -262,6 +257,27 @@ final class UserLimitsTest {
       assertThat(small.text(small.node("n1"), "full").body()).isEqualTo("Count " + taken);
       assertThat(put.apply("editor", "Final")).isEqualTo(200);
     }
+  }
+
+  @Test
+  void aPutThatIsLargerThanItsUsersBurstGoesOnFromWhereItWasRefused() throws IOException {
+    try (var small = clusterWith(Map.of("weight_per_second", 100_000))) {
+      var put = small.putOver(small.node("n1"), "/api/stories/long/text", "x".repeat(1_100_000));
+
+      Answer answer = firstAnswer(() -> small.send(put.copy(), small.adminToken()).join());
+
+      assertThat(answer.status()).isEqualTo(200);
+    }
+  }
+
+  private static LocalCluster clusterWith(Map<String, Integer> limits) throws IOException {
+    LocalCluster limited = LocalCluster.brief(3).init();
+    for (Node node : limited.nodes()) {
+      setLimits(node, limits);
+      limited.start(node);
+    }
+    limited.awaitReady();
+    return limited;
   }
 
   private Answer put(String user, String text) {

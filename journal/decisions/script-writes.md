@@ -1,0 +1,95 @@
+# A script's write names its text, and takes the story's turn
+
+A PUT replaces only the text whose tag it has, and a PATCH makes exact changes to a named version. One story's writes take
+turns in a ledger, and a write that stalls in its turn is cancelled by the next and never finished by it.
+
+This replaces the design in [http-put.md](http-put.md).
+
+## The problem
+
+On real nodes at a18607f3, with no fault:
+
+- A plain PUT removed an editor's saved "not".
+- Two users PUT with one tag, and the story read "Dead: 1314". Both got 200 in 9 of 10 races, since each user had turns of their own.
+- A robot that did send `If-Match` got 412 for 49 of 50 PUTs beside 750 keys a second, and for 10 of 50 beside 5.
+- Of 2,000 tables of look-alike rows, the diff put a colleague's note in the wrong row in 1,674.
+
+A PUT that a script had given up on could also replace a later one. We had patched that with times of arrival, a watch for stalls,
+a header from the balancer, and a quiet state of the log. Each guessed how old a request was, and a case was still open.
+
+## What a request names
+
+| Option | Result |
+| --- | --- |
+| The text's hash | Scripts could go on computing tags. But after 12, 13, 12, a late copy of "12 to 13" lands. `TurnModelTest` finds it. |
+| **The hash, and the count of scripts' writes** | Chosen. The count comes from the story itself, so a GET needs no second read. |
+| That, with a turn for each PUT that changes nothing | It would also stop a late write after "put the same text". It needs an unbounded log, or a quiet state that refuses a current tag once. Not built. |
+
+A repeat gets 200 only if the very same request made its user's latest write. RFC 9110 would allow 200 whenever the text is already as
+wanted, as before. But then two robots that each add one to 12 both "win".
+
+A PATCH is refused if a character that it deletes is gone, or if its version lacks a write of its own user. Without the second rule, an
+abandoned insertion of "13" and its successor "14" both land.
+
+## What happens to a write that stalls
+
+Its edits may be on one disk that nobody can reach, so the next write cannot simply go ahead. We designed three ways, and built the last.
+
+| Option | Why, or why not |
+| --- | --- |
+| Store the plan, and have the next write finish it, as before | The old write lands hours later, on a text that editors have changed, and the next script's current tag gets 412. A plan that is past its user's share blocks every other user. Stored plans were 28% of a tally's growth. |
+| Wait out a lease, and go on | Wrong when the disk returns: both writes land. It is the planted bug `slow-write-is-not-cancelled`. |
+| **Write other content under the plan's first id** | Chosen. R5 already saves at most one content for an id, because of cloned laptops. So either the plan or the cancellation wins, and a read says which. |
+
+Our first design was the first row. We changed it on asking what "lands late" would mean after an editor had typed.
+
+A write first saves one empty step under its author, with the caller's token. That step pays for the turn, so the user's share bounds the ledger. It also lets
+the cancellation be exempt from that share: there is at most one for each author that was paid for.
+
+The prices:
+
+- The next write waits 3 s, or up to 25 s behind a very large one, before it cancels. That only avoids alarms, and safety does not depend on it.
+- If the plan does turn up, the alarm for a disputed edit is raised though nobody was cloned. If two homes have one content each while the third is down, that story's scripts wait for it.
+- `put` can no longer be a laptop, since only nodes write ledgers. It sends HTTP, so a body may now have 16 MB and take 30 s. It has lost the ability to change a story
+  that is too long for a node to compare, of over about 30 million characters. PATCH can.
+
+## Wrong guesses
+
+- We first had the node sign a token for the stalled write's user. That user's own quotas could then have refused the cancellation, and blocked everybody.
+  It now goes on the caller's session, which may send another's step only because it is the node's own.
+- A restore nearly became a trap. A backup can have a turn and lack its write, and cancelling that would collide with the copy that laptops bring back. So a turn names its cluster.
+- We paced a long plan by the clock, and sent it again from the start after a refusal. Four million emoji took 18 s, and a plan larger than the user's burst would never have finished
+  at a lower rate. Going on from what the node says it has took that to 10 s. At a tenth of the default rate it still never finished, because asking cost a whole part. So the first edit goes alone.
+
+## The diff
+
+It is frozen, less the two rules that joined reworded sentences so that the right one got a mark. They had a cost: a colleague's corrected figure landed after the
+sentence, and the old figure stayed. A card now opens wherever a change met an unaware one, and `MisplacedWordsTest` records ten such stories for the editor's test.
+
+`NearbyAuthors` guessed which 16 authors a stamp should name. A plan now begins with as many stamps as it takes to name all.
+
+## Evidence
+
+- `TurnModelTest` explores every state of four requests by two users. It fails with turns for each user, with a bare hash, and with no cancellation.
+- `PatchTest` compares 2,000 patches with a real replica at that version. It catches the planted `patch-counts-in-the-present-text`.
+- Eight users added words to four stories on four nodes for three minutes, through 31 kills and pauses. Of 5,646 tries, 611 got no answer. Each story was exactly the 2,771 writes
+  that got 200, in order. The longest gap between two writes to a story was 3.4 s, and no alarm was raised.
+- That run never left a plan on one disk alone, so `ScriptFaultsTest` stages it. `inspect` showed 3,900,006 characters on the dead node and 8 on another. All three ended with the later text.
+
+## Speed
+
+Three nodes and a Python client shared four cores of a busy machine, at a load average of 23 before and 45 after. So small differences mean nothing. The times are medians.
+
+| Request | Requests | a18607f3, ms | Now, ms |
+| --- | --: | --: | --: |
+| PUT of one figure in a short story | 200 | 54 | 82 |
+| The same, after 1,300 writes to that story | 200 | Not finished | 162 |
+| PATCH of one figure in it, after 1,500 | 200 | | 178 |
+| A new story of two million characters | 1 | 585 | 504 |
+| PUT of one figure in that story | 10 | 92 | 96 |
+| PATCH of one figure in it | 10 | | 47 |
+
+a18607f3 had not finished 1,500 PUTs after 400 s. A write's time still grows with the story's earlier writes, because each of its reads copies the whole ledger or the
+story's field changes. We did not measure one near the limit of 25,000.
+
+The long story was pasted in one piece. Planning alone took 0.5 to 1.1 s in a prototype whose story had 200,000 pieces, and which rebuilt the history at the version. The product only cuts the logs short.
