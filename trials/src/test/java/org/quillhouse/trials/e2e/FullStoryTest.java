@@ -95,7 +95,7 @@ class FullStoryTest {
 
       Answer read = patiently(() -> cluster.text(refilled, STORY));
       assertThat(Sha256.of(read.body())).isEqualTo(hash);
-      assertThat(read.headers().firstValue("ETag")).hasValue('"' + hash + '"');
+      assertThat(read.headers().firstValue("ETag")).hasValue('"' + hash + "-0\"");
       patiently(() -> cluster.get(other, PATH + "headline").join());
       String proof = patiently(() -> cluster.get(other, PATH + "proof").join()).body();
       assertThat(Sha256.of(JSON.readTree(proof).get("text").asString())).isEqualTo(hash);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
-import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -62,9 +61,7 @@ class JavaExampleTest {
 
       // The example's laptop now has a copy, which will be out of date when it next starts.
       var colleague =
-          cluster
-              .request(cluster.node("n2"), "/api/stories/verdict/text")
-              .PUT(BodyPublishers.ofString("Guilty.\nNo appeal.\n"));
+          cluster.putOver(cluster.node("n2"), "/api/stories/verdict/text", "Guilty.\nNo appeal.\n");
       assertThat(cluster.send(colleague, cluster.adminToken()).join().status()).isEqualTo(200);
       maven.command().remove("compile");
       assertThat(Launcher.run(maven).stdout()).contains("Guilty.\nNo appeal.\nGuilty.\n");
