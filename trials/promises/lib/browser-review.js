@@ -41,7 +41,7 @@ function browserReview(desk) {
     await showPane(browser, /^Wire/);
     await browser.button('Sign off…').click();
     await browser.button('Send to the wire').waitFor();
-    const said = await browser.page.getByRole('dialog').getByText(/marks? not checked/).allTextContents();
+    const said = await browser.page.getByRole('dialog').getByText(/cards? not checked/).allTextContents();
     await browser.page.keyboard.press('Escape');
     return Number(/\d+/.exec(said[0]) ?? 0);
   }

@@ -1,7 +1,7 @@
 // Rounds in which nodes' clocks differ or jump, under the usual load of sign-offs, embargoes, PUTs, searches and revocations.
+const { customer } = require('./customers');
 const { Provider } = require('./provider');
 const { fact, record } = require('./record');
-const { customer } = require('./wire');
 const { Random, range, sleep, within } = require('./util');
 
 const HOUR_MS = 3_600_000;
@@ -15,9 +15,9 @@ function clocks(desk) {
 
   /** Shows that the fault is real. */
   async function confirm(node, aheadMs) {
-    const { json, asked, answered } = await node.insist('/api/stories/hot/sign-offs');
-    const time = Date.parse(json.now) - performance.timeOrigin - aheadMs;
-    if (!(time > asked - 1050 && time < answered + 50)) throw new Error(`harness: the clock of ${node.name} is not ${aheadMs} ms ahead: ${json.now}`);
+    const { json, asked, answered } = await node.insist('/api/clock');
+    const time = json.epochMillis - performance.timeOrigin - aheadMs;
+    if (!(time > asked - 50 && time < answered + 50)) throw new Error(`harness: the clock of ${node.name} is not ${aheadMs} ms ahead: ${json.epochMillis}`);
   }
 
   /** A token from just before a revocation must be void, and one from just after it good, whichever clocks they are by. */
@@ -59,15 +59,15 @@ function clocks(desk) {
       setRight();
     } },
 
-    // One home is two hours fast, restarts, and is then two hours slow. It would rightly refuse every sign-off, so only its
-    // laptops, the readers of text and one customer use it. That customer must miss nothing, then or later.
+    // One home is two hours fast, restarts, and is then two hours slow. Revocations need true clocks, so only its laptops, the
+    // readers of text and one customer use it. That customer must miss nothing, then or later, and get nothing early.
     'clock-hours-off': { async prepare() {
       this.name = `traveller${record.rounds.length}`;
       [[this.customer], [this.hourly]] = await Promise.all([cluster.tokens([this.name], 'wire'), cluster.tokens([`${this.name}-hourly`], 'editor', '1h')]);
     }, async run() {
       const node = random.pick(await cluster.homesOf('hot'));
       let isOff = true;
-      const follow = customer(this.name, this.customer, () => (isOff && random.chance(0.5) ? node : desk.anyNode(random)));
+      const follow = customer(record, this.name, this.customer, () => (isOff && random.chance(0.5) ? node : desk.anyNode(random)));
       desk.shunned = [node];
       await sleep(2000);
       const reading = setInterval(() => desk.read(node, random.pick(desk.pool)), 100);

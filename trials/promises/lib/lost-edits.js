@@ -12,6 +12,30 @@ const CASES = [
   { after: 'seven', saved: true, again: false },
   { after: 'to five', saved: true, again: true },
 ].map((each, i) => ({ ...each, story: `recount${i}` }));
+const WITNESSED = 'witnessed';
+
+/** An author corrects a story, and her laptop is then lost. Two colleagues had it open, and typed nothing. */
+async function correctBeforeWitnesses(author, witnesses) {
+  await Promise.all([author, ...witnesses].map(laptop => laptop.open(WITNESSED)));
+  await author.backspace(WITNESSED, 4, { after: 'is back' });
+  await author.type(WITNESSED, 'still out');
+  await Promise.all(witnesses.map(laptop => within(20_000, async () => (await laptop.do('text', { story: WITNESSED })).text.includes('still out'))));
+  await Promise.all([author, ...witnesses].map(laptop => laptop.do('stop')));
+}
+
+/** Somebody writes in the restored story first. Then both colleagues return together, and the correction must be there once. */
+async function returnOthersEdits(cluster, witnesses) {
+  const [token, ...tokens] = await cluster.tokens(['latecomer', ...witnesses.map(laptop => laptop.name)]);
+  await put(cluster, token, WITNESSED, `${BACKED_UP}unknown`);
+  await Promise.all(witnesses.map((laptop, i) => laptop.start({ token: tokens[i], servers: cluster.urls(i) }).then(() => laptop.open(WITNESSED))));
+  const expected = `${BACKED_UP.replace('back', 'still out')}unknown`;
+  let copies;
+  await within(60_000, async () => {
+    copies = await Promise.all([cluster.nodes[0].insist(`/api/stories/${WITNESSED}/text`), ...witnesses.map(laptop => laptop.do('text', { story: WITNESSED }))]);
+    return copies.every(({ text }) => text === expected);
+  }, 500);
+  for (const { text } of copies) fact(24, "a copy of a story, up to 60 s after colleagues could return a lost laptop's correction", text, expected);
+}
 
 async function put(cluster, token, story, body) {
   const target = `/api/stories/${story}/text`;
@@ -22,12 +46,12 @@ async function put(cluster, token, story, body) {
 
 async function writeBeforeBackup({ cluster }) {
   const [token] = await cluster.tokens(['teller'], 'reporter');
-  for (const { story } of CASES) await put(cluster, token, story, BACKED_UP);
+  for (const { story } of [...CASES, { story: WITNESSED }]) await put(cluster, token, story, BACKED_UP);
 }
 
 /** Gives the reporters' laptops, which are on the host `side`. */
 async function writeAfterBackup({ cluster, side }) {
-  const [[token], laptops] = await Promise.all([cluster.tokens(['teller'], 'reporter'), startLaptops('recounter', CASES.length, [side], { side: true })]);
+  const [[token], laptops] = await Promise.all([cluster.tokens(['teller'], 'reporter'), startLaptops('recounter', CASES.length + 3, [side], { side: true })]);
   await Promise.all(CASES.map(async ({ story, after, saved }, i) => {
     await put(cluster, token, story, LOST);
     await laptops[i].open(story);
@@ -35,6 +59,7 @@ async function writeAfterBackup({ cluster, side }) {
     await laptops[i].type(story, ' EARLIER', { after });
     await (saved ? laptops[i].saved(story) : sleep(1000));
   }));
+  await correctBeforeWitnesses(laptops.pop(), laptops.slice(CASES.length));
   return laptops;
 }
 
@@ -59,6 +84,7 @@ async function writeAfterRestore(cluster, laptops) {
     fact(24, `${what} the rest`, saved.replace(' EARLIER', '').replace('LATER ', ''), again ? LOST + LOST.slice(BACKED_UP.length) : LOST);
     fact(7, `${what} the laptop's text`, own, saved);
   }));
+  await returnOthersEdits(cluster, laptops.slice(CASES.length));
 }
 
 module.exports = { writeBeforeBackup, writeAfterBackup, writeAfterRestore };
