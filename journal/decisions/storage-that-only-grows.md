@@ -42,6 +42,12 @@ That removed the merge's three reasons to give up, the wait for a typist in anot
 - `storage.test.ts` has three real laptops type, rebase, fail and crash. Every letter that was reported stored must be there once.
 - `old-stores.test.ts` upgrades what two earlier builds wrote in a real browser.
 
+Each of the two random tests failed on two bugs that we planted by hand.
+
+They also found a real one, in about one run of 1,000. We had matched late keys to their copies by order alone. But where two tabs had
+typed in one gap, a rebase can change the order of the neighbours, and the editor was then told of changes that gave another text than the
+replica's. Each splice now carries its originals. And a sign-out left an entry that a closing tab had added just after the erasure.
+
 ## What it costs
 
 - A process that is stopped between `add` and `commit`, as by a debugger, still holds the lock. Spare writes covered that, and now only the

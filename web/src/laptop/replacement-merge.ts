@@ -15,11 +15,12 @@ import {
   differenceOf,
   firstDifference,
   Rebase,
+  type RemadeSplice,
   type Remaker,
+  remadeSplice,
 } from "./rebase";
 import type { RebaseRecord, Successor } from "./rebase-record";
 import { spellId } from "./spelled-id";
-import type { Splice } from "./splices";
 import { editsIn, Withdrawal } from "./withdrawal";
 
 /**
@@ -92,27 +93,28 @@ export class ReplacementMerge {
   }
 
   /** The same changes to one section, at their places in `log`. */
-  #translate(splices: readonly Splice[], before: Replica, log: Replica): Splice[] {
+  #translate(splices: readonly RemadeSplice[], before: Replica, log: Replica): RemadeSplice[] {
     const section = splices[0]?.section;
     if (!section) return [];
-    const inserts = new Map<number, string>();
+    const inserts = new Map<number, Character[]>();
     const deletes = new Set<string>();
-    for (const { at, deleted, inserted } of splices) {
+    for (const { at, deleted, originals } of splices) {
       const place = log.positionOf(this.follow(before.caretAt(at, section)), section) ?? 0;
-      inserts.set(place, (inserts.get(place) ?? "") + inserted);
+      inserts.set(place, [...(inserts.get(place) ?? []), ...originals]);
       for (const { author, from, to } of before.idsBetween(at, at + deleted, section)) {
         for (let number = from; number < to; number++)
           deletes.add(this.#copyOf({ author, number }));
       }
     }
-    const translated: Splice[] = [];
+    const translated: RemadeSplice[] = [];
     let at = 0;
     const change = (deleted: number) => {
-      const inserted = inserts.get(at) ?? "";
+      const originals = inserts.get(at) ?? [];
       const last = translated.at(-1);
-      if (last && !inserted && last.at + last.deleted === at)
+      if (last && originals.length === 0 && last.at + last.deleted === at)
         translated[translated.length - 1] = { ...last, deleted: last.deleted + deleted };
-      else if (inserted || deleted > 0) translated.push({ section, at, deleted, inserted });
+      else if (originals.length > 0 || deleted > 0)
+        translated.push(remadeSplice(section, at, deleted, originals));
     };
     for (const character of charactersOf(log, section)) {
       change(deletes.size > 0 && deletes.has(spellId(character)) ? character.text.length : 0);

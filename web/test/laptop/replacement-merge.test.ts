@@ -98,6 +98,23 @@ test("keys go beside the words that they were typed at, though the other tab had
   expect(tab.text()).toBe("Ben: He is not guilty");
 });
 
+test("late keys stay with their neighbours if the log has those in another order", () => {
+  const tab = new Replica();
+  const { author } = tab.insert(ANA, 0, "ab", 0);
+  const log = copyOf(tab);
+  const record = redo(log, 0);
+  const swapped = new Replica();
+  swapped.insert(EARLIER, 0, "ba", 0);
+  for (const number of [0, 1])
+    record.set({ author, number }, { left: { author: EARLIER, number: 1 - number }, isCopy: true });
+  tab.insert(ANA, 2, "2", 0);
+  tab.insert(ANA, 1, "1", 0);
+
+  merge(tab, swapped, [record]);
+
+  expect(tab.text()).toBe("b2a1");
+});
+
 test("a late delete of a letter that the rebase found deleted takes no other", () => {
   const tab = new Replica();
   tab.insert(ANA, 0, "123", 0);

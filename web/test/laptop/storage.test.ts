@@ -264,7 +264,8 @@ test("whatever tabs do, redo, fail at or die of, all that was reported stored is
       expect(story.unsaved).toBe(shown.length + story.annotations.length);
       await leave(last);
     }),
-    { numRuns: Number(process.env.RUNS ?? 150) },
+    // Real timers decide the order too, so a shrunk case would not fail again.
+    { numRuns: Number(process.env.RUNS ?? 150), endOnFailure: true },
   );
 });
 

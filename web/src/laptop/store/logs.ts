@@ -94,9 +94,10 @@ export class Logs {
       if (!isErased(head) && !(await this.#takeTurn(copy, erased))) continue;
       await this.#database.transact("readwrite", (store) => {
         store("logs").delete(key);
-        for (const name of ["heads", "entries"]) store(name).delete(range(log, 0, Infinity));
+        removeLog(store, log);
       });
     }
+    await this.#removeStrays();
   }
 
   /** A copy's log, with the batches of its entries from `from` on. */
@@ -148,6 +149,23 @@ export class Logs {
         added.map(({ number, id }) => store("entries").delete([log, number, id])),
       );
     return hasTurn;
+  }
+
+  /** Removes what tabs added to logs that had just been erased, and did not live to take back. */
+  async #removeStrays(): Promise<void> {
+    const [foundings, ...keys] = await this.#database.transact(
+      "readonly",
+      (store) =>
+        [
+          store("logs").getAll(),
+          store("heads").getAllKeys(),
+          store("entries").getAllKeys(),
+        ] as const,
+    );
+    const gone = new Set(keys.flatMap(({ result }) => result.map((key) => (key as [string])[0])));
+    for (const { log } of foundings.result) gone.delete(log);
+    for (const log of gone)
+      await this.#database.transact("readwrite", (store) => removeLog(store, log));
   }
 
   /** O(logs), and it reads no entry. */
@@ -234,6 +252,10 @@ function batchesOf({ header, last, compacted }: Head, read: readonly Entry[]): U
     newestFirst.push(entry);
   newestFirst.push(byId.get(compacted));
   return newestFirst.reverse().flatMap((entry) => entry?.batches ?? []);
+}
+
+function removeLog(store: Stores, log: string): void {
+  for (const name of ["heads", "entries"]) store(name).delete(range(log, 0, Infinity));
 }
 
 function removeCovered(store: Stores, { log, compacted }: Head, below: number): void {
