@@ -586,3 +586,10 @@ All in "Open a card on every change that met an unaware change". [The decision](
 - `review-cost.test.ts`: **weaker in one case.** 1,200 overlapping cuts had to cost under four times what 300 do. They cost 6.4 times as much, since each
   piece is judged for each of its first eight deletes. The test now bounds the cost for each deleted character. The test of a step among 20,000
   hidden pieces samples 40 of the steps, and the cost of all of them is a new expected failure.
+
+## Name a successor after its text, and keep archivings across a restore
+
+- `ArchivedTwiceMeanwhileTest` is deleted. `ArchivingOracleTest` runs `--again` during backups, and refuses any story that is tied to no line.
+- `BackupRunTest` expects an archiving that is told late to be in the file. The backup used to fail then.
+- `RepeatedArchiveTest` has no expected failures left. Of two commands at once, one must now succeed. Ids come from the command.
+  After `cluster recover`, its hand-made order needs `--again`, since that id is not the text's. The case that raised the limit is gone.

@@ -1,5 +1,7 @@
 package org.quillhouse.cli.archive;
 
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -7,7 +9,10 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.replica.UserShareLimits;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
@@ -18,16 +23,21 @@ import org.quillhouse.text.history.History;
 
 /// What an archived story hands to its successor: the words that show and the editor's fields, with
 /// none of the history.
-record SuccessorText(Map<Section, String> texts, Map<String, String> fields) {
-  /// The user to whom a successor's first edits are attributed.
-  static final String USER = "archive";
-
+///
+/// @param story the archived story
+/// @param epochSeconds the time of the successor's first edits
+record SuccessorText(
+    String story, long epochSeconds, Map<Section, String> texts, Map<String, String> fields) {
   private static final Set<String> FIELDS =
       Set.of("slug", "byline", "dateline", "urgency", "embargo");
   private static final int EDIT_CHARACTERS = 500_000;
   private static final int FAR_AHEAD_SECONDS = 60;
+  private static final int MAX_STEM_LENGTH = 116;
+  private static final long FIRST_NUMBER = 1_000_000_000;
 
-  static SuccessorText of(TextSnapshot story, ToIntFunction<Author> keptSteps) {
+  static SuccessorText of(
+      String id, History history, long frozenEpochSeconds, ToIntFunction<Author> keptSteps) {
+    TextSnapshot story = TextSnapshot.of(history);
     var texts = new EnumMap<Section, String>(Section.class);
     for (Section section : Section.values()) {
       texts.put(section, story.textKeeping(section, keptSteps));
@@ -38,13 +48,31 @@ record SuccessorText(Map<Section, String> texts, Map<String, String> fields) {
         fields.put(change.name(), change.value());
       }
     }
-    return new SuccessorText(texts, fields);
+    // Leaving a user out must not lift an embargo that they set.
+    String embargo =
+        story.fieldChanges().stream()
+            .filter(it -> it.name().equals("embargo"))
+            .map(Edit.Field::value)
+            .reduce("", (_, later) -> later);
+    if (endOf(embargo).isAfter(endOf(fields.getOrDefault("embargo", "")))) {
+      fields.put("embargo", embargo);
+    }
+    return new SuccessorText(id, dateOf(history, frozenEpochSeconds), texts, fields);
+  }
+
+  /// An embargo that is not a time still stops a sign-off, so it counts for more than none.
+  private static Instant endOf(String embargo) {
+    try {
+      return embargo.isEmpty() ? Instant.MIN : Instant.parse(embargo);
+    } catch (DateTimeParseException _) {
+      return Instant.EPOCH;
+    }
   }
 
   /// The time for the successor's first edits: the old story's last, unless that is by a clock far
   /// ahead. The order's own time would give other ids when it is repeated after a restore, and the
   /// corrections that laptops bring back would find no words to go with.
-  static long dateOf(History story, long orderEpochSeconds) {
+  private static long dateOf(History story, long orderEpochSeconds) {
     long latest = 0;
     for (Author author : story.version().counts().keySet()) {
       for (Edit edit : story.editsOf(author, 0, story.count(author))) {
@@ -58,23 +86,37 @@ record SuccessorText(Map<Section, String> texts, Map<String, String> fields) {
   }
 
   /// The author is derived from the content, so a retry sends identical edits, and they apply once.
-  Author author(long epochSeconds) {
-    var spelled = new StringBuilder().append(epochSeconds);
+  Author author() {
+    var spelled = new StringBuilder(story).append(' ').append(epochSeconds);
     texts.values().forEach(text -> spelled.append(' ').append(Shards.hash(text)));
     fields.forEach((name, value) -> spelled.append(name).append(Shards.hash(value)));
-    return new Author(USER, Shards.hash(spelled.toString()));
+    return new Author(UserShareLimits.ARCHIVE_USER, Shards.hash(spelled.toString()));
   }
 
-  /// The edits that write it into an empty story. The first is the author's *claim* to the story:
-  /// one step, which says nothing and outlasts no other change of the slug.
-  List<Edit> edits(long epochSeconds) {
-    Author author = author(epochSeconds);
+  /// The ids that a story with this text may have, such as `budget.4810263170`, best first. They
+  /// follow from the text, so no other text is given one of them, not even after a restore. All are
+  /// in the shard of the line's sign-offs, however many shards there are.
+  Stream<String> ids(String origin) {
+    String stem = origin.substring(0, Math.min(origin.length(), MAX_STEM_LENGTH));
+    return LongStream.iterate(
+            FIRST_NUMBER + Math.floorMod(author().nonce(), 8 * FIRST_NUMBER), it -> it + 1)
+        .mapToObj(number -> stem + "." + number)
+        .filter(id -> Shards.positionOf(id) == Shards.positionOf(origin));
+  }
+
+  /// The edits that write it into an empty story.
+  List<Edit> edits() {
+    Author author = author();
     var draft = new Replica();
     var edits = new ArrayList<Edit>();
     edits.add(draft.setField(author, "slug", "", epochSeconds));
     // The embargo comes before the words that it holds back.
     fields.forEach((name, value) -> edits.add(draft.setField(author, name, value, epochSeconds)));
-    // The body comes last, since only that may not fit.
+    // The old story's open cards stay behind, so the editor opens one card for the whole text.
+    String alert =
+        "{\"alert\":\"successor\",\"of\":\"%s\",\"at\":%s}".formatted(story, 1000 * epochSeconds);
+    edits.add(new Edit.Annotation(author, edits.getLast().end(), null, false, alert));
+    draft.apply(edits.getLast());
     for (Section section : List.of(Section.HEADLINE, Section.NOTE, Section.BODY)) {
       String text = texts.getOrDefault(section, "");
       for (int from = 0, to; from < text.length(); from = to) {

@@ -25,12 +25,16 @@ import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.config.DurableFiles;
 import org.quillhouse.sync.Formats;
 
-/// A backup, written and read as a stream. Inside gzip, whose checksum covers it all, are a line
-/// with the format, the archived stories, each [BackupEntry] after a byte 1, a byte 0, the stories
-/// that were archived meanwhile (from format 3), and the desk's id, which older backups lack. It
-/// has its name only once it is complete and fsynced. Any thread may add to it.
+/// A backup, written and read as a stream. Inside gzip, whose checksum covers it all, are:
+///
+/// - a line with the format, and the archived stories;
+/// - each [BackupEntry] after a byte 1, or after a byte 2 if it replaces any earlier copy;
+/// - a byte 0, and the stories that were archived meanwhile (from format 3);
+/// - the desk's id, which older backups lack, and the operator's folder (from format 4).
+///
+/// It has its name only once it is complete and fsynced. Any thread may add to it.
 final class BackupFile implements AutoCloseable {
-  record Summary(long stories, OptionalLong deskId) {}
+  record Summary(long stories, OptionalLong deskId, Optional<Path> clusterFolder) {}
 
   interface Dater {
     void date(Path file, FileTime time) throws IOException;
@@ -39,6 +43,12 @@ final class BackupFile implements AutoCloseable {
   private static final String HEADING = "quillhouse backup ";
   private static final int MAX_HEADING_BYTES = 32;
   private static final int BUFFER_BYTES = 64 << 10;
+  private static final int END = 0;
+  private static final int STORY = 1;
+  private static final int LATER_COPY = 2;
+
+  /// The first format that names the operator's folder.
+  private static final int NAMES_FOLDER = 4;
 
   private final Path path;
   private final Path draft;
@@ -86,21 +96,23 @@ final class BackupFile implements AutoCloseable {
       int format = formatIn(in);
       readArchived(in, archived);
       long stories = 0;
-      for (; in.readBoolean(); stories++) {
+      for (int kind; (kind = in.readByte()) != END; ) {
+        stories += kind == STORY ? 1 : 0;
         each.accept(BackupEntry.read(in, format));
       }
       if (format > BackupEntry.UNDATED) {
         readArchived(in, archived);
       }
-      byte[] rest = in.readNBytes(Long.BYTES + 1);
-      if (rest.length != 0 && rest.length != Long.BYTES) {
+      byte[] id = in.readNBytes(Long.BYTES);
+      Optional<Path> folder =
+          format >= NAMES_FOLDER ? Optional.of(Path.of(in.readUTF())) : Optional.empty();
+      if (id.length % Long.BYTES != 0 || in.read() >= 0) {
         throw new IOException("it goes on after its end");
       }
       return new Summary(
           stories,
-          rest.length == 0
-              ? OptionalLong.empty()
-              : OptionalLong.of(ByteBuffer.wrap(rest).getLong()));
+          id.length == 0 ? OptionalLong.empty() : OptionalLong.of(ByteBuffer.wrap(id).getLong()),
+          folder);
     } catch (EOFException e) {
       throw new IOException("it ends too soon, so it is not a complete backup", e);
     }
@@ -129,16 +141,24 @@ final class BackupFile implements AutoCloseable {
   }
 
   synchronized void add(BackupEntry entry) throws IOException {
-    out.writeBoolean(true);
+    out.writeByte(STORY);
     entry.write(out, Formats.BACKUP.newest());
     stories++;
   }
 
+  /// Adds a story that the file may have already.
+  synchronized void addAgain(BackupEntry entry) throws IOException {
+    out.writeByte(LATER_COPY);
+    entry.write(out, Formats.BACKUP.newest());
+  }
+
   /// Returns how many stories it has.
-  synchronized long finish(List<Succession> archivedMeanwhile, long deskId) throws IOException {
-    out.writeBoolean(false);
+  synchronized long finish(List<Succession> archivedMeanwhile, long deskId, Path clusterFolder)
+      throws IOException {
+    out.writeByte(END);
     write(archivedMeanwhile);
     out.writeLong(deskId);
+    out.writeUTF(clusterFolder.toString());
     out.flush();
     zip.finish();
     file.getFD().sync();

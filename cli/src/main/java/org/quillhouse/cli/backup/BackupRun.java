@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -15,7 +16,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
@@ -30,8 +31,6 @@ final class BackupRun {
   /// So many failures in a row, and the story may be too large for any node.
   private static final int TRIES_BEFORE_DISKS = 3;
 
-  private static final Pattern SUCCESSOR = Pattern.compile(".*\\.[0-9]+");
-
   private static final int GROUPS_AT_ONCE = 4;
   private static final int STORIES_A_REQUEST = 256;
 
@@ -45,13 +44,14 @@ final class BackupRun {
     void run(int shard, BackupSource.Contents contents) throws IOException, InterruptedException;
   }
 
+  private interface Sink {
+    void add(BackupEntry entry) throws IOException;
+  }
+
   private final BackupSource source;
   private final Duration timeout;
   private final ExecutorService workers = Executors.newFixedThreadPool(GROUPS_AT_ONCE);
   private final Set<Long> rebuilds = ConcurrentHashMap.newKeySet();
-
-  /// The copied stories whose ids are like those that `archive` gives.
-  private final Set<String> possibleSuccessors = ConcurrentHashMap.newKeySet();
 
   BackupRun(BackupSource source, Duration timeout) {
     this.source = source;
@@ -59,31 +59,44 @@ final class BackupRun {
   }
 
   /// Returns how many stories the file has.
-  long writeTo(Path path, Instant began, long deskId) throws IOException, InterruptedException {
+  long writeTo(Path path, long deskId, Path clusterFolder)
+      throws IOException, InterruptedException {
     source.locate();
     await(() -> Optional.of(source.groups()).filter(it -> !it.isEmpty()), "no node answers");
     List<Succession> archived = awaitArchived();
     try (var file = new BackupFile(path, archived)) {
       for (String prefix : PREFIXES) {
         Predicate<String> isWanted = prefix.equals(FEED) ? volumesSoFar() : it -> isFor(prefix, it);
-        forEachGroup(prefix, (shard, contents) -> copy(shard, contents, isWanted, file));
+        forEachGroup(prefix, (shard, contents) -> copy(shard, contents, isWanted, file::add));
       }
-      // The first to answer may have had empty disks. By now two homes of every shard have caught
-      // up.
-      List<Succession> later =
-          awaitArchived().stream().filter(it -> !archived.contains(it)).toList();
-      for (Succession it : later) {
-        if (it.epochSeconds() <= began.getEpochSecond()) {
-          throw new SetupException(
-              "the nodes told too late that " + it.story() + " is archived; run it again");
-        }
-      }
-      // A successor that the file has must be tied to its story, and so to its sign-offs.
-      return file.finish(
-          later.stream().filter(it -> possibleSuccessors.contains(it.successor())).toList(),
-          deskId);
+      return file.finish(copyArchivedSince(archived, file), deskId, clusterFolder);
     } finally {
       workers.shutdownNow();
+    }
+  }
+
+  /// Copies both stories of each new archiving again, until none is new, and returns those. So the
+  /// file has every archiving that was known at its end, and each such story's last edits.
+  private List<Succession> copyArchivedSince(List<Succession> first, BackupFile file)
+      throws IOException, InterruptedException {
+    var known = new HashSet<>(first);
+    var later = new ArrayList<Succession>();
+    while (true) {
+      List<Succession> news = awaitArchived().stream().filter(it -> !known.contains(it)).toList();
+      if (news.isEmpty()) {
+        return later;
+      }
+      known.addAll(news);
+      later.addAll(news);
+      List<Wanted> stories =
+          news.stream()
+              .flatMap(it -> Stream.of(it.story(), it.successor()))
+              .distinct()
+              .map(it -> new Wanted(it, null))
+              .toList();
+      // Any node gives any story.
+      var contents = new BackupSource.Contents(source.bestFirst(0).getFirst(), stories, 0);
+      copy(0, contents, _ -> true, file::addAgain);
     }
   }
 
@@ -162,7 +175,7 @@ final class BackupRun {
   }
 
   private void copy(
-      int shard, BackupSource.Contents contents, Predicate<String> isWanted, BackupFile file)
+      int shard, BackupSource.Contents contents, Predicate<String> isWanted, Sink file)
       throws IOException, InterruptedException {
     List<Wanted> wanted =
         contents.stories().stream().filter(it -> isWanted.test(it.story())).toList();
@@ -179,16 +192,13 @@ final class BackupRun {
         entries = source.fetchFromDisks(first).stream().toList();
       }
       if (entries.isEmpty()) {
-        pause(progressAt, "two homes of shard " + shard + " do not give its story " + first);
+        pause(progressAt, "two homes do not give the story " + first);
         url = source.bestFirst(shard).getFirst();
         continue;
       }
       for (BackupEntry entry : entries) {
         if (!entry.batches().isEmpty()) {
           file.add(entry);
-          if (SUCCESSOR.matcher(entry.story()).matches()) {
-            possibleSuccessors.add(entry.story());
-          }
         }
       }
       done += entries.size();

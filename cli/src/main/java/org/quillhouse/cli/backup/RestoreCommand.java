@@ -8,19 +8,20 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.cli.common.Plurals;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.config.DurableFiles;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
@@ -46,17 +47,20 @@ import picocli.CommandLine.Parameters;
     name = "restore",
     description = "Puts a backup into a new cluster, after init and before its nodes first start.")
 public final class RestoreCommand implements Runnable {
-  /// Only a new secret tells laptops of the restore, and voids the tokens that had been revoked.
+  /// A restore draws a new secret, which would shut the operator out of a cluster that has run.
   private static final String USE_A_FRESH_FOLDER = "; restore into a folder fresh from init";
-
-  private static final BinaryOperator<GossipMap.Entry> LATER =
-      BinaryOperator.maxBy(Comparator.comparingLong(GossipMap.Entry::epochSeconds));
 
   @Option(names = "--dir", required = true, paramLabel = "DIR", description = "From init.")
   Path dir;
 
   @Option(names = "--receipt-keys", paramLabel = "KEYS", description = "From backup (FILE.keys).")
   @Nullable Path keysPath;
+
+  @Option(
+      names = "--old-dir",
+      paramLabel = "OLD",
+      description = "The old cluster's folder, for later archivings (where the backup was made).")
+  @Nullable Path oldDir;
 
   @Parameters(paramLabel = "FILE", description = "From backup.")
   Path path;
@@ -69,6 +73,7 @@ public final class RestoreCommand implements Runnable {
 
   private final WireInBackup wire = new WireInBackup(Instant.now());
   private final Map<String, BulkLoader> disks = new HashMap<>();
+  private final RestoredArchivings archivings = new RestoredArchivings();
 
   @Override
   public void run() {
@@ -92,19 +97,19 @@ public final class RestoreCommand implements Runnable {
       for (ClusterFile.Entry node : startable) {
         DurableFiles.move(Path.of(node.config()), hidden(node));
       }
-      var orders = new HashMap<String, GossipMap.Entry>();
+      Optional<ArchivingRecords> old;
       try {
         claimAll(folder, nodes);
         // Read through once, so that a damaged file leaves the cluster as it was.
-        BackupFile.Summary found =
-            BackupFile.read(
-                path,
-                it -> it.asOrder().forEach((key, entry) -> orders.merge(key, entry, LATER)),
-                _ -> {});
+        BackupFile.Summary found = BackupFile.read(path, archivings::add, _ -> {});
         // Nodes usually run from copies of their folders, which leaves no sign of life in these.
         if (found.deskId().equals(OptionalLong.of(folder.secret().issuer()))) {
           throw new SetupException(
               "the cluster in " + folder.path() + " has run this desk before" + USE_A_FRESH_FOLDER);
+        }
+        old = oldRecords(found, folder);
+        if (old.isPresent()) {
+          archivings.addAll(old.get());
         }
       } catch (IOException | RuntimeException e) {
         for (ClusterFile.Entry node : startable) {
@@ -112,16 +117,28 @@ public final class RestoreCommand implements Runnable {
         }
         throw e;
       }
-      BackupFile.Summary backup = load(configOf(nodes.getFirst()));
-      folder.continueDesk(backup.deskId().orElse(folder.secret().issuer()), earlierKeys);
+      // The folder's own may have been used, by nodes that ran from copies. Only a new secret tells
+      // laptops of the restore, and voids the tokens that had been revoked.
+      ClusterSecret secret = ClusterSecret.generate().asRestored(earlierKeys);
+      BackupFile.Summary backup = load(configOf(nodes.getFirst()), secret.checksumKey());
+      long deskId =
+          old.map(ArchivingRecords::deskId).orElse(backup.deskId().orElse(folder.deskId()));
+      folder.continueDesk(deskId, secret);
+      if (old.isPresent()) {
+        new ArchivingRecords(folder.path(), deskId).copyFrom(old.get());
+      } else {
+        System.err.println(
+            "The old cluster's folder was not found (--old-dir), so repeat any `archive` that had not ended before the backup did.");
+      }
       if (earlierKeys.isEmpty()) {
         System.err.println(
             "There are no receipt keys, so laptops can return only their own user's edits.");
       }
-      if (backup.deskId().isEmpty()) {
+      if (backup.deskId().isEmpty() && old.isEmpty()) {
         System.err.println(
             "This backup names no desk, so laptops will keep their newer edits from this cluster. To get them, copy the old desk.id into each folder that has one.");
       }
+      var orders = new HashMap<>(archivings.orders());
       orders.putAll(wire.orders());
       for (ClusterFile.Entry node : nodes) {
         GossipMap.write(configOf(node).data(), orders);
@@ -135,6 +152,22 @@ public final class RestoreCommand implements Runnable {
     } finally {
       disks.values().forEach(BulkLoader::close);
     }
+  }
+
+  /// Empty if the folder that the backup names is gone, or now holds another cluster.
+  private Optional<ArchivingRecords> oldRecords(BackupFile.Summary backup, ClusterFolder fresh) {
+    Optional<ArchivingRecords> records =
+        Optional.ofNullable(oldDir)
+            .or(backup::clusterFolder)
+            .map(ClusterFolder::new)
+            .filter(it -> it.hasReadableSecret() && !it.path().equals(fresh.path()))
+            .map(it -> new ArchivingRecords(it.path(), it.deskId()))
+            .filter(it -> it.deskId() == backup.deskId().orElse(it.deskId()));
+    if (oldDir != null && records.isEmpty()) {
+      throw new SetupException(
+          oldDir + " is not the folder of the cluster that " + path + " is from");
+    }
+    return records;
   }
 
   private List<ReceiptKey> readKeys() {
@@ -164,15 +197,17 @@ public final class RestoreCommand implements Runnable {
     }
   }
 
-  private BackupFile.Summary load(NodeConfig anyNode) throws IOException {
+  private BackupFile.Summary load(NodeConfig anyNode, long checksumKey) throws IOException {
     List<Placement> placements = Placement.first(anyNode.shards(), anyNode.founders());
-    long checksumKey = anyNode.secret().checksumKey();
     disks.values().forEach(disk -> disk.add(DiskLayout.noStories()));
     Consumer<BackupEntry> write =
         entry -> {
           var copy = new Backups.Copy(entry.batches(), entry.time());
-          List<Disk.Change> entries =
-              Backups.entriesOf(anyNode.shards(), entry.story(), copy, checksumKey);
+          var entries = new ArrayList<Disk.Change>();
+          if (archivings.names(entry.story())) {
+            entries.add(DiskLayout.noEditsOf(entry.story()));
+          }
+          entries.addAll(Backups.entriesOf(anyNode.shards(), entry.story(), copy, checksumKey));
           for (String home : placements.get(anyNode.shards().of(entry.story())).names()) {
             Objects.requireNonNull(disks.get(home), home).add(entries);
           }
@@ -181,7 +216,9 @@ public final class RestoreCommand implements Runnable {
       wire.holdEmbargoesIn(each -> BackupFile.read(path, _ -> {}, each));
     }
     BackupFile.Summary backup =
-        BackupFile.read(path, _ -> {}, entry -> write.accept(wire.amend(entry)));
+        BackupFile.read(
+            path, _ -> {}, entry -> write.accept(wire.amend(archivings.complete(entry))));
+    archivings.newStories().forEach(write);
     wire.newStories().forEach(write);
     disks.values().forEach(BulkLoader::flush);
     return backup;

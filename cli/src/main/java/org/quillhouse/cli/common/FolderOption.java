@@ -12,6 +12,8 @@ public final class FolderOption {
   Path dir = DEFAULT;
 
   public ClusterFolder folder() {
-    return new ClusterFolder(dir);
+    var folder = new ClusterFolder(dir);
+    folder.writeMissingId();
+    return folder;
   }
 }

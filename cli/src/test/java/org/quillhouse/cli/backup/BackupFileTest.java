@@ -21,6 +21,8 @@ import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.sync.ChangeTime;
 
 final class BackupFileTest {
+  private static final Path FOLDER = Path.of("/old");
+
   private final Path path;
 
   BackupFileTest(@TempDir Path dir) throws IOException {
@@ -28,7 +30,7 @@ final class BackupFileTest {
     try (var file = new BackupFile(path, List.of(new Succession("old", "new", "first", 7)))) {
       file.add(new BackupEntry("story", List.of("batch".getBytes(ISO_8859_1))));
       file.add(new BackupEntry("dated", List.of(), Optional.of(new ChangeTime(5, 6))));
-      file.finish(List.of(new Succession("new", "next", "first", 8)), 7);
+      file.finish(List.of(new Succession("new", "next", "first", 8)), 7, FOLDER);
     }
   }
 
@@ -44,7 +46,7 @@ final class BackupFileTest {
                   + "\1\0\5dated\0\0\0\0\1\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6"
                   + "\0"
                   + "\0\0\0\1\0\3new\0\4next\0\5first\0\0\0\0\0\0\0\10"
-                  + "\0\0\0\0\0\0\0\7");
+                  + "\0\0\0\0\0\0\0\7\0\4/old");
     }
   }
 
@@ -86,10 +88,11 @@ final class BackupFileTest {
     try (var first = new BackupFile(path, List.of());
         var second = later();
         var third = later()) {
-      second.finish(List.of(), 2);
-      third.finish(List.of(), 3);
+      second.finish(List.of(), 2, FOLDER);
+      third.finish(List.of(), 3, FOLDER);
 
-      assertThatThrownBy(() -> first.finish(List.of(), 1)).hasMessageContaining("began later");
+      assertThatThrownBy(() -> first.finish(List.of(), 1, FOLDER))
+          .hasMessageContaining("began later");
     }
 
     assertThat(BackupFile.read(path, _ -> {}, _ -> {}).deskId()).hasValue(3);
@@ -102,7 +105,7 @@ final class BackupFileTest {
           throw new FileSystemException(draft.toString(), null, "Operation not permitted");
         };
     try (var file = new BackupFile(path, List.of(), refuses)) {
-      file.finish(List.of(), 8);
+      file.finish(List.of(), 8, FOLDER);
     }
 
     assertThat(BackupFile.read(path, _ -> {}, _ -> {}).deskId()).hasValue(8);

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,26 +92,27 @@ final class BackupRunTest {
   }
 
   @Test
-  void norIsTheAnswerOfNodesThatHadNotCaughtUp() {
+  void norIsTheAnswerOfNodesThatHadNotCaughtUp() throws Exception {
     var desk = new Desk();
     desk.archived.addFirst(Optional.of(List.of()));
 
-    assertThatThrownBy(() -> backUp(desk)).hasMessageContaining("trial is archived");
-    assertThat(path).doesNotExist();
+    backUp(desk);
+
+    assertThat(archived).containsExactly(TRIAL);
   }
 
   @Test
-  void aStoryThatIsArchivedMeanwhileIsSoInTheFileIfItsSuccessorIsThere() throws Exception {
+  void bothStoriesOfAnArchivingMeanwhileAreCopiedAgainUntilNoneIsNew() throws Exception {
     var desk = new Desk();
-    long later = Instant.now().getEpochSecond() + 60;
-    var budget = new Succession("budget", "budget.2", "budget", later);
-    var tooLate = new Succession("vote", "vote.2", "vote", later);
-    desk.stories.addAll(List.of("budget", "budget.2", "vote"));
-    desk.archived.add(Optional.of(List.of(TRIAL, budget, tooLate)));
+    var first = new Succession("budget", "budget.2", "budget", 8);
+    var second = new Succession("budget.2", "budget.3", "budget", 9);
+    desk.archived.add(Optional.of(List.of(TRIAL, first)));
+    desk.archived.add(Optional.of(List.of(TRIAL, first, second)));
 
     backUp(desk);
 
-    assertThat(archived).containsExactly(TRIAL, budget);
+    assertThat(archived).containsExactly(TRIAL, first, second);
+    assertThat(copied).endsWith("budget", "budget.2", "budget.2", "budget.3");
   }
 
   @Test
@@ -167,7 +167,7 @@ final class BackupRunTest {
   }
 
   private void backUp(Desk desk) throws IOException, InterruptedException {
-    new BackupRun(desk, Duration.ofMinutes(1)).writeTo(path, Instant.now(), 1);
+    new BackupRun(desk, Duration.ofMinutes(1)).writeTo(path, 1, path.resolveSibling("cluster"));
     BackupFile.read(path, archived::add, entry -> copied.add(entry.story()));
   }
 }

@@ -5,6 +5,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.peer.GossipMap;
@@ -15,11 +17,20 @@ import org.quillhouse.sync.UserRole;
 public record ArchivedStories(GossipMap orders) {
   private static final String SUCCESSOR = "successor/";
   private static final String ORIGIN = "origin/";
+  private static final String FROZEN = "frozen/";
 
   /// That `story` was archived, and is carried on by `successor`.
   ///
   /// @param origin the first story of their line, under whose id the sign-offs of all are kept
   public record Succession(String story, String successor, String origin, long epochSeconds) {
+    /// The time of a succession that no order gave: `story` was a successor, and another has taken
+    /// its place.
+    static final long REPLACED = 0;
+
+    public boolean isReplaced() {
+      return epochSeconds == REPLACED;
+    }
+
     /// The earliest time that an order can have, and win over this one.
     public long replaceableAtMillis() {
       return (epochSeconds + 1) * 1000;
@@ -27,7 +38,9 @@ public record ArchivedStories(GossipMap orders) {
 
     public Map<String, GossipMap.Entry> asOrder() {
       var order = new HashMap<String, GossipMap.Entry>();
-      order.put(SUCCESSOR + story, new GossipMap.Entry(epochSeconds, successor));
+      if (!isReplaced()) {
+        order.put(SUCCESSOR + story, new GossipMap.Entry(epochSeconds, successor));
+      }
       order.put(ORIGIN + successor, new GossipMap.Entry(epochSeconds, origin));
       if (!origin.equals(story)) {
         // A backup lacks the succession that began this story, if that was later replaced.
@@ -37,9 +50,34 @@ public record ArchivedStories(GossipMap orders) {
     }
   }
 
+  /// Empty unless the story is archived. Only a line's latest story is open, so a successor that
+  /// another has replaced is archived without an order of its own.
   public Optional<Succession> find(String story) {
-    return Optional.ofNullable(orders.get(SUCCESSOR + story))
-        .map(it -> new Succession(story, it.value(), originOf(story), it.epochSeconds()));
+    GossipMap.Entry own = orders.get(SUCCESSOR + story);
+    if (own != null) {
+      return Optional.of(new Succession(story, own.value(), originOf(story), own.epochSeconds()));
+    }
+    String latest = latestOf(story);
+    return latest.equals(story)
+        ? Optional.empty()
+        : Optional.of(new Succession(story, latest, originOf(story), Succession.REPLACED));
+  }
+
+  /// The order that stops all edits to `story`, which comes before it has a successor.
+  public static Map<String, GossipMap.Entry> freezing(String story, long epochSeconds) {
+    return Map.of(FROZEN + story, new GossipMap.Entry(epochSeconds, ""));
+  }
+
+  /// When the story stopped taking edits, if it has.
+  public Optional<Long> frozenAt(String story) {
+    return Optional.ofNullable(orders.get(FROZEN + story))
+        .or(() -> Optional.ofNullable(orders.get(SUCCESSOR + story)))
+        .map(GossipMap.Entry::epochSeconds);
+  }
+
+  /// The stories for which `archive` has been begun, whether or not it has finished.
+  public Set<String> frozen() {
+    return Set.copyOf(orders.under(FROZEN).keySet());
   }
 
   /// The id that wire systems know this story by.
@@ -50,7 +88,8 @@ public record ArchivedStories(GossipMap orders) {
 
   /// The story that people now write in: this one, unless it is archived.
   public String latestOf(String story) {
-    return lastInChain(SUCCESSOR, story);
+    String origin = originOf(story);
+    return lastInChain(SUCCESSOR, orders.get(SUCCESSOR + origin) == null ? story : origin);
   }
 
   private String lastInChain(String prefix, String story) {
@@ -67,12 +106,16 @@ public record ArchivedStories(GossipMap orders) {
   /// For each archived story, the one that people now write in.
   public Map<String, String> latestOfEach() {
     var latest = new HashMap<String, String>();
-    orders.under(SUCCESSOR).keySet().forEach(story -> latest.put(story, latestOf(story)));
+    all().forEach(it -> latest.put(it.story(), latestOf(it.story())));
     return latest;
   }
 
-  List<Succession> all() {
-    return orders.under(SUCCESSOR).keySet().stream().flatMap(it -> find(it).stream()).toList();
+  public List<Succession> all() {
+    return Stream.of(SUCCESSOR, ORIGIN)
+        .flatMap(prefix -> orders.under(prefix).keySet().stream())
+        .distinct()
+        .flatMap(it -> find(it).stream())
+        .toList();
   }
 
   /// Keeps `handler`'s answers about an archived `{story}` from all but admins.

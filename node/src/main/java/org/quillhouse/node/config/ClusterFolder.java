@@ -20,7 +20,6 @@ import java.util.function.Supplier;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.Triples;
-import org.quillhouse.sync.node.env.ReceiptKey;
 
 /// The folder that `init` fills, from which an operator runs a cluster:
 ///
@@ -31,6 +30,7 @@ import org.quillhouse.sync.node.env.ReceiptKey;
 /// desk.id           the desk's id, which a restore takes from its backup
 /// unfinished        locked by the command that makes the cluster, and then renamed to cluster.json
 /// has-run           once a node has answered a command from this folder
+/// archivings/       what `archive` has done, for a restore to repeat
 /// users             who was given a token
 /// ca.pem, ca.key    with TLS: the authority that signs nodes' certificates
 /// nodes/NAME/       all that one node needs, to be copied to its machine:
@@ -86,6 +86,10 @@ public final class ClusterFolder {
         .anyMatch(node -> Files.exists(Path.of(node.config()).resolveSibling(ConfigFile.PROVIDER)));
   }
 
+  public boolean hasReadableSecret() {
+    return isFounded() && Files.isReadable(dir.resolve(SECRET));
+  }
+
   public ClusterSecret secret() {
     if (!Files.exists(dir.resolve(SECRET))) {
       requireFounded();
@@ -112,13 +116,24 @@ public final class ClusterFolder {
     }
   }
 
+  /// A folder from before there were ids gets its `desk.id`, which a restore may need a copy of.
+  public void writeMissingId() {
+    if (Files.notExists(dir.resolve(DeskIdFile.NAME)) && hasReadableSecret() && !isRestored()) {
+      try {
+        DeskIdFile.write(dir, deskId());
+      } catch (IOException _) {
+        // A folder that cannot be written must stop no command.
+      }
+    }
+  }
+
   public long deskId() {
     return DeskIdFile.read(dir, secret());
   }
 
   /// Makes this cluster, whose nodes must not have run, carry on the desk `deskId`.
-  public void continueDesk(long deskId, List<ReceiptKey> earlierKeys) throws IOException {
-    String secretText = secret().asRestored(earlierKeys).fileText();
+  public void continueDesk(long deskId, ClusterSecret secret) throws IOException {
+    String secretText = secret.fileText();
     var folders = new ArrayList<>(List.of(dir));
     clusterFile().nodes().forEach(node -> folders.add(Path.of(node.config()).resolveSibling("")));
     for (Path folder : folders) {

@@ -68,7 +68,7 @@ public final class ClusterSecret {
   }
 
   /// @param earlier the keys of the clusters whose receipts the restored one honours
-  ClusterSecret asRestored(List<ReceiptKey> earlier) {
+  public ClusterSecret asRestored(List<ReceiptKey> earlier) {
     return new ClusterSecret(secret, true, earlier);
   }
 

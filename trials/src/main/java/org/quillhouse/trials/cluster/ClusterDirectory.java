@@ -13,6 +13,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -48,8 +49,8 @@ public class ClusterDirectory implements AutoCloseable {
   private final Path dir;
   private final @Nullable Path ca;
   private final HttpClient http;
-  private final Tokens issuer;
-  private final String adminToken;
+  private volatile Tokens issuer;
+  private volatile String adminToken;
   private volatile List<Node> nodes;
 
   public ClusterDirectory(Path dir) {
@@ -62,8 +63,7 @@ public class ClusterDirectory implements AutoCloseable {
             ? this.dir.resolve(Path.of(description.get("ca").asString()).getFileName())
             : null;
     http = NodeClient.builder(ca).connectTimeout(HTTP_TIMEOUT).build();
-    issuer = new Tokens(new ClusterFolder(this.dir).secret(), InstantSource.system());
-    adminToken = token("trials", "admin");
+    readSecret();
   }
 
   public final Path dir() {
@@ -77,6 +77,20 @@ public class ClusterDirectory implements AutoCloseable {
 
   public final List<Node> nodes() {
     return nodes;
+  }
+
+  /// Runs `quillhouse restore`, and takes up the secret that it has drawn.
+  public final Launcher.Result restore(Path backup, String... options) {
+    var arguments = new ArrayList<>(List.of("restore", backup.toString(), "--dir=" + dir));
+    arguments.addAll(List.of(options));
+    Launcher.Result result = Launcher.run(arguments.toArray(String[]::new));
+    readSecret();
+    return result;
+  }
+
+  private void readSecret() {
+    issuer = new Tokens(new ClusterFolder(this.dir).secret(), InstantSource.system());
+    adminToken = token("trials", "admin");
   }
 
   /// Reads `cluster.json` again, after nodes were added or retired.

@@ -207,7 +207,7 @@ class ArchiveTest {
     }
     try (var restored = LocalCluster.brief(3).init();
         var desk = new SignOffFixture(restored, dir.resolve("later"))) {
-      run(restored, "restore " + backup).orThrow();
+      restored.restore(backup).orThrow();
       restored.nodes().forEach(restored::start);
 
       assertThat(desk.get(restored.node("n2"), "/api/stories/trial/text").status()).isEqualTo(403);
@@ -244,7 +244,7 @@ class ArchiveTest {
       Path backup = dir.resolve("backup");
       run(cluster, "backup " + backup).orThrow();
       try (var restored = LocalCluster.brief(3).init()) {
-        run(restored, "restore " + backup).orThrow();
+        restored.restore(backup).orThrow();
         assertThat(
                 restored.inspect(restored.node("n1"), "results").orElseThrow().codePoints().count())
             .isEqualTo(18_000_012);

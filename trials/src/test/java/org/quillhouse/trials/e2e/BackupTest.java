@@ -16,7 +16,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.node.config.ClusterFolder;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.Launcher.Result;
@@ -63,7 +62,7 @@ class BackupTest {
       byte[] whole = Files.readAllBytes(file);
       Path cut = Files.write(scratch.resolve("cut"), Arrays.copyOf(whole, whole.length - 1));
       assertThat(run("restore", fresh, cut).status()).isEqualTo(1);
-      run("restore", fresh, file).orThrow();
+      fresh.restore(file).orThrow();
       fresh.nodes().forEach(fresh::start);
       fresh.awaitReady();
       Node node = fresh.node("n4");
@@ -102,11 +101,11 @@ class BackupTest {
         .contains("has run this desk before");
     assertThat(kept.resolve("nodes/n1/node.json")).exists();
     try (LocalCluster fresh = LocalCluster.brief(3).initOptions("--shards", "16").init()) {
-      run("restore", fresh, file).orThrow();
+      fresh.restore(file).orThrow();
       // As if it had been interrupted before its last step.
       Path config = fresh.nodes().getLast().config();
       Files.move(config, Path.of(config + ".until-restored"));
-      run("restore", fresh, file).orThrow();
+      fresh.restore(file).orThrow();
 
       assertThat(run("restore", fresh, file).stderr()).contains("has had its restore");
       assertThat(fresh.nodes()).allMatch(node -> Files.exists(node.config()));
@@ -121,8 +120,7 @@ class BackupTest {
   }
 
   @Test
-  @KnownBug("a restore that keeps the secret of a cluster that has run")
-  void notEvenIfNoCommandFromThatFolderEverReachedItsNodes() throws Exception {
+  void ifNothingShowsThatItsNodesRanItsSecretIsStillNotKept() throws Exception {
     Result restore = restoreIntoAnotherDesksFolder(/* isUsedToRevoke= */ false);
 
     long before = new ClusterFolder(scratch.resolve("used")).secret().issuer();

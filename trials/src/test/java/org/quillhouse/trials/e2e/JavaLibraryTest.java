@@ -44,7 +44,7 @@ class JavaLibraryTest {
 
     try (LocalCluster fresh = LocalCluster.brief(3).init();
         var pool = new LaptopPool()) {
-      Launcher.run("restore", backup, "--dir", fresh.dir().toString()).orThrow();
+      fresh.restore(Path.of(backup)).orThrow();
       fresh.nodes().forEach(fresh::start);
       fresh.awaitReady();
       Story story = start(pool, fresh, "ana").open(STORY).join();
@@ -87,8 +87,8 @@ class JavaLibraryTest {
 
     try (LocalCluster fresh = LocalCluster.brief(3).init();
         var pool = new LaptopPool()) {
+      fresh.restore(Path.of(backup)).orThrow();
       var options = LaptopOptions.of(fresh.token("ana", "reporter"), fresh.urls());
-      Launcher.run("restore", backup, "--dir", fresh.dir().toString()).orThrow();
       assertThat(fresh.dir().resolve("desk.id")).hasContent(deskId);
       Path config = fresh.nodes().getFirst().config();
       Files.delete(config.resolveSibling("desk.id"));

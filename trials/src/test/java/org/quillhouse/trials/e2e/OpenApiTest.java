@@ -74,6 +74,7 @@ class OpenApiTest {
     call("put /api/stories/{story}/text", "Not guilty.", 200);
     call("put /api/stories/{story}/headline", "Verdict", 200);
     call("post /api/revocations", Map.of("user", "mallory"), 200);
+    call("post /api/archive/freeze", Map.of("story", "unused"), 200);
     call("post /api/archive", Map.of("story", "verdict", "successor", "verdict"), 400);
     call("post /api/cluster/roster", call("get /api/cluster/roster", "", 200), 200);
     call("post /api/cluster/reserve-roster", call("get /api/cluster/roster", "", 200), 200);

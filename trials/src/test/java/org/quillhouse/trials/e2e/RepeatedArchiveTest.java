@@ -18,7 +18,6 @@ import org.quillhouse.laptop.Story;
 import org.quillhouse.node.archive.ArchiveRoutes;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.Json;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -49,56 +48,50 @@ class RepeatedArchiveTest {
 
       Launcher.Result without = commands.getFirst().join();
       Launcher.Result with = commands.getLast().join();
-      String expected = without.status() == 0 ? "No." : with.status() == 0 ? "Yes. No." : "";
-      assertThat(textOf(cluster, "budget.5181")).isEqualTo(expected);
-      assertThat(List.of(without, with)).anyMatch(it -> it.stderr().contains("--again"));
+      String latest =
+          desk.get(cluster.node("n1"), "/api/stories/budget/text")
+              .body()
+              .replaceAll("(?s).*carries on as (budget[.][0-9]+).*", "$1");
+      boolean isWithout = without.stdout().strip().equals(latest);
+      assertThat((isWithout ? without : with).orThrow().strip()).isEqualTo(latest);
+      assertThat(textOf(cluster, latest)).isEqualTo(isWithout ? "No." : "Yes. No.");
+      assertThat((isWithout ? with : without).stderr()).contains("--again");
     }
   }
 
   @Test
-  void correctionsInASuccessorComeBackWhenItsArchivingIsRepeatedAfterARestore() throws Exception {
-    assertThat(successorAfterARestore(/* changesAfterTheBackup= */ false)).isEqualTo(CORRECTED);
+  void aRestoreRepeatsALaterArchivingSoCorrectionsComeBackInPlace() {
+    Path backup = dir.resolve("backup");
+    String next = correctASuccessorAfter(backup, /* changesAfterTheBackup= */ true);
+    try (var restored = small().init()) {
+      assertThat(startFrom(backup, restored)).doesNotContain("--old-dir");
+
+      assertThat(textOf(restored, next)).isEqualTo("He was guilty. The court rose. More follows.");
+      bringCorrectionsBack(restored, next);
+      assertThat(textOf(restored, next)).isEqualTo(CORRECTED + " More follows.");
+      assertThat(restored.get(restored.node("n1"), ArchiveRoutes.PATH).join().body())
+          .contains(next);
+    }
   }
 
   @Test
-  @KnownBug("the correction")
-  void soTheyDoIfTheStoryHadChangedSinceTheBackup() throws Exception {
-    assertThat(successorAfterARestore(/* changesAfterTheBackup= */ true))
-        .as("the correction")
-        .isEqualTo(CORRECTED);
-  }
-
-  @Test
-  @KnownBug("the story in which it carries on")
-  void soTheyDoIfTheLaptopReturnsFirst() {
+  void withoutTheOldFolderARepeatedArchivingAdoptsWhatALaptopHasReturned() throws IOException {
     Path backup = dir.resolve("backup");
     String first = correctASuccessorAfter(backup, /* changesAfterTheBackup= */ false);
+    Files.move(dir.resolve("old"), dir.resolve("lost"));
     try (var restored = small().init()) {
-      startFrom(backup, restored);
+      assertThat(startFrom(backup, restored)).contains("repeat any `archive`");
       bringCorrectionsBack(restored, first);
 
-      String next = run(restored, "archive budget").orThrow().strip();
+      assertThat(run(restored, "archive budget").orThrow().strip()).isEqualTo(first);
 
-      assertThat(textOf(restored, next))
-          .as("the story in which it carries on")
-          .isEqualTo(CORRECTED);
-    }
-  }
-
-  private String successorAfterARestore(boolean changesAfterTheBackup) {
-    Path backup = dir.resolve("backup");
-    correctASuccessorAfter(backup, changesAfterTheBackup);
-    try (var restored = small().init()) {
-      startFrom(backup, restored);
-      String next = run(restored, "archive budget").orThrow().strip();
-      bringCorrectionsBack(restored, next);
-      return textOf(restored, next);
+      assertThat(textOf(restored, first)).isEqualTo(CORRECTED);
     }
   }
 
   /// Takes the backup, archives a story, and returns the id of its corrected successor.
   private String correctASuccessorAfter(Path backup, boolean changesAfterTheBackup) {
-    try (var cluster = small().start();
+    try (var cluster = small().in(dir.resolve("old")).start();
         var desk = new SignOffFixture(cluster, dir)) {
       desk.write("budget", "He was guilty. The court rose.", Map.of());
       run(cluster, "backup " + backup).orThrow();
@@ -115,10 +108,12 @@ class RepeatedArchiveTest {
     }
   }
 
-  private static void startFrom(Path backup, LocalCluster restored) {
-    run(restored, "restore " + backup).orThrow();
+  private static String startFrom(Path backup, LocalCluster restored) {
+    Launcher.Result restore = restored.restore(backup);
+    restore.orThrow();
     restored.nodes().forEach(restored::start);
     restored.awaitReady();
+    return restore.stderr();
   }
 
   private void bringCorrectionsBack(LocalCluster restored, String successor) {
@@ -152,31 +147,23 @@ class RepeatedArchiveTest {
       assertThat(run(cluster, "cluster recover").stderr())
           .contains("budget.5181 is gone", "archive budget");
 
-      run(cluster, "archive budget").orThrow();
-      assertThat(textOf(cluster, "budget.5181")).isEqualTo("Taxes rise.");
+      assertThat(run(cluster, "archive budget").stderr())
+          .as("for an id of another text")
+          .contains("--again");
+      String next = run(cluster, "archive budget --again").orThrow().strip();
+      assertThat(textOf(cluster, next)).isEqualTo("Taxes rise.");
     }
   }
 
   @Test
-  void aTextThatIsTooLongForOneUserIsCarriedOnOnceTheLimitIsRaised() throws IOException {
+  void aTextThatIsTooLongForOneUsersShareIsCarriedOnWhole() throws IOException {
     try (var cluster = small().init()) {
-      assertThat(archiveAFullStory(cluster).stderr()).contains("raise bytes_per_story");
-      assertThat(cluster.get(cluster.node("n1"), "/api/stories/budget.5181/headline").join().body())
+      String next = archiveAFullStory(cluster).orThrow().strip();
+
+      assertThat(textOf(cluster, next).length()).isEqualTo(LONG_CHARACTERS);
+      assertThat(
+              cluster.get(cluster.node("n1"), "/api/stories/" + next + "/headline").join().body())
           .isEqualTo("Count goes on");
-
-      cluster.kill(cluster.nodes());
-      startWithLimit(cluster, 16);
-      run(cluster, "archive budget").orThrow();
-
-      assertThat(textOf(cluster, "budget.5181").length()).isEqualTo(LONG_CHARACTERS);
-    }
-  }
-
-  @Test
-  @KnownBug("the status of archive")
-  void soItIsWithinTheLimitUnderWhichItWasWritten() throws IOException {
-    try (var cluster = small().init()) {
-      assertThat(archiveAFullStory(cluster).status()).as("the status of archive").isZero();
     }
   }
 

@@ -43,7 +43,7 @@ class RestoredListTest {
     }
 
     try (LocalCluster fresh = LocalCluster.brief(3).initOptions("--shards", "16").init()) {
-      Launcher.run("restore", file, "--dir", fresh.dir().toString()).orThrow();
+      fresh.restore(Path.of(file)).orThrow();
       fresh.nodes().forEach(fresh::start);
       fresh.awaitReady();
 

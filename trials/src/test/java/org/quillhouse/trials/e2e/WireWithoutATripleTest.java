@@ -62,9 +62,7 @@ final class WireWithoutATripleTest {
   private static String restore(
       String backup, Path laptops, String story, List<String> out, String... options) {
     try (var cluster = LocalCluster.brief(3).initOptions("--shards", "16").init()) {
-      var command = new ArrayList<>(List.of("restore", backup, "--dir", cluster.dir().toString()));
-      command.addAll(List.of(options));
-      String printed = Launcher.run(command.toArray(String[]::new)).orThrow();
+      String printed = cluster.restore(Path.of(backup), options).orThrow();
       cluster.nodes().forEach(cluster::start);
       cluster.awaitReady();
       try (var desk = new SignOffFixture(cluster, laptops)) {

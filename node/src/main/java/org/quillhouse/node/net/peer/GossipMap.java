@@ -91,6 +91,11 @@ public final class GossipMap {
     this.amendment = amendment;
   }
 
+  /// Of two entries under one key, the one that every node keeps.
+  public static Entry later(Entry one, Entry other) {
+    return EARLIEST_FIRST.compare(one, other) >= 0 ? one : other;
+  }
+
   /// Replaces the map in a data folder.
   public static void write(Path data, Map<String, Entry> entries) throws IOException {
     for (String file : FILES) {

@@ -192,6 +192,14 @@ public final class DiskLayout {
         new Disk.DeleteRange(new byte[] {'s'}, new byte[] {'s' + 1}));
   }
 
+  /// Deletes all that is stored of a story, but for its digest.
+  public static Disk.Change noEditsOf(String story) {
+    byte[] from = storyPrefix(story);
+    byte[] to = Arrays.copyOf(from, from.length + 1);
+    to[from.length] = (byte) 0xff;
+    return new Disk.DeleteRange(from, to);
+  }
+
   /// A disk has entries under this prefix from the first time that its node runs.
   public static byte[] signOfLife() {
     return fact(Fact.PROGRESS);

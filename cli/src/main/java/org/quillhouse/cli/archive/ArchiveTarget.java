@@ -1,0 +1,25 @@
+package org.quillhouse.cli.archive;
+
+import java.io.IOException;
+import java.util.List;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
+
+/// A running cluster, as an [Archiver] uses it. A call that fails throws a `SetupException`.
+interface ArchiveTarget {
+  /// All that was saved before the call. It is empty if there is no such story.
+  History read(String story);
+
+  /// Returns once the story takes no more edits, with the epoch second of its first freezing.
+  long freeze(String story);
+
+  /// Every archiving, latest first.
+  List<Succession> successions();
+
+  /// Archives `story`, by an order that is dated `notBeforeMillis` or later.
+  Succession order(String story, String successor, long notBeforeMillis);
+
+  /// Returns once these edits are saved.
+  void write(String story, List<Edit> edits) throws InterruptedException, IOException;
+}

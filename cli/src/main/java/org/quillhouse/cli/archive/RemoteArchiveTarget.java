@@ -1,0 +1,76 @@
+package org.quillhouse.cli.archive;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.quillhouse.cli.common.AdminClient;
+import org.quillhouse.cli.common.HistoryReader;
+import org.quillhouse.cli.scripts.ScriptLaptop;
+import org.quillhouse.node.archive.ArchiveRoutes;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.config.ClusterFolder;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.node.replica.UserShareLimits;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
+
+/// The cluster of an operator's folder, reached over the network. For one thread.
+final class RemoteArchiveTarget implements ArchiveTarget {
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
+
+  private final ClusterFolder folder;
+  private final AdminClient admin;
+  private final Set<String> unconfirmed = new LinkedHashSet<>();
+
+  RemoteArchiveTarget(ClusterFolder folder, AdminClient admin) {
+    this.folder = folder;
+    this.admin = admin;
+  }
+
+  /// The nodes that missed an order, and will hear of it when they are back.
+  Set<String> unconfirmed() {
+    return unconfirmed;
+  }
+
+  @Override
+  public History read(String story) {
+    return new HistoryReader(admin, folder.clusterFile()).read(story);
+  }
+
+  @Override
+  public long freeze(String story) {
+    ArchiveRoutes.Frozen frozen =
+        admin.order(
+            ArchiveRoutes.FREEZE, new ArchiveRoutes.Freeze(story), 0, ArchiveRoutes.Frozen.class);
+    unconfirmed.addAll(frozen.unconfirmed());
+    return frozen.epochSeconds();
+  }
+
+  @Override
+  public List<Succession> successions() {
+    return admin
+        .archivedStories()
+        .orElseThrow(() -> new SetupException("nodes in two racks do not answer; run it again"));
+  }
+
+  @Override
+  public Succession order(String story, String successor, long notBeforeMillis) {
+    var order = new ArchiveRoutes.Order(story, successor);
+    ArchiveRoutes.Outcome outcome =
+        admin.order(ArchiveRoutes.PATH, order, notBeforeMillis, ArchiveRoutes.Outcome.class);
+    unconfirmed.addAll(outcome.unconfirmed());
+    return outcome.succession();
+  }
+
+  @Override
+  public void write(String story, List<Edit> edits) throws InterruptedException, IOException {
+    try (var laptop = ScriptLaptop.asAdmin(folder, story, UserShareLimits.ARCHIVE_USER, TIMEOUT)) {
+      for (Edit edit : edits) {
+        laptop.story().take(List.of(edit));
+        laptop.awaitSettled();
+      }
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package org.quillhouse.cli.backup;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.node.config.DurableFiles;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Edit;
+
+/// The folder `archivings` in an operator's folder, by which an archiving outlives its cluster. It
+/// has a small [BackupFile] for each successor, with its line's orders and its first edits.
+public record ArchivingRecords(Path clusterFolder, long deskId) {
+  private static final String SUFFIX = ".backup";
+
+  /// Call it before the first order, which cannot be taken back.
+  public void requireWritable() {
+    try {
+      DurableFiles.createPrivateFolder(folder());
+      Files.delete(Files.createTempFile(folder(), "probe", ""));
+    } catch (IOException e) {
+      throw new SetupException("cannot write to " + folder(), e);
+    }
+  }
+
+  public void save(String successor, List<Succession> orders, List<Edit> edits) throws IOException {
+    save(
+        orders,
+        new BackupEntry(successor, edits.stream().map(it -> Batch.encode(List.of(it))).toList()));
+  }
+
+  /// Takes over an older cluster's records, so that its backups can be restored once more.
+  void copyFrom(ArchivingRecords older) throws IOException {
+    for (Path record : older.files()) {
+      var orders = new ArrayList<Succession>();
+      var entries = new ArrayList<BackupEntry>();
+      BackupFile.read(record, orders::add, entries::add);
+      save(orders, entries.getFirst());
+    }
+  }
+
+  private void save(List<Succession> orders, BackupEntry successor) throws IOException {
+    DurableFiles.createPrivateFolder(folder());
+    try (var file = new BackupFile(folder().resolve(successor.story() + SUFFIX), orders)) {
+      file.add(successor);
+      file.finish(List.of(), deskId, clusterFolder);
+    }
+  }
+
+  List<Path> files() throws IOException {
+    if (Files.notExists(folder())) {
+      return List.of();
+    }
+    try (Stream<Path> files = Files.list(folder())) {
+      return files.filter(it -> it.toString().endsWith(SUFFIX)).sorted().toList();
+    }
+  }
+
+  private Path folder() {
+    return clusterFolder.resolve("archivings");
+  }
+}

@@ -1,0 +1,89 @@
+package org.quillhouse.cli.backup;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.net.peer.GossipMap;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+
+/// The archivings of a restored cluster: those of its backup, and those in the [ArchivingRecords]
+/// of the old cluster. It holds one successor's text at a time. For one thread.
+final class RestoredArchivings {
+  private final Map<String, GossipMap.Entry> orders = new HashMap<>();
+  private final Set<String> stories = new HashSet<>();
+  private final Map<String, Path> recordsBySuccessor = new TreeMap<>();
+  private final Set<String> completed = new HashSet<>();
+
+  void add(Succession succession) {
+    succession.asOrder().forEach((key, entry) -> orders.merge(key, entry, GossipMap::later));
+    stories.addAll(List.of(succession.story(), succession.successor()));
+  }
+
+  void addAll(ArchivingRecords records) throws IOException {
+    for (Path file : records.files()) {
+      read(file, this::add, it -> recordsBySuccessor.put(it.story(), file));
+    }
+  }
+
+  Map<String, GossipMap.Entry> orders() {
+    return orders;
+  }
+
+  /// Whether an archiving names this story. Only then can a backup have it twice.
+  boolean names(String story) {
+    return stories.contains(story);
+  }
+
+  /// A backup's story, with any of a successor's first edits that it lacks.
+  BackupEntry complete(BackupEntry entry) {
+    Path file = recordsBySuccessor.get(entry.story());
+    if (file == null) {
+      return entry;
+    }
+    completed.add(entry.story());
+    var counts = new HashMap<Author, Integer>();
+    editsOf(entry).forEach(edit -> counts.merge(edit.author(), edit.end(), Math::max));
+    var batches = new ArrayList<>(entry.batches());
+    read(
+        file,
+        _ -> {},
+        first ->
+            editsOf(first)
+                .filter(edit -> edit.end() > counts.getOrDefault(edit.author(), 0))
+                .forEach(edit -> batches.add(Batch.encode(List.of(edit)))));
+    return new BackupEntry(entry.story(), batches, entry.time());
+  }
+
+  /// The successors that the backup lacks. Call it once [#complete] has had all that it has.
+  Stream<BackupEntry> newStories() {
+    return recordsBySuccessor.keySet().stream()
+        .filter(it -> !completed.contains(it))
+        .map(it -> complete(new BackupEntry(it, List.of())));
+  }
+
+  private static Stream<Edit> editsOf(BackupEntry entry) {
+    return entry.batches().stream().flatMap(it -> Batch.decode(it, Integer.MAX_VALUE).stream());
+  }
+
+  private static void read(Path file, Consumer<Succession> archived, Consumer<BackupEntry> each) {
+    try {
+      BackupFile.read(file, archived, each);
+    } catch (IOException e) {
+      throw new SetupException(
+          "cannot read " + file + "; move it away to go on without that archiving", e);
+    }
+  }
+}

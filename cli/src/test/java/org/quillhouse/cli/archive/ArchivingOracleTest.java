@@ -1,0 +1,274 @@
+package org.quillhouse.cli.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.quillhouse.cli.backup.ClusterInMemory;
+import org.quillhouse.node.archive.ArchivedStories;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
+
+/// Interleaves typing, `archive`, `--again`, backups, restores and returning laptops, and stops
+/// commands between any two steps. It judges only by the words that readers would see.
+///
+/// Every word is a new number, typed at the end. So a text is in order, with nothing doubled or out
+/// of place, exactly if no number occurs twice and each has the same words before it as when it was
+/// typed, in that order.
+final class ArchivingOracleTest {
+  private static final String ORIGIN = "budget";
+
+  private final Path dir;
+  private final Map<String, List<String>> wordsBefore = new HashMap<>();
+
+  /// What laptops have seen of each story, and return after a restore.
+  private final Map<String, List<Edit>> onLaptops = new TreeMap<>();
+
+  /// The stories for which a command has succeeded.
+  private final Set<String> acknowledged = new HashSet<>();
+
+  private Set<String> acknowledgedAtBackup = Set.of();
+  private Random random = new Random(0);
+  private ClusterInMemory cluster;
+  private long epochSeconds = 1_000;
+  private int depth;
+
+  ArchivingOracleTest(@TempDir Path dir) throws IOException {
+    this.dir = dir;
+    cluster = new ClusterInMemory(dir);
+  }
+
+  static IntStream seeds() {
+    return IntStream.rangeClosed(1, Integer.getInteger("seeds", 40));
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void aLineHasOneOpenStoryAndItsWordsKeepTheirPlaces(int seed) throws Exception {
+    random = new Random(seed);
+    type();
+    backUp();
+    for (int step = 0; step < 14; step++) {
+      switch (random.nextInt(7)) {
+        case 0 -> backUp();
+        case 1 -> restore();
+        case 2 -> returnEdits();
+        case 3 -> type();
+        default -> archiveSomehow();
+      }
+      check();
+    }
+  }
+
+  @Test
+  void leavingAUserOutKeepsTheLaterEmbargoAndAsksForACheck() throws Exception {
+    var story = new Replica();
+    String late = "2031-05-02T06:00:00Z";
+    String early = "2031-05-01T06:00:00Z";
+    for (List<String> times :
+        List.of(List.of(early, late), List.of(late, early), List.of(late, ""))) {
+      cluster
+          .story(ORIGIN)
+          .apply(story.setField(new Author("ana", 1), "embargo", times.getFirst(), ++epochSeconds));
+      cluster
+          .story(ORIGIN)
+          .apply(
+              story.setField(new Author("mallory", 1), "embargo", times.getLast(), ++epochSeconds));
+
+      String next =
+          new Archiver(new Target(() -> {}), cluster.records())
+              .archive(
+                  ORIGIN,
+                  (all, author) -> author.user().equals("ana") ? all.count(author) : 0,
+                  true);
+
+      assertThat(TextSnapshot.of(cluster.story(next)).fields()).containsEntry("embargo", late);
+      assertThat(cluster.editsOf(next))
+          .anyMatch(it -> it instanceof Edit.Annotation note && note.body().contains("successor"));
+    }
+  }
+
+  private void check() {
+    ArchivedStories archived = cluster.archived();
+    for (String id : cluster.ids()) {
+      List<String> words = wordsOf(id);
+      assertThat(words).as(id).doesNotHaveDuplicates();
+      for (int i = 0; i < words.size(); i++) {
+        List<String> before = wordsBefore.getOrDefault(words.get(i), List.of());
+        assertThat(words.subList(0, i).stream().filter(before::contains))
+            .as(id)
+            .containsExactlyElementsOf(before);
+      }
+      if (archived.find(id).isEmpty() && !id.equals(open())) {
+        assertThat(archived.originOf(id))
+            .as("a second open story of the line")
+            .isNotEqualTo(ORIGIN);
+        assertThat(onLaptops).as("the stories that may be tied to no line").containsKey(id);
+      }
+    }
+    assertThat(archived.find(open())).as("the line's open story").isEmpty();
+    assertThat(archived.originOf(open())).as("where its sign-offs are").isEqualTo(ORIGIN);
+    assertThat(acknowledged).as("stay archived").allMatch(it -> archived.find(it).isPresent());
+  }
+
+  private String open() {
+    return cluster.archived().latestOf(ORIGIN);
+  }
+
+  private boolean takesEdits(String id) {
+    return cluster.archived().frozenAt(id).isEmpty() && cluster.archived().find(id).isEmpty();
+  }
+
+  private Replica replicaOf(String id) {
+    var replica = new Replica();
+    cluster.editsOf(id).forEach(replica::apply);
+    return replica;
+  }
+
+  private List<String> wordsOf(String id) {
+    return replicaOf(id).text().lines().toList();
+  }
+
+  /// Nobody types into a successor before its text is there.
+  private void type() {
+    if (takesEdits(open()) && (wordsBefore.isEmpty() || !wordsOf(open()).isEmpty())) {
+      Replica replica = replicaOf(open());
+      String word = Long.toString(++epochSeconds);
+      wordsBefore.put(word, wordsOf(open()));
+      cluster
+          .story(open())
+          .apply(
+              replica.insert(
+                  new Author("ana", epochSeconds), replica.length(), word + "\n", epochSeconds));
+    }
+  }
+
+  private void archiveSomehow() {
+    String story = random.nextInt(3) == 0 ? ORIGIN : open();
+    boolean again = random.nextInt(3) == 0;
+    if (cluster.editsOf(story).isEmpty()) {
+      return;
+    }
+    try {
+      String next =
+          new Archiver(new Target(this::stopOrDisturb), cluster.records())
+              .archive(story, History::count, again);
+      acknowledged.add(story);
+      assertThat(wordsOf(next)).as("the words carried on").containsAll(wordsOf(story));
+    } catch (SetupException _) {
+      // It was stopped or refused, and so has promised nothing.
+    } catch (IOException | InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  private void stopOrDisturb() {
+    if (random.nextInt(30) == 0) {
+      throw new SetupException("stopped");
+    }
+    disturb();
+  }
+
+  private void disturb() {
+    int choice = random.nextInt(10);
+    if (choice < 3) {
+      type();
+    } else if (choice == 3 && depth < 2) {
+      depth++;
+      archiveSomehow();
+      depth--;
+    }
+  }
+
+  private void backUp() throws IOException, InterruptedException {
+    cluster.backUp(dir.resolve("backup"), this::disturb);
+    acknowledgedAtBackup = Set.copyOf(acknowledged);
+  }
+
+  private void restore() throws IOException {
+    ClusterInMemory old = cluster;
+    String wasOpen = open();
+    onLaptops.put(wasOpen, old.editsOf(wasOpen));
+    boolean hasOldFolder = random.nextBoolean();
+    cluster = new ClusterInMemory(dir);
+    cluster.restore(dir.resolve("backup"), Optional.of(old.records()).filter(_ -> hasOldFolder));
+    if (!hasOldFolder) {
+      acknowledged.retainAll(acknowledgedAtBackup);
+    }
+  }
+
+  private void returnEdits() {
+    onLaptops.forEach((id, edits) -> {
+      if (takesEdits(id)) {
+        edits.forEach(cluster.story(id)::apply);
+      }
+    });
+  }
+
+  /// Runs `meanwhile` before each step.
+  private final class Target implements ArchiveTarget {
+    private final Runnable meanwhile;
+
+    Target(Runnable meanwhile) {
+      this.meanwhile = meanwhile;
+    }
+
+    @Override
+    public History read(String story) {
+      meanwhile.run();
+      return replicaOf(story).history();
+    }
+
+    @Override
+    public long freeze(String story) {
+      meanwhile.run();
+      long at = cluster.archived().frozenAt(story).orElse(++epochSeconds);
+      cluster.order(ArchivedStories.freezing(story, at));
+      return at;
+    }
+
+    @Override
+    public List<Succession> successions() {
+      meanwhile.run();
+      return cluster.archived().all();
+    }
+
+    @Override
+    public Succession order(String story, String successor, long notBeforeMillis) {
+      meanwhile.run();
+      var order =
+          new Succession(story, successor, cluster.archived().originOf(story), ++epochSeconds);
+      cluster.order(order.asOrder());
+      return order;
+    }
+
+    @Override
+    public void write(String story, List<Edit> edits) {
+      for (Edit edit : edits) {
+        meanwhile.run();
+        if (!takesEdits(story)) {
+          throw new SetupException("the story is archived");
+        }
+        cluster.story(story).apply(edit);
+      }
+    }
+  }
+}

@@ -1,0 +1,126 @@
+package org.quillhouse.cli.backup;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.quillhouse.node.archive.ArchivedStories;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.node.backup.BackupRoutes.Wanted;
+import org.quillhouse.node.net.peer.GossipMap;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Version;
+
+/// A cluster's stories and orders with no nodes, which the real code backs up and restores.
+public final class ClusterInMemory implements BackupSource {
+  private final Path dir;
+  private final Map<String, History> stories = new TreeMap<>();
+  private final GossipMap orders;
+  private Runnable meanwhile = () -> {};
+
+  public ClusterInMemory(Path parent) throws IOException {
+    dir = Files.createTempDirectory(parent, "cluster");
+    orders = new GossipMap("n1", dir, () -> {}, _ -> {});
+  }
+
+  public History story(String id) {
+    return stories.computeIfAbsent(id, _ -> new History());
+  }
+
+  public List<String> ids() {
+    return stories.keySet().stream().filter(it -> !editsOf(it).isEmpty()).toList();
+  }
+
+  public List<Edit> editsOf(String id) {
+    return story(id).lacking(Version.EMPTY, Integer.MAX_VALUE);
+  }
+
+  public ArchivedStories archived() {
+    return new ArchivedStories(orders);
+  }
+
+  public ArchivingRecords records() {
+    return new ArchivingRecords(dir, 1);
+  }
+
+  public void order(Map<String, GossipMap.Entry> order) {
+    try {
+      GossipMap.write(dir, order);
+      orders.load();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /// Runs `meanwhile` after each listing and each fetch.
+  public void backUp(Path file, Runnable meanwhile) throws IOException, InterruptedException {
+    this.meanwhile = meanwhile;
+    new BackupRun(this, Duration.ZERO).writeTo(file, 1, dir);
+  }
+
+  public void restore(Path file, Optional<ArchivingRecords> old) throws IOException {
+    var archivings = new RestoredArchivings();
+    if (old.isPresent()) {
+      archivings.addAll(old.get());
+      records().copyFrom(old.get());
+    }
+    BackupFile.read(file, archivings::add, it -> load(archivings.complete(it)));
+    archivings.newStories().forEach(this::load);
+    order(archivings.orders());
+  }
+
+  private void load(BackupEntry entry) {
+    stories.remove(entry.story());
+    entry
+        .batches()
+        .forEach(it -> Batch.decode(it, Integer.MAX_VALUE).forEach(story(entry.story())::apply));
+  }
+
+  @Override
+  public void locate() {}
+
+  @Override
+  public List<List<Integer>> groups() {
+    return List.of(List.of(0));
+  }
+
+  @Override
+  public Optional<List<Succession>> archivedStories() {
+    return Optional.of(archived().all());
+  }
+
+  @Override
+  public Optional<Contents> contentsOf(List<Integer> group, String prefix) {
+    List<Wanted> found =
+        ids().stream().filter(it -> it.startsWith(prefix)).map(it -> new Wanted(it, null)).toList();
+    meanwhile.run();
+    return Optional.of(new Contents("home", found, 0));
+  }
+
+  @Override
+  public List<BackupEntry> fetch(String url, List<Wanted> wanted) {
+    String id = wanted.getFirst().story();
+    var entry =
+        new BackupEntry(id, editsOf(id).stream().map(it -> Batch.encode(List.of(it))).toList());
+    meanwhile.run();
+    return List.of(entry);
+  }
+
+  @Override
+  public Optional<BackupEntry> fetchFromDisks(String story) {
+    return Optional.empty();
+  }
+
+  @Override
+  public List<String> bestFirst(int shard) {
+    return List.of("home");
+  }
+}
