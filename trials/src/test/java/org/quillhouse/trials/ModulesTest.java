@@ -54,6 +54,7 @@ class ModulesTest {
           "sync.node.pacing",
           "sync.node.replica",
           "sync.node.storage",
+          "sync.node.access",
           "sync.node.env",
           "sync.laptop",
           "sync.laptop.connection",

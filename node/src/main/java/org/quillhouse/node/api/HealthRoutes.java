@@ -11,8 +11,8 @@ import org.quillhouse.node.http.Route;
 import org.quillhouse.node.http.Router;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
-import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.access.UserAction;
 
 /// How the node and its cluster are doing. A node that is cut off is not ready, but still tells an
 /// admin what it sees.
@@ -51,8 +51,8 @@ public final class HealthRoutes implements Feature {
   public List<Route> routes() {
     return List.of(
         Route.open(Router.READY_PATH, _ -> ready()),
-        Route.get(STATUS, UserRole.ADMIN, _ -> ApiResponse.json(view())),
-        Route.get("/api/cluster", UserRole.ADMIN, _ -> ApiResponse.json(clusterStatus())));
+        Route.get(STATUS, UserAction.ADMINISTER, _ -> ApiResponse.json(view())),
+        Route.get("/api/cluster", UserAction.ADMINISTER, _ -> ApiResponse.json(clusterStatus())));
   }
 
   private ApiResponse ready() {

@@ -4,7 +4,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
@@ -15,7 +14,7 @@ import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.StoryExistence;
-import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.feature.ClusterView;
 import org.quillhouse.sync.node.feature.StoryReads;
 import org.quillhouse.text.TextSnapshot;
@@ -31,17 +30,9 @@ public final class StoryRoutes implements Feature {
   private final ClusterView node;
   private final StoryReads stories;
   private final TextRenderer renderer;
-  private final UnaryOperator<Route.Handler> guard;
   private final ConcurrencyLimit reads = new ConcurrencyLimit(MAX_READS);
 
-  /// Makes the routes. `guard` keeps archived stories from all but admins.
-  public StoryRoutes(
-      CoreLoop core,
-      ClusterView node,
-      StoryReads stories,
-      TextRenderer renderer,
-      UnaryOperator<Route.Handler> guard) {
-    this.guard = guard;
+  public StoryRoutes(CoreLoop core, ClusterView node, StoryReads stories, TextRenderer renderer) {
     this.core = core;
     this.node = node;
     this.stories = stories;
@@ -51,13 +42,9 @@ public final class StoryRoutes implements Feature {
   @Override
   public List<Route> routes() {
     return List.of(
-        Route.get(
-            "/api/stories/{story}/text", UserRole.READER, guard.apply(reads.serving(this::text))),
-        Route.get(
-            "/api/stories/{story}/headline",
-            UserRole.READER,
-            guard.apply(reads.serving(this::headline))),
-        Route.get("/api/stories/{story}/homes", UserRole.READER, this::homes));
+        Route.get("/api/stories/{story}/text", UserAction.READ, reads.serving(this::text)),
+        Route.get("/api/stories/{story}/headline", UserAction.READ, reads.serving(this::headline)),
+        Route.get("/api/stories/{story}/homes", UserAction.BROWSE, this::homes));
   }
 
   @Override
@@ -69,7 +56,7 @@ public final class StoryRoutes implements Feature {
     String story = request.name("story");
     boolean local = request.query().containsKey("copy");
     if (local) {
-      request.require(UserRole.ADMIN);
+      request.require(UserAction.ADMINISTER);
       if (!List.of("local").equals(request.query().get("copy"))) {
         throw HttpProblem.badRequest("The only copy that can be asked for is local.");
       }

@@ -7,14 +7,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
-import org.quillhouse.node.http.HttpProblem;
-import org.quillhouse.node.http.Route;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.net.peer.GossipMap;
-import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.node.access.AccessPolicy;
+import org.quillhouse.sync.node.access.ArchivingSnapshot;
 
 /// Which stories are archived, and which carry them on. This is kept outside the stories, so it
 /// works for one that no node can load. Any thread may call it; a check is one lookup.
-public record ArchivedStories(GossipMap orders) {
+public record ArchivedStories(GossipMap orders) implements AccessPolicy.Archivings {
   private static final String SUCCESSOR = "successor/";
   private static final String ORIGIN = "origin/";
   private static final String FROZEN = "frozen/";
@@ -103,11 +103,20 @@ public record ArchivedStories(GossipMap orders) {
     return last;
   }
 
-  /// For each archived story, the one that people now write in.
-  public Map<String, String> latestOfEach() {
+  @Override
+  public @Nullable String successorOf(String story) {
+    return find(story).isPresent() ? latestOf(story) : null;
+  }
+
+  @Override
+  public boolean isFrozen(String story) {
+    return frozenAt(story).isPresent();
+  }
+
+  public ArchivingSnapshot snapshot() {
     var latest = new HashMap<String, String>();
     all().forEach(it -> latest.put(it.story(), latestOf(it.story())));
-    return latest;
+    return new ArchivingSnapshot(latest, frozen());
   }
 
   public List<Succession> all() {
@@ -116,28 +125,5 @@ public record ArchivedStories(GossipMap orders) {
         .distinct()
         .flatMap(it -> find(it).stream())
         .toList();
-  }
-
-  /// Keeps `handler`'s answers about an archived `{story}` from all but admins.
-  public Route.Handler guarding(Route.Handler handler) {
-    return request -> {
-      if (request.hasRole(UserRole.ADMIN)) {
-        return handler.answer(request);
-      }
-      refuseIfArchived(request.name("story"));
-      try {
-        return handler.answer(request);
-      } finally {
-        // Check again: a node that was down may learn of the archiving only during the read.
-        refuseIfArchived(request.name("story"));
-      }
-    };
-  }
-
-  public void refuseIfArchived(String story) {
-    if (find(story).isPresent()) {
-      throw new HttpProblem(
-          403, "This story is archived. It carries on as " + latestOf(story) + ".");
-    }
   }
 }

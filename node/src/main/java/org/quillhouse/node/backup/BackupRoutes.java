@@ -22,8 +22,8 @@ import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Shards;
-import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Backups;
+import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.protocol.ClusterReply.StoryDigest;
@@ -75,8 +75,9 @@ public final class BackupRoutes implements Feature {
   @Override
   public List<Route> routes() {
     return List.of(
-        Route.get(SHARDS + "{shards}", UserRole.ADMIN, concurrencyLimit.serving(this::inventory)),
-        Route.query(STORIES, UserRole.ADMIN, concurrencyLimit.serving(this::entries)));
+        Route.get(
+            SHARDS + "{shards}", UserAction.ADMINISTER, concurrencyLimit.serving(this::inventory)),
+        Route.query(STORIES, UserAction.ADMINISTER, concurrencyLimit.serving(this::entries)));
   }
 
   @Override

@@ -7,6 +7,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.node.access.AccessPolicy;
+import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.quota.Quotas;
 import tools.jackson.core.JacksonException;
@@ -23,6 +25,7 @@ public record ApiRequest(
     Map<String, List<String>> query,
     RawRequest raw,
     Authenticator.@Nullable Pass pass,
+    AccessPolicy policy,
     Runnable checkTokenAgain) {
 
   public String name(String placeholder) {
@@ -53,18 +56,29 @@ public record ApiRequest(
     return pass == null ? Quotas.NOBODY : pass.user();
   }
 
-  public boolean hasRole(UserRole role) {
-    return pass != null && pass.role().includes(role);
+  /// Whether the user may do this, to the request's `{story}` if it has one.
+  public boolean may(UserAction action) {
+    return may(action, names.get("story"));
   }
 
-  public void require(UserRole role) {
-    require(pass, role);
+  public boolean may(UserAction action, @Nullable String story) {
+    return pass != null && policy.allows(pass, action, story);
   }
 
-  static void require(Authenticator.@Nullable Pass pass, UserRole role) {
-    if (pass == null || !pass.role().includes(role)) {
-      throw new HttpProblem(
-          403, "This needs the role " + role.name().toLowerCase(Locale.ROOT) + ".");
+  /// Throws unless the user [#may] do this.
+  public void require(UserAction action) {
+    require(policy.decide(Objects.requireNonNull(pass), action, names.get("story")));
+  }
+
+  static void require(AccessPolicy.Decision decision) {
+    switch (decision) {
+      case AccessPolicy.Allowed _ -> {}
+      case AccessPolicy.NeedsRole(UserRole role) ->
+          throw new HttpProblem(
+              403, "This needs the role " + role.name().toLowerCase(Locale.ROOT) + ".");
+      case AccessPolicy.Archived(String successor) ->
+          throw new HttpProblem(403, "This story is archived. It carries on as " + successor + ".");
+      case AccessPolicy.Frozen _ -> throw HttpProblem.notNow("This story is being archived.");
     }
   }
 

@@ -75,8 +75,8 @@ public final class OpenApi {
     if (route.method().equals("POST")) {
       refusal(operation, "400", "BadRequest");
     }
-    if (route.role() != null) {
-      String role = route.role().name().toLowerCase(Locale.ROOT);
+    if (route.action() != null) {
+      String role = route.action().leastRole().name().toLowerCase(Locale.ROOT);
       operation.putArray("security").addObject().putArray("token").add(role);
       refusal(operation, "401", "NoToken");
       refusal(operation, "403", "Forbidden");

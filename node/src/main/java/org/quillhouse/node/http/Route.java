@@ -2,15 +2,20 @@ package org.quillhouse.node.http;
 
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.net.CoreBusyException;
-import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.node.access.UserAction;
 
 /// One kind of request, and who may make it.
 ///
 /// @param pattern a path in which a segment such as `{story}` stands for any one valid name
-/// @param role the least that will do. Routes under `/api` have one, and no others do.
+/// @param action what the policy must allow, for the `{story}` if there is one. Routes under `/api`
+///   have one, and no others do.
 /// @param onlyReads whether it changes nothing, so that its answer can still be withheld
 public record Route(
-    String method, String pattern, @Nullable UserRole role, boolean onlyReads, Handler handler) {
+    String method,
+    String pattern,
+    @Nullable UserAction action,
+    boolean onlyReads,
+    Handler handler) {
   /// Runs on a virtual thread, so it may block, but must leave long computations to other threads.
   /// It may throw a [HttpProblem].
   @FunctionalInterface
@@ -19,8 +24,8 @@ public record Route(
   }
 
   public Route {
-    if (pattern.startsWith("/api/") != (role != null)) {
-      throw new IllegalArgumentException("only routes under /api have a role, and all do");
+    if (pattern.startsWith("/api/") != (action != null)) {
+      throw new IllegalArgumentException("only routes under /api have an action, and all do");
     }
   }
 
@@ -29,24 +34,24 @@ public record Route(
     return new Route("GET", pattern, null, true, handler);
   }
 
-  public static Route get(String pattern, UserRole role, Handler handler) {
-    return new Route("GET", pattern, role, true, handler);
+  public static Route get(String pattern, UserAction action, Handler handler) {
+    return new Route("GET", pattern, action, true, handler);
   }
 
   /// A read whose question is too long for a URL.
-  public static Route query(String pattern, UserRole role, Handler handler) {
-    return new Route("POST", pattern, role, true, handler);
+  public static Route query(String pattern, UserAction action, Handler handler) {
+    return new Route("POST", pattern, action, true, handler);
   }
 
-  public static Route post(String pattern, UserRole role, Handler handler) {
-    return new Route("POST", pattern, role, false, handler);
+  public static Route post(String pattern, UserAction action, Handler handler) {
+    return new Route("POST", pattern, action, false, handler);
   }
 
-  public static Route patch(String pattern, UserRole role, Handler handler) {
-    return new Route("PATCH", pattern, role, false, handler);
+  public static Route patch(String pattern, UserAction action, Handler handler) {
+    return new Route("PATCH", pattern, action, false, handler);
   }
 
-  public static Route put(String pattern, UserRole role, Handler handler) {
-    return new Route("PUT", pattern, role, false, handler);
+  public static Route put(String pattern, UserAction action, Handler handler) {
+    return new Route("PUT", pattern, action, false, handler);
   }
 }

@@ -13,7 +13,7 @@ import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Member;
-import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.feature.ClusterView;
 
@@ -36,7 +36,7 @@ public record AdminWriteQuorum(CoreLoop core, ClusterView node, GossipMap orders
   /// the node or the cluster, which has no story in it and is needed most when a node is alone.
   public Route guarding(Route route) {
     boolean isStatus = route.method().equals("GET") && STATUS.matcher(route.pattern()).matches();
-    if (route.role() != UserRole.ADMIN || isStatus) {
+    if (route.action() != UserAction.ADMINISTER || isStatus) {
       return route;
     }
     Route.Handler guarded =
@@ -50,7 +50,7 @@ public record AdminWriteQuorum(CoreLoop core, ClusterView node, GossipMap orders
           }
           return route.handler().answer(request);
         };
-    return new Route(route.method(), route.pattern(), route.role(), route.onlyReads(), guarded);
+    return new Route(route.method(), route.pattern(), route.action(), route.onlyReads(), guarded);
   }
 
   /// Returns the nodes that have not confirmed, and will learn of it when they are back. Throws a

@@ -9,7 +9,7 @@ import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
-import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.node.access.UserAction;
 
 /// When an admin's order was given. A paused node may handle a request minutes after its caller
 /// went to another node. So a command asks one node for the time, and every attempt names that.
@@ -22,7 +22,8 @@ public record OrderTime(long epochMillis) {
   private static final String PARAMETER = "at";
 
   public static Route route(InstantSource clock) {
-    return Route.get(PATH, UserRole.ADMIN, _ -> ApiResponse.json(new OrderTime(clock.millis())));
+    return Route.get(
+        PATH, UserAction.ADMINISTER, _ -> ApiResponse.json(new OrderTime(clock.millis())));
   }
 
   /// The epoch millis that `request` names, if any.

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.ledger.Ledgers;
@@ -14,8 +13,9 @@ import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.ledger.Ledger;
-import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.feature.ReadResult;
+import org.quillhouse.sync.node.feature.StoryReads;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
@@ -34,10 +34,9 @@ final class NodeWriteTarget implements WriteTarget {
   /// What all requests use of the node.
   record Ports(
       CoreLoop core,
-      Node reads,
+      StoryReads reads,
       Function<Connection, Receiver> acceptLaptop,
-      Ledgers ledgers,
-      ArchivedStories archived) {}
+      Ledgers ledgers) {}
 
   private final Ports node;
   private final ApiRequest request;
@@ -142,7 +141,7 @@ final class NodeWriteTarget implements WriteTarget {
       checkDeadline();
       try {
         ReadResult<History> result =
-            node.core().await(it -> node.reads().reads().readHistoryFor(request.user(), story, it));
+            node.core().await(it -> node.reads().readHistoryFor(request.user(), story, it));
         if (result instanceof ReadResult.Found<History>(History saved)) {
           loan.keep(saved.sizeBytes());
           return saved;
@@ -159,7 +158,7 @@ final class NodeWriteTarget implements WriteTarget {
   /// A read may have brought the news of a revocation or an archiving.
   private void checkIsAllowed() {
     request.checkTokenAgain().run();
-    node.archived().refuseIfArchived(story);
+    request.require(UserAction.EDIT);
   }
 
   private void checkDeadline() {

@@ -13,7 +13,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
@@ -25,8 +24,8 @@ import org.quillhouse.node.http.Route;
 import org.quillhouse.node.ledger.CoreStatementStore;
 import org.quillhouse.node.ledger.Ledgers;
 import org.quillhouse.node.net.CoreLoop;
-import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Section;
 
@@ -52,15 +51,14 @@ public final class PutRoutes implements Feature {
   private final InstantSource clock = InstantSource.system();
 
   /// @param cluster the issuer of this cluster's tokens
-  public PutRoutes(CoreLoop core, Node node, long cluster, ArchivedStories archived) {
+  public PutRoutes(CoreLoop core, Node node, long cluster) {
     this.cluster = cluster;
     ports =
         new NodeWriteTarget.Ports(
             core,
-            node,
+            node.reads(),
             node::acceptLaptop,
-            new Ledgers(new CoreStatementStore(core, node.statements())),
-            archived);
+            new Ledgers(new CoreStatementStore(core, node.statements())));
     long heapBytes = Runtime.getRuntime().maxMemory();
     loans = new MemoryLoans(node.heapBudget(), heapBytes, () -> System.nanoTime() / 1_000_000);
   }
@@ -69,9 +67,9 @@ public final class PutRoutes implements Feature {
   public List<Route> routes() {
     String text = "/api/stories/{story}/text";
     return List.of(
-        Route.put(text, UserRole.REPORTER, replacing(Section.BODY)),
-        Route.patch(text, UserRole.REPORTER, writing(Section.BODY, PutRoutes::patch)),
-        Route.put("/api/stories/{story}/headline", UserRole.REPORTER, replacing(Section.HEADLINE)));
+        Route.put(text, UserAction.EDIT, replacing(Section.BODY)),
+        Route.patch(text, UserAction.EDIT, writing(Section.BODY, PutRoutes::patch)),
+        Route.put("/api/stories/{story}/headline", UserAction.EDIT, replacing(Section.HEADLINE)));
   }
 
   @Override
@@ -89,7 +87,6 @@ public final class PutRoutes implements Feature {
 
   private ApiResponse answer(ApiRequest request, Section section, Handler handler)
       throws InterruptedException {
-    ports.archived().refuseIfArchived(request.name("story"));
     try (var loan = loans.open(request.user())) {
       var planner =
           new Planner(

@@ -19,7 +19,7 @@ import org.quillhouse.node.search.index.SearchQuery;
 import org.quillhouse.node.search.index.StorySummary;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.StoryState;
-import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.sync.node.feature.ClusterView;
 import org.quillhouse.sync.quota.Quota;
@@ -61,8 +61,8 @@ final class SearchRoutes {
 
   List<Route> routes() {
     return List.of(
-        Route.get("/api/stories", UserRole.READER, this::list),
-        Route.query(PART_PATH, UserRole.ADMIN, this::part));
+        Route.get("/api/stories", UserAction.BROWSE, this::list),
+        Route.query(PART_PATH, UserAction.ADMINISTER, this::part));
   }
 
   int underWay() {
@@ -94,7 +94,10 @@ final class SearchRoutes {
     }
     Answer answer = await(shared.get(query, () -> begin(query, user)));
     // Last, since an answer may be shared from before an archiving. The router checks the token.
-    List<StorySummary> stories = withoutArchived(answer.result().stories());
+    List<StorySummary> stories =
+        answer.result().stories().stream()
+            .filter(it -> request.may(UserAction.FIND, it.id()))
+            .toList();
     return stories.size() == answer.result().stories().size()
         ? answer.json()
         : ApiResponse.json(new SearchResult(stories, true));
@@ -143,12 +146,9 @@ final class SearchRoutes {
 
   /// A home that has not yet heard of an archiving has let that story use up some of the limit.
   private PartialResult withoutArchived(PartialResult part) {
-    List<StorySummary> stories = withoutArchived(part.stories());
+    List<StorySummary> stories =
+        part.stories().stream().filter(it -> archived.find(it.id()).isEmpty()).toList();
     return stories.size() == part.stories().size() ? part : new PartialResult(stories, List.of());
-  }
-
-  private List<StorySummary> withoutArchived(List<StorySummary> stories) {
-    return stories.stream().filter(it -> archived.find(it.id()).isEmpty()).toList();
   }
 
   private static <T> T await(CompletableFuture<T> answer) throws InterruptedException {

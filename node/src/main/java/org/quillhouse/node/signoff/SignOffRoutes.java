@@ -27,8 +27,8 @@ import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.SignedText;
-import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.cluster.DeskTime;
 import org.quillhouse.sync.node.replica.HeapBudget;
 
@@ -89,19 +89,18 @@ public final class SignOffRoutes implements Feature {
   @Override
   public List<Route> routes() {
     return List.of(
-        Route.post(SIGN_OFFS, UserRole.EDITOR, this::sign),
-        Route.get(SIGN_OFFS, UserRole.READER, this::list),
+        Route.post(SIGN_OFFS, UserAction.SIGN_OFF, this::sign),
+        Route.get(SIGN_OFFS, UserAction.BROWSE, this::list),
+        Route.get("/api/stories/{story}/proof", UserAction.READ, proofs.serving(this::proof)),
         Route.get(
-            "/api/stories/{story}/proof",
-            UserRole.READER,
-            archived.guarding(proofs.serving(this::proof))),
-        Route.get(
-            SIGN_OFFS + "/{id}/text", UserRole.WIRE, item((_, text) -> ApiResponse.text(text))),
+            SIGN_OFFS + "/{id}/text",
+            UserAction.READ_WIRE,
+            item((_, text) -> ApiResponse.text(text))),
         Route.get(
             SIGN_OFFS + "/{id}/ninjs",
-            UserRole.WIRE,
+            UserAction.READ_WIRE,
             item((signOff, text) -> ApiResponse.json(Ninjs.of(signOff, text)))),
-        Route.get("/api/wire", UserRole.WIRE, polls.serving(this::poll)));
+        Route.get("/api/wire", UserAction.READ_WIRE, polls.serving(this::poll)));
   }
 
   @Override
@@ -140,11 +139,7 @@ public final class SignOffRoutes implements Feature {
     SignOffs known = signOffsOf(draft);
     var attempt =
         new Signing.Attempt(
-            signOffRequest,
-            user,
-            draft,
-            words -> prove(user, draft, words),
-            request.checkTokenAgain());
+            signOffRequest, user, draft, words -> prove(request, words), request.checkTokenAgain());
     SignOffSummary signOff =
         new Signing(wire.store(), wire.feed().publisher(), limit, clock, wire.rebuild())
             .sign(known, attempt);
@@ -154,11 +149,14 @@ public final class SignOffRoutes implements Feature {
     return ApiResponse.json(signOff);
   }
 
-  private VersionedText.Range prove(String user, String draft, SignedText words)
+  private VersionedText.Range prove(ApiRequest request, SignedText words)
       throws InterruptedException, CoreBusyException {
-    archived.refuseIfArchived(draft);
+    request.require(UserAction.SIGN_WORDS);
     return renderer
-        .saved(user, draft, saved -> VersionedText.of(words, saved, heapBudget.mostTextBytes()))
+        .saved(
+            request.user(),
+            request.name("story"),
+            saved -> VersionedText.of(words, saved, heapBudget.mostTextBytes()))
         .orElseThrow(VersionedText::notSaved);
   }
 
@@ -174,7 +172,7 @@ public final class SignOffRoutes implements Feature {
   /// An editor looks at the list before every kill, so must not wait behind those who only watch.
   private ApiResponse list(ApiRequest request) throws InterruptedException, CoreBusyException {
     String after = request.query().getOrDefault("after", List.of("")).getFirst();
-    boolean isEditor = request.hasRole(UserRole.EDITOR);
+    boolean isEditor = request.may(UserAction.SIGN_OFF);
     ConcurrencyLimit all = isEditor ? editorsLists : lists;
     ConcurrencyLimit ifLong = isEditor ? editorsLongLists : longLists;
     return all.serve(
@@ -285,7 +283,7 @@ public final class SignOffRoutes implements Feature {
       throws InterruptedException, CoreBusyException {
     SignOffs signOffs = signOffsOf(request.name("story"));
     SignOffRecord signOff = signOffs.find(request.name("id")).orElseThrow(CustomerAccess::notFound);
-    if (!request.hasRole(UserRole.EDITOR)) {
+    if (!request.may(UserAction.READ_OFF_THE_WIRE)) {
       new CustomerAccess(publisher(), clock).check(signOffs, signOff);
     }
     return signOff;

@@ -28,6 +28,8 @@ import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.access.AccessPolicy;
+import org.quillhouse.sync.node.access.ArchivingSnapshot;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
@@ -137,11 +139,18 @@ class QueuedReadsTest {
       cluster.millisUntil(() -> story.unsaved() == 0);
     }
     Route route =
-        new StoryRoutes(core, node, node.reads(), renderer, handler -> handler)
+        new StoryRoutes(core, node, node.reads(), renderer)
             .routes().stream().filter(it -> it.pattern().endsWith("/headline")).findAny().get();
     var from = new ClientAddress("", "");
     var raw = new RawRequest("GET", "", EmptyHttpHeaders.INSTANCE, new byte[0], from, () -> true);
-    var request = new ApiRequest(Map.of("story", "long"), Map.of(), raw, null, () -> {});
+    var request =
+        new ApiRequest(
+            Map.of("story", "long"),
+            Map.of(),
+            raw,
+            null,
+            new AccessPolicy(ArchivingSnapshot.NONE),
+            () -> {});
     var read = new FutureTask<>(() -> route.handler().answer(request));
     try {
       Thread.ofPlatform().daemon().start(read);

@@ -43,6 +43,9 @@ import org.quillhouse.node.net.DropReason;
 import org.quillhouse.node.net.RecordingReceiver;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.node.access.AccessPolicy;
+import org.quillhouse.sync.node.access.ArchivingSnapshot;
+import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quota;
 import org.quillhouse.sync.quota.Quotas;
@@ -103,11 +106,11 @@ final class HostileCallersTest {
     var routes = new ArrayList<>(new EditorRoutes(false).routes());
     routes.add(Route.open("/echo/{word}", request -> echo(request.name("word"))));
     routes.add(Route.open("/slow", slow));
-    routes.add(Route.put("/api/slow", UserRole.REPORTER, slow));
+    routes.add(Route.put("/api/slow", UserAction.EDIT, slow));
     routes.add(
         Route.put(
-            "/api/length", UserRole.REPORTER, request -> echo("" + request.raw().body().length)));
-    var router = new Router(routes, tokens, quotas);
+            "/api/length", UserAction.EDIT, request -> echo("" + request.raw().body().length)));
+    var router = new Router(routes, tokens, new AccessPolicy(ArchivingSnapshot.NONE), quotas);
     var plan =
         new PublicPort.Plan(
             null,

@@ -38,6 +38,8 @@ import org.quillhouse.node.net.DropReason;
 import org.quillhouse.node.net.RecordingReceiver;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Connection;
+import org.quillhouse.sync.node.access.AccessPolicy;
+import org.quillhouse.sync.node.access.ArchivingSnapshot;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quota;
 import org.quillhouse.sync.quota.Quotas;
@@ -269,7 +271,12 @@ final class PortLimitsTest {
     quotas =
         new Quotas(
             Map.of(Limit.UNFINISHED_BYTES, 2L * BYTES), 512L << 20, () -> 0, new Quota(1 << 30));
-    var router = new Router(routes, new Tokens(config.secret(), InstantSource.system()), quotas);
+    var router =
+        new Router(
+            routes,
+            new Tokens(config.secret(), InstantSource.system()),
+            new AccessPolicy(ArchivingSnapshot.NONE),
+            quotas);
     var plan =
         new PublicPort.Plan(
             null,

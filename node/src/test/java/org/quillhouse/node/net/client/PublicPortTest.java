@@ -38,6 +38,8 @@ import org.quillhouse.node.net.RecordingReceiver;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Receiver;
+import org.quillhouse.sync.node.access.AccessPolicy;
+import org.quillhouse.sync.node.access.ArchivingSnapshot;
 import org.quillhouse.sync.quota.Quota;
 import org.quillhouse.sync.quota.Quotas;
 
@@ -64,7 +66,11 @@ final class PublicPortTest {
         Route.open("/echo/{word}", request -> ApiResponse.text("<" + request.name("word") + ">"));
     var quotas = new Quotas(Map.of(), 512L << 20, () -> 0, new Quota(1 << 30));
     var router =
-        new Router(List.of(echo), new Tokens(config.secret(), InstantSource.system()), quotas);
+        new Router(
+            List.of(echo),
+            new Tokens(config.secret(), InstantSource.system()),
+            new AccessPolicy(ArchivingSnapshot.NONE),
+            quotas);
     var plan = new PublicPort.Plan(null, router::serve, this::accept, quotas, drops);
     port = new PublicPort(core, plan, 2, PortLimits.ofThisProcess());
     port.listen(config.address());

@@ -1,0 +1,65 @@
+package org.quillhouse.sync.node.access;
+
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.node.env.Authenticator;
+
+/// Decides whether a user may do something. Callers only put the answer into their own protocol.
+///
+/// It goes by the orders that this node has heard of. A node that was away may hear of one while it
+/// reads a story, so a caller asks again before it gives the story out. It is as safe for threads
+/// as its `archivings` are.
+public record AccessPolicy(Archivings archivings) {
+  /// What the policy needs to know of `archive`.
+  public interface Archivings {
+    /// The story that people now write in, or null unless this one is archived.
+    @Nullable String successorOf(String story);
+
+    /// Whether `archive` has stopped the story's edits. It may have no successor yet.
+    boolean isFrozen(String story);
+  }
+
+  public sealed interface Decision {}
+
+  public record Allowed() implements Decision {}
+
+  public record NeedsRole(UserRole role) implements Decision {}
+
+  public record Archived(String successor) implements Decision {}
+
+  /// Not now: the story is about to be archived.
+  public record Frozen() implements Decision {}
+
+  private static final Decision ALLOWED = new Allowed();
+
+  /// Applies each rule in turn: the role, and then archiving.
+  ///
+  /// @param story null if the action concerns no one story, or that is not yet known
+  public Decision decide(Authenticator.Pass user, UserAction action, @Nullable String story) {
+    if (!user.role().includes(action.leastRole())) {
+      return new NeedsRole(action.leastRole());
+    }
+    return story == null ? ALLOWED : byArchiving(user, action, story);
+  }
+
+  public boolean allows(Authenticator.Pass user, UserAction action, @Nullable String story) {
+    return decide(user, action, story) instanceof Allowed;
+  }
+
+  private Decision byArchiving(Authenticator.Pass user, UserAction action, String story) {
+    return switch (action) {
+      // A line's sign-offs outlive its stories. An annotation is an EDIT as well.
+      case READ_WIRE, BROWSE, ANNOTATE_AS_EDITOR, SIGN_OFF, READ_OFF_THE_WIRE, ADMINISTER ->
+          ALLOWED;
+      case READ -> user.role().includes(UserRole.ADMIN) ? ALLOWED : unlessArchived(story, ALLOWED);
+      case FIND, SIGN_WORDS -> unlessArchived(story, ALLOWED);
+      case EDIT, RETURN_EDITS ->
+          unlessArchived(story, archivings.isFrozen(story) ? new Frozen() : ALLOWED);
+    };
+  }
+
+  private Decision unlessArchived(String story, Decision otherwise) {
+    String successor = archivings.successorOf(story);
+    return successor == null ? otherwise : new Archived(successor);
+  }
+}
