@@ -205,12 +205,14 @@ class ArchiveTest {
       assertThat(kept.unsaved()).isOne();
       run(cluster, "backup " + backup).orThrow();
     }
-    try (var restored = LocalCluster.brief(3).init();
-        var desk = new SignOffFixture(restored, dir.resolve("later"))) {
+    try (var restored = LocalCluster.brief(3).init()) {
       restored.restore(backup).orThrow();
       restored.nodes().forEach(restored::start);
 
-      assertThat(desk.get(restored.node("n2"), "/api/stories/trial/text").status()).isEqualTo(403);
+      try (var desk = new SignOffFixture(restored, dir.resolve("later"))) {
+        assertThat(desk.get(restored.node("n2"), "/api/stories/trial/text").status())
+            .isEqualTo(403);
+      }
     }
   }
 
