@@ -1,0 +1,18 @@
+# The limits, checked
+
+An entry belongs in [docs/limits.md](../../docs/limits.md) only if no system can fix it. Somebody who wrote none of them checked each proof,
+by asking three things. Do the two situations really look alike to whoever must answer? Do the brief or the promises really need different answers?
+And would another design get round it? This was reasoning only: nothing was run.
+
+| Entry | Verdict |
+| --- | --- |
+| A stop that is sent just before an embargo ends can be too late. | Holds. A message can be delayed for any time, and the item must go out if there is none. Waiting only moves the moment. |
+| A PUT can put a colleague's words in another row. | Holds. The same bytes have two meanings. The proof does not excuse a poor guess where one meaning is far likelier, so the card is needed. |
+| A key that is typed while a script's write is being saved is merged with it. | Holds for a key that is not yet saved, since no node need have heard of it, and it may not be refused. |
+| A write that only a dead node has can appear when that node returns. | **Fails.** The proof assumes that one node accepts a write alone. If a write counted only once two homes had accepted it against the text that it named, a key that was saved meanwhile would void it. |
+| A robot uses up its share of a story. | Holds. The brief requires permanent ids and delete markers, so any finite budget ends. It says nothing for this budget's size. |
+| Select all and Delete take a word that has just arrived. | Holds. The page has only keys and times, and those are the same. |
+| Keys that neither a disk nor a node will take can be lost in a crash. | Holds, given that a laptop shows its own keys at once (promise 11). The 900 ms are a choice, and no part of the limit. |
+| A cut-off node shows a revoked admin its status and its own copies. | Holds, since `?copy=local` must ask no other node. |
+| A crash undoes a sign-out that has not finished. | Holds. Nothing has reached a disk. |
+| A crash undoes a finished sign-out, if IndexedDB then cannot be read for 15 s. | **Fails.** The two cases look alike, but one answer is right for both: ask her to sign in. The page knows that it could not read, and her stories cannot be opened offline then anyway. |
