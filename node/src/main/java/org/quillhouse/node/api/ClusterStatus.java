@@ -133,6 +133,7 @@ public record ClusterStatus(
     }
     return List.of(
         "A node that may have an old disk waits until both other homes are up and have lost nothing.",
+        "After a reboot one is enough, if the node has witnesses and both of them are up.",
         "To go on without them, name those that you KNOW were not put back from a snapshot or a backup:",
         "  quillhouse cluster recover --dir DIR --trust-copy " + String.join(" ", waiting));
   }

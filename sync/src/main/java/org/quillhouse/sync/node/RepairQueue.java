@@ -29,15 +29,19 @@ final class RepairQueue {
 
   private static final int LONG_QUEUE = 32;
 
+  private interface Work {
+    void start(HostedStory story, Consumer<Boolean> done);
+  }
+
   private static final class CopyRequest {
-    final String peer;
+    final Work work;
     final BooleanSupplier isWanted;
     final Consumer<Boolean> done;
     int left;
     boolean failed;
 
-    CopyRequest(String peer, BooleanSupplier isWanted, Consumer<Boolean> done, int left) {
-      this.peer = peer;
+    CopyRequest(Work work, BooleanSupplier isWanted, Consumer<Boolean> done, int left) {
+      this.work = work;
       this.isWanted = isWanted;
       this.done = done;
       this.left = left;
@@ -84,12 +88,31 @@ final class RepairQueue {
       boolean complete,
       BooleanSupplier isWanted,
       Consumer<Boolean> done) {
+    add(
+        ids,
+        (story, then) -> story.copyFrom(peer, then),
+        complete ? missed : whole,
+        isWanted,
+        done);
+  }
+
+  /// Tells `done` whether each of the stories could do [HostedStory#recordSaved].
+  void recordSaved(List<String> ids, Consumer<Boolean> done) {
+    add(ids, (story, then) -> then.accept(story.recordSaved()), missed, () -> true, done);
+  }
+
+  private void add(
+      List<String> ids,
+      Work work,
+      Queue<Job> queue,
+      BooleanSupplier isWanted,
+      Consumer<Boolean> done) {
     if (ids.isEmpty()) {
       done.accept(true);
       return;
     }
-    var request = new CopyRequest(peer, isWanted, done, ids.size());
-    ids.forEach(story -> (complete ? missed : whole).add(new Job(request, story)));
+    var request = new CopyRequest(work, isWanted, done, ids.size());
+    ids.forEach(story -> queue.add(new Job(request, story)));
     starting.runSoon();
   }
 
@@ -118,7 +141,7 @@ final class RepairQueue {
   }
 
   private void copy(Job job, HostedStory story) {
-    whileWanted(job, () -> story.copyFrom(job.request().peer, ok -> onCopyEnded(job, story, ok)));
+    whileWanted(job, () -> job.request().work.start(story, ok -> onCopyEnded(job, story, ok)));
   }
 
   private void onCopyEnded(Job job, HostedStory story, boolean copied) {

@@ -68,4 +68,12 @@ public sealed interface ClusterReply extends Reply.ToNode {
 
   /// This complete home has on its disk all that the asker has of the shard.
   record Holds(int shard, long placement) implements ClusterReply {}
+
+  /// The progress in a [ClusterRequest.Note] is on this node's disk.
+  ///
+  /// @param hasWholeRecord whether this disk has had a verified note, and has not gone back since
+  record Noted(DiskProgress progress, boolean hasWholeRecord) implements ClusterReply {}
+
+  /// Answers a [ClusterRequest.Cover]: this disk has all that the third home had when that came.
+  record Covered(int shard, int attempt) implements ClusterReply {}
 }

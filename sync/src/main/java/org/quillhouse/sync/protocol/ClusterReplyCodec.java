@@ -9,12 +9,14 @@ import static org.quillhouse.sync.protocol.ValueCodecs.writeList;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.protocol.ClusterReply.AudienceSize;
 import org.quillhouse.sync.protocol.ClusterReply.Clocks;
+import org.quillhouse.sync.protocol.ClusterReply.Covered;
 import org.quillhouse.sync.protocol.ClusterReply.Fullness;
 import org.quillhouse.sync.protocol.ClusterReply.Greeted;
 import org.quillhouse.sync.protocol.ClusterReply.Heartbeat;
 import org.quillhouse.sync.protocol.ClusterReply.Holds;
 import org.quillhouse.sync.protocol.ClusterReply.Listing;
 import org.quillhouse.sync.protocol.ClusterReply.Moved;
+import org.quillhouse.sync.protocol.ClusterReply.Noted;
 import org.quillhouse.sync.protocol.ClusterReply.Registered;
 import org.quillhouse.sync.protocol.ClusterReply.Started;
 import org.quillhouse.sync.protocol.ClusterReply.StoryDigest;
@@ -39,6 +41,8 @@ final class ClusterReplyCodec {
   private static final int HOLDS = 41;
   private static final int STORY_LOADS = 42;
   private static final int AUDIENCE_SIZE = 43;
+  private static final int NOTED = 44;
+  private static final int COVERED = 45;
 
   private ClusterReplyCodec() {}
 
@@ -93,6 +97,15 @@ final class ClusterReplyCodec {
         out.writeVarint(registered.completeness().ordinal());
         out.writeBoolean(registered.undoesUnusedMove());
       }
+      case Noted(DiskProgress progress, boolean hasWholeRecord) -> {
+        out.writeByte(NOTED);
+        ValueCodecs.writeProgress(out, progress);
+        out.writeBoolean(hasWholeRecord);
+      }
+      case Covered(int shard, int attempt) -> {
+        begin(out, COVERED, shard);
+        out.writeVarint(attempt);
+      }
       case Holds(int shard, long placement) -> {
         begin(out, HOLDS, shard);
         out.writeLong(placement);
@@ -126,6 +139,8 @@ final class ClusterReplyCodec {
               readEnum(in, NewcomerStage.values()),
               readEnum(in, Completeness.values()),
               in.readBoolean());
+      case NOTED -> new Noted(ValueCodecs.readProgress(in), in.readBoolean());
+      case COVERED -> new Covered(readShard(in), in.readInt());
       case HOLDS -> new Holds(readShard(in), in.readLong());
       case STORY_LOADS -> new StoryLoads(in.readString());
       case AUDIENCE_SIZE -> new AudienceSize(in.readString(), in.readInt());

@@ -49,4 +49,14 @@ public sealed interface ClusterRequest extends Request.FromNode {
   /// A former home asks a home to take all that it has of a shard, and then to say
   /// [ClusterReply.Holds].
   record Handover(int shard, long placement) implements ClusterRequest {}
+
+  /// Asks the node to fsync how far the sender's disk has got, and to say [ClusterReply.Noted]
+  /// (R18).
+  ///
+  /// @param isVerified states that the sender's disk is current, so that a record may begin here
+  record Note(DiskProgress progress, boolean isVerified) implements ClusterRequest {}
+
+  /// A home that is copying the shard asks another to catch up with the third, and then to say
+  /// [ClusterReply.Covered] (R19).
+  record Cover(int shard, long placement, int attempt) implements ClusterRequest {}
 }

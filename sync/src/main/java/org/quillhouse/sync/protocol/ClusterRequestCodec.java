@@ -9,9 +9,11 @@ import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.protocol.ClusterRequest.CheckStory;
 import org.quillhouse.sync.protocol.ClusterRequest.Compare;
 import org.quillhouse.sync.protocol.ClusterRequest.CountAudience;
+import org.quillhouse.sync.protocol.ClusterRequest.Cover;
 import org.quillhouse.sync.protocol.ClusterRequest.Greet;
 import org.quillhouse.sync.protocol.ClusterRequest.Handover;
 import org.quillhouse.sync.protocol.ClusterRequest.ListBucket;
+import org.quillhouse.sync.protocol.ClusterRequest.Note;
 import org.quillhouse.sync.protocol.ClusterRequest.Register;
 import org.quillhouse.sync.protocol.ClusterRequest.ShardDigest;
 import org.quillhouse.sync.protocol.ClusterRequest.TellClocks;
@@ -31,6 +33,8 @@ final class ClusterRequestCodec {
   private static final int CHECK_STORY = 38;
   private static final int COUNT_AUDIENCE = 39;
   private static final int TELL_SIGNED_OFF = 40;
+  private static final int NOTE = 41;
+  private static final int COVER = 42;
 
   private ClusterRequestCodec() {}
 
@@ -74,6 +78,16 @@ final class ClusterRequestCodec {
         out.writeLong(placement);
         out.writeVarint(stage.ordinal());
       }
+      case Note(DiskProgress progress, boolean isVerified) -> {
+        out.writeByte(NOTE);
+        ValueCodecs.writeProgress(out, progress);
+        out.writeBoolean(isVerified);
+      }
+      case Cover(int shard, long placement, int attempt) -> {
+        begin(out, COVER, shard);
+        out.writeLong(placement);
+        out.writeVarint(attempt);
+      }
       case Handover(int shard, long placement) -> {
         begin(out, HANDOVER, shard);
         out.writeLong(placement);
@@ -98,6 +112,8 @@ final class ClusterRequestCodec {
       case REGISTER ->
           new Register(
               readShard(in), in.readLong(), ValueCodecs.readEnum(in, NewcomerStage.values()));
+      case NOTE -> new Note(ValueCodecs.readProgress(in), in.readBoolean());
+      case COVER -> new Cover(readShard(in), in.readLong(), in.readInt());
       case HANDOVER -> new Handover(readShard(in), in.readLong());
       case CHECK_STORY -> new CheckStory(in.readString());
       case COUNT_AUDIENCE -> new CountAudience(in.readString());

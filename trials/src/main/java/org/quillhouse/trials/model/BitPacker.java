@@ -16,6 +16,9 @@ final class BitPacker {
   BitPacker put(int value, int bits) {
     word |= (long) value << used;
     used += bits;
+    if (used > Long.SIZE) {
+      throw new IllegalStateException("states that differ would be taken for one");
+    }
     return this;
   }
 

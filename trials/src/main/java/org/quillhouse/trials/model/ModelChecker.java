@@ -60,7 +60,10 @@ final class ModelChecker {
       }
       model.steps(state, (_, _, _, _, change) -> states.add(after(number, change), number));
     }
-    int stuck = statesThatCanHeal().nextClearBit(0);
+    int stuck =
+        scenario.has(Scenario.Feature.MAY_STALL)
+            ? states.size()
+            : statesThatCanHeal().nextClearBit(0);
     return stuck < states.size()
         ? new Verdict(scenario, states.size(), STUCK, traceTo(stuck))
         : new Verdict(scenario, states.size(), null, List.of());

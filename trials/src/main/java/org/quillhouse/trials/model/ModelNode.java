@@ -18,16 +18,18 @@ final class ModelNode {
 
   boolean complete;
 
-  /// Whether its completeness mark came in a folder that may be old, and has yet to catch up (R16).
+  /// Whether its completion record came in a folder that may be old, and has yet to catch up (R16).
   boolean copied;
 
-  /// With `copied`: whether that is only for a reboot, so that it is `UNVERIFIED` and in truth
-  /// current. A snapshot is `UNVERIFIED` too, but the rules tell it from a `RESTORED` copy only if
-  /// two disks are old at once.
+  /// With `copied`: whether that is only for a reboot, so that it is `UNVERIFIED`. It is then in
+  /// truth current, unless [WitnessRules] has restored a snapshot.
   boolean rebooted;
 
   /// Whether this is the disk with which it asked to join (R11).
   boolean askedToJoin;
+
+  /// Whether it is copying, and both other homes have all that its slot helped to save (R19).
+  boolean covered;
 
   // In memory.
   boolean knowsSaved;
@@ -44,10 +46,10 @@ final class ModelNode {
     pledged = in.takeFlag();
     quarantined = in.takeFlag();
     placement = in.take(2);
-    int mark = in.take(2);
-    complete = mark > 0;
-    copied = mark > 1;
-    rebooted = mark > 2;
+    int trust = in.take(2);
+    complete = trust > 0;
+    copied = trust > 1;
+    rebooted = trust > 2;
     askedToJoin = in.takeFlag();
     if (isRunning) {
       knowsSaved = in.takeFlag();
@@ -57,8 +59,8 @@ final class ModelNode {
   }
 
   void packInto(BitPacker out, boolean isRunning) {
-    int mark = !complete ? 0 : !copied ? 1 : !rebooted ? 2 : 3;
-    out.put(content, 2).put(pledged).put(quarantined).put(placement, 2).put(mark, 2);
+    int trust = !complete ? 0 : !copied ? 1 : !rebooted ? 2 : 3;
+    out.put(content, 2).put(pledged).put(quarantined).put(placement, 2).put(trust, 2);
     out.put(askedToJoin);
     if (isRunning) {
       out.put(knowsSaved).put(inSync).put(caughtUpWith, 4);
@@ -73,6 +75,10 @@ final class ModelNode {
   /// Whether it has all that its slot has voted for.
   boolean isSource() {
     return complete && !copied;
+  }
+
+  boolean isUnverified() {
+    return copied && rebooted;
   }
 
   /// A newcomer may be in sync for one story before it has copied the rest of the shard.

@@ -1,6 +1,6 @@
 package org.quillhouse.trials.model;
 
-/// Everything in the model at one moment. It packs into two `long`s, so that millions fit in
+/// Everything in the model at one moment. It packs into three `long`s, so that millions fit in
 /// memory.
 ///
 /// A, B and C found the shard, D may replace C, and C may take the slot back. Sets of nodes and of
@@ -84,7 +84,7 @@ final class ModelState {
   /// For `PUT_BACK`: the victim's first disk, and the nodes that have heard of its second.
   ModelNode original;
 
-  int witnesses;
+  int knowOfSecondDisk;
 
   /// Whether the first disk is back and nobody has told it so, and whom it has met since it
   /// started.
@@ -92,7 +92,9 @@ final class ModelState {
 
   int metByOriginal;
 
-  ModelState(long packedNodes, long packedRest) {
+  final RebootState reboots;
+
+  ModelState(long packedNodes, long packedRest, long packedReboots) {
     var in = new BitPacker(packedNodes);
     for (int node = A; node <= D; node++) {
       nodes[node] = new ModelNode(in, true);
@@ -117,18 +119,23 @@ final class ModelState {
       records[home] = in.take(2);
     }
     original = new ModelNode(in, false);
-    witnesses = in.take(4);
+    knowOfSecondDisk = in.take(4);
     isOriginalBack = in.takeFlag();
     metByOriginal = in.take(4);
     staleAtGuest = in.takeFlag();
     staleAtD = in.takeFlag();
     victim = in.take(2);
     knowOfRestart = in.take(4);
+    in = new BitPacker(packedReboots);
+    for (ModelNode node : nodes) {
+      node.covered = in.takeFlag();
+    }
+    reboots = new RebootState(in);
   }
 
   /// A new cluster, whose three homes are in sync.
   static ModelState first() {
-    var state = new ModelState(0, 0);
+    var state = new ModelState(0, 0, 0);
     for (int home = A; home <= C; home++) {
       state.nodes[home].complete = true;
       state.nodes[home].inSync = true;
@@ -166,6 +173,16 @@ final class ModelState {
     return out.word();
   }
 
+  long packReboots() {
+    var out = new BitPacker(0);
+    for (ModelNode node : nodes) {
+      out.put(node.covered && !node.complete);
+    }
+    reboots.isVoteOfBStale &= contains(guestVotes, B);
+    reboots.packInto(out);
+    return out.word();
+  }
+
   /// Leaves out what can no longer matter, so that states which differ only in that are one.
   long packRest() {
     var out = new BitPacker(0);
@@ -177,7 +194,7 @@ final class ModelState {
       out.put(stage, 2);
     }
     original.packInto(out, false);
-    out.put(witnesses, 4).put(isOriginalBack).put(metByOriginal, 4);
+    out.put(knowOfSecondDisk, 4).put(isOriginalBack).put(metByOriginal, 4);
     boolean atGuest = staleAtGuest && contains(guestVotes, victim);
     boolean atD = staleAtD && contains(nodes[D].caughtUpWith, victim);
     if (atGuest || atD || original.complete || isOriginalBack) {

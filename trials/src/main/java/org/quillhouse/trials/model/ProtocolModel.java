@@ -14,10 +14,11 @@ import static org.quillhouse.trials.model.ModelState.contains;
 import static org.quillhouse.trials.model.ModelState.homesAt;
 import static org.quillhouse.trials.model.ModelState.replacedAt;
 import static org.quillhouse.trials.model.ModelState.setOf;
-import static org.quillhouse.trials.model.Scenario.Feature.ANY_WITNESS;
+import static org.quillhouse.trials.model.Scenario.Feature.AT_ONCE;
 import static org.quillhouse.trials.model.Scenario.Feature.CLONE;
 import static org.quillhouse.trials.model.Scenario.Feature.COPY_FROM_ONE;
 import static org.quillhouse.trials.model.Scenario.Feature.COUNT_NEWCOMER;
+import static org.quillhouse.trials.model.Scenario.Feature.COVER;
 import static org.quillhouse.trials.model.Scenario.Feature.DEAF_NEWCOMER;
 import static org.quillhouse.trials.model.Scenario.Feature.DELETE_EARLY;
 import static org.quillhouse.trials.model.Scenario.Feature.EARLY_PROOF;
@@ -27,6 +28,7 @@ import static org.quillhouse.trials.model.Scenario.Feature.FORGER;
 import static org.quillhouse.trials.model.Scenario.Feature.FORGET_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.FORGET_QUARANTINES;
 import static org.quillhouse.trials.model.Scenario.Feature.GUEST;
+import static org.quillhouse.trials.model.Scenario.Feature.MEET_ANY_HOME;
 import static org.quillhouse.trials.model.Scenario.Feature.MIX_PLACEMENTS;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE_BACK;
@@ -40,6 +42,7 @@ import static org.quillhouse.trials.model.Scenario.Feature.READ;
 import static org.quillhouse.trials.model.Scenario.Feature.REBASE;
 import static org.quillhouse.trials.model.Scenario.Feature.REBASE_ON_TWO;
 import static org.quillhouse.trials.model.Scenario.Feature.REBOOT;
+import static org.quillhouse.trials.model.Scenario.Feature.REBOOT_B;
 import static org.quillhouse.trials.model.Scenario.Feature.RECORDS;
 import static org.quillhouse.trials.model.Scenario.Feature.REFILL_FROM_PREDECESSOR;
 import static org.quillhouse.trials.model.Scenario.Feature.REFUSE_PLEDGES;
@@ -53,6 +56,7 @@ import static org.quillhouse.trials.model.Scenario.Feature.TRUST_DIGESTS;
 import static org.quillhouse.trials.model.Scenario.Feature.TRUST_OWN_VOTES;
 import static org.quillhouse.trials.model.Scenario.Feature.TWICE;
 import static org.quillhouse.trials.model.Scenario.Feature.WIPE;
+import static org.quillhouse.trials.model.Scenario.Feature.WITNESSES;
 
 import java.util.Arrays;
 import java.util.Optional;
@@ -95,11 +99,15 @@ final class ProtocolModel {
   static final String ONE_COPY = "what was shown is on one disk, though three homes are in sync";
 
   private final Scenario scenario;
+  private final WitnessRules witnesses;
+  private final CoverRules covers;
   private final int lastNode;
   private final int lastContent;
 
   ProtocolModel(Scenario scenario) {
     this.scenario = scenario;
+    witnesses = new WitnessRules(scenario, this);
+    covers = new CoverRules(scenario, this, witnesses);
     lastNode = scenario.has(MOVE) ? D : C;
     lastContent = scenario.has(FORGER) ? Y : X;
   }
@@ -116,7 +124,7 @@ final class ProtocolModel {
       return Optional.of(OLD_READ);
     }
     long copies = Arrays.stream(state.nodes).filter(it -> it.content == state.shown).count();
-    if (copies == 0) {
+    if (copies == 0 && (!scenario.has(AT_ONCE) || count(state, state.placement, _ -> true) >= 2)) {
       return Optional.of(LOST);
     }
     // After an equivocation a home may hold other content until it hears what was saved, and
@@ -128,8 +136,9 @@ final class ProtocolModel {
   /// Whether there is nothing left to repair. It must be possible to get here by automatic steps.
   boolean isHealed(ModelState state) {
     Predicate<ModelNode> hasIt = it -> it.knowsSaved && it.content == state.shown;
-    return hasThreeHomesInSync(state)
-        && (state.shown == NOTHING || count(state, state.placement, hasIt) == 3);
+    int homes = state.reboots.isCDead ? 2 : 3;
+    return count(state, state.placement, it -> it.complete) == homes
+        && (state.shown == NOTHING || count(state, state.placement, hasIt) == homes);
   }
 
   void steps(ModelState state, Steps steps) {
@@ -146,7 +155,10 @@ final class ProtocolModel {
         quarantineOnRequest(state, node, steps);
         for (int peer = A; peer <= lastNode; peer++) {
           boolean samePlacement = state.nodes[peer].placement == state.nodes[node].placement;
-          if (peer != node && samePlacement && (state.isHome(peer) || isReplaced(state, peer))) {
+          if (peer != node
+              && samePlacement
+              && witnesses.mayMeet(state, node, peer)
+              && (state.isHome(peer) || isReplaced(state, peer))) {
             follow(state, node, peer, steps);
             catchUp(state, node, peer, steps);
           }
@@ -154,8 +166,12 @@ final class ProtocolModel {
         takeForwardedOffer(state, node, steps);
         dropStalePledge(state, node, steps);
         becomeInSync(state, node, steps);
+        if (scenario.has(COVER)) {
+          covers.steps(state, node, steps);
+        }
       }
     }
+    witnesses.steps(state, steps);
     if (scenario.has(MOVE)) {
       move(state, steps);
     }
@@ -198,7 +214,11 @@ final class ProtocolModel {
     if (content == NOTHING || self.knowsSaved) {
       return;
     }
-    int pledges = count(state, self.placement, it -> it.content == content && it.pledged);
+    int pledges =
+        count(
+            state,
+            self.placement,
+            it -> it.content == content && it.pledged && witnesses.mayAnnouncePledge(state, it));
     int votes = count(state, self.placement, it -> it.content == content && !it.pledged);
     int provisional = count(state, self.placement, this::isProvisional);
     if (isSaved(votes - provisional, pledges)) {
@@ -212,7 +232,18 @@ final class ProtocolModel {
     }
     if (votes + pledges >= 2 && scenario.has(FORGER)) {
       int request = pledgeRequest(self.placement, content);
-      steps.automatic("%s asks for pledges", home, next -> next.pledgeRequests |= request);
+      int otherVotes =
+          count(
+              state,
+              self.placement,
+              it -> it.content == content && !witnesses.isSubject(state, it));
+      steps.automatic(
+          "%s asks for pledges",
+          home,
+          next -> {
+            next.pledgeRequests |= request;
+            witnesses.onPledgeRequest(next, request, otherVotes);
+          });
     } else if (votes + pledges >= 2) {
       // With one content, a request that arrives late can do no harm, so it need not be kept.
       pledge(state, home, content, steps);
@@ -233,7 +264,9 @@ final class ProtocolModel {
   private void answerPledgeRequest(ModelState state, int home, Steps steps) {
     ModelNode self = state.nodes[home];
     if (self.content != NOTHING
-        && (state.pledgeRequests & pledgeRequest(self.placement, self.content)) != 0) {
+        && (witnesses.requestsThatCanReach(state, home)
+                & pledgeRequest(self.placement, self.content))
+            != 0) {
       pledge(state, home, self.content, steps);
     }
   }
@@ -263,7 +296,7 @@ final class ProtocolModel {
         && !self.pledged
         && !self.knowsSaved
         && !(self.copied && isTooEarly(state, home))
-        && count(state, self.placement, objects) > 0) {
+        && count(state, self.placement, objects.and(it -> witnesses.mayObject(state, it))) > 0) {
       steps.automatic(
           "%s drops what another objects to", home, next -> next.nodes[home].setAside());
     }
@@ -322,7 +355,7 @@ final class ProtocolModel {
     if (!self.isCopying()
         && !self.quarantined
         && other.quarantined
-        && (other.complete || other.inSync)
+        && (other.complete || other.inSync || other.covered)
         && state.isHome(peer)) {
       steps.automatic(
           "%s takes over the quarantine of %s",
@@ -387,9 +420,10 @@ final class ProtocolModel {
         && other.placement == self.placement
         && (state.isHome(peer) || isReplaced(state, peer))
         && mayCopyFrom(state, home, peer)
+        && witnesses.mayMeet(state, home, peer)
         && (other.inSync
             || other.isSource()
-            || (other.complete && reliesOnOldDisks(state, home))
+            || reliesOnOldDisk(state, home, peer)
             || (hasOwnVotes(state, peer) && scenario.has(TRUST_OWN_VOTES)));
   }
 
@@ -399,13 +433,14 @@ final class ProtocolModel {
   }
 
   /// A clean newcomer takes nothing unsaved, pledged or not, until it has two intact sources. Nor
-  /// does a disk that may be old.
+  /// does a disk that may be old, unless it is cleared.
   private boolean isTooEarly(ModelState state, int home) {
     return state.nodes[home].isCopying()
         && (isCleanNewcomer(state, home)
             || state.nodes[home].copied
+            || state.nodes[home].covered
             || (home == D && state.joining == Joining.IN_DOUBT))
-        && countIntactSources(state, home, _ -> true) < 2;
+        && countIntactSources(state, home, _ -> true) < (witnesses.isCleared(state, home) ? 1 : 2);
   }
 
   private int countIntactSources(ModelState state, int home, IntPredicate test) {
@@ -433,7 +468,7 @@ final class ProtocolModel {
     return home == C && state.isReturning && hasOwnVotes(state, D);
   }
 
-  private static boolean isCleanNewcomer(ModelState state, int node) {
+  static boolean isCleanNewcomer(ModelState state, int node) {
     return state.nodes[node].votesProvisionally()
         && (node == D ? state.joining != Joining.UNCLEAN : state.rejoinedEmpty);
   }
@@ -444,10 +479,22 @@ final class ProtocolModel {
         || (scenario.has(RECORDS) && home == D && isCleanNewcomer(state, D));
   }
 
+  /// Whether `peer` counts for `home` though its disk may be old, or it is only covered (R19).
+  private boolean reliesOnOldDisk(ModelState state, int home, int peer) {
+    ModelNode self = state.nodes[home];
+    ModelNode other = state.nodes[peer];
+    if (!other.complete) {
+      return other.covered && self.isUnverified();
+    }
+    return (reliesOnOldDisks(state, home) || (self.covered && other.isUnverified()))
+        && witnesses.mayClaim(state, peer);
+  }
+
   /// A disk that has been away keeps its pledges to itself until it is in sync.
   private boolean passesOnPledges(ModelState state, int node) {
     return state.nodes[node].inSync
         || state.nodes[node].complete
+        || state.nodes[node].covered
         || isCleanNewcomer(state, node)
         || reliesOnOwnVotes(state, node)
         || scenario.has(STALE_PLEDGES);
@@ -487,7 +534,8 @@ final class ProtocolModel {
     Predicate<ModelNode> isFinal =
         it -> hasOnlyAQuarantine(it) && (!it.votesProvisionally() || scenario.has(EARLY_REBASE));
     for (int placement = 0; placement <= state.placement; placement++) {
-      if (count(state, placement, isFinal) >= (scenario.has(REBASE_ON_TWO) ? 2 : 3)) {
+      if (count(state, placement, isFinal.and(it -> witnesses.mayObject(state, it)))
+          >= (scenario.has(REBASE_ON_TWO) ? 2 : 3)) {
         steps.external("the laptop makes its edits AGAIN", A, next -> next.rebased = true);
       }
     }
@@ -498,7 +546,7 @@ final class ProtocolModel {
     boolean hasMore = other.content == NOTHING && self.content != NOTHING && !self.pledged;
     return self.isCopying()
         && other.quarantined
-        && (other.complete || other.inSync)
+        && (other.complete || other.inSync || other.covered)
         && (!self.quarantined || hasMore)
         && !scenario.has(FORGET_QUARANTINES);
   }
@@ -508,9 +556,9 @@ final class ProtocolModel {
     for (int each = A; each <= lastNode; each++) {
       int home = each;
       ModelNode voter = state.nodes[home];
-      if (counts(voter, state.guestPlacement)
+      if (counts(state, voter, state.guestPlacement)
           && voter.content == X
-          && (voter.pledged || !isProvisional(voter))) {
+          && (voter.pledged ? witnesses.mayAnnouncePledge(state, voter) : !isProvisional(voter))) {
         steps.external(
             voter.pledged ? "the guest gets %s's pledge" : "the guest gets %s's vote",
             home,
@@ -519,6 +567,12 @@ final class ProtocolModel {
                 next.guestVotes &= ~setOf(next.victim);
                 next.guestPledges &= ~setOf(next.victim);
                 next.staleAtGuest = false;
+              }
+              if (next.reboots.isVoteOfBStale
+                  && (home == B || contains(next.reboots.knowOfB, home))) {
+                next.guestVotes &= ~setOf(B);
+                next.guestPledges &= ~setOf(B);
+                next.reboots.isVoteOfBStale = false;
               }
               next.guestVotes |= setOf(home);
               next.guestPledges |= voter.pledged ? setOf(home) : 0;
@@ -575,7 +629,8 @@ final class ProtocolModel {
     }
     for (int each = A; state.reading && each <= lastNode; each++) {
       int home = each;
-      if (counts(state.nodes[home], state.readPlacement) && state.nodes[home].content == NOTHING) {
+      if (counts(state, state.nodes[home], state.readPlacement)
+          && state.nodes[home].content == NOTHING) {
         steps.external(
             "%s reports that it has nothing", home, next -> next.reportedNothing |= setOf(home));
       }
@@ -595,9 +650,7 @@ final class ProtocolModel {
     ModelNode other = state.nodes[peer];
     boolean isOwnVotes = peer == D && reliesOnOwnVotes(state, home);
     boolean isGoodEnough =
-        self.complete
-            ? other.complete || !self.copied
-            : other.isSource() || isOwnVotes || (other.complete && reliesOnOldDisks(state, home));
+        self.isSource() || other.isSource() || isOwnVotes || reliesOnOldDisk(state, home, peer);
     boolean hasSameDigest = self.content == other.content && self.quarantined == other.quarantined;
     boolean hasSteps =
         (isOwnVotes && !scenario.has(TRUST_OWN_VOTES))
@@ -616,9 +669,23 @@ final class ProtocolModel {
     if (!self.inSync
         && mayCopyFrom(state, home, peer)
         && isGoodEnough
-        && isPastWitnesses(state, home, peer)
+        && hasOriginalMet(state, home, peer)
+        && (self.isSource() || witnesses.mayConfirmStart(state, home, peer))
         && hasSteps
         && hasPledge) {
+      if (witnesses.isCleared(state, home) && witnesses.mayBeTheOnlySource(state, home, peer)) {
+        steps.automatic(
+            "%s is cleared, has caught up with %s alone, and is IN SYNC",
+            home,
+            peer,
+            next -> {
+              hearOfStart(next, home, peer);
+              forgetRecord(next, home);
+              next.nodes[home].inSync = true;
+              next.nodes[home].copied = false;
+              next.nodes[home].caughtUpWith = 0;
+            });
+      }
       steps.automatic(
           "%s has caught up with %s",
           home,
@@ -628,11 +695,9 @@ final class ProtocolModel {
               next.nodes[D].caughtUpWith &= ~setOf(next.victim);
               next.staleAtD = false;
             }
-            if (home == next.victim && !scenario.has(EARLY_PROOF)) {
-              next.knowOfRestart |= setOf(peer);
-            }
+            hearOfStart(next, home, peer);
             if (next.original.complete && (home == next.victim || peer == next.victim)) {
-              next.witnesses |= setOf(home == next.victim ? peer : home);
+              next.knowOfSecondDisk |= setOf(home == next.victim ? peer : home);
             }
             if (home == D && !self.complete && !scenario.has(NO_REGISTERING)) {
               int stage = next.isFinishing ? MAY_BE_COMPLETE : MAY_VOTE;
@@ -648,9 +713,17 @@ final class ProtocolModel {
     }
   }
 
+  /// `source` has fsynced that `home` has started again, and passes that on (R15).
+  void hearOfStart(ModelState state, int home, int source) {
+    if (!scenario.has(EARLY_PROOF)) {
+      state.knowOfRestart |= home == state.victim ? setOf(source) : 0;
+      state.reboots.knowOfB |= home == B ? setOf(source) : 0;
+    }
+  }
+
   /// What the other has saved must be saved here. What it has voted for must be here too, unless
   /// the author is quarantined.
-  private static boolean holdsAll(ModelNode self, ModelNode other) {
+  static boolean holdsAll(ModelNode self, ModelNode other) {
     return self.knowsSaved
         || (!other.knowsSaved && (holdsContentOf(self, other) || self.quarantined));
   }
@@ -672,6 +745,7 @@ final class ProtocolModel {
     // A clean newcomer's own quarantine shows that its sources have differed.
     return countIntactSources(state, home, it -> state.nodes[it].content != content) > 0
         || isCleanNewcomer(state, home)
+        || witnesses.isCleared(state, home)
         || scenario.has(SKIP_QUARANTINED);
   }
 
@@ -705,9 +779,13 @@ final class ProtocolModel {
     boolean isFree =
         home != D || self.complete || !scenario.has(RECORDS) || scenario.has(NO_REGISTERING);
     boolean mayComplete = isFree || state.isFinishing;
-    boolean awaitsWitness = state.isOriginalBack && home == state.victim && !hasMetAWitness(state);
+    boolean awaitsAnotherHome =
+        state.isOriginalBack && home == state.victim && !hasMetAnotherHome(state);
     boolean isDeaf =
-        home == D && state.witnesses != 0 && state.victim != D && !contains(state.witnesses, D);
+        home == D
+            && state.knowOfSecondDisk != 0
+            && state.victim != D
+            && !contains(state.knowOfSecondDisk, D);
     boolean isUnknown =
         home == state.victim
             && state.staleAtGuest
@@ -717,7 +795,7 @@ final class ProtocolModel {
         && isEnough
         && mayComplete
         && !isUnknown
-        && (!awaitsWitness || homes == 2)
+        && (!awaitsAnotherHome || homes == 2)
         && (!isDeaf || scenario.has(DEAF_NEWCOMER))) {
       steps.automatic(
           self.complete && homes == 1 ? "%s is IN SYNC, without the silent home" : "%s is IN SYNC",
@@ -726,6 +804,9 @@ final class ProtocolModel {
             ModelNode node = next.nodes[home];
             if (node.copied) {
               forgetRecord(next, home);
+            }
+            if (!node.isSource()) {
+              witnesses.onCaughtUpWithBoth(next, home);
             }
             node.inSync = true;
             node.complete = true;
@@ -739,7 +820,7 @@ final class ProtocolModel {
     }
     if (!self.inSync
         && isEnough
-        && isCleanNewcomer(state, home)
+        && (isCleanNewcomer(state, home) || (self.covered && mayComplete))
         && (scenario.has(FORGER) || scenario.has(RECORDS))) {
       steps.automatic(
           "%s is IN SYNC for this story alone",
@@ -803,9 +884,9 @@ final class ProtocolModel {
       Joining joining = state.joining == Joining.SURE ? Joining.UNCLEAN : Joining.SURE;
       steps.automatic("%s hears that it has never voted", D, next -> joinAgain(next, joining));
     }
-    IntPredicate showsNoMark =
+    IntPredicate showsNeverComplete =
         it -> state.nodes[it].complete && state.records[it] != MAY_BE_COMPLETE;
-    if (state.joining == Joining.IN_DOUBT && countRecords(state, 1, showsNoMark) >= 2) {
+    if (state.joining == Joining.IN_DOUBT && countRecords(state, 1, showsNeverComplete) >= 2) {
       steps.automatic(
           "%s hears that it has never been complete",
           D, next -> joinAgain(next, Joining.NEVER_COMPLETE));
@@ -815,6 +896,7 @@ final class ProtocolModel {
   private static void joinAgain(ModelState state, Joining joining) {
     state.joining = joining;
     state.nodes[D].askedToJoin = true;
+    state.nodes[D].covered &= joining != Joining.UNCLEAN;
     state.nodes[D].inSync = false;
     state.nodes[D].caughtUpWith = 0;
   }
@@ -824,7 +906,7 @@ final class ProtocolModel {
         && state.records[C] == JOINED
         && countRecords(state, 2, it -> showsNoVote(state, it)) > 0) {
       steps.automatic(
-          "%s has its mark back, since D never voted",
+          "%s is complete again, since D never voted",
           C,
           next -> {
             next.nodes[C].complete = true;
@@ -875,7 +957,7 @@ final class ProtocolModel {
   // A disk that is put back (R15).
 
   /// The original looks as it would after a restart, until it meets a node that has heard of the
-  /// disk that ran in its place. Then it loses its mark.
+  /// disk that ran in its place. Then it is no longer complete.
   private void putBack(ModelState state, Steps steps) {
     int victim = state.victim;
     if (state.original.complete && hasThreeHomesInSync(state)) {
@@ -884,18 +966,20 @@ final class ProtocolModel {
           victim,
           next -> {
             ModelNode original = next.original;
-            original.copied = scenario.has(RESTORES_SNAPSHOTS);
+            original.copied = scenario.has(RESTORES_SNAPSHOTS) || scenario.has(WITNESSES);
+            original.rebooted = scenario.has(WITNESSES);
             replaceDisk(next, victim, original);
             next.original = new ModelNode();
             next.isOriginalBack = true;
           });
     }
-    if (scenario.has(MOVE) && state.original.complete && state.witnesses != 0) {
-      steps.automatic("%s hears from %s's new disk", D, victim, next -> next.witnesses |= setOf(D));
+    if (scenario.has(MOVE) && state.original.complete && state.knowOfSecondDisk != 0) {
+      steps.automatic(
+          "%s hears from %s's new disk", D, victim, next -> next.knowOfSecondDisk |= setOf(D));
     }
     for (int each = A; state.isOriginalBack && each <= lastNode; each++) {
       int peer = each;
-      if (peer != victim && contains(state.witnesses, peer)) {
+      if (peer != victim && contains(state.knowOfSecondDisk, peer)) {
         steps.automatic(
             "%s is told by %s that its disk is old",
             victim,
@@ -907,7 +991,7 @@ final class ProtocolModel {
               self.copied = false;
               self.askedToJoin = false;
               next.isOriginalBack = false;
-              next.witnesses = 0;
+              next.knowOfSecondDisk = 0;
               next.metByOriginal = 0;
             });
       } else if (peer != victim) {
@@ -917,23 +1001,23 @@ final class ProtocolModel {
   }
 
   /// The original and another node catch up only once they have met, and it is a source only once
-  /// it has met a witness.
-  private boolean isPastWitnesses(ModelState state, int home, int peer) {
+  /// it has met another home.
+  private boolean hasOriginalMet(ModelState state, int home, int peer) {
     if (!state.isOriginalBack) {
       return true;
     } else if (peer == state.victim) {
       return contains(state.metByOriginal, home)
-          && (state.nodes[home].complete || hasMetAWitness(state));
+          && (state.nodes[home].complete || hasMetAnotherHome(state));
     }
     return home != state.victim || contains(state.metByOriginal, peer);
   }
 
   /// The newcomer counts only once it is complete, or together with the home that it replaced.
-  private boolean hasMetAWitness(ModelState state) {
+  private boolean hasMetAnotherHome(ModelState state) {
     int homes = homesAt(state.nodes[state.victim].placement);
     boolean newcomerCounts =
         state.isHome(state.victim) && (state.nodes[D].complete || contains(state.metByOriginal, C));
-    int trusted = newcomerCounts || scenario.has(ANY_WITNESS) ? homes : homes & ~setOf(D);
+    int trusted = newcomerCounts || scenario.has(MEET_ANY_HOME) ? homes : homes & ~setOf(D);
     return (state.metByOriginal & trusted) != 0;
   }
 
@@ -952,8 +1036,8 @@ final class ProtocolModel {
           next -> {
             next.placement = 1;
             next.nodes[D].askedToJoin = true;
-            if (next.witnesses != 0 && next.victim != C) {
-              next.witnesses |= setOf(D);
+            if (next.knowOfSecondDisk != 0 && next.victim != C) {
+              next.knowOfSecondDisk |= setOf(D);
             }
           });
     }
@@ -1015,6 +1099,8 @@ final class ProtocolModel {
               self.copied = false;
             }
             self.placement = placement;
+            self.covered = false;
+            next.reboots.abandonCover();
             self.caughtUpWith = 0;
             self.inSync &= next.isHome(node) || scenario.has(MIX_PLACEMENTS);
           });
@@ -1035,6 +1121,7 @@ final class ProtocolModel {
           ModelNode self = next.nodes[node];
           self.restart();
           self.inSync = isInSyncAtOnce;
+          onStart(next, node, false);
           next.isReturning &= node != C;
           self.copied |= scenario.has(RESTORES_SNAPSHOTS) && self.complete && !isInSyncAtOnce;
           if (node == D) {
@@ -1045,31 +1132,40 @@ final class ProtocolModel {
 
   /// A newcomer doubts that it asked to join, since its folder may be from before it voted.
   private void reboot(ModelState state, int node, Steps steps) {
-    if (scenario.has(REBOOT)) {
-      steps.external(
-          "%s REBOOTS",
-          node,
-          next -> {
-            ModelNode self = next.nodes[node];
-            self.restart();
-            self.rebooted |= self.isSource();
-            self.copied = self.complete;
-            if (node == D && scenario.has(RECORDS)) {
-              restartNewcomer(next, true);
-            }
-            self.askedToJoin = false;
-            next.isReturning &= node != C;
-          });
+    if (scenario.has(REBOOT) || (scenario.has(REBOOT_B) && node == B)) {
+      steps.external("%s REBOOTS", node, next -> reboot(next, node));
     }
     if (scenario.has(TRUST_COPY) && state.nodes[node].rebooted) {
       steps.automatic("the operator trusts %s", node, next -> next.nodes[node].copied = false);
     }
   }
 
-  /// A further disk is lost only once the cluster says that it is whole again.
+  void reboot(ModelState state, int node) {
+    ModelNode self = state.nodes[node];
+    self.restart();
+    self.rebooted |= self.isSource();
+    self.copied = self.complete;
+    if (node == D && scenario.has(RECORDS)) {
+      restartNewcomer(state, true);
+    }
+    self.askedToJoin = false;
+    state.isReturning &= node != C;
+    onStart(state, node, true);
+  }
+
+  /// After a mere restart the guest may keep the node's vote for ever, which only allows more.
+  private void onStart(ModelState state, int node, boolean isCopying) {
+    RebootState reboots = state.reboots;
+    if (contains(reboots.askedForCover, node)) {
+      reboots.abandonCover();
+    }
+    if (node == B && isCopying && (scenario.has(WITNESSES) || scenario.has(AT_ONCE))) {
+      reboots.isVoteOfBStale = true;
+    }
+  }
+
   private void loseDisk(ModelState state, int node, Steps steps) {
-    if (state.losses >= (scenario.has(TWICE) ? 2 : 1)
-        || (state.losses > 0 && !hasThreeHomesInSync(state))) {
+    if (!mayLoseDisk(state, node)) {
       return;
     }
     if (scenario.has(WIPE)) {
@@ -1100,8 +1196,19 @@ final class ProtocolModel {
     }
   }
 
+  /// A further disk is lost only once the cluster says that it is whole again, but for `AT_ONCE`.
+  private boolean mayLoseDisk(ModelState state, int node) {
+
+    if (scenario.has(AT_ONCE)) {
+      return node == B && state.losses == (WitnessRules.hasGoneBack(state) ? 1 : 0);
+    }
+    return state.reboots.snapshot != RebootState.Snapshot.TAKEN
+        && state.losses < (scenario.has(TWICE) ? 2 : 1)
+        && (state.losses == 0 || hasThreeHomesInSync(state));
+  }
+
   private void rollBack(int node, int content, boolean quarantined, int placement, Steps steps) {
-    Consumer<ModelState> withoutMark =
+    Consumer<ModelState> incomplete =
         next -> {
           var old = new ModelNode();
           old.content = content;
@@ -1111,13 +1218,13 @@ final class ProtocolModel {
           replaceDisk(next, node, old);
         };
     // The disk is from before the node was complete, or a peer has detected the rollback.
-    steps.external("%s comes back with an OLD disk, which is not complete", node, withoutMark);
+    steps.external("%s comes back with an OLD disk, which is not complete", node, incomplete);
     if (contains(homesAt(placement), node) || node == replacedAt(placement)) {
       boolean isSeen = !scenario.has(NO_SEAL) || scenario.has(RESTORES_SNAPSHOTS);
       steps.external(
           "%s comes back with an OLD disk, which no peer remembers",
           node,
-          withoutMark.andThen(next -> {
+          incomplete.andThen(next -> {
             next.nodes[node].complete = true;
             next.nodes[node].copied = isSeen;
             if (placement == 1 && node != D && scenario.has(RECORDS)) {
@@ -1127,10 +1234,14 @@ final class ProtocolModel {
     }
   }
 
-  private void replaceDisk(ModelState state, int node, ModelNode disk) {
+  void replaceDisk(ModelState state, int node, ModelNode disk) {
     if (scenario.has(PUT_BACK) && state.losses == 0 && state.nodes[node].complete) {
       state.original = state.nodes[node];
       state.original.restart();
+      state.reboots.originalSawD =
+          scenario.has(WITNESSES)
+              && IntStream.of(A, B, D)
+                  .allMatch(it -> state.nodes[it].complete && state.nodes[it].placement == 1);
     }
     state.nodes[node] = disk;
     forgetRecord(state, node);
@@ -1147,6 +1258,7 @@ final class ProtocolModel {
       state.nodes[C].caughtUpWith &= ~setOf(node);
     }
     state.isReturning &= node != C;
+    onStart(state, node, true);
     state.losses++;
     state.victim = node;
     state.knowOfRestart = 0;
@@ -1163,12 +1275,14 @@ final class ProtocolModel {
   private int count(ModelState state, int placement, Predicate<ModelNode> test) {
     int count = 0;
     for (ModelNode node : state.nodes) {
-      count += counts(node, placement) && test.test(node) ? 1 : 0;
+      count += counts(state, node, placement) && test.test(node) ? 1 : 0;
     }
     return count;
   }
 
-  private boolean counts(ModelNode node, int placement) {
-    return node.inSync && (node.placement == placement || scenario.has(MIX_PLACEMENTS));
+  private boolean counts(ModelState state, ModelNode node, int placement) {
+    return node.inSync
+        && witnesses.hasWitnessedItsPlacement(state, node)
+        && (node.placement == placement || scenario.has(MIX_PLACEMENTS));
   }
 }

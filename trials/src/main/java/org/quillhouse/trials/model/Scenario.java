@@ -42,6 +42,26 @@ record Scenario(Set<Feature> features) {
     /// With `MOVE`: the old homes record how far D may have got, and it is relied on (R13). Without
     /// it nobody does, which leaves only stalls.
     RECORDS,
+    /// A rebooted home that its witnesses have cleared needs only one source (R18).
+    WITNESSES,
+    /// With a snapshot: its node changes its witnesses or goes without, and one loses its disk.
+    NEW_WITNESSES,
+    /// A home that is copying gets itself covered (R19).
+    COVER,
+    /// A goes back to any earlier state of its disk, which looks like a reboot.
+    SNAPSHOT_A,
+    /// The same for the home that a move replaces.
+    SNAPSHOT_C,
+    /// The same for the newcomer.
+    SNAPSHOT_D,
+    /// Like `REBOOT`, but only B does, which leaves far fewer states.
+    REBOOT_B,
+    /// With `WIPE` and a snapshot: B is wiped as well. Then the step may be lost, but not silently.
+    AT_ONCE,
+    /// C dies, and the other two must be able to heal without it.
+    DEAD_HOME,
+    /// The shard may need an operator, so only the promises are checked.
+    MAY_STALL,
 
     // The rest each break one rule.
 
@@ -54,8 +74,8 @@ record Scenario(Set<Feature> features) {
     /// A newcomer can be complete without having heard of the disk that another home is using. With
     /// `PUT_BACK`, that is outside the promises unless `restoresSnapshots` is on.
     DEAF_NEWCOMER,
-    /// A home that has just started takes a newcomer that is still copying for a witness (R15).
-    ANY_WITNESS,
+    /// A home that has just started takes a newcomer that is still copying for another home (R15).
+    MEET_ANY_HOME,
     /// One vote saves a step (R5).
     ONE_VOTE,
     /// A home that is being filled need not take over its sources' pledges (R5).
@@ -94,7 +114,41 @@ record Scenario(Set<Feature> features) {
     /// Votes and reports count whatever their placement (R13).
     MIX_PLACEMENTS,
     /// A former home deletes the shard at once (R14).
-    DELETE_EARLY
+    DELETE_EARLY,
+    /// A pledge counts before it is witnessed (R18).
+    UNWITNESSED_PLEDGES,
+    /// A home objects before its quarantine is witnessed (R18).
+    UNWITNESSED_OBJECTIONS,
+    /// A source confirms another home's start before its record of that is witnessed (R18).
+    UNWITNESSED_STARTS,
+    /// A node acts under a placement before that is witnessed (R18).
+    UNWITNESSED_MOVES,
+    /// The homes witness a placement without the home that it replaces (R18).
+    FORGET_THE_REPLACED,
+    /// One other home can stand in for the witnesses (R18).
+    ONE_FELLOW_WITNESSES,
+    /// Either witness can clear a node (R18).
+    ONE_WITNESS_CLEARS,
+    /// A witness answers before its fsync (R18).
+    NOTED_IN_MEMORY,
+    /// A witness that has lost its disk clears a node (R18).
+    BLANK_WITNESS_CLEARS,
+    /// A new list of witnesses counts before the old one has witnessed it (R18).
+    UNWITNESSED_CHANGE,
+    /// A node takes new witnesses while its disk may be old (R18).
+    CHANGE_WHILE_UNVERIFIED,
+    /// A cleared home relies on a newcomer alone, which it has never seen complete (R18).
+    ANY_ONLY_SOURCE,
+    /// One home's having caught up with the other covers a refill (R19).
+    COVER_ONE_WAY,
+    /// The two homes do not take over each other's pledges for a cover (R19).
+    COVER_WITHOUT_PLEDGES,
+    /// Their disks need not say what they know to be saved (R19).
+    COVER_FORGETS_SAVED,
+    /// They compare before they have heard that the copying home has started again (R19).
+    COVER_BEFORE_THE_NEWS,
+    /// A home is covered with pledges that it has from before it began to copy (R19).
+    COVER_STALE_PLEDGES
   }
 
   static Scenario of(Feature first, Feature... more) {

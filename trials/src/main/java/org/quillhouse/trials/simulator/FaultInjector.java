@@ -222,6 +222,11 @@ final class FaultInjector {
           loseTwoDisks(server, aimAt(story));
         }
       }
+      case COSTLY_POWER_CUT -> {
+        DurableState backup = server.durableState().copy();
+        soon(() -> cutPowerAndLose(server, story, backup));
+      }
+      case REBOOT_DURING_REFILL -> rebootDuringRefill(server, story);
       case DEAD_NODE -> {
         if (losses.claim(server)) {
           losses.destroy(server);
@@ -398,25 +403,98 @@ final class FaultInjector {
         () -> cluster.placementStore.setDown(false));
   }
 
-  /// Two homes save edits that nobody else hears of. One of the two goes back to an earlier disk,
-  /// and meets the third home while the other is out of reach.
+  /// Two homes save edits that nobody else hears of, but for one node that may be their witness
+  /// (R18). One of the two goes back to an earlier disk, and meets the third home while the other
+  /// and that node are out of reach.
   private void leaveOneWitness(String story) {
     var homes =
         new ArrayList<>(cluster.placementOf(story).names().stream().map(cluster::server).toList());
     Collections.shuffle(homes, random);
     SimServer forgetful = homes.get(0);
-    SimServer witness = homes.get(1);
+    var informed = new ArrayList<>(List.of(homes.get(1)));
+    if (!random.oneIn(3)) {
+      cluster.servers().stream()
+          .filter(it -> !homes.contains(it) && forgetful.witnesses().contains(it.name()))
+          .filter(it -> homes.get(1).witnesses().contains(it.name()))
+          .findFirst()
+          .ifPresent(informed::add);
+    }
     DurableState backup = forgetful.durableState().copy();
+    List<SimServer> savers = Stream.concat(Stream.of(forgetful), informed.stream()).toList();
+    if (!forgetful.witnesses().isEmpty() && !random.oneIn(4)) {
+      Runnable mend = split(savers);
+      // With one content only, so that something is saved whoever else is typing.
+      hostileClient.equivocate(story, List.of(forgetful));
+      after(
+          random.scaled(100, 800),
+          () -> {
+            mend.run();
+            restoreSnapshotUnseen(forgetful, backup, informed, story);
+          });
+      return;
+    }
     inTurn(
         SOON_MILLIS,
         List.of(
-            () -> split(List.of(forgetful, witness)),
+            () -> split(savers),
             () -> {
               loseDisk(forgetful, backup);
               readNowAndThen(story, homes);
-              return split(List.of(witness));
+              return split(informed);
             }),
         () -> {});
+  }
+
+  private void cutPowerAndLose(SimServer victim, String story, DurableState backup) {
+    // A smaller cluster has no witnesses, and other faults show that it then needs the operator.
+    if (over || cluster.servers().size() < 2 * Placement.HOMES || !losses.claim(victim)) {
+      return;
+    }
+    for (SimServer server : cluster.servers()) {
+      server.crash(true);
+      soon(server::start);
+    }
+    switch (random.nextInt(world.shape.allows(FaultKind.DEAD_NODE) ? 3 : 2)) {
+      case 0 -> losses.wipe(victim);
+      case 1 -> losses.rollBack(victim, backup);
+      default -> {
+        losses.destroy(victim);
+        later(() -> evacuate(victim));
+      }
+    }
+    soon(() -> readNowAndThen(story, cluster.servers()));
+  }
+
+  private void restoreSnapshotUnseen(
+      SimServer server, DurableState snapshot, List<SimServer> informed, String story) {
+    if (!over && losses.claim(server)) {
+      // Otherwise its heartbeats, which the cut held up, would still arrive.
+      List.copyOf(server.host.sockets).forEach(SimSocket::reset);
+      losses.restoreSnapshot(server, snapshot);
+      server.start();
+      after(SOON_MILLIS, split(informed));
+      readNowAndThen(story, List.of(server));
+    }
+  }
+
+  /// A disk that answers no read stands for a large shard, since the few stories here are copied at
+  /// once. Only a restart ends that.
+  private void rebootDuringRefill(SimServer refilled, String story) {
+    if (!loseDisk(refilled, refilled.durableState().copy())) {
+      return;
+    }
+    refilled.afterNextWrite(() -> {
+      refilled.readsHang = !over;
+      soon(() -> {
+        if (refilled.facts().isCovered(cluster.shards.of(story))) {
+          world.coverage.count("disk: a crash during a covered refill");
+          crash(aimAt(story));
+        }
+        refilled.readsHang = false;
+        refilled.crash(false);
+        refilled.start();
+      });
+    });
   }
 
   private void loseTwoDisks(SimServer one, SimServer other) {

@@ -220,7 +220,7 @@ final class FinalChecks {
         .forEach(ClonedLaptop::checkSettled);
   }
 
-  /// Founders without marks need no operator if nothing goes wrong (R11).
+  /// Founders without completion records need no operator if nothing goes wrong (R11).
   void foundersSettle() {
     Violation.unless(
         time.runUntil(() -> cluster.unsettledReason().isEmpty(), MOVE_MICROS),
@@ -295,6 +295,43 @@ final class FinalChecks {
             () -> server + " keeps " + story + " without being its home");
       }
     }
+  }
+
+  /// Every machine of a healthy cluster reboots, and one home of a story stays down. If there are
+  /// nodes that can be their witnesses, the other two homes must answer after five seconds (R18).
+  void aPowerCutMayCostOneMachine() {
+    String story = random.pick(world.shape.stories());
+    var homes = new ArrayList<>(cluster.placementOf(story).names());
+    SimServer dead = cluster.server(homes.remove(random.nextInt(homes.size())));
+    if (!homes.stream().allMatch(this::hasStrangersInBothOtherRacks)) {
+      return;
+    }
+    world.coverage.count("checked: a power cut may cost one machine");
+    time.runFor(CONVERGE_MICROS);
+    time.note(() -> "THE POWER IS CUT, AND " + dead + " STAYS DOWN");
+    cluster.servers().forEach(server -> server.crash(true));
+    cluster.servers().forEach(server -> server.durableState().markedAsRebooted());
+    cluster.servers().stream().filter(server -> server != dead).forEach(SimServer::start);
+    time.runFor(CONVERGE_MICROS);
+    ask(cluster.server(random.pick(homes)), story);
+    dead.start();
+    shardsSettle();
+  }
+
+  /// Whether each other rack has a node that shares no shard with `node`.
+  private boolean hasStrangersInBothOtherRacks(String node) {
+    List<String> fellows =
+        cluster.server(node).node().orElseThrow().shards().stream()
+            .map(ShardStatus::placement)
+            .filter(placement -> placement.hasHome(node))
+            .flatMap(placement -> placement.names().stream())
+            .toList();
+    return cluster.servers().stream()
+            .filter(it -> it.name().equals(node) || !fellows.contains(it.name()))
+            .map(it -> it.member.rack())
+            .distinct()
+            .count()
+        == SimCluster.RACKS.size();
   }
 
   /// With two of a story's disks wiped, reads are refused until an operator runs `cluster recover`.

@@ -47,10 +47,10 @@ final class Operator {
   /// cause together with the `@KnownBug` mark of its test.
   private enum Cause {
     TWO_LOST_DISKS("operator: two lost disks"),
-    REBOOT_AND_LOST_DISK("operator: a reboot and a lost disk"),
+    REBOOT_AND_LOST_DISK("operator: a reboot without witnesses, and a lost disk"),
     GIVEN_UP_NEWCOMER("operator: a lost disk after a newcomer was given up"),
     RIVALS("operator: a lost disk and rival placements"),
-    /// `NewcomerRecordTest.aBlackoutWhileANodeRejoinsNeedsNoOperator`.
+    /// `NewcomerRecordTest.norDoesItIfTheWitnessesStayDown`.
     REBOOT_DURING_MOVE("open bug: a reboot during a move"),
     /// The same bug: such a newcomer cannot count the former home as a source.
     REBOOTED_NEWCOMER("open bug: a rebooted newcomer and a lost disk"),
@@ -80,6 +80,10 @@ final class Operator {
   /// Watches the shards that are stopped now, and returns those for which it then had to act.
   BitSet attend() {
     look();
+    BitSet unwitnessed = startDeadWitnesses();
+    if (!unwitnessed.isEmpty()) {
+      return unwitnessed;
+    }
     List<Placement> stopped =
         IntStream.range(0, cluster.shards.count())
             .mapToObj(this::placementOf)
@@ -130,6 +134,38 @@ final class Operator {
         + withFormerHome(placement).map(server -> describe(server, placement)).toList();
   }
 
+  /// A node whose two witnesses have died together waits for every other home, and after a move for
+  /// the former one too (R18). If one of those is also dead, this starts a witness on an empty
+  /// disk.
+  private BitSet startDeadWitnesses() {
+    var helped = new BitSet();
+    var toStart = new LinkedHashSet<SimServer>();
+    for (SimServer server : cluster.servers()) {
+      for (List<String> names : server.facts().witnessLists()) {
+        if (names.isEmpty() || !names.stream().map(cluster::server).allMatch(SimServer::isGone)) {
+          continue;
+        }
+        for (int shard = 0; shard < cluster.shards.count(); shard++) {
+          List<SimServer> involved = withFormerHome(placementOf(shard)).toList();
+          if (involved.contains(server) && involved.stream().anyMatch(SimServer::isGone)) {
+            helped.set(shard);
+            toStart.add(cluster.server(names.getFirst()));
+          }
+        }
+      }
+    }
+    if (!toStart.isEmpty()) {
+      world.coverage.count("operator: both witnesses of a node died together");
+      toStart.forEach(SimServer::reinstallIfGone);
+      // Any other shard that has stopped is seen to at the next call.
+      IntStream.range(0, cluster.shards.count())
+          .filter(shard -> isStopped(placementOf(shard)))
+          .forEach(helped::set);
+      world.time.runFor(REINSTALL_MICROS);
+    }
+    return helped;
+  }
+
   private String describe(SimServer server, Placement placement) {
     int shard = placement.shard();
     return server
@@ -149,12 +185,42 @@ final class Operator {
 
   /// For `cluster recover --trust-copy`.
   private Optional<Cause> causeToTrust(Placement placement) {
-    if (!lostBy(placement).isEmpty()) {
+    if (hasTwoHomesThatNeedNobody(placement)) {
+      return Optional.empty();
+    } else if (!lostBy(placement).isEmpty()) {
       return Optional.of(Cause.REBOOT_AND_LOST_DISK);
     }
     return isMoving(placement) && !isPlainMove(placement)
         ? Optional.of(Cause.REBOOT_DURING_MOVE)
         : Optional.empty();
+  }
+
+  /// Whether two complete homes have lost nothing, and each has witnesses if it has rebooted (R18).
+  private boolean hasTwoHomesThatNeedNobody(Placement placement) {
+    int shard = placement.shard();
+    List<SimServer> sound =
+        homesOf(placement)
+            .filter(home -> !lostBy(placement).contains(home))
+            .filter(home ->
+                statusOf(home, shard)
+                    .filter(it -> it.fit() && it.placement().equals(placement))
+                    .isPresent())
+            .toList();
+    int newest = sound.stream().mapToInt(home -> placement.since(home.name())).max().orElse(0);
+    return sound.size() >= 2
+        && sound.stream()
+            .filter(home -> statusOf(home, shard).orElseThrow().copied())
+            .allMatch(home ->
+                hasWitnesses(home)
+                    && (home.facts().seenWhole(shard) >= newest
+                        || placement.since(home.name()) == newest));
+  }
+
+  private boolean hasWitnesses(SimServer server) {
+    return !server.witnesses().isEmpty()
+        && server.witnesses().stream()
+            .map(cluster::server)
+            .allMatch(it -> views.containsKey(it) && it.facts().isWitnessOf(server.name()));
   }
 
   /// For `cluster recover`.
@@ -180,8 +246,8 @@ final class Operator {
     return Optional.empty();
   }
 
-  /// Whether the newcomer is new to the shard, and the old homes that remain have their marks and a
-  /// record that it was never complete. Such a move must survive any reboots (R16).
+  /// Whether the newcomer is new to the shard, and the old homes that remain are complete and have
+  /// a record that it was never complete. Such a move must survive any reboots (R16).
   private boolean isPlainMove(Placement placement) {
     int shard = placement.shard();
     return !cluster.hasRejoined(placement)
@@ -195,11 +261,12 @@ final class Operator {
                     && facts.newcomerStage(shard).isBefore(NewcomerStage.COMPLETE));
   }
 
-  /// A founder that lacks the marks of `init` has lost its first disk, until it has earned others.
+  /// A founder that lacks the completion records of `init` has lost its first disk, until it has
+  /// earned others.
   private List<SimServer> lostBy(Placement placement) {
     int shard = placement.shard();
     Stream<SimServer> unmarked =
-        withFormerHome(placement).filter(it -> it.lacksFirstMark.contains(shard));
+        withFormerHome(placement).filter(it -> it.foundedIncomplete.contains(shard));
     return Stream.concat(losses.lostBy(shard).stream(), unmarked).toList();
   }
 

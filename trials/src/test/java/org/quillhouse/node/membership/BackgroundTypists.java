@@ -66,9 +66,7 @@ final class BackgroundTypists implements AutoCloseable {
 
   /// Holds the typing, and checks that all of it is saved, and is on every one of its homes.
   synchronized void assertNothingIsLost() throws InterruptedException {
-    if (typing.isDone()) {
-      throw new AssertionError("the typing stopped", typing.exceptionNow());
-    }
+    assertStillTyping();
     awaitSaved();
     for (var story : stories.entrySet()) {
       String id = story.getKey();
@@ -80,6 +78,24 @@ final class BackgroundTypists implements AutoCloseable {
             home.name() + " to hold " + id, () -> cluster.localText(home, id).body().equals(text));
       }
       ProcessWaits.until(id + " to be readable", () -> isReadable(homes.getFirst(), id, text));
+    }
+  }
+
+  /// The same while a home is missing. Each live story must first save one more key.
+  synchronized void assertAllIsSavedAndReadableAt(Node node) throws InterruptedException {
+    assertStillTyping();
+    for (int i = 0; i < LIVE_STORIES; i++) {
+      nextKey();
+    }
+    awaitSaved();
+    stories.forEach((id, story) ->
+        ProcessWaits.until(
+            id + " to be readable", () -> isReadable(node, id, story.text.toString())));
+  }
+
+  private void assertStillTyping() {
+    if (typing.isDone()) {
+      throw new AssertionError("the typing stopped", typing.exceptionNow());
     }
   }
 

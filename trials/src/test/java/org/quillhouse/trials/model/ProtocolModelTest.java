@@ -6,23 +6,35 @@ import static org.quillhouse.trials.model.ProtocolModel.LOST;
 import static org.quillhouse.trials.model.ProtocolModel.OLD_READ;
 import static org.quillhouse.trials.model.ProtocolModel.ONE_COPY;
 import static org.quillhouse.trials.model.ProtocolModel.TWICE_SAVED;
+import static org.quillhouse.trials.model.Scenario.Feature.AT_ONCE;
+import static org.quillhouse.trials.model.Scenario.Feature.BLANK_WITNESS_CLEARS;
+import static org.quillhouse.trials.model.Scenario.Feature.CHANGE_WHILE_UNVERIFIED;
 import static org.quillhouse.trials.model.Scenario.Feature.CLONE;
 import static org.quillhouse.trials.model.Scenario.Feature.COPY_FROM_ONE;
 import static org.quillhouse.trials.model.Scenario.Feature.COUNT_NEWCOMER;
+import static org.quillhouse.trials.model.Scenario.Feature.COVER;
+import static org.quillhouse.trials.model.Scenario.Feature.COVER_ONE_WAY;
+import static org.quillhouse.trials.model.Scenario.Feature.DEAD_HOME;
 import static org.quillhouse.trials.model.Scenario.Feature.DELETE_EARLY;
 import static org.quillhouse.trials.model.Scenario.Feature.EARLY_QUARANTINE;
 import static org.quillhouse.trials.model.Scenario.Feature.EARLY_REBASE;
 import static org.quillhouse.trials.model.Scenario.Feature.FORGER;
 import static org.quillhouse.trials.model.Scenario.Feature.FORGET_PLEDGES;
+import static org.quillhouse.trials.model.Scenario.Feature.FORGET_THE_REPLACED;
 import static org.quillhouse.trials.model.Scenario.Feature.GUEST;
+import static org.quillhouse.trials.model.Scenario.Feature.MAY_STALL;
 import static org.quillhouse.trials.model.Scenario.Feature.MIX_PLACEMENTS;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE;
 import static org.quillhouse.trials.model.Scenario.Feature.MOVE_BACK;
+import static org.quillhouse.trials.model.Scenario.Feature.NEW_WITNESSES;
+import static org.quillhouse.trials.model.Scenario.Feature.NOTED_IN_MEMORY;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_NEWS_OF_RESTART;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_REGISTERING;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_SEAL;
+import static org.quillhouse.trials.model.Scenario.Feature.ONE_FELLOW_WITNESSES;
 import static org.quillhouse.trials.model.Scenario.Feature.ONE_VOTE;
+import static org.quillhouse.trials.model.Scenario.Feature.ONE_WITNESS_CLEARS;
 import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
 import static org.quillhouse.trials.model.Scenario.Feature.READ;
 import static org.quillhouse.trials.model.Scenario.Feature.REBASE;
@@ -33,11 +45,16 @@ import static org.quillhouse.trials.model.Scenario.Feature.REFILL_FROM_PREDECESS
 import static org.quillhouse.trials.model.Scenario.Feature.REFUSE_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.RESTORES_SNAPSHOTS;
 import static org.quillhouse.trials.model.Scenario.Feature.ROLLBACK;
+import static org.quillhouse.trials.model.Scenario.Feature.SNAPSHOT_A;
 import static org.quillhouse.trials.model.Scenario.Feature.TRUST_COPY;
 import static org.quillhouse.trials.model.Scenario.Feature.TRUST_DIGESTS;
 import static org.quillhouse.trials.model.Scenario.Feature.TRUST_OWN_VOTES;
 import static org.quillhouse.trials.model.Scenario.Feature.TWICE;
+import static org.quillhouse.trials.model.Scenario.Feature.UNWITNESSED_CHANGE;
+import static org.quillhouse.trials.model.Scenario.Feature.UNWITNESSED_MOVES;
+import static org.quillhouse.trials.model.Scenario.Feature.UNWITNESSED_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.WIPE;
+import static org.quillhouse.trials.model.Scenario.Feature.WITNESSES;
 
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,7 +70,11 @@ class ProtocolModelTest {
         Scenario.of(READ, MOVE, WIPE, ROLLBACK),
         Scenario.of(READ, WIPE, PUT_BACK),
         Scenario.of(READ, REBOOT, WIPE, ROLLBACK, TRUST_COPY),
-        Scenario.of(FORGER, WIPE));
+        Scenario.of(FORGER, WIPE),
+        Scenario.of(READ, WITNESSES, REBOOT, DEAD_HOME),
+        Scenario.of(READ, WITNESSES, REBOOT, WIPE, ROLLBACK),
+        Scenario.of(READ, WITNESSES, SNAPSHOT_A, MOVE, MAY_STALL),
+        Scenario.of(COVER, WIPE, SNAPSHOT_A, AT_ONCE, MAY_STALL));
   }
 
   static Stream<Arguments> broken() {
@@ -76,7 +97,21 @@ class ProtocolModelTest {
         arguments(Scenario.of(MOVE, RECORDS, WIPE, NO_REGISTERING), ONE_COPY),
         arguments(Scenario.of(READ, MOVE, MIX_PLACEMENTS), OLD_READ),
         arguments(Scenario.of(READ, MOVE, WIPE, DELETE_EARLY), LOST),
-        // Only an operator can tell a reboot from a snapshot while another disk is lost (R16).
+        arguments(Scenario.of(WITNESSES, SNAPSHOT_A, UNWITNESSED_PLEDGES), ONE_COPY),
+        arguments(Scenario.of(WITNESSES, SNAPSHOT_A, ONE_FELLOW_WITNESSES), ONE_COPY),
+        arguments(Scenario.of(WITNESSES, SNAPSHOT_A, ONE_WITNESS_CLEARS), ONE_COPY),
+        arguments(Scenario.of(WITNESSES, SNAPSHOT_A, NEW_WITNESSES, NOTED_IN_MEMORY), ONE_COPY),
+        arguments(
+            Scenario.of(WITNESSES, SNAPSHOT_A, NEW_WITNESSES, BLANK_WITNESS_CLEARS), ONE_COPY),
+        arguments(Scenario.of(WITNESSES, SNAPSHOT_A, NEW_WITNESSES, UNWITNESSED_CHANGE), ONE_COPY),
+        arguments(
+            Scenario.of(WITNESSES, SNAPSHOT_A, NEW_WITNESSES, CHANGE_WHILE_UNVERIFIED), ONE_COPY),
+        arguments(Scenario.of(READ, WITNESSES, SNAPSHOT_A, MOVE, UNWITNESSED_MOVES), OLD_READ),
+        arguments(Scenario.of(READ, WITNESSES, SNAPSHOT_A, MOVE, FORGET_THE_REPLACED), OLD_READ),
+        arguments(Scenario.of(COVER, WIPE, SNAPSHOT_A, AT_ONCE, COVER_ONE_WAY), LOST),
+        arguments(Scenario.of(REBOOT, DEAD_HOME), ModelChecker.STUCK),
+        // Without witnesses, only an operator can tell a reboot from a snapshot while another disk
+        // is lost (R16).
         arguments(Scenario.of(READ, REBOOT, WIPE), ModelChecker.STUCK),
         // The setting keeps a snapshot from doing harm, and its price is an operator's time.
         arguments(Scenario.of(READ, ROLLBACK, NO_SEAL, RESTORES_SNAPSHOTS), ModelChecker.STUCK));

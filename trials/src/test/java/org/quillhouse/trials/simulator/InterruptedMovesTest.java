@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -65,7 +66,7 @@ class InterruptedMovesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void whatTwoOldHomesSavedUnderOneRivalOutlivesTheDeathOfOne(int seed) {
-    var scene = new ScriptedCluster(6, seed);
+    var scene = ScriptedCluster.withoutWitnesses(6, seed);
     saveUnderOneRivalAndLoseAHome(scene);
 
     scene.partition();
@@ -77,7 +78,7 @@ class InterruptedMovesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void whatTwoOldHomesSavedUnderOneRivalOutlivesGivingWay(int seed) {
-    var scene = new ScriptedCluster(6, seed);
+    var scene = ScriptedCluster.withoutWitnesses(6, seed);
     saveUnderOneRivalAndLoseAHome(scene);
 
     // For a second, C's last report would let A overrule the rival, and nobody would give way.
@@ -113,7 +114,7 @@ class InterruptedMovesTest {
 
   @Test
   void aNewcomerThatHasBeenInSyncDoesNotGiveWay() {
-    var scene = new ScriptedCluster(6, 1);
+    var scene = ScriptedCluster.withoutWitnesses(6, 1);
     SimServer besideA = scene.spareBeside(scene.a);
     SimServer besideC = scene.spareBeside(scene.c);
     Placement first = scene.world.cluster.placementOf(STORY);
@@ -223,12 +224,13 @@ class InterruptedMovesTest {
   void aNewcomerMayCrashBetweenGivingWayAndItsFsync() {
     var cameBackAsAHome = new HashSet<Boolean>();
     for (int seed = 1; seed <= SCENES; seed++) {
-      var scene = new ScriptedCluster(6, seed);
+      var scene = ScriptedCluster.withoutWitnesses(6, seed);
       SimServer newcomer = scene.spareBeside(scene.a);
       joinWhileBTakesARival(scene, newcomer);
       scene.partition(List.of(scene.c), List.of(scene.spareBeside(scene.c)));
       scene.pass(500);
-      newcomer.diskIsStuck = true;
+      // It first stores how far the others have got, and that must not be the write that sticks.
+      newcomer.afterNextWrite(() -> newcomer.diskIsStuck = true);
       scene.pass(2_500);
       assertThat(scene.world.cluster.placementOf(STORY).number()).as("told so far").isEqualTo(2);
 
@@ -348,7 +350,7 @@ class InterruptedMovesTest {
   /// A has forgotten it, so only C can say that an earlier disk may have voted.
   @Test
   void anEmptyNewcomerDoesNotTrustTwoOldHomesThatKnowOfNoMove() {
-    var scene = new ScriptedCluster(6, 1);
+    var scene = ScriptedCluster.withoutWitnesses(6, 1);
     SimServer newcomer = scene.spareBeside(scene.c);
     scene.join(newcomer, scene.c);
     scene.world.cluster.placementStore.setDown(true);
@@ -412,7 +414,12 @@ class InterruptedMovesTest {
   private static void inEachSceneThatCanBeStaged(int nodes, Predicate<ScriptedCluster> test) {
     long staged =
         IntStream.rangeClosed(1, SCENES)
-            .filter(seed -> test.test(new ScriptedCluster(nodes, seed)))
+            .boxed()
+            .flatMap(seed ->
+                Stream.of(
+                    ScriptedCluster.withoutWitnesses(nodes, seed),
+                    new ScriptedCluster(nodes, seed)))
+            .filter(test)
             .count();
     assertThat(staged).as("scenes staged").isPositive();
   }

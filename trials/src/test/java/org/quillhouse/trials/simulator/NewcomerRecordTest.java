@@ -70,6 +70,11 @@ class NewcomerRecordTest {
   /// record completed `d`, then `b` and `d` would answer without the verdict.
   @Test
   void anEmptyDiskDoesNotStandInForASourceThatHasTakenItsSlotBack() {
+    ScriptedCluster scene = ScriptedCluster.withoutWitnesses(6, 1);
+    SimServer a = scene.a;
+    SimServer b = scene.b;
+    SimServer c = scene.c;
+    SimServer d = scene.spareBeside(c);
     scene.partition(List.of(scene.spareBeside(a), scene.spareBeside(b)));
     List.of(a, c).forEach(home -> scene.cut(home, b));
     scene.join(d, c);
@@ -173,14 +178,24 @@ class NewcomerRecordTest {
   }
 
   @Test
-  @KnownBug("it is still waiting")
   void aBlackoutWhileANodeRejoinsNeedsNoOperator() {
+    blackOutWhileCRejoins(List.of());
+  }
+
+  @Test
+  @KnownBug("it is still waiting")
+  void norDoesItIfTheWitnessesStayDown() {
+    blackOutWhileCRejoins(List.of(scene.spareBeside(a), scene.spareBeside(b)));
+  }
+
+  private void blackOutWhileCRejoins(List<SimServer> stayDown) {
     rejoinWithoutHavingDeleted(false);
     c.crash(true);
     List.of(a, b).forEach(home -> nodeOf(home).learn(scene.granted()));
     scene.pass(1_000);
     List.of(a, b).forEach(home -> home.crash(true));
 
+    stayDown.forEach(server -> server.crash(true));
     List.of(a, b, c, d).forEach(this::reboot);
     scene.pass(10_000);
 

@@ -19,6 +19,7 @@ import org.quillhouse.trials.simulator.oracle.DurableState;
 import org.quillhouse.trials.simulator.world.EventQueue;
 
 /// R16 with the default settings. Only `a` and `c` have the verdict, and no other node hears of it.
+/// They have given up their witnesses, of which `WitnessesTest` has the cases.
 class OldDisksTest {
   private static final int SHARD = ScriptedWorld.SHARDS.of(STORY);
   private static final Author FORGER = new Author("forger", 100);
@@ -28,9 +29,9 @@ class OldDisksTest {
   private final SimServer a = scene.a;
   private final SimServer b = scene.b;
   private final SimServer c = scene.c;
-  private final DurableState earlierA = a.durableState().copy();
-  private final DurableState earlierC = c.durableState().copy();
-  private final long snapshotMillis = scene.world.time.nowMicros() / EventQueue.MILLI;
+  private DurableState earlierA = a.durableState().copy();
+  private DurableState earlierC = c.durableState().copy();
+  private long snapshotMillis;
 
   @Test
   void aSnapshotWaitsForTheHomeThatHasTheVerdict() {
@@ -344,8 +345,18 @@ class OldDisksTest {
     return newcomer;
   }
 
-  private void saveOnTwoHomesAndStopThem() {
+  /// They lose the rack of `b` first, and so go on without witnesses (R18).
+  private void isolateTwoHomesAndTakeSnapshots() {
+    scene.partition(List.of(b, scene.spareBeside(b)));
+    scene.pass(8_000);
     scene.partition(List.of(a, c));
+    earlierA = a.durableState().copy();
+    earlierC = c.durableState().copy();
+    snapshotMillis = scene.world.time.nowMicros() / EventQueue.MILLI;
+  }
+
+  private void saveOnTwoHomesAndStopThem() {
+    isolateTwoHomesAndTakeSnapshots();
     forger.equivocate(STORY, a, FORGER, "guilty");
     scene.pass(2_000);
     assertThat(scene.isSaved(FORGER)).isTrue();

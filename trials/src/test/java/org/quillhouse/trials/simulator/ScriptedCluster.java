@@ -53,6 +53,10 @@ final class ScriptedCluster {
 
   /// @param nodes 3, or 6 or 9 for spare nodes in each rack
   ScriptedCluster(int nodes, int seed) {
+    this(nodes, seed, true);
+  }
+
+  private ScriptedCluster(int nodes, int seed, boolean hasWitnesses) {
     Simulation.silenceLogs();
     var shape =
         new RunShape(
@@ -71,6 +75,7 @@ final class ScriptedCluster {
             500);
     world = new World(shape, new SeededRandom(seed), new EventQueue(null));
     hostileClient = new HostileClient(world);
+    world.cluster.restoresSnapshots = hasWitnesses;
     world.cluster.found(true);
     List<String> homes = world.cluster.placementOf(STORY).names();
     a = world.cluster.server(homes.get(0));
@@ -79,16 +84,24 @@ final class ScriptedCluster {
     pass(2_000);
   }
 
-  /// Runs `test` with each of the first `seeds` seeds. Chance may keep it from staging its faults
-  /// in some ([#stagedIf]), but not in all.
+  /// For a scene in which two homes save while they reach no other node. They can if their rack has
+  /// no more, if another rack has been gone for some seconds, or with `restoresSnapshots: never`.
+  static ScriptedCluster withoutWitnesses(int nodes, int seed) {
+    return new ScriptedCluster(nodes, seed, false);
+  }
+
+  /// Runs `test` with each of the first `seeds` seeds, with and without witnesses. Chance may keep
+  /// it from staging its faults in some ([#stagedIf]), but not in all.
   static void inEachThatCanBeStaged(int nodes, int seeds, Consumer<ScriptedCluster> test) {
     int staged = 0;
     for (int seed = 1; seed <= seeds; seed++) {
-      try {
-        test.accept(new ScriptedCluster(nodes, seed));
-        staged++;
-      } catch (NotStaged _) {
-        // Another seed will do.
+      for (boolean hasWitnesses : List.of(false, true)) {
+        try {
+          test.accept(new ScriptedCluster(nodes, seed, hasWitnesses));
+          staged++;
+        } catch (NotStaged _) {
+          // Another seed will do.
+        }
       }
     }
     assertThat(staged).as("scenes staged").isPositive();
@@ -217,6 +230,13 @@ final class ScriptedCluster {
     server.crash(true);
     server.replaceDisk(disk);
     server.start();
+  }
+
+  /// Cuts the power of all of them, and starts each as after a reboot.
+  void reboot(List<SimServer> servers) {
+    servers.forEach(server -> server.crash(true));
+    servers.forEach(server -> server.durableState().markedAsRebooted());
+    servers.forEach(SimServer::start);
   }
 
   /// Mends every cut, and then lets each of these groups reach no other node.

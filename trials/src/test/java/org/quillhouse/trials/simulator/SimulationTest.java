@@ -39,7 +39,11 @@ class SimulationTest {
     assertThat(callsForHelp(seedRunner, _ -> true)).isLessThan(SEEDS / 6);
     assertThat(callsForHelp(seedRunner, what -> what.startsWith("open bug")))
         .isLessThan(SEEDS / 100);
-    assertThat(callsForHelp(seedRunner, what -> !what.matches(".*(reboot|two lost disks).*")))
+    assertThat(callsForHelp(seedRunner, what -> what.contains("both witnesses")))
+        .isLessThan(SEEDS / 100);
+    assertThat(
+            callsForHelp(
+                seedRunner, what -> !what.matches(".*(reboot|two lost disks|both witnesses).*")))
         .as("%s", seedRunner.waits())
         .isLessThanOrEqualTo(seedRunner.caps().getFirst().most());
     // A run that passes shows nothing about the paths that it never took.
@@ -47,11 +51,13 @@ class SimulationTest {
         .containsKeys(
             "checked: a ledger takes an entry",
             "checked: a long paste is read while it is sealed",
+            "checked: a power cut may cost one machine",
             "checked: a sign-off is confirmed",
             "checked: nodes fall idle",
             "checked: two lost disks",
             "checked: two lost disks give no old answer",
             "checked: two racks answer without the third",
+            "disk: a crash during a covered refill",
             "disk: a node stops for its disk",
             "disk: a shard is deleted",
             "disk: doubted after a reboot",
@@ -69,7 +75,7 @@ class SimulationTest {
             "meter: slow_readers_total",
             "meter: passive_home_wakes_total",
             "meter: stories_repaired_total",
-            "operator: a reboot and a lost disk",
+            "operator: a reboot without witnesses, and a lost disk",
             "operator: two lost disks",
             "sent: a page",
             "sent: busy",

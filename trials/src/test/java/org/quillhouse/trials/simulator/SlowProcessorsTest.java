@@ -24,13 +24,21 @@ class SlowProcessorsTest {
   /// For 15,000 characters, at the 22 MB a second that a real node took in.
   private static final int MICROS_A_PASTE = 680;
 
-  private final UncheckedCluster cluster = new UncheckedCluster(6, 512 << 20);
   private final List<Laptop> reporters = new ArrayList<>();
   private final List<OpenStory> backlogs = new ArrayList<>();
-  private final OpenStory desk = open("desk", 0);
+  private UncheckedCluster cluster;
+  private OpenStory desk;
   private int slowestKeyMillis;
 
   SlowProcessorsTest() {
+    startCluster(1);
+  }
+
+  private void startCluster(int seed) {
+    reporters.clear();
+    backlogs.clear();
+    cluster = new UncheckedCluster(6, 512 << 20, seed);
+    desk = open("desk", 0);
     desk.insert(0, "The jury is out. ".repeat(1_000));
     cluster.pass(2_000);
   }
@@ -64,9 +72,17 @@ class SlowProcessorsTest {
   /// Each edit stands for forty, here and in the next test.
   @Test
   void twentyBacklogsOfFortyThousandEditsTakeLittleLongerThanTheirFourSecondsOfWork() {
-    writeOffline(20, 1_000, 200);
+    var millis = new ArrayList<Integer>();
+    // The order in which the first packets arrive makes up to a second's difference.
+    for (int seed = 1; seed <= 9; seed++) {
+      startCluster(seed);
+      writeOffline(20, 1_000, 200);
+      millis.add(returnWhileTyping(0));
+    }
 
-    assertThat(returnWhileTyping(0)).isBetween(3_500, 4_500);
+    assertThat(millis.stream().mapToInt(it -> it).average().orElseThrow())
+        .as("the mean of %s", millis)
+        .isBetween(3_500.0, 4_500.0);
   }
 
   @Test

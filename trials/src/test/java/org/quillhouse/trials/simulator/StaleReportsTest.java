@@ -91,9 +91,9 @@ class StaleReportsTest {
   void aNewcomerThatLosesItsDiskDoesNotRefillFromTheHomeThatItReplaces(boolean restored) {
     DurableState backup = d.durableState().copy();
     scene.join(d, c);
-    scene.partition(List.of(a, c, d));
+    scene.partition(List.of(a, c, d, scene.spareBeside(b)));
     assertThat(scene.awaitInSync(d, 5_000)).isTrue();
-    scene.partition(List.of(a, d));
+    scene.partition(List.of(a, d, scene.spareBeside(b)));
     Author author = scene.offer(a, "not guilty");
     scene.pass(2_000);
     assertThat(scene.isSaved(author)).isTrue();
@@ -192,7 +192,7 @@ class StaleReportsTest {
     scene.partition();
     scene.cut(a, d);
     assertThat(scene.awaitInSync(d, 5_000)).isTrue();
-    scene.partition(List.of(a, b));
+    scene.partition(List.of(a, b, scene.spareBeside(a)));
     Author author = scene.offer(a, "not guilty");
     scene.pass(2_000);
     assertThat(scene.isSaved(author)).isTrue();

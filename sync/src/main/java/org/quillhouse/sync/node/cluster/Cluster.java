@@ -3,6 +3,7 @@ package org.quillhouse.sync.node.cluster;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.quillhouse.sync.Network;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -15,8 +16,8 @@ import org.quillhouse.sync.protocol.Reply;
 public final class Cluster {
   /// What the cluster needs from the rest of the node.
   public interface Owner {
-    /// Sends to every node that has connected to this one.
-    void tellNodes(Reply reply);
+    /// Sends to each node that has connected to this one, if its name passes `whom`.
+    void tellNodes(Predicate<String> whom, Reply reply);
 
     void tellLaptops(Reply reply);
 
@@ -34,6 +35,10 @@ public final class Cluster {
         BooleanSupplier isWanted,
         Consumer<Boolean> done);
 
+    /// Has this node's disk say which steps of `stories` are saved, as their logs do not. Tells
+    /// `done` false if one of them has a pledge in dispute.
+    void recordSaved(List<String> stories, Consumer<Boolean> done);
+
     /// Whether more stories to copy would only queue.
     ///
     /// @param complete whether they are of a shard that is complete here
@@ -46,6 +51,7 @@ public final class Cluster {
   private final ShardTable shards;
   private final RevertDetector revertDetector;
   private final DeskTime deskTime;
+  private final Witnesses witnesses;
 
   public Cluster(
       NodeContext context,
@@ -56,6 +62,7 @@ public final class Cluster {
     this.context = context;
     this.owner = owner;
     deskTime = new DeskTime(context.clock());
+    witnesses = new Witnesses(context, commit, this);
     peers = new Peers(context, commit, network, this);
     shards = new ShardTable(context, commit, placementStore, this);
     revertDetector = new RevertDetector(context, commit, shards::onMachineMayBeReverted);
@@ -71,6 +78,10 @@ public final class Cluster {
 
   public Peers peers() {
     return peers;
+  }
+
+  public Witnesses witnesses() {
+    return witnesses;
   }
 
   public ShardTable shards() {

@@ -1,6 +1,7 @@
 package org.quillhouse.sync.node.cluster;
 
 import java.util.List;
+import java.util.stream.Stream;
 import org.quillhouse.sync.Placement;
 
 /// A shard's placement as the node `self` sees it, with what each keystroke asks worked out once.
@@ -31,6 +32,13 @@ record Homes(String self, Placement placement, long fingerprint, int slot, List<
 
   String newest() {
     return placement.newest().name();
+  }
+
+  /// The other nodes that are homes, or were before the last move.
+  List<String> othersAndReplaced() {
+    return Stream.concat(others.stream(), Stream.ofNullable(placement.replaced()))
+        .filter(name -> !name.equals(self))
+        .toList();
   }
 
   int slotOf(String name) {

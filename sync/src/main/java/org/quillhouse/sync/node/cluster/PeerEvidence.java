@@ -26,4 +26,9 @@ record PeerEvidence(Cluster cluster) implements SourceRule.Evidence {
   public boolean showsFirstDisk() {
     return !cluster.shards().hasLostDisk() && cluster.peers().haveConnectedOrTimedOut();
   }
+
+  @Override
+  public boolean isClearedByWitnesses() {
+    return cluster.witnesses().haveCleared();
+  }
 }

@@ -37,8 +37,14 @@ public final class Peers {
   }
 
   public void restore(List<Member> configured, NodeMetadata metadata) {
-    metadata.peerProgress().forEach((name, progress) -> get(name).restore(progress));
+    metadata
+        .peerProgress()
+        .forEach(
+            (name, progress) -> get(name).memory().restore(progress, metadata.isWitnessOf(name)));
     use(metadata.members().isEmpty() ? configured : metadata.members());
+    if (metadata.copiedFolder()) {
+      onOwnDiskWentBack();
+    }
   }
 
   public Peer get(String name) {
@@ -79,9 +85,24 @@ public final class Peers {
     return peer;
   }
 
-  /// The latest incarnation of each other node that this node's disk knows of.
-  public List<ClusterReply.Started> latestIncarnations() {
-    return peers.values().stream().flatMap(peer -> peer.latestIncarnation().stream()).toList();
+  /// The latest incarnation that this node's disk knows of, for each other node but `asker`.
+  public List<ClusterReply.Started> latestIncarnationsFor(String asker) {
+    return peers.values().stream()
+        .filter(peer -> !peer.name().equals(asker))
+        .flatMap(peer -> peer.memory().latestIncarnation().stream())
+        .toList();
+  }
+
+  /// This node may have lost notes, so it can clear nobody until each has introduced itself again,
+  /// as they do on a new connection (R18).
+  void onOwnDiskWentBack() {
+    boolean wasAWitness = false;
+    for (Peer peer : peers.values()) {
+      wasAWitness |= peer.memory().onGap();
+    }
+    if (wasAWitness) {
+      cluster.owner().closeNodes();
+    }
   }
 
   /// A connection to an earlier incarnation may be half open, with votes on it that no disk has
@@ -133,11 +154,12 @@ public final class Peers {
 
   public void tick(long elapsedMillis) {
     List.copyOf(peers.values()).forEach(peer -> peer.tick(elapsedMillis));
+    cluster.witnesses().tick();
     cluster.deskTime().tick(name -> get(name).hasAddress());
   }
 
   public void sweep() {
-    peers.values().forEach(Peer::storeProgress);
+    peers.values().forEach(peer -> peer.memory().store());
   }
 
   public void hangUp() {
@@ -153,8 +175,8 @@ public final class Peers {
         get(member.name()).setRack(member.rack());
       }
     }
-    Set<String> witnessed = Witnesses.witnessedBy(self, members);
-    peers.forEach((name, peer) -> peer.setWitnessed(witnessed.contains(name)));
+    Set<String> monitored = ProgressMonitors.monitoredBy(self, members);
+    peers.forEach((name, peer) -> peer.setMonitored(monitored.contains(name)));
     List.copyOf(peers.values()).forEach(peer -> peer.setUrl(urls.get(peer.name())));
   }
 

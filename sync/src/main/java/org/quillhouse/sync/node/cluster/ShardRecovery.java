@@ -93,6 +93,7 @@ public final class ShardRecovery {
     }
     if (isRestored) {
       shard.newcomerRecord.forget();
+      shard.cover.forget();
     }
     if (!state.isComplete() || state == ReplicaState.RESTORED) {
       return;

@@ -66,6 +66,7 @@ public final class ShardTable {
       commit.add(new Disk.Delete(DiskLayout.fact(Fact.COPIED_FOLDER)));
       commit.add(new Disk.Delete(DiskLayout.fact(Fact.UNVERIFIED_FOLDER)));
     }
+    shards.forEach(Shard::onStart);
   }
 
   /// @throws MalformedException if there is no such shard, which only a peer's message can cause
@@ -102,6 +103,15 @@ public final class ShardTable {
     return catchingUp;
   }
 
+  /// The other homes of every shard in which `home` may take this node for a source.
+  List<String> homesBeside(String home) {
+    return shards.stream()
+        .filter(shard -> shard.isStored() && shard.slotOf(home) >= 0)
+        .flatMap(shard -> shard.otherHomes().stream())
+        .distinct()
+        .toList();
+  }
+
   public void tick() {
     own.clear();
     catchingUp.clear();
@@ -133,7 +143,7 @@ public final class ShardTable {
     Shard shard = get(placement.shard());
     if (placement.number() > shard.placement().number()) {
       // First, so that no peer gets a vote under a placement before it has heard of the placement.
-      cluster.owner().tellNodes(new ClusterReply.Moved(List.of(placement)));
+      cluster.owner().tellNodes(_ -> true, new ClusterReply.Moved(List.of(placement)));
       shard.adopt(placement);
     } else if (placement.number() == shard.placement().number()
         && !placement.equals(shard.placement())) {
@@ -169,6 +179,7 @@ public final class ShardTable {
       commit.beginIncarnation(DiskHistory.nextAfter(lost, context), () -> {});
     }
     diskHistory.accountFor(lost);
+    cluster.peers().onOwnDiskWentBack();
   }
 
   /// A story is being taken off this disk, which is to its shard what a lost disk is. So the node
@@ -179,6 +190,8 @@ public final class ShardTable {
 
   /// Disk and memory may both be from an earlier time, and so lack what this node voted for (R16).
   void onMachineMayBeReverted() {
+    cluster.witnesses().dismiss();
+    cluster.peers().onOwnDiskWentBack();
     goOnAsNewIncarnation(() -> shards.forEach(shard -> shard.recovery().onMachineMayBeReverted()));
   }
 

@@ -9,14 +9,18 @@ import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.protocol.Completeness;
 
 /// Whom a replica must catch up with before it is in sync, and what it may claim as a source for
-/// others (R11, R15, R16). Every answer follows from the components, and changes nothing.
+/// others (R11, R15, R16, R18, R19). Every answer follows from the components, and changes nothing.
 ///
+/// @param hasCoverRecord whether the [RefillCover] is on disk
+/// @param seenWhole the number of the last placement under which it saw three complete homes
 /// @param namedFormerHomes the [FormerHomes] that the operator last named, which count only while
 ///   the replica is recovering
 record SourceRule(
     Homes homes,
     ReplicaState state,
     JoinRequest request,
+    boolean hasCoverRecord,
+    int seenWhole,
     List<String> namedFormerHomes,
     Evidence evidence) {
 
@@ -35,6 +39,9 @@ record SourceRule(
 
     /// Whether nobody in reach remembers this node on another disk.
     boolean showsFirstDisk();
+
+    /// Whether all its [Witnesses] have seen this disk, and remember no write that it lacks.
+    boolean isClearedByWitnesses();
   }
 
   /// Whom to catch up with: the other homes, the [#formerHome] and the [#awaitedFormerHomes].
@@ -52,7 +59,7 @@ record SourceRule(
           case COMPLETE, FRESH -> true;
           // Two homes that know that they are copies have in all likelihood lost two disks.
           case RESTORED -> state == ReplicaState.UNVERIFIED;
-          case UNVERIFIED -> state.mayBeOld() || isCleanNewcomer();
+          case UNVERIFIED -> state.mayBeOld() || isCleanNewcomer() || isCovered();
           case OWN_VOTES -> state == ReplicaState.RETURNING;
           case PARTIAL -> false;
         };
@@ -81,6 +88,13 @@ record SourceRule(
         .keySet()
         .removeIf(name -> !sources.contains(name) || !evidence.knowsThisIncarnation(name));
     counted.values().removeIf(claim -> !mayCopyFrom(claim));
+    if (isCovered() && counted.keySet().containsAll(homes.others())) {
+      return true;
+    }
+    if (isCleared() && counted.entrySet().stream().anyMatch(this::mayBeTheOnlySource)) {
+      return homes.others().stream()
+          .allMatch(home -> caughtUpWith.containsKey(home) || evidence.isSilent(home));
+    }
     if (isCleanNewcomer() && counted.size() < Placement.HOMES) {
       // With all three, it does not matter which one of the four disks may be a snapshot.
       counted.values().removeIf(claim -> claim == Completeness.UNVERIFIED);
@@ -116,11 +130,40 @@ record SourceRule(
       }
       return state.isComplete() ? Completeness.COMPLETE : Completeness.OWN_VOTES;
     }
-    boolean isFresh =
-        homes.placement().since(homes.self()) == 1
-            && evidence.showsFirstDisk()
-            && homes.others().stream().allMatch(evidence::hasGreeted);
-    return isFresh ? Completeness.FRESH : Completeness.PARTIAL;
+    if (!haveBothGreeted()) {
+      return Completeness.PARTIAL;
+    }
+    if (homes.placement().since(homes.self()) == 1 && evidence.showsFirstDisk()) {
+      return Completeness.FRESH;
+    }
+    return isCovered() ? Completeness.RESTORED : Completeness.PARTIAL;
+  }
+
+  /// How many intact sources a home that is copying must have before it takes anything unsaved
+  /// (R5).
+  ///
+  /// A clean newcomer needs two. Until then one could lose its disk and be refilled under the old
+  /// placement. There it could cast a third vote, or go without its pledge.
+  ///
+  /// So does a disk that may be old. Its one source may have been replaced since, and what it took
+  /// from there would pass for its own vote (R16). If it is cleared, it has forgotten no move.
+  int sourcesNeededForUnsaved() {
+    if (isCleared()) {
+      return 1;
+    }
+    return joinedEmpty() || state.mayBeOld() || isCovered() ? 2 : 0;
+  }
+
+  /// Whether this home is still copying, and both others have all that its slot helped to save. It
+  /// is then no worse than a restored folder, and is treated as one (R19).
+  boolean isCovered() {
+    return hasCoverRecord && mayBeCovered();
+  }
+
+  /// Both other homes must know of this start first, or they could still add to the lost disk's
+  /// votes after they have compared (R15).
+  boolean mayAskForCover() {
+    return mayBeCovered() && homes.others().stream().allMatch(evidence::knowsThisIncarnation);
   }
 
   /// Whether this home must adopt what `peer` has pledged. That is so for the other homes and for
@@ -175,7 +218,7 @@ record SourceRule(
   /// Whether the disk may have been away from the shard, or another may have run in its place.
   boolean mayHaveBeenAway() {
     boolean joinedEmpty = request.wasEmpty() && (isNewcomer() || wasReplacedWhileCopying());
-    return !state.isComplete() && !isRecovering() && !joinedEmpty;
+    return !state.isComplete() && !isRecovering() && !joinedEmpty && !isCovered();
   }
 
   /// Whether this folder may be old (R16), and belongs to a home, to the home that was last
@@ -192,6 +235,29 @@ record SourceRule(
 
   private boolean hasCaughtUp() {
     return state == ReplicaState.IN_SYNC;
+  }
+
+  private boolean haveBothGreeted() {
+    return homes.others().stream().allMatch(evidence::hasGreeted);
+  }
+
+  /// An unclean newcomer must bind nobody with its pledges until it is complete.
+  private boolean mayBeCovered() {
+    return homes.isHome() && state == ReplicaState.PARTIAL && !isUncleanNewcomer();
+  }
+
+  /// Whether this home has rebooted, and can have lost nothing but plain votes. Whatever those
+  /// helped to save is on both other homes, so one source is enough (R18).
+  boolean isCleared() {
+    return state == ReplicaState.UNVERIFIED && evidence.isClearedByWitnesses();
+  }
+
+  /// Another disk may have run in this one's place, unknown to this one's witnesses. It could not
+  /// have done so without a home that this disk had already seen complete.
+  private boolean mayBeTheOnlySource(Map.Entry<String, Completeness> source) {
+    Placement placement = homes.placement();
+    return source.getValue() != Completeness.RESTORED
+        && placement.since(source.getKey()) <= Math.max(seenWhole, placement.since(homes.self()));
   }
 
   private boolean askedForThisPlace() {
@@ -239,9 +305,7 @@ record SourceRule(
   /// Whether this folder may be old, and a home that could say so has not been heard. Another such
   /// folder would otherwise rely on it, though two disks are lost (R16).
   private boolean mayYetBeFoundOld() {
-    return homes.isHome()
-        && state.mayBeOld()
-        && !homes.others().stream().allMatch(evidence::hasGreeted);
+    return homes.isHome() && state.mayBeOld() && !haveBothGreeted() && !isCleared();
   }
 
   /// Whether a home has connected that would know if another disk had been used in this one's place

@@ -1,36 +1,301 @@
 package org.quillhouse.sync.node.cluster;
 
-import static java.util.stream.Collectors.groupingBy;
-
-import java.util.HashSet;
+import java.lang.System.Logger.Level;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.quillhouse.sync.Member;
+import java.util.Queue;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.node.storage.GroupCommit;
+import org.quillhouse.sync.node.storage.NodeMetadata;
+import org.quillhouse.sync.protocol.ClusterReply;
+import org.quillhouse.sync.protocol.ClusterRequest;
+import org.quillhouse.sync.protocol.DiskProgress;
 
-/// The nodes that keep a fresh memory of how far a node's disk has got, so that they can tell it of
-/// a rollback (R11). Each node has two in every rack, itself included, however large the cluster
-/// is. Its fellow homes remember as much, and all other nodes have a memory that is up to 2 s old.
-final class Witnesses {
-  private static final int IN_EACH_RACK = 2;
+/// This node's *witnesses* (R18): two nodes that fsync how far its disk has got before anybody
+/// relies on its pledges. After a reboot they can therefore show that it has lost none, which
+/// otherwise only both other homes can. [PeerMemory] is the witness's side. For the node's thread.
+///
+/// A write is *witnessed* once one witness, or all the fellow homes that it concerns, have noted
+/// it. A node is *cleared* once every witness has seen its disk and found nothing missing. It then
+/// catches up with one fellow home, and so has met somebody who noted each witnessed write.
+///
+/// The list of witnesses is on this disk, so a snapshot has an old one. A new list therefore counts
+/// alone only when the old list has witnessed it. With an empty list nothing waits, and the node is
+/// never cleared.
+public final class Witnesses {
+  private static final System.Logger LOG = System.getLogger(Witnesses.class.getName());
 
-  private Witnesses() {}
+  /// A witness that has been silent for this long is replaced, or else the list is emptied.
+  private static final int GIVE_UP_MILLIS = 5_000;
 
-  /// The names of the members that `self` is a witness of.
-  ///
-  /// @param members in the same order on every node, and including `self`
-  static Set<String> witnessedBy(Member self, List<Member> members) {
-    Map<String, List<Member>> racks = members.stream().collect(groupingBy(Member::rack));
-    List<Member> own = racks.getOrDefault(self.rack(), List.of(self));
-    int place = own.indexOf(self);
-    var names = new HashSet<String>();
-    for (List<Member> rack : racks.values()) {
-      for (int i = 0; i < rack.size(); i++) {
-        if (Math.floorMod(place - i, own.size()) < IN_EACH_RACK) {
-          names.add(rack.get(i).name());
-        }
-      }
+  /// After this, the next tick asks the fellow homes too.
+  private static final int LATE_MILLIS = 50;
+
+  private static final int REVIEW_MILLIS = 500;
+  private static final int STALLED_MILLIS = 1_000;
+
+  private record Wait(DiskProgress progress, long sinceMillis, Runnable task) {}
+
+  /// What has passed on the present connection to one node.
+  private static final class Notes {
+    DiskProgress sent = DiskProgress.NONE;
+    DiskProgress noted = DiskProgress.NONE;
+    boolean wasSentAsVerified;
+    boolean hasWholeRecord;
+  }
+
+  private final NodeContext context;
+  private final GroupCommit commit;
+  private final Cluster cluster;
+  private final Map<String, Notes> notes = new HashMap<>();
+
+  /// By the fellow homes that can stand in for the witnesses, oldest first.
+  private final Map<List<String>, Queue<Wait>> waits = new LinkedHashMap<>();
+
+  /// The present list is the last. Any before it have yet to witness the change.
+  private final List<List<String>> lists = new ArrayList<>(List.of(List.of()));
+
+  /// How far the disk had got when it had the present list.
+  private DiskProgress changedAt = DiskProgress.NONE;
+
+  private int changesBeingWritten;
+  private boolean isOn;
+  private boolean hasWarned;
+  private long clearedIncarnation;
+  private long reviewAtMillis = Long.MIN_VALUE;
+
+  Witnesses(NodeContext context, GroupCommit commit, Cluster cluster) {
+    this.context = context;
+    this.commit = commit;
+    this.cluster = cluster;
+  }
+
+  /// @param isOn false if the operator has said that no snapshot is ever restored
+  public void restore(NodeMetadata metadata, boolean isOn) {
+    this.isOn = isOn;
+    if (!metadata.witnessLists().isEmpty()) {
+      lists.clear();
+      lists.addAll(metadata.witnessLists());
+      changedAt = commit.begunProgress();
     }
-    return names;
+    if (!isOn || metadata.copiedFolder()) {
+      dismiss();
+    }
+  }
+
+  List<String> names() {
+    return lists.getLast();
+  }
+
+  /// How many are connected, and would be able to clear this node.
+  public long countReady() {
+    return names().stream().filter(this::vouches).count();
+  }
+
+  /// Whether this disk is known to have every write that has been witnessed.
+  boolean haveCleared() {
+    return clearedIncarnation == commit.incarnation();
+  }
+
+  /// Runs `task` once all that is durable now has been witnessed, which may be at once.
+  ///
+  /// @param fellows the nodes that can stand in for the witnesses, if all of them do
+  void after(List<String> fellows, Runnable task) {
+    DiskProgress progress = commit.progress();
+    if (isWitnessed(progress, fellows)) {
+      task.run();
+      return;
+    }
+    waits
+        .computeIfAbsent(fellows, _ -> new ArrayDeque<>())
+        .add(new Wait(progress, context.clock().nowMillis(), task));
+    ask(fellows);
+  }
+
+  /// Whether tasks are piling up, so that whatever will be asked for again should not be added.
+  boolean isStalled(List<String> fellows) {
+    return waitedMillis(fellows) >= STALLED_MILLIS;
+  }
+
+  void onNoted(String node, ClusterReply.Noted answer) {
+    Notes theirs = notesOf(node);
+    theirs.noted = answer.progress();
+    theirs.hasWholeRecord = answer.hasWholeRecord();
+    if (!haveCleared() && !names().isEmpty() && names().stream().allMatch(this::vouches)) {
+      clearedIncarnation = commit.incarnation();
+    }
+    runWitnessed();
+  }
+
+  /// The node may come back with another disk (R15).
+  void onLost(String node) {
+    notes.remove(node);
+  }
+
+  /// This disk may have gone back in a way that a count of its writes need not show.
+  void dismiss() {
+    if (!names().isEmpty()) {
+      change(List.of());
+    }
+  }
+
+  void tick() {
+    names().forEach(this::introduce);
+    finishChange();
+    List.copyOf(waits.keySet()).forEach(this::ask);
+    runWitnessed();
+    long now = context.clock().nowMillis();
+    if (now >= reviewAtMillis) {
+      reviewAtMillis = now + REVIEW_MILLIS;
+      review();
+      warnIfStalled();
+    }
+  }
+
+  /// A disk that may be old keeps its list, since new witnesses would know nothing against it.
+  private void review() {
+    if (!isOn || lists.size() > 1 || !isVerified()) {
+      return;
+    }
+    if (canClear(names()) && names().stream().noneMatch(it -> cluster.peer(it).isAnswering())) {
+      // No change could count. If the switches have lost power first, this list will soon be
+      // needed.
+      return;
+    }
+    List<String> best =
+        WitnessChoice.of(
+            context.self(),
+            cluster.peers().members(),
+            cluster.shards().own().stream().map(Shard::otherHomes).toList(),
+            node ->
+                names().contains(node)
+                    ? cluster.peer(node).silentMillis() < GIVE_UP_MILLIS
+                    : cluster.peer(node).isAnswering());
+    if (!best.equals(names())) {
+      change(best);
+    }
+  }
+
+  private void change(List<String> next) {
+    LOG.log(Level.INFO, "The witnesses of this node are now {0}, and were {1}", next, names());
+    lists.add(next);
+    commit.addCounted(DiskLayout.witnessLists(lists));
+    changesBeingWritten++;
+    commit.after(() -> {
+      changesBeingWritten--;
+      changedAt = commit.progress();
+    });
+  }
+
+  private void warnIfStalled() {
+    boolean isStalled = waits.keySet().stream().anyMatch(it -> waitedMillis(it) >= GIVE_UP_MILLIS);
+    if (isStalled && !hasWarned) {
+      LOG.log(
+          Level.WARNING,
+          "Saves wait for this node''s witnesses, {0}. Start one, even on an empty disk, or retire both",
+          lists.getFirst());
+    }
+    hasWarned = isStalled;
+  }
+
+  /// No fellow home can stand in here, since the list is for shards that this node has yet to join.
+  private void finishChange() {
+    List<List<String>> old = lists.subList(0, lists.size() - 1);
+    if (old.isEmpty() || changesBeingWritten > 0) {
+      return;
+    }
+    if (old.stream().allMatch(list -> isWitnessedBy(list, changedAt))) {
+      old.clear();
+      commit.add(DiskLayout.witnessLists(lists));
+    } else {
+      old.forEach(list -> list.forEach(this::sendNoteIfBehind));
+    }
+  }
+
+  private void runWitnessed() {
+    var due = new ArrayList<Runnable>();
+    waits.forEach((fellows, queue) -> {
+      while (!queue.isEmpty() && isWitnessed(queue.element().progress(), fellows)) {
+        due.add(queue.remove().task());
+      }
+    });
+    waits.values().removeIf(Queue::isEmpty);
+    due.forEach(Runnable::run);
+  }
+
+  boolean isWitnessed(DiskProgress progress, List<String> fellows) {
+    return lists.stream().allMatch(list -> isWitnessedBy(list, progress))
+        || fellows.stream().allMatch(home -> hasNoted(home, progress));
+  }
+
+  private boolean isWitnessedBy(List<String> list, DiskProgress progress) {
+    return list.stream().anyMatch(witness -> hasNoted(witness, progress)) || !canClear(list);
+  }
+
+  /// A list whose nodes have all been retired clears nobody, just as an empty one.
+  private boolean canClear(List<String> list) {
+    return list.stream().anyMatch(cluster.peers()::isMember);
+  }
+
+  private boolean hasNoted(String node, DiskProgress progress) {
+    return notesOf(node).noted.compareTo(progress) >= 0;
+  }
+
+  /// A note follows the greeting, in which this node compared its disk with the witness's memory.
+  private boolean vouches(String witness) {
+    Notes theirs = notesOf(witness);
+    return theirs.hasWholeRecord && theirs.noted.incarnation() == commit.incarnation();
+  }
+
+  private void ask(List<String> fellows) {
+    lists.forEach(list -> list.forEach(this::sendNoteIfBehind));
+    if (waitedMillis(fellows) >= LATE_MILLIS
+        || lists.stream().flatMap(List::stream).noneMatch(it -> cluster.peer(it).isAnswering())) {
+      fellows.forEach(this::sendNoteIfBehind);
+    }
+  }
+
+  /// A witness hears of each incarnation, so that it can clear it, and again once that is verified.
+  private void introduce(String witness) {
+    Notes theirs = notesOf(witness);
+    if (theirs.sent.incarnation() != commit.progress().incarnation()
+        || (!theirs.wasSentAsVerified && isVerified())) {
+      sendNote(witness, isVerified());
+    }
+  }
+
+  private void sendNoteIfBehind(String node) {
+    if (notesOf(node).sent.compareTo(commit.progress()) < 0) {
+      sendNote(node, false);
+    }
+  }
+
+  /// Peers must keep their memory of a rolled-back disk until it has durably recorded the rollback.
+  private void sendNote(String node, boolean isVerified) {
+    Peer peer = cluster.peer(node);
+    if (peer.isConnected() && !cluster.shards().isRecordingRollback()) {
+      Notes theirs = notesOf(node);
+      theirs.sent = peer.tellProgress();
+      theirs.wasSentAsVerified |= isVerified;
+      peer.send(new ClusterRequest.Note(theirs.sent, isVerified));
+    }
+  }
+
+  private boolean isVerified() {
+    return cluster.shards().all().stream().noneMatch(shard -> shard.state().mayBeOld());
+  }
+
+  private long waitedMillis(List<String> fellows) {
+    Queue<Wait> queue = waits.get(fellows);
+    return queue == null ? 0 : context.clock().nowMillis() - queue.element().sinceMillis();
+  }
+
+  private Notes notesOf(String node) {
+    return notes.computeIfAbsent(node, _ -> new Notes());
   }
 }

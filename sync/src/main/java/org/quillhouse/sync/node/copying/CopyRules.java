@@ -236,9 +236,12 @@ public final class CopyRules {
       return true;
     }
     // A clean newcomer's own quarantine shows that intact sources have differed, even after it has
-    // restarted and lost one of them.
+    // restarted and lost one of them. A cleared home's shows that it never voted for the steps
+    // (R18).
     return takesNoSideAgainst(peer, author)
-        && (story.shard().isCleanNewcomer() || doSourcesDiffer(author));
+        && (story.shard().isCleanNewcomer()
+            || story.shard().isCleared()
+            || doSourcesDiffer(author));
   }
 
   /// Whether this home takes only the saved steps and the pledges in `report`.
@@ -280,16 +283,9 @@ public final class CopyRules {
     return intactSources().containsKey(peer) && !isTooEarly();
   }
 
-  /// A clean newcomer takes nothing unsaved until two intact sources have this placement. Until
-  /// then one could lose its disk and be refilled under the old placement. There it could cast a
-  /// third vote, or go without its pledge.
-  ///
-  /// Nor does a disk that may be old. Its one source may have been replaced since, and what it took
-  /// from there would pass for its own vote with the other homes (R16).
+  /// Whether this home has too few intact sources to take anything unsaved.
   public boolean isTooEarly() {
-    return sync.isCopying()
-        && (story.shard().joinedEmpty() || story.shard().isRestored())
-        && intactSources().size() < 2;
+    return sync.isCopying() && intactSources().size() < story.shard().sourcesNeededForUnsaved();
   }
 
   boolean isCopyingFrom(String peer) {

@@ -188,6 +188,20 @@ public final class LoadedStory {
     }
   }
 
+  /// Has the next write say which steps are saved, as a log does not (R19). Returns false if it
+  /// cannot yet, or if a pledge is in dispute, since another home may then have pledged its rival.
+  public boolean recordSaved() {
+    if (log == null
+        || pages.maySeal()
+        || replica.unsettled().stream()
+            .anyMatch(
+                it -> it.pledged() > it.saved() && replica.quarantined().contains(it.author))) {
+      return false;
+    }
+    log.snapshot();
+    return true;
+  }
+
   /// Whether the disk has all that it needs for the story to leave memory. If not, starts on that.
   public boolean finishWriting() {
     return log == null || log.finish();

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntConsumer;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.copying.CopyRules;
@@ -117,10 +118,11 @@ final class Equivocations {
     if (!sync.isInSync()) {
       copyRules.noteRefusedStep(node, parts, number);
     } else if (story.hasDisputesOnDisk()) {
-      node.send(objection);
+      story.shard().whenWitnessed(() -> node.send(objection));
     } else {
-      // The other home will drop its steps, so no restart may let this one vote for them after all.
-      commit.after(() -> node.send(objection));
+      // The other home will drop its steps, so no restart or snapshot may let this one vote for
+      // them after all.
+      commit.after(() -> story.shard().whenWitnessed(() -> node.send(objection)));
     }
   }
 
@@ -129,9 +131,8 @@ final class Equivocations {
     if (story.isHome() && !sync.isCopying()) {
       story.residency().use();
       replica.quarantine(author);
-      if (hasFinalQuarantine(author)) {
-        node.send(new ReplicationReply.Quarantined(node.id(), author, replica.count(author)));
-      }
+      ifQuarantineIsFinal(
+          author, count -> node.send(new ReplicationReply.Quarantined(node.id(), author, count)));
     }
   }
 
@@ -210,6 +211,8 @@ final class Equivocations {
     }
     if (replica.quarantined().contains(author)) {
       upstreams.askToQuarantine(author);
+      int slot = story.shard().slot();
+      ifQuarantineIsFinal(author, count -> objections.onQuarantinedBy(slot, author, count));
     }
     laptop.refuse(true, step + " is in dispute");
   }
@@ -218,11 +221,21 @@ final class Equivocations {
   /// may have pledged it.
   private boolean isQuarantinedEverywhere(Author author, int number) {
     var counts = new HashMap<>(objections.quarantinesOf(author));
-    if (hasFinalQuarantine(author)) {
+    if (!hasFinalQuarantine(author)) {
+      counts.remove(story.shard().slot());
+    } else if (story.shard().isWitnessed()) {
       counts.put(story.shard().slot(), replica.count(author));
     }
     return replica.saved().count(author) == number
         && Collections.frequency(counts.values(), number) == Placement.HOMES;
+  }
+
+  /// Gives `then` the steps that this home has kept, once no snapshot can bring more back (R18).
+  private void ifQuarantineIsFinal(Author author, IntConsumer then) {
+    if (hasFinalQuarantine(author)) {
+      int count = replica.count(author);
+      story.shard().whenWitnessed(() -> then.accept(count));
+    }
   }
 
   /// A newcomer's is not final until it is complete. After a restart it would copy again, and might

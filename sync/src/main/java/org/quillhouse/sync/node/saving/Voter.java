@@ -29,6 +29,9 @@ final class Voter {
   private final ReadQuorum readQuorum;
   private final Shard shard;
 
+  /// Rises whenever the pledges that are waiting to be witnessed may no longer be true.
+  private int generation;
+
   Voter(Upstreams upstreams, EditSenders senders, FollowedStory followed) {
     this.upstreams = upstreams;
     this.senders = senders;
@@ -47,10 +50,10 @@ final class Voter {
     }
   }
 
-  /// Announces pledges that are on this node's disk.
+  /// Announces pledges that are on this node's disk, once that is witnessed (R18).
   void pledge(List<Vote> pledged) {
-    if (sync.isInSync()) {
-      announce(pledged, true);
+    if (!pledged.isEmpty()) {
+      whenWitnessed(() -> announce(pledged, true));
     }
   }
 
@@ -58,21 +61,24 @@ final class Voter {
   void repeatVotes(NodeSender node) {
     if (sync.isInSync()) {
       tell(node, plainVotes(story.replica().openVotes()), false);
-      tell(node, story.replica().openPledges(), true);
+      repeat(node, story.replica().openPledges());
     }
   }
 
-  /// Answers at once for those of `asked` that need no write, since they are saved or pledged.
+  /// Answers for those of `asked` that need no write, since they are saved or pledged.
   void repeatPledges(NodeSender node, List<Vote> asked) {
+    var saved = new ArrayList<Vote>();
     var pledges = new ArrayList<Vote>();
     for (Vote vote : asked) {
-      AuthorProgress progress = story.replica().find(vote.author());
-      int count = progress == null ? 0 : Math.max(progress.saved(), progress.pledgedOnDisk());
-      if (sync.isInSync() && progress != null && count >= vote.count()) {
-        pledges.add(progress.voteAt(Math.max(progress.saved(), vote.count())));
+      AuthorProgress progress = sync.isInSync() ? story.replica().find(vote.author()) : null;
+      if (progress != null && progress.saved() >= vote.count()) {
+        saved.add(progress.voteAt(progress.saved()));
+      } else if (progress != null && progress.pledgedOnDisk() >= vote.count()) {
+        pledges.add(progress.voteAt(vote.count()));
       }
     }
-    tell(node, pledges, true);
+    tell(node, saved, true);
+    repeat(node, pledges);
   }
 
   Report report(int subscriptionId, long probe) {
@@ -99,6 +105,7 @@ final class Voter {
 
   /// The home has come into sync, or must show again that it is.
   void announceAll() {
+    generation++;
     vote(story.replica().openVotes());
     pledge(story.replica().openPledges());
     reportToAll();
@@ -110,6 +117,30 @@ final class Voter {
     if (!readQuorum.isEmpty()) {
       upstreams.probeAll();
     }
+  }
+
+  /// While no witness answers, nodes ask again and again, so those answers are not kept.
+  private void repeat(NodeSender node, List<Vote> pledges) {
+    if (!pledges.isEmpty() && !shard.lacksWitnesses()) {
+      whenWitnessed(() -> tell(node, pledges, true));
+    }
+  }
+
+  private void whenWitnessed(Runnable announcement) {
+    if (!sync.isInSync()) {
+      return;
+    }
+    if (shard.isWitnessed()) {
+      announcement.run();
+      return;
+    }
+    int was = generation;
+    shard.whenWitnessed(() -> {
+      if (generation == was && !story.isDropped()) {
+        announcement.run();
+        story.settle();
+      }
+    });
   }
 
   private List<Vote> plainVotes(List<Vote> reached) {

@@ -51,7 +51,11 @@ public final class DiskLayout {
     UNVERIFIED_FOLDER,
     PEER_CLOCKS,
     NEWCOMER_STAGE,
-    JOINING_IN_DOUBT
+    JOINING_IN_DOUBT,
+    WITNESSES,
+    WITNESS_OF,
+    COVERED,
+    SEEN_WHOLE
   }
 
   /// How far a shard's completion record can be trusted (R16). The order is part of the format.
@@ -129,6 +133,22 @@ public final class DiskLayout {
     return put(fact(Fact.NEWCOMER_STAGE, shard), out -> out.writeVarint(stage.ordinal()));
   }
 
+  /// The node's present witnesses come last, after any lists that have yet to witness that (R18).
+  public static Disk.Put witnessLists(List<List<String>> lists) {
+    return put(
+        fact(Fact.WITNESSES),
+        out ->
+            ValueCodecs.writeList(
+                out,
+                lists,
+                (_, names) -> ValueCodecs.writeList(out, names, ByteWriter::writeString)));
+  }
+
+  /// Records that all three homes were complete under the placement `number` (R18).
+  public static Disk.Put seenWhole(int shard, int number) {
+    return put(fact(Fact.SEEN_WHOLE, shard), out -> out.writeVarint(number));
+  }
+
   public static Disk.Put peerClocks(String peer, ClockPair pair) {
     return put(
         fact(Fact.PEER_CLOCKS, peer),
@@ -170,7 +190,9 @@ public final class DiskLayout {
         deleteAll(Fact.COMPLETE),
         deleteAll(Fact.JOINING),
         deleteAll(Fact.NEVER_VOTED),
-        deleteAll(Fact.NEWCOMER_STAGE));
+        deleteAll(Fact.NEWCOMER_STAGE),
+        deleteAll(Fact.WITNESS_OF),
+        deleteAll(Fact.COVERED));
   }
 
   /// Moves a story's entries to where nothing reads or deletes them.

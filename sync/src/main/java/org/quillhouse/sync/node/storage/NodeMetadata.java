@@ -37,6 +37,10 @@ public final class NodeMetadata {
   private final Set<Integer> neverVoted = new HashSet<>();
   private final Set<Integer> joiningInDoubt = new HashSet<>();
   private final Map<Integer, NewcomerStage> newcomerStages = new HashMap<>();
+  private List<List<String>> witnessLists = List.of();
+  private final Set<String> witnessOf = new HashSet<>();
+  private final Set<Integer> covered = new HashSet<>();
+  private final Map<Integer, Integer> seenWhole = new HashMap<>();
 
   private NodeMetadata() {}
 
@@ -128,6 +132,26 @@ public final class NodeMetadata {
     return newcomerStages.getOrDefault(shard, NewcomerStage.COMPLETE);
   }
 
+  /// See [DiskLayout#witnessLists]. Empty if the node has never had witnesses.
+  public List<List<String>> witnessLists() {
+    return witnessLists;
+  }
+
+  /// Whether [#peerProgress] goes back to a time when that peer's disk was known to be current.
+  public boolean isWitnessOf(String peer) {
+    return witnessOf.contains(peer);
+  }
+
+  /// Whether both other homes have all that this home lost, or that its predecessor had (R19).
+  public boolean isCovered(int shard) {
+    return covered.contains(shard);
+  }
+
+  /// The number of the last placement under which this node saw three complete homes, or else 1.
+  public int seenWhole(int shard) {
+    return seenWhole.getOrDefault(shard, 1);
+  }
+
   private void add(Disk.Entry entry) {
     var in = new ByteReader(entry.value());
     String name = DiskLayout.nameOf(entry.key());
@@ -149,6 +173,12 @@ public final class NodeMetadata {
       case JOINING_IN_DOUBT -> joiningInDoubt.add(Integer.valueOf(name));
       case NEWCOMER_STAGE ->
           newcomerStages.put(Integer.valueOf(name), NewcomerStage.values()[in.readInt()]);
+      case WITNESSES ->
+          witnessLists =
+              ValueCodecs.readList(in, _ -> ValueCodecs.readList(in, ByteReader::readString));
+      case WITNESS_OF -> witnessOf.add(name);
+      case COVERED -> covered.add(Integer.valueOf(name));
+      case SEEN_WHOLE -> seenWhole.put(Integer.valueOf(name), in.readInt());
       case MEMBERS -> members = ValueCodecs.readList(in, ValueCodecs::readMember);
       case PEER_PROGRESS -> peerProgress.put(name, ValueCodecs.readProgress(in));
       case PEER_CLOCKS ->

@@ -14,6 +14,7 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.ClusterIdentity;
@@ -311,7 +312,12 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
   }
 
   @Override
-  public void tellNodes(Reply reply) {}
+  public void tellNodes(Predicate<String> whom, Reply reply) {}
+
+  @Override
+  public void recordSaved(List<String> stories, Consumer<Boolean> done) {
+    done.accept(true);
+  }
 
   @Override
   public void tellLaptops(Reply reply) {}

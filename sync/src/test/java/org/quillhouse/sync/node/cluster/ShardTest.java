@@ -101,6 +101,29 @@ class ShardTest {
   }
 
   @Test
+  void aRefillIsCoveredOnlyOnceBothOtherHomesHaveAnsweredAndThatIsDurable() {
+    node.start();
+    for (ClusterFixture.ScriptedPeer home : List.of(node.b, node.c)) {
+      home.connect(new DiskProgress(50, 1));
+      home.reply(new ClusterReply.Started("a", ClusterFixture.INCARNATION));
+    }
+    node.pass(200);
+
+    node.b.reply(new ClusterReply.Covered(ClusterFixture.SHARD, 1));
+    node.copyOrders.getLast().done().accept(true);
+    node.pass(100);
+    assertThat(node.shard().completeness()).isEqualTo(Completeness.PARTIAL);
+    node.stallDisk();
+    node.c.reply(new ClusterReply.Covered(ClusterFixture.SHARD, 1));
+    node.copyOrders.getLast().done().accept(true);
+    node.pass(100);
+    assertThat(node.shard().completeness()).isEqualTo(Completeness.PARTIAL);
+    node.resumeDisk();
+
+    assertThat(node.shard().completeness()).isEqualTo(Completeness.RESTORED);
+  }
+
+  @Test
   void anEmptyDiskWaitsUntilItsSourcesKnowOfThisIncarnation() {
     node.start();
     node.b.connect();

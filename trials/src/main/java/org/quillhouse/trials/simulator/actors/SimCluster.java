@@ -45,6 +45,9 @@ public final class SimCluster implements Authenticator {
   /// it those. Random runs turn this off.
   public boolean loneNodesTakeEdits = true;
 
+  /// If false, nodes take no witnesses (R18), and do not look for missed time (R16).
+  public boolean restoresSnapshots = true;
+
   private final World world;
   private final long checksumKey;
   private final List<Member> founders;
@@ -81,7 +84,7 @@ public final class SimCluster implements Authenticator {
     assignments = new ArrayList<>(triples.homes(shards));
   }
 
-  /// @param marked whether `init` has put the first marks on the disks
+  /// @param marked whether `init` has put the first completion records on the disks
   public void found(boolean marked) {
     found(marked, SimMachines.PLAIN);
   }
@@ -95,7 +98,7 @@ public final class SimCluster implements Authenticator {
       } else {
         firstPlacements.stream()
             .filter(first -> first.hasHome(founder.name()))
-            .forEach(first -> server.lacksFirstMark.add(first.shard()));
+            .forEach(first -> server.foundedIncomplete.add(first.shard()));
       }
     }
     servers().forEach(SimServer::start);
@@ -295,7 +298,7 @@ public final class SimCluster implements Authenticator {
                 // sooner.
                 checksumKey % 4 == 0 ? 2 : NodeSettings.LARGE_AUDIENCE,
                 ClusterIdentity.NONE,
-                true));
+                restoresSnapshots));
     servers.put(member.name(), server);
     return server;
   }

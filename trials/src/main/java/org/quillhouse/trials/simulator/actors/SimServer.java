@@ -54,8 +54,8 @@ public final class SimServer {
   /// The shards that it has joined, and has never had a complete copy of since.
   public final Set<Integer> neverComplete = new HashSet<>();
 
-  /// The shards that it founded without a mark, and has never had a complete copy of.
-  public final Set<Integer> lacksFirstMark = new HashSet<>();
+  /// The shards that it founded without a completion record, and has never had a complete copy of.
+  public final Set<Integer> foundedIncomplete = new HashSet<>();
 
   /// The shards in which it was replaced while the newcomer could not reach it.
   public final Set<Integer> givenUp = new HashSet<>();
@@ -116,6 +116,17 @@ public final class SimServer {
 
   public boolean isGone() {
     return gone;
+  }
+
+  /// What its disk says of the node and the cluster.
+  public NodeMetadata facts() {
+    return NodeMetadata.read(durableState.read(DiskLayout.factsPrefix()).iterator());
+  }
+
+  /// The names of its witnesses (R18), as its disk has them.
+  public List<String> witnesses() {
+    List<List<String>> lists = facts().witnessLists();
+    return lists.isEmpty() ? List.of() : lists.getLast();
   }
 
   /// The node, if it is ready and not paused.
@@ -229,13 +240,13 @@ public final class SimServer {
     afterNextWrite = task;
   }
 
-  /// A node that rejoins still has its old mark until it hears of that, which does not count.
+  /// A node that rejoins still has its old completion record until it hears of that, which does not
+  /// count.
   void noteCompleteShards() {
     Predicate<Integer> isComplete = shard -> durableState.has(DiskLayout.completionKey(shard));
-    lacksFirstMark.removeIf(isComplete);
+    foundedIncomplete.removeIf(isComplete);
     if (neverComplete.stream().anyMatch(isComplete)) {
-      NodeMetadata facts =
-          NodeMetadata.read(durableState.read(DiskLayout.factsPrefix()).iterator());
+      NodeMetadata facts = facts();
       neverComplete.removeIf(shard ->
           isComplete.test(shard)
               && facts.placement(shard).map(Placement::number).orElse(1)

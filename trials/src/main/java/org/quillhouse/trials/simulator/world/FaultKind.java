@@ -41,6 +41,10 @@ public enum FaultKind {
   LONE_WITNESS,
   /// Two homes lose their disks together, each wiped or put back from a copy or a snapshot.
   TWO_DISKS_LOST,
+  /// Every node loses power. One stays dead, or comes back with an empty disk or a snapshot.
+  COSTLY_POWER_CUT,
+  /// A home reboots while another is being refilled, which is slow.
+  REBOOT_DURING_REFILL,
   DEAD_NODE,
   NEW_NODE,
   RETIRED_NODE,

@@ -37,6 +37,13 @@ public record RunShape(
       List.of(
           List.of(FaultKind.WIPED_DISK),
           List.of(FaultKind.OLD_DISK),
+          List.of(
+              FaultKind.COSTLY_POWER_CUT,
+              FaultKind.COSTLY_POWER_CUT,
+              FaultKind.DEAD_NODE,
+              FaultKind.REBOOT_DURING_REFILL,
+              FaultKind.FORGERY,
+              FaultKind.MOVED_SHARD),
           List.of(FaultKind.ORIGINAL_DISK_RETURNS, FaultKind.LOSS_UNSEEN, FaultKind.LONE_WITNESS),
           List.of(FaultKind.LOSS_DURING_MOVE, FaultKind.LOSS_DURING_MOVE),
           List.of(FaultKind.MOVED_SHARD, FaultKind.MOVED_SHARD),

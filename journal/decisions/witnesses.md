@@ -1,0 +1,81 @@
+# Witnesses end the stall after a reboot
+
+A pledge counts only once a node outside the shard has fsynced how far the pledger's disk has got. A rebooted
+home that both its witnesses clear then needs one fellow home, where it used to need both (R18).
+
+## The problem
+
+A snapshot that is restored in place looks like a reboot, so R16 had every rebooted home catch up with both others.
+On six real nodes, a power cut after which one machine stayed dead left 32 of 60 stories saving nothing until
+`--trust-copy`. So did one reboot while a fellow home was dead. No replacement began, since a shard moves only
+while two homes are complete.
+
+The three disks cannot do better. If A and C pledge an edit, C dies and A goes back, no living disk knows.
+
+## The options
+
+| Option | Result |
+| --- | --- |
+| Trust a rebooted disk | A single snapshot gives old text. It stays as `restoresSnapshots: never`. |
+| Store pledged edits on other nodes | It helps only if one home is dead and another was really rolled back, which is two lost disks. It costs a second store. |
+| Two homes fence off the third when they begin to pledge | Safe in a small model. But 1 to 14 keys in 100 need pledges with no fault, so the fence would nearly always be up, and then one death and one reboot stall. |
+| Give up on late witnesses, and save anyway | Loses edits in that model. |
+| Witnesses in the node's own rack | They would outlive any other rack. But a whole rack may be restored from snapshots, which the promises allow. |
+| **Witnesses store only the disk's progress** | Chosen. One note covers every story in a write, and peers already kept that number. |
+
+The first design had a *waiver*: a record on one witness, left when the other had been silent for 5 s, that the node would go on
+unwitnessed. Changing the list needed a second rule. Here a waiver is only a change to the empty list. The list is on
+the node's own disk, and the old list witnesses the change. A snapshot from before it is found out, and one from after it has no
+witnesses to be cleared by. The same rule replaces a dead witness from its rack, so one dead node in thirty leaves no waiver.
+
+## What the model showed
+
+`ProtocolModel` used to invent old disks. It now takes a real snapshot of one node in any state (`WitnessRules`).
+These hold. Add `witnesses` to each, and `may_stall` to those that do not heal.
+
+| `./quillhouse model …` | Millions of states | Also heals |
+| --- | --: | --- |
+| `read reboot dead_home` | 0.1 | Yes |
+| `read reboot wipe rollback` | 0.4 | Yes |
+| `read reboot snapshot_a` | 2.1 | Yes |
+| `read move snapshot_a`, and likewise `snapshot_c` and `snapshot_d` | 1.0 to 1.3 | Not checked |
+| `move wipe put_back deaf_newcomer` | 1.6 | Not checked |
+| `forger rebase snapshot_a` | 5.2 | No |
+| `new_witnesses snapshot_a` | 16.2 | Not checked |
+| `forger move snapshot_a` | 28.0 | No |
+| `forger guest snapshot_a` | 31.6 | No |
+| `forger clone reboot snapshot_a` | 47.3 | No |
+
+With a forger, a snapshot can leave two homes with rival pledges, and the third found old. That stalls, and gives no wrong answer.
+
+Each of these removes one rule, and loses an edit or gives an old read: `unwitnessed_pledges`, `unwitnessed_moves`, `forget_the_replaced`,
+`one_fellow_witnesses`, `one_witness_clears`, `noted_in_memory`, `blank_witness_clears`, `unwitnessed_change` and `change_while_unverified`,
+which are in the suite. Three take minutes:
+
+| Rule removed | With | Millions of states until it fails |
+| --- | --- | --: |
+| `any_only_source` | `read move wipe put_back deaf_newcomer` | 4.9 |
+| `unwitnessed_objections` | `forger guest snapshot_a` | 8.2 |
+| `unwitnessed_starts` | `forger guest snapshot_a reboot_b` | 36.7 |
+
+Moves added two rules:
+
+- A node must have a new placement witnessed before it claims anything under it. Otherwise its snapshot answers reads together
+  with the replaced home. So that home must be among those that stand in for the witnesses.
+- A cleared home may rely on a newcomer alone only if it had seen it complete. A second disk may have run in its place, unknown to its
+  witnesses and to the newcomer. Passing on incarnations at second hand looked simpler, but is unsafe: it would overwrite a witness's
+  memory before the old disk had been compared with it.
+
+## Wrong guesses
+
+- A newcomer's registration was expected to need a witness. It does not, since a home that may be old forgets that record when it gets in sync.
+- Whether a final quarantine needs one is not settled. The model failed without that rule, and then failed with it too. It let a request to
+  pledge reach a restored node, though the request rested on that node's lost vote. With that corrected it holds either way, without a guest.
+  The rule stays, since it costs only a clone one round.
+- Any node in another rack was first taken for a witness, since that is always safe. With four nodes, two deaths could then stop a
+  shard whose three homes were all up. A node that shares every shard is no longer taken.
+- A node first emptied its list whenever both witnesses were silent. A power cut that took the switches first would have left nobody with witnesses.
+- A cleared home with a quarantine waited for a second source to show that its one source's steps were not saved. The simulator found that stall.
+  Its own quarantine already shows it.
+- A machine that has missed time is not cleared. Reverted with its memory, it goes on counting writes under the same incarnation, and could
+  pass its witness's number. The same could hide a revert that is followed by a reboot before any peer is reached.
