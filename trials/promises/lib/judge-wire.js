@@ -11,7 +11,7 @@ const name = entry => `${entry.story}: the ${entry.kind} "${entry.reason}"`;
 const revisionOf = entry => entry.answer.revision;
 
 /** The least and the most that the median of the nodes' clocks can have read between two times. */
-function deskTime({ clocks = [], about }, from, to) {
+function clusterTime({ clocks = [], about }, from, to) {
   const wrong = [...groupBy(clocks.filter(each => each.from <= to && !(each.to < from - CLOCK_NEWS_MS)), each => each.node).values()];
   const outvoted = Math.floor((Object.keys(about[0].nodes ?? {}).filter(node => /^n/.test(node)).length - 1) / 2);
   const furthest = sign => wrong.map(all => Math.max(0, ...all.map(each => sign * each.aheadMs))).sort((a, b) => b - a)[outvoted] ?? 0;
@@ -27,8 +27,8 @@ function study(book) {
   for (const { answered, items: listed } of book.polls.filter(poll => !poll.covers)) for (const { id } of listed) firstListed.set(id, Math.min(answered, firstListed.get(id) ?? Infinity));
   const lineOf = entry => items.get(entry.answer?.uri) ?? [];
   const after = entry => lineOf(entry).filter(other => revisionOf(other) > revisionOf(entry));
-  const mayHaveEnded = (entry, by) => !(deskTime(book, Math.min(by, entry.sent), by).most <= entry.embargo);
-  const mayStillHold = (entry, from, to) => deskTime(book, from, to).least < entry.embargo;
+  const mayHaveEnded = (entry, by) => !(clusterTime(book, Math.min(by, entry.sent), by).most <= entry.embargo);
+  const mayStillHold = (entry, from, to) => clusterTime(book, from, to).least < entry.embargo;
   /** Certainly withdrawn, by a sign-off that was acknowledged under its embargo, and before `by`. */
   const isWithdrawn = (entry, by = Infinity) => after(entry).some(next => next.acknowledged < by && !mayHaveEnded(entry, next.acknowledged));
   const mayBeWithdrawn = entry => mayStillHold(entry, entry.sent, entry.acknowledged) && after(entry).some(next => mayStillHold(entry, next.sent, next.acknowledged));

@@ -1,6 +1,6 @@
 import type { BackgroundClock } from "./background-clock";
 import type { Network } from "./connection/network";
-import type { Desks } from "./store/desks";
+import type { KnownClusters } from "./store/known-clusters";
 import type { Storage } from "./store/storage";
 
 /** The user and the I/O that all parts of one laptop share. */
@@ -10,7 +10,7 @@ export interface LaptopContext {
   readonly isEditor: () => boolean;
   /** The cluster that made the token that is in use. */
   readonly issuer: () => string;
-  readonly desks: Desks;
+  readonly knownClusters: KnownClusters;
   readonly clock: BackgroundClock;
   readonly network: Network;
   readonly storage: Storage;

@@ -11,8 +11,8 @@ import { Listeners } from "./listeners";
 import { LocalStory, type LocalStoryOwner } from "./local-story";
 import { EDITOR_TOO_OLD, Protocol } from "./protocol/protocol";
 import type { ClusterIdentity, Member, Role } from "./protocol/reply";
-import { Desks, storyOf } from "./store/desks";
 import { IndexedDbStorage } from "./store/indexed-db-storage";
+import { KnownClusters, storyOf } from "./store/known-clusters";
 import { describeFailure } from "./store/persistent-replica";
 import {
   isFromAnotherCluster,
@@ -66,7 +66,7 @@ export class Laptop {
   #issuer: string;
   /** The cluster that last accepted a token, which may not be the token that is in use. */
   #cluster: ClusterIdentity | undefined;
-  /** The stories that only an earlier cluster of this desk is known to have, once looked for. */
+  /** The stories that only the cluster before a restore is known to have, once looked for. */
   #unchecked: Promise<string[]> | undefined;
   #rejection: string | undefined;
   #deferral: string | undefined;
@@ -84,7 +84,7 @@ export class Laptop {
       user,
       isEditor: () => this.isEditor,
       issuer: () => this.#issuer,
-      desks: new Desks(storage),
+      knownClusters: new KnownClusters(storage),
       clock: new BackgroundClock(clock),
       network: network ?? probingFirst(webSockets(WebSocket)),
       storage,
@@ -246,12 +246,12 @@ export class Laptop {
     onStorageFailure: (localStory, reason) => this.#onStorageFailure(localStory.story, reason),
   };
 
-  /** Those of the copies that are not another desk's. */
+  /** Those of the copies that are not an unrelated cluster's. */
   async #headers(which: "all" | "unsaved"): Promise<LogHeader[]> {
-    const { storage, desks } = this.#context;
+    const { storage, knownClusters } = this.#context;
     const headers = await storage.headers(which);
-    await desks.recalled;
-    return headers.filter((header) => !desks.differ(header, this.#issuer));
+    await knownClusters.recalled;
+    return headers.filter((header) => !knownClusters.differ(header, this.#issuer));
   }
 
   /** @param copy a story's id, or the name of one of its copies */
@@ -296,7 +296,7 @@ export class Laptop {
 
   #onCluster(cluster: ClusterIdentity | undefined): void {
     this.#cluster = cluster;
-    if (cluster) this.#context.desks.onReached(cluster);
+    if (cluster) this.#context.knownClusters.onReached(cluster);
     // Those that were kept for an earlier cluster must leave before this one can ask for them.
     for (const localStory of [...this.#localStories.values()]) localStory.review();
     if (cluster) this.#sweeping.runWithin(0);

@@ -18,7 +18,7 @@ import { currentToken, currentUser, onNewToken, recoverToken } from "./token";
 import { topBar } from "./top-bar";
 import { claimAddress, leaveAddressOfOthers, reloadAtAnotherPath, storyIdIn } from "./urls";
 
-/** Routes by URL. Each URL but a new story's is a full page load, so only the desk is ever torn down. */
+/** Routes by URL. Each URL but a new story's is a full page load, so only the story list is ever torn down. */
 async function start(): Promise<void> {
   applyChosenTheme();
   dropRepeatedPresses();

@@ -52,7 +52,7 @@ export function claimAddress(user: string): void {
   history.replaceState({ user }, "");
 }
 
-/** Goes to the desk if the address is another user's, as after a sign-out or by Back. */
+/** Goes to the story list if the address is another user's, as after a sign-out or by Back. */
 export function leaveAddressOfOthers(user: string | undefined): void {
   if ((history.state?.user ?? user) === user) return;
   history.replaceState(null, "", "/");

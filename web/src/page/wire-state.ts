@@ -11,7 +11,7 @@ export const STATE_LABELS: Record<WireState, string> = {
   released: "Released",
 };
 
-/** A tag for each state that one of a story's items is in, as the story and the desk show them. */
+/** A tag for each state that one of a story's items is in, as the story and the story list show them. */
 export function stateTags(states: readonly WireState[]): HTMLElement[] {
   return Object.entries(STATE_LABELS)
     .filter(([state]) => states.includes(state as WireState))

@@ -1,11 +1,11 @@
 import { afterAll, expect, onTestFinished, test } from "vitest";
 import { forgive, Machine, story } from "./support/fixtures";
 import { JavaLaptop } from "./support/java-laptop";
-import { RestorableDesk } from "./support/restorable-desk";
+import { RestorableCluster } from "./support/restorable-cluster";
 import type { Tab } from "./support/tab";
 import { openSignOff } from "./support/two-writers";
 
-const desk = await RestorableDesk.start();
+const desk = await RestorableCluster.start();
 const { url } = desk.cluster.node(0);
 afterAll(() => desk.close());
 

@@ -48,7 +48,7 @@ export interface Welcome {
   cluster?: ClusterIdentity;
 }
 
-/** Another issuer with the same desk is a restore. Another desk never had the user's words. */
+/** Another issuer with the same `deskId` is a restore. An unrelated cluster never had the user's words. */
 export interface ClusterIdentity {
   /** New with each `init`. Tokens have it in `iss`. */
   issuer: string;

@@ -20,7 +20,7 @@ export interface StorySummary {
 
 /**
  * The header of a story's log. It is stored as it is, so its fields' names are part of the format.
- * Its `id` names a copy of the story: see `Desks`.
+ * Its `id` names a copy of the story: see `KnownClusters`.
  */
 export interface LogHeader extends StorySummary {
   /** Drawn when the log is begun, so that a tab notices if storage was emptied under it. */
@@ -35,7 +35,7 @@ export interface LogHeader extends StorySummary {
   userSteps?: Record<string, number>;
   /** The cluster with which the story last caught up, by its tokens' name for it. */
   issuer?: string;
-  /** That cluster's desk. If this is missing, it is the desk which that cluster began. */
+  /** The first cluster that it descends from by restores. If this is missing, it is its own. */
   deskId?: string;
   owed?: OwedRanges;
   leftOut?: LeftOut;

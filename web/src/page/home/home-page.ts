@@ -8,19 +8,19 @@ import { signOut } from "../sign-out";
 import { themeButton } from "../theme";
 import { topBar } from "../top-bar";
 import { STORY_ID, storyAddress } from "../urls";
-import { Desk } from "./desk";
+import { StoryFinder } from "./story-finder";
 
 const FIRST_CONNECT_MILLIS = 2_000;
 
-/** The front page: the desk, and the ways to start or open a story. */
+/** The front page: the story list, and the ways to start or open a story. */
 export function showHome(laptop: Laptop, onNewStory: () => void): void {
   const notices = new Notices();
   const connection = element("p", { class: "save-state" });
-  const desk = new Desk(laptop);
+  const finder = new StoryFinder(laptop);
   const start = button(
     { class: "button primary" },
     () => {
-      desk.close();
+      finder.close();
       onNewStory();
     },
     icon("plus"),
@@ -53,7 +53,7 @@ export function showHome(laptop: Laptop, onNewStory: () => void): void {
         openByName(),
         laptop.role !== "reader" && start,
       ),
-      desk.element,
+      finder.element,
     ),
     notices.element,
   );

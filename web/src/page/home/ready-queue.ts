@@ -1,6 +1,6 @@
 import { element, say } from "../element";
 import { count, quoted } from "../format";
-import { DeskQuery, type Listing } from "./desk-query";
+import { type Listing, ListPoller } from "./list-poller";
 
 const MAX_COUNTED = 99;
 
@@ -13,7 +13,7 @@ export class ReadyQueue {
   readonly news = element("p", { class: "ready-news", role: "status" });
   readonly #title = document.title;
   /** It goes on while hidden: an editor who is working in another tab sees this one's title. */
-  readonly #query = new DeskQuery("slow", (listing) => this.#show(listing));
+  readonly #query = new ListPoller("slow", (listing) => this.#show(listing));
   #known: Set<string> | undefined;
   #announced: string[] = [];
 

@@ -5,7 +5,7 @@ import { termsOf } from "../search-terms";
 import { stateTag } from "../state-tag";
 import { storyAddress } from "../urls";
 import { stateTags } from "../wire-state";
-import type { StoryCard } from "./desk-query";
+import type { StoryCard } from "./list-poller";
 import { highlightTerms } from "./search-highlight";
 
 export interface Row extends StoryCard {
@@ -17,7 +17,7 @@ const PRESSING: Record<string, string> = { "1": "Flash", "2": "Bulletin", "3": "
 const FREEZE_MILLIS = 1_500;
 
 /**
- * The rows of the desk. They do not move for 1.5 s after the pointer or a key was used on them, so
+ * The rows of the story list. They do not move for 1.5 s after the pointer or a key was used on them, so
  * that nobody opens the wrong story.
  */
 export class StoryList {

@@ -4,7 +4,7 @@ import { newStoryId, pushAddress, storyAddress } from "../urls";
 import { showStory } from "./story-page";
 
 /**
- * Replaces the desk with a new story, and keeps every key from this moment on. A page that is loading
+ * Replaces the story list with a new story, and keeps every key from this moment on. A page that is loading
  * gets no keys, so none is loaded, and a hidden box takes them until the editor is there.
  */
 export async function startNewStory(laptop: Laptop): Promise<void> {

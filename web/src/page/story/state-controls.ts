@@ -7,7 +7,7 @@ import type { SignOffHistory } from "../sign-off/sign-off-history";
 import { stateTag } from "../state-tag";
 
 /**
- * The story's state, and the buttons that hand it to the desk, spike it and bring it back. A spiked
+ * The story's state, and the buttons that hand it in, spike it and bring it back. A spiked
  * story can still be edited, so a spike never strands what somebody wrote offline.
  */
 export class StateControls {

@@ -29,7 +29,7 @@ import { PeoplePane } from "./people-pane";
 import { printWhole } from "./print";
 import { keepReadingPosition } from "./reading-position";
 import { askToSetAside } from "./refused-edits-dialog";
-import { reportRestoredDesk } from "./restored-desk";
+import { reportRestoredCluster } from "./restored-cluster";
 import { SaveIndicator } from "./save-indicator";
 import { SidePanel } from "./side-panel";
 import { StateControls } from "./state-controls";
@@ -195,7 +195,7 @@ function keepNamed(story: Story, heading: HTMLElement): void {
 function guardUnsavedWork(laptop: Laptop, story: Story, notices: Notices): void {
   const rescue = { "Download a copy": () => download(story) };
   reportLaptopTrouble(laptop, notices, rescue, () => story.isSetAside);
-  reportRestoredDesk(story, notices);
+  reportRestoredCluster(story, notices);
   story.onStatus(() => {
     if (story.isSetAside && story.unstored === 0) location.reload();
   });
@@ -203,7 +203,7 @@ function guardUnsavedWork(laptop: Laptop, story: Story, notices: Notices): void 
     const { refusal } = story;
     notices.set(
       "another-desk",
-      story.isOfAnotherDesk
+      story.isOfUnrelatedCluster
         ? {
             alarm: true,
             title: "This copy belongs to another desk.",
@@ -214,7 +214,7 @@ function guardUnsavedWork(laptop: Laptop, story: Story, notices: Notices): void 
     );
     notices.set(
       "refusal",
-      refusal?.retryable === false && story.unsaved > 0 && !story.isOfAnotherDesk
+      refusal?.retryable === false && story.unsaved > 0 && !story.isOfUnrelatedCluster
         ? {
             alarm: true,
             title: "The desk refused your edits.",

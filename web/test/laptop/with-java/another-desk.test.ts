@@ -62,7 +62,7 @@ beforeEach(async () => {
   cleo.tab.line.cut();
 });
 
-const tokenOfAnotherDesk = `.${btoa(JSON.stringify({ sub: "ana", iss: "another" }))}.`;
+const tokenOfUnrelatedCluster = `.${btoa(JSON.stringify({ sub: "ana", iss: "another" }))}.`;
 
 /** Ana's browser has two stories. `id` was saved at `origin`, and the cluster has no such story. */
 async function arriveFrom(origin: Pick<LogHeader, "issuer" | "deskId">) {
@@ -98,7 +98,7 @@ test.each([
 ])("a new desk at the old address gets no story that %s, and it is kept", async (_, origin) => {
   const { tab, issuer, connect, machine } = await arriveFrom(origin);
   // She looks at it while the browser is offline.
-  tab.laptop.renew(tokenOfAnotherDesk);
+  tab.laptop.renew(tokenOfUnrelatedCluster);
   const looked = await tab.open(id);
   expect(looked.story.live).toBe(false);
   looked.story.close();
@@ -111,7 +111,7 @@ test.each([
   expect(await savedText()).not.toContain("rehearsal");
   const offline = await machine.offlineTab();
   expect((await offline.storage.read(id, 0)).header).toMatchObject({ issuer: "another" });
-  offline.laptop.renew(tokenOfAnotherDesk);
+  offline.laptop.renew(tokenOfUnrelatedCluster);
   expect((await offline.open(id)).shown).toBe("This is a rehearsal. Verdict: .");
 });
 
@@ -149,7 +149,7 @@ test.each([1, 2])(
 
     expect(await savedText()).toBe("Real news.");
     const offline = await machine.offlineTab();
-    offline.laptop.renew(tokenOfAnotherDesk);
+    offline.laptop.renew(tokenOfUnrelatedCluster);
     expect((await offline.open(id)).shown).toBe("This is a rehearsal. Verdict: .");
   },
 );
@@ -159,7 +159,7 @@ test.each([
   ["closed", true],
 ])("unsaved edits to another desk's story that is %s are kept and not sent", async (_, closes) => {
   const { tab, connect, machine } = await arriveFrom({ issuer: "another", deskId: "another desk" });
-  tab.laptop.renew(tokenOfAnotherDesk);
+  tab.laptop.renew(tokenOfUnrelatedCluster);
   const editor = await tab.open(id);
   editor.type("Offline. ", 0);
   await until(() => expect(editor.story.unstored).toBe(0));
@@ -174,7 +174,7 @@ test.each([
 
   expect(await savedText()).toBe("Real news.");
   const offline = await machine.offlineTab();
-  offline.laptop.renew(tokenOfAnotherDesk);
+  offline.laptop.renew(tokenOfUnrelatedCluster);
   const { story } = await offline.open(id);
   expect([story.text(), story.unsaved]).toEqual(["Offline. This is a rehearsal. Verdict: .", 9]);
 });
@@ -193,7 +193,7 @@ test("receipts outlast a compaction and a reload, and are false for another stor
 
   const { story } = await (await ana.machine.tab(line, { network: renaming(line) })).open(id);
 
-  await until(() => expect(story.differsFromDesk).toBe(true));
+  await until(() => expect(story.differsFromCluster).toBe(true));
   expect([story.live, story.refusal?.retryable]).toEqual([false, false]);
   expect(await savedText()).not.toContain("Verdict");
 });

@@ -16,7 +16,8 @@ import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.UserRole;
 
-/// A few invented stories, so that a new desk is not empty. `up` writes them as any script would.
+/// A few invented stories, so that a new cluster is not empty. `up` writes them as any script
+/// would.
 ///
 /// A file in the cluster's folder says that they are still due, so only a cluster that `up` made
 /// gets them, and only once. An interrupted try is repeated, and replaces nothing but an empty

@@ -1,7 +1,7 @@
 package org.quillhouse.sync;
 
 /// The times of day between which a story's change was saved, as far as this node knows. This is
-/// the one rule for the time that orders the desk's list.
+/// the one rule for the time that orders the story list.
 ///
 /// An author's clock only says where in that span the change falls. The span is about a second for
 /// a home that is keeping up, which stores it with the story and passes it on with each copy. So a

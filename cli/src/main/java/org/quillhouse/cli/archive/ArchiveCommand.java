@@ -80,7 +80,7 @@ public final class ArchiveCommand implements Callable<Integer> {
         System.out.writeBytes(text.getBytes(UTF_8));
         return 0;
       }
-      var records = new ArchivingRecords(folder.path(), folder.deskId());
+      var records = new ArchivingRecords(folder.path(), folder.firstClusterId());
       records.requireWritable();
       String successor = new Archiver(cluster, records).archive(story, kept, again);
       if (again) {

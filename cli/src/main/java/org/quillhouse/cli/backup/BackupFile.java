@@ -30,11 +30,11 @@ import org.quillhouse.sync.Formats;
 /// - a line with the format, and the archived stories;
 /// - each [BackupEntry] after a byte 1, or after a byte 2 if it replaces any earlier copy;
 /// - a byte 0, and the stories that were archived meanwhile (from format 3);
-/// - the desk's id, which older backups lack, and the operator's folder (from format 4).
+/// - the first cluster's id, which older backups lack, and the operator's folder (from format 4).
 ///
 /// It has its name only once it is complete and fsynced. Any thread may add to it.
 final class BackupFile implements AutoCloseable {
-  record Summary(long stories, OptionalLong deskId, Optional<Path> clusterFolder) {}
+  record Summary(long stories, OptionalLong firstClusterId, Optional<Path> clusterFolder) {}
 
   interface Dater {
     void date(Path file, FileTime time) throws IOException;
@@ -153,11 +153,12 @@ final class BackupFile implements AutoCloseable {
   }
 
   /// Returns how many stories it has.
-  synchronized long finish(List<Succession> archivedMeanwhile, long deskId, Path clusterFolder)
+  synchronized long finish(
+      List<Succession> archivedMeanwhile, long firstClusterId, Path clusterFolder)
       throws IOException {
     out.writeByte(END);
     write(archivedMeanwhile);
-    out.writeLong(deskId);
+    out.writeLong(firstClusterId);
     out.writeUTF(clusterFolder.toString());
     out.flush();
     zip.finish();

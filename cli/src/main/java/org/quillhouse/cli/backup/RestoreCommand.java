@@ -103,9 +103,12 @@ public final class RestoreCommand implements Runnable {
         // Read through once, so that a damaged file leaves the cluster as it was.
         BackupFile.Summary found = BackupFile.read(path, archivings::add, _ -> {});
         // Nodes usually run from copies of their folders, which leaves no sign of life in these.
-        if (found.deskId().equals(OptionalLong.of(folder.secret().issuer()))) {
+        if (found.firstClusterId().equals(OptionalLong.of(folder.secret().issuer()))) {
           throw new SetupException(
-              "the cluster in " + folder.path() + " has run this desk before" + USE_A_FRESH_FOLDER);
+              "the cluster in "
+                  + folder.path()
+                  + " made this backup, or one before it"
+                  + USE_A_FRESH_FOLDER);
         }
         old = oldRecords(found, folder);
         if (old.isPresent()) {
@@ -121,11 +124,12 @@ public final class RestoreCommand implements Runnable {
       // laptops of the restore, and voids the tokens that had been revoked.
       ClusterSecret secret = ClusterSecret.generate().asRestored(earlierKeys);
       BackupFile.Summary backup = load(configOf(nodes.getFirst()), secret.checksumKey());
-      long deskId =
-          old.map(ArchivingRecords::deskId).orElse(backup.deskId().orElse(folder.deskId()));
-      folder.continueDesk(deskId, secret);
+      long firstClusterId =
+          old.map(ArchivingRecords::firstClusterId)
+              .orElse(backup.firstClusterId().orElse(folder.firstClusterId()));
+      folder.continueCluster(firstClusterId, secret);
       if (old.isPresent()) {
-        new ArchivingRecords(folder.path(), deskId).copyFrom(old.get());
+        new ArchivingRecords(folder.path(), firstClusterId).copyFrom(old.get());
       } else {
         System.err.println(
             "The old cluster's folder was not found (--old-dir), so repeat any `archive` that had not ended before the backup did.");
@@ -134,9 +138,9 @@ public final class RestoreCommand implements Runnable {
         System.err.println(
             "There are no receipt keys, so laptops can return only their own user's edits.");
       }
-      if (backup.deskId().isEmpty() && old.isEmpty()) {
+      if (backup.firstClusterId().isEmpty() && old.isEmpty()) {
         System.err.println(
-            "This backup names no desk, so laptops will keep their newer edits from this cluster. To get them, copy the old desk.id into each folder that has one.");
+            "This backup names no cluster, so laptops will keep their newer edits from this cluster. To get them, copy the old desk.id into each folder that has one.");
       }
       var orders = new HashMap<>(archivings.orders());
       orders.putAll(wire.orders());
@@ -161,8 +165,9 @@ public final class RestoreCommand implements Runnable {
             .or(backup::clusterFolder)
             .map(ClusterFolder::new)
             .filter(it -> it.hasReadableSecret() && !it.path().equals(fresh.path()))
-            .map(it -> new ArchivingRecords(it.path(), it.deskId()))
-            .filter(it -> it.deskId() == backup.deskId().orElse(it.deskId()));
+            .map(it -> new ArchivingRecords(it.path(), it.firstClusterId()))
+            .filter(
+                it -> it.firstClusterId() == backup.firstClusterId().orElse(it.firstClusterId()));
     if (oldDir != null && records.isEmpty()) {
       throw new SetupException(
           oldDir + " is not the folder of the cluster that " + path + " is from");

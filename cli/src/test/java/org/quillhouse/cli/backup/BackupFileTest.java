@@ -52,13 +52,13 @@ final class BackupFileTest {
 
   @Test
   void itNamesItsDeskAndAnOlderOneIsStillRead() throws IOException {
-    assertThat(BackupFile.read(path, _ -> {}, _ -> {}).deskId()).hasValue(7);
+    assertThat(BackupFile.read(path, _ -> {}, _ -> {}).firstClusterId()).hasValue(7);
 
     try (var out = new GZIPOutputStream(Files.newOutputStream(path))) {
       out.write("quillhouse backup 2\n\0\0\0\0\0".getBytes(ISO_8859_1));
     }
 
-    assertThat(BackupFile.read(path, _ -> {}, _ -> {}).deskId()).isEmpty();
+    assertThat(BackupFile.read(path, _ -> {}, _ -> {}).firstClusterId()).isEmpty();
   }
 
   @Test
@@ -75,7 +75,7 @@ final class BackupFileTest {
       out.write(older.getBytes(ISO_8859_1));
     }
 
-    assertThat(BackupFile.read(path, _ -> {}, entries::add).deskId()).hasValue(7);
+    assertThat(BackupFile.read(path, _ -> {}, entries::add).firstClusterId()).hasValue(7);
 
     assertThat(entries)
         .extracting(BackupEntry::time)
@@ -95,7 +95,7 @@ final class BackupFileTest {
           .hasMessageContaining("began later");
     }
 
-    assertThat(BackupFile.read(path, _ -> {}, _ -> {}).deskId()).hasValue(3);
+    assertThat(BackupFile.read(path, _ -> {}, _ -> {}).firstClusterId()).hasValue(3);
   }
 
   @Test
@@ -108,7 +108,7 @@ final class BackupFileTest {
       file.finish(List.of(), 8, FOLDER);
     }
 
-    assertThat(BackupFile.read(path, _ -> {}, _ -> {}).deskId()).hasValue(8);
+    assertThat(BackupFile.read(path, _ -> {}, _ -> {}).firstClusterId()).hasValue(8);
   }
 
   private BackupFile later() throws IOException, InterruptedException {

@@ -14,7 +14,7 @@ import org.quillhouse.sync.ChangeTime;
 /// One story with its whole history, as a node sends it and a backup keeps it.
 ///
 /// @param batches none if there is no such story
-/// @param time when it last changed, for the order of the desk's list
+/// @param time when it last changed, for the order of the story list
 public record BackupEntry(String story, List<byte[]> batches, Optional<ChangeTime> time) {
   /// The backup format that has no times. Commands that want only the edits still use it, so that
   /// they work throughout an upgrade.

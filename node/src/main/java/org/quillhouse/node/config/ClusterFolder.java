@@ -27,7 +27,7 @@ import org.quillhouse.sync.Triples;
 /// cluster.json      where everything is
 /// cluster.lock      held by a command while it changes cluster.json
 /// cluster.key       the secret, from which tokens are made
-/// desk.id           the desk's id, which a restore takes from its backup
+/// desk.id           the first cluster's id, which a restore takes from its backup
 /// unfinished        locked by the command that makes the cluster, and then renamed to cluster.json
 /// has-run           once a node has answered a command from this folder
 /// archivings/       what `archive` has done, for a restore to repeat
@@ -47,7 +47,8 @@ public final class ClusterFolder {
   private static final int ZOOKEEPER_HOSTS = 3;
 
   /// What a new cluster in the same folder would overwrite.
-  private static final List<String> PARTS = List.of(NODES, SECRET, DeskIdFile.NAME, CA, CA_KEY);
+  private static final List<String> PARTS =
+      List.of(NODES, SECRET, FirstClusterIdFile.NAME, CA, CA_KEY);
 
   private final Path dir;
   private final Duration certificateLifetime;
@@ -97,7 +98,7 @@ public final class ClusterFolder {
     return ClusterSecret.read(dir.resolve(SECRET));
   }
 
-  /// Whether [#continueDesk] has been called.
+  /// Whether [#continueCluster] has been called.
   public boolean isRestored() {
     return secret().isRestored();
   }
@@ -118,26 +119,28 @@ public final class ClusterFolder {
 
   /// A folder from before there were ids gets its `desk.id`, which a restore may need a copy of.
   public void writeMissingId() {
-    if (Files.notExists(dir.resolve(DeskIdFile.NAME)) && hasReadableSecret() && !isRestored()) {
+    if (Files.notExists(dir.resolve(FirstClusterIdFile.NAME))
+        && hasReadableSecret()
+        && !isRestored()) {
       try {
-        DeskIdFile.write(dir, deskId());
+        FirstClusterIdFile.write(dir, firstClusterId());
       } catch (IOException _) {
         // A folder that cannot be written must stop no command.
       }
     }
   }
 
-  public long deskId() {
-    return DeskIdFile.read(dir, secret());
+  public long firstClusterId() {
+    return FirstClusterIdFile.read(dir, secret());
   }
 
-  /// Makes this cluster, whose nodes must not have run, carry on the desk `deskId`.
-  public void continueDesk(long deskId, ClusterSecret secret) throws IOException {
+  /// Makes this cluster, whose nodes must not have run, carry on the cluster `firstClusterId`.
+  public void continueCluster(long firstClusterId, ClusterSecret secret) throws IOException {
     String secretText = secret.fileText();
     var folders = new ArrayList<>(List.of(dir));
     clusterFile().nodes().forEach(node -> folders.add(Path.of(node.config()).resolveSibling("")));
     for (Path folder : folders) {
-      DeskIdFile.write(folder, deskId);
+      FirstClusterIdFile.write(folder, firstClusterId);
       DurableFiles.writeSecret(folder.resolve(SECRET), secretText);
     }
   }
@@ -210,7 +213,7 @@ public final class ClusterFolder {
     String id = UUID.randomUUID().toString();
     DurableFiles.createFolder(dir.resolve(NODES));
     DurableFiles.writeSecret(dir.resolve(SECRET), ClusterSecret.generate().fileText());
-    DeskIdFile.write(dir, secret().issuer());
+    FirstClusterIdFile.write(dir, secret().issuer());
     if (tls) {
       CertificateAuthority.Issued authority = CertificateAuthority.found(id);
       DurableFiles.write(dir.resolve(CA), authority.certificate());
@@ -256,7 +259,7 @@ public final class ClusterFolder {
     try {
       DurableFiles.createFolder(folder);
       DurableFiles.writeSecret(folder.resolve(file.secret()), secret().fileText());
-      DeskIdFile.write(folder, deskId());
+      FirstClusterIdFile.write(folder, firstClusterId());
       ConfigFile.Tls tls = file.tls();
       if (tls != null) {
         CertificateAuthority.Issued issued =

@@ -61,8 +61,8 @@ public final class ClusterSecret {
     }
   }
 
-  /// Whether the cluster carries on an older one's desk. This file says so because it is the one
-  /// that no node and no command can do without.
+  /// Whether the cluster carries on an older one. This file says so because it is the one that no
+  /// node and no command can do without.
   boolean isRestored() {
     return restored;
   }

@@ -53,7 +53,7 @@ public record ConfigFile(
       ClusterSecret clusterSecret = ClusterSecret.read(folder.resolve(secret));
       return new NodeConfig(
           cluster,
-          DeskIdFile.read(folder, clusterSecret),
+          FirstClusterIdFile.read(folder, clusterSecret),
           self,
           new Shards(shards),
           List.copyOf(founders),

@@ -12,7 +12,7 @@ import org.quillhouse.sync.quota.Limit;
 /// All that one node is told before it starts. [ConfigFile] says how it is spelled on disk.
 ///
 /// @param clusterId drawn by `init`; keeps one cluster's nodes, tokens and data from another's
-/// @param deskId unlike `clusterId`, it is kept by a restore
+/// @param firstClusterId unlike `clusterId`, it is kept by a restore
 /// @param shards chosen at `init`. Never changes.
 /// @param founders the nodes given to `init`, from which the first placement follows. Never
 ///   changes.
@@ -27,7 +27,7 @@ import org.quillhouse.sync.quota.Limit;
 /// @param limits overrides of the default limits
 public record NodeConfig(
     String clusterId,
-    long deskId,
+    long firstClusterId,
     Member self,
     Shards shards,
     List<Member> founders,

@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 /// first: see [ClientAddress].
 ///
 /// So a flood evicts only its own connections. There is no limit for each address, since a load
-/// balancer with the whole desk behind it would exceed one. One thread calls it, and any may ask
+/// balancer with the whole cluster behind it would exceed one. One thread calls it, and any may ask
 /// its size. An eviction costs O(origins + clients).
 public final class UnauthenticatedPool<T> {
   /// The most that the public port keeps before their first request, and again after it.

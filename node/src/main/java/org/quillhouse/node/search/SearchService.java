@@ -42,7 +42,7 @@ public final class SearchService implements Feature {
       ArchivedStories archived) {
     Path folder = config.data().resolve(FOLDER);
     changes = watched.changes();
-    changes.dateBy(node.deskTime()::latest);
+    changes.dateBy(node.clusterTime()::latest);
     indexer =
         new Indexer(
             folder,

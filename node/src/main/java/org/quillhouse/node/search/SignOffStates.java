@@ -16,7 +16,7 @@ import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.history.History;
 
-/// Says for the desk's rows which stories are released, embargoed, held or killed. A story's
+/// Says for the story list's rows which stories are released, embargoed, held or killed. A story's
 /// sign-offs are in its own shard, so that is one read of this node's disk, and no index can lag.
 /// Like the rest of a row, it shows what is durable here. Any thread may ask.
 final class SignOffStates {

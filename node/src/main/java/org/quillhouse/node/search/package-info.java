@@ -1,4 +1,4 @@
-/// The desk: all stories by their latest change, and search.
+/// The story list: all stories by their latest change, and search.
 ///
 /// ```text
 /// WatchedDisk ─> PendingChanges ─> Indexer ─> StoryIndex       on each home, for its own shards

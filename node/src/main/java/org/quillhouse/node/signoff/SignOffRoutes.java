@@ -29,7 +29,7 @@ import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.access.UserAction;
-import org.quillhouse.sync.node.cluster.DeskTime;
+import org.quillhouse.sync.node.cluster.ClusterTime;
 import org.quillhouse.sync.node.replica.HeapBudget;
 
 /// The requests of editors and wire systems. Only a proof, a first attempt to sign words off, and a
@@ -81,9 +81,9 @@ public final class SignOffRoutes implements Feature {
 
     this.renderer = renderer;
     this.heapBudget = node.heapBudget();
-    DeskTime deskTime = node.deskTime();
+    ClusterTime clusterTime = node.clusterTime();
     // The median of the nodes' clocks, so that one fast clock breaks no embargo.
-    this.clock = () -> Instant.ofEpochMilli(deskTime.earliest());
+    this.clock = () -> Instant.ofEpochMilli(clusterTime.earliest());
   }
 
   @Override

@@ -20,8 +20,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// Adds what [RestoredLedgers] asks for to a backup's stories, on their way into a new cluster. A
-/// story whose sign-offs cannot be understood is restored as it is, since that must not keep a desk
-/// from its other stories. For one thread.
+/// story whose sign-offs cannot be understood is restored as it is, since that must not keep a
+/// cluster from its other stories. For one thread.
 public final class WireInBackup {
   private static final Logger LOG = LoggerFactory.getLogger(WireInBackup.class);
 

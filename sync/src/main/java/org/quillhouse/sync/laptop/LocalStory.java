@@ -45,7 +45,7 @@ final class LocalStory {
     CurrentAuthor authorOf(String story);
   }
 
-  static final String OF_ANOTHER_DESK =
+  static final String OF_UNRELATED_CLUSTER =
       "this copy of the story belongs to another desk, and is kept for that one;"
           + " close the story and open it again to get this desk's";
 
@@ -96,15 +96,15 @@ final class LocalStory {
     return copy;
   }
 
-  /// Whether it belongs to a desk other than the token's. It then has no subscription.
-  boolean isOfAnotherDesk() {
-    return context.folderIndex().isOfAnotherDesk(copy, context.folderIndex().expected());
+  /// Whether it belongs to a cluster other than the token's. It then has no subscription.
+  boolean isOfUnrelatedCluster() {
+    return context.folderIndex().isOfUnrelatedCluster(copy, context.folderIndex().expected());
   }
 
   /// Says whether it may be subscribed at `cluster`, and tells the listener if not.
   boolean mayMeet(ClusterIdentity cluster) {
-    if (context.folderIndex().isOfAnotherDesk(copy, cluster)) {
-      context.listener().onRefused(story, false, OF_ANOTHER_DESK);
+    if (context.folderIndex().isOfUnrelatedCluster(copy, cluster)) {
+      context.listener().onRefused(story, false, OF_UNRELATED_CLUSTER);
       return false;
     }
     assignTo(cluster);
@@ -142,7 +142,7 @@ final class LocalStory {
   }
 
   @Nullable String whyNotSaving() {
-    String reason = isOfAnotherDesk() ? OF_ANOTHER_DESK : owner.whyNotSaving();
+    String reason = isOfUnrelatedCluster() ? OF_UNRELATED_CLUSTER : owner.whyNotSaving();
     return reason != null || subscription == null ? reason : subscription.permanentRefusal();
   }
 

@@ -7,8 +7,8 @@ import org.quillhouse.sync.ClusterIdentity;
 /// After a restore, any story in the folder may have edits that the cluster has lost. This has each
 /// loaded, a few at a time, and kept in memory until the new cluster has those edits.
 ///
-/// The folder names each story's old cluster until that story is done, so a restart goes on.
-/// Another desk's stories are left alone, until a cluster of that desk is reached again.
+/// The folder names each story's old cluster until that story is done, so a restart goes on. An
+/// unrelated cluster's stories are left alone, until it or a restore of it is reached again.
 final class RestoreCheck {
   private static final int STORIES_AT_ONCE = 16;
 
@@ -45,7 +45,7 @@ final class RestoreCheck {
     if (isSaved && hasEdits && !context.folderIndex().isSavedAt(localStory.copy(), cluster)) {
       context.folderIndex().recordCluster(localStory.copy(), cluster);
     }
-    if (!awaits(story) || localStory.isOfAnotherDesk()) {
+    if (!awaits(story) || localStory.isOfUnrelatedCluster()) {
       return false;
     }
     boolean isSettled =

@@ -8,7 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /// Reads which cluster made a token, without checking it. So a laptop that starts offline knows
-/// which desk's copies to show. What it sends is decided by the node's `Welcome` alone.
+/// which cluster's copies to show. What it sends is decided by the node's `Welcome` alone.
 final class TokenIssuer {
   private static final Pattern CLAIM = Pattern.compile("[{,]\"iss\":\"([0-9a-f]{16})\"");
 

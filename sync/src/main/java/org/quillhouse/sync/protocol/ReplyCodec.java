@@ -118,7 +118,7 @@ public final class ReplyCodec {
         writeList(out, members, ValueCodecs::writeMember);
         if (!cluster.equals(ClusterIdentity.NONE)) {
           out.writeLong(cluster.issuer());
-          out.writeLong(cluster.deskId());
+          out.writeLong(cluster.firstClusterId());
         }
       }
       case Incompatible(var protocols) -> {

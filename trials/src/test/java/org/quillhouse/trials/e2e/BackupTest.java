@@ -98,7 +98,7 @@ class BackupTest {
     }
 
     assertThat(Launcher.run("restore", file.toString(), "--dir", kept.toString()).stderr())
-        .contains("has run this desk before");
+        .contains("made this backup");
     assertThat(kept.resolve("nodes/n1/node.json")).exists();
     try (LocalCluster fresh = LocalCluster.brief(3).initOptions("--shards", "16").init()) {
       fresh.restore(file).orThrow();
@@ -114,14 +114,14 @@ class BackupTest {
 
   @Test
   void norDoesItTakeAnotherDesksBackup() throws Exception {
-    assertThat(restoreIntoAnotherDesksFolder(/* isUsedToRevoke= */ true).stderr())
+    assertThat(restoreIntoAnUnrelatedFolder(/* isUsedToRevoke= */ true).stderr())
         .contains("has run before");
     assertThat(scratch.resolve("kept/nodes/n1/node.json")).exists();
   }
 
   @Test
   void ifNothingShowsThatItsNodesRanItsSecretIsStillNotKept() throws Exception {
-    Result restore = restoreIntoAnotherDesksFolder(/* isUsedToRevoke= */ false);
+    Result restore = restoreIntoAnUnrelatedFolder(/* isUsedToRevoke= */ false);
 
     long before = new ClusterFolder(scratch.resolve("used")).secret().issuer();
     long after = new ClusterFolder(scratch.resolve("kept")).secret().issuer();
@@ -131,7 +131,7 @@ class BackupTest {
   }
 
   /// The operator keeps the folder `kept`, and its nodes run from the copy `used`.
-  private Result restoreIntoAnotherDesksFolder(boolean isUsedToRevoke) {
+  private Result restoreIntoAnUnrelatedFolder(boolean isUsedToRevoke) {
     Path file = scratch.resolve("desk.backup");
     String kept = scratch.resolve("kept").toString();
     try (LocalCluster desk = LocalCluster.brief(3).initOptions("--shards", "16").start()) {

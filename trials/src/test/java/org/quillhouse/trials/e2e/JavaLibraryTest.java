@@ -62,10 +62,10 @@ class JavaLibraryTest {
   @Test
   void onlyARestoreOfItsOwnDeskIsSentAStoryThatNobodyOpens() throws Exception {
     String backup = scratch.resolve("desk.backup").toString();
-    String deskId;
+    String firstClusterId;
     try (LocalCluster old = LocalCluster.brief(3).start();
         var pool = new LaptopPool()) {
-      deskId = Files.readString(old.dir().resolve("desk.id"));
+      firstClusterId = Files.readString(old.dir().resolve("desk.id"));
       // As in a folder from before there were ids.
       Files.delete(old.dir().resolve("desk.id"));
       put(old, "Verdict: ");
@@ -81,7 +81,7 @@ class JavaLibraryTest {
       Story story = start(pool, unrelated, "ana").open("weather").join();
       story.type("Rain.");
       awaitSaved(story);
-      assertThat(Files.readString(unrelated.dir().resolve("desk.id"))).isNotEqualTo(deskId);
+      assertThat(Files.readString(unrelated.dir().resolve("desk.id"))).isNotEqualTo(firstClusterId);
     }
     assertThat(clusterFiles()).hasSize(2).containsAll(before);
 
@@ -89,11 +89,11 @@ class JavaLibraryTest {
         var pool = new LaptopPool()) {
       fresh.restore(Path.of(backup)).orThrow();
       var options = LaptopOptions.of(fresh.token("ana", "reporter"), fresh.urls());
-      assertThat(fresh.dir().resolve("desk.id")).hasContent(deskId);
+      assertThat(fresh.dir().resolve("desk.id")).hasContent(firstClusterId);
       Path config = fresh.nodes().getFirst().config();
       Files.delete(config.resolveSibling("desk.id"));
       assertThatThrownBy(() -> NodeConfig.read(config)).hasMessageContaining("desk.id is missing");
-      Files.writeString(config.resolveSibling("desk.id"), deskId);
+      Files.writeString(config.resolveSibling("desk.id"), firstClusterId);
       fresh.nodes().forEach(fresh::start);
       fresh.awaitReady();
       pool.start(scratch.resolve("ana"), options).join();

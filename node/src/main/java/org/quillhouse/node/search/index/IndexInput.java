@@ -12,8 +12,8 @@ import org.quillhouse.sync.node.replica.HeapLoan;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.TextSnapshot;
 
-/// A story as the desk reads it off this node's disk: with all that is durable there, which for a
-/// moment may be more than is saved.
+/// A story as the story list reads it off this node's disk: with all that is durable there, which
+/// for a moment may be more than is saved.
 ///
 /// @param datedMillis when it last changed, by its stored [ChangeTime]. If it has none, that is
 ///   when its latest burst began, by its author's clock.

@@ -159,7 +159,7 @@ public final class Lookup implements AutoCloseable {
     var unread = new HashMap<String, Change>();
     for (Change change : changes.all()) {
       Long millis = caughtUpAt.get(shards.of(change.story()));
-      // The cluster's own records are not for the desk.
+      // The cluster's own records are not for the story list.
       if (millis != null
           && change.isNeededFor(millis)
           && Names.isValid(change.story())

@@ -20,7 +20,7 @@ import org.quillhouse.sync.Shards;
 public final class PendingChanges {
   private static final int MAX_STORIES = 8_192;
 
-  /// The desk is waiting for a change of state, so that cuts a story's delay by this factor. With
+  /// Editors are waiting for a change of state, so that cuts a story's delay by this factor. With
   /// no delay at all, switching a big story's state to and fro would keep the indexer from other
   /// work.
   private static final int STATE_CHANGE_SPEED_UP = 20;
@@ -86,7 +86,7 @@ public final class PendingChanges {
       return (isBig ? dueAtMillis() + overdueMillis : unreadSinceMillis) <= millis;
     }
 
-    /// When it should be read, if somebody is looking at the desk.
+    /// When it should be read, if somebody is looking at the story list.
     long dueAtMillis() {
       if (reading == null) {
         return unreadSinceMillis;

@@ -24,8 +24,8 @@ import org.quillhouse.text.history.Version;
 
 /// One pass over a story on disk, off the core's thread. Text and fields need a history, so they
 /// come from another copy, or only from the first batches, as many as fit in memory. The state, the
-/// writers and the time need none and come from all, or the desk would never hear that a very large
-/// story is ready.
+/// writers and the time need none and come from all, or the story list would never hear that a very
+/// large story is ready.
 final class StoryScan {
   private final List<byte[]> kept = new ArrayList<>();
   private final Set<String> writers = new HashSet<>();

@@ -6,7 +6,7 @@ import java.util.List;
 import org.quillhouse.node.signoff.item.WireItem;
 import org.quillhouse.sync.StoryState;
 
-/// What the desk shows of one story.
+/// What the story list shows of one story.
 ///
 /// @param excerpt its opening, or in a search the passage that matched
 /// @param present some of the users who have it open

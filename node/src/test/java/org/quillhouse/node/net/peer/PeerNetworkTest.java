@@ -98,7 +98,7 @@ final class PeerNetworkTest {
     listen(
         new NodeConfig(
             n2.clusterId(),
-            n2.deskId(),
+            n2.firstClusterId(),
             n2.self(),
             n2.shards(),
             n2.founders(),

@@ -20,14 +20,14 @@ import org.quillhouse.sync.Shards;
 /// | `STORY-HASH.story` | The story's [StoryFile]. The hash keeps `Vote` from `vote` on any disk. |
 /// | `STORY-HASH.unsaved` | Empty. That story may have edits to send. |
 /// | `HASH.user` | Empty. Whose folder this is (R8). |
-/// | `STORY-HASH.ISSUER-DESK.cluster` | Empty. Its desk, and the cluster that has its edits. |
-/// | `ISSUER-DESK.desk` | Empty. A cluster that the laptop has reached. |
+/// | `STORY-HASH.ISSUER-FIRST.cluster` | Empty. Its first cluster, and the cluster that has its edits. |
+/// | `ISSUER-FIRST.desk` | Empty. A cluster that the laptop has reached. |
 /// | `N.format` | Empty. The highest N is the folder's format. |
 /// | `members` | The [AddressBook]. |
 ///
-/// `STORY` here names a *copy*. A copy belongs to one desk, and never meets another (R8). It is
-/// named after its story, with `~DESK` added if another desk's copy has that name already. Release
-/// 0.1 gave an `ISSUER` of 0 to a copy that the user had only read.
+/// `STORY` here names a *copy*. A copy belongs to one cluster and its restores (R8). It is named
+/// after its story, with `~FIRST` added if an unrelated cluster's copy has that name already.
+/// Release 0.1 gave an `ISSUER` of 0 to a copy that the user had only read.
 ///
 /// A name becomes durable with the next fsync of any story, so before any edit that depends on it.
 public final class FolderIndex {
@@ -35,7 +35,7 @@ public final class FolderIndex {
   private static final String STORY = ".story";
   private static final Pattern CLUSTER =
       Pattern.compile("(.+)-[0-9a-f]{16}\\.([0-9a-f]{16})-([0-9a-f]{16})\\.cluster");
-  private static final Pattern DESK = Pattern.compile("([0-9a-f]{16})-([0-9a-f]{16})\\.desk");
+  private static final Pattern REACHED = Pattern.compile("([0-9a-f]{16})-([0-9a-f]{16})\\.desk");
   private static final String USER = ".user";
   private static final String FORMAT = ".format";
   private static final int HASH_CHARACTERS = 16;
@@ -69,15 +69,15 @@ public final class FolderIndex {
     for (String file : files) {
       int storyLength = file.length() - UNSAVED.length() - HASH_CHARACTERS - 1;
       Matcher cluster = CLUSTER.matcher(file);
-      Matcher desk = DESK.matcher(file);
+      Matcher reachedFile = REACHED.matcher(file);
       if (file.endsWith(UNSAVED) && storyLength > 0) {
         unsaved.add(file.substring(0, storyLength));
       } else if (cluster.matches()) {
         clusters
             .computeIfAbsent(cluster.group(1), _ -> new ArrayList<>())
             .add(identityOf(cluster.group(2), cluster.group(3)));
-      } else if (desk.matches()) {
-        ClusterIdentity known = identityOf(desk.group(1), desk.group(2));
+      } else if (reachedFile.matches()) {
+        ClusterIdentity known = identityOf(reachedFile.group(1), reachedFile.group(2));
         reached.put(known.issuer(), known);
       } else if (file.endsWith(USER)) {
         claimed = true;
@@ -111,10 +111,10 @@ public final class FolderIndex {
     }
     ClusterIdentity earlier = reached.put(cluster.issuer(), cluster);
     if (earlier == null) {
-      storage.write(deskFileOf(cluster), 0, new byte[0]);
+      storage.write(reachedFileOf(cluster), 0, new byte[0]);
     } else if (!earlier.equals(cluster)) {
       // The operator has given the cluster the id of the desk that it replaces.
-      storage.rename(deskFileOf(earlier), deskFileOf(cluster));
+      storage.rename(reachedFileOf(earlier), reachedFileOf(cluster));
     }
   }
 
@@ -125,28 +125,29 @@ public final class FolderIndex {
 
   /// The name of the story's copy for the expected cluster.
   public String copyOf(String story) {
-    return isOfAnotherDesk(story, expected) ? story + suffixOf(expected) : story;
+    return isOfUnrelatedCluster(story, expected) ? story + suffixOf(expected) : story;
   }
 
-  public boolean isOfAnotherDesk(String copy, ClusterIdentity cluster) {
+  public boolean isOfUnrelatedCluster(String copy, ClusterIdentity cluster) {
     if (cluster.equals(ClusterIdentity.NONE)) {
       return false;
     }
     return copy.contains("~")
         ? !copy.endsWith(suffixOf(cluster))
-        : clustersOf(copy).stream().anyMatch(own -> own.deskId() != cluster.deskId());
+        : clustersOf(copy).stream()
+            .anyMatch(own -> own.firstClusterId() != cluster.firstClusterId());
   }
 
-  /// Gives the copy to the desk of `cluster`, unless it has a desk.
+  /// Gives the copy to `cluster`, unless it has one.
   public void assign(String copy, ClusterIdentity cluster) {
     if (clustersOf(copy).isEmpty()
         && !cluster.equals(ClusterIdentity.NONE)
-        && !isOfAnotherDesk(copy, cluster)) {
+        && !isOfUnrelatedCluster(copy, cluster)) {
       recordCluster(copy, cluster);
     }
   }
 
-  /// Another desk's edits are left out.
+  /// An unrelated cluster's edits are left out.
   public List<String> storiesWithUnsavedEdits() {
     return storiesOf(unsaved.stream());
   }
@@ -155,7 +156,7 @@ public final class FolderIndex {
     return unsaved.contains(copyOf(story));
   }
 
-  /// The stories whose words were saved at an earlier cluster of the same desk.
+  /// The stories whose words were saved at a cluster that this one was restored from.
   public List<String> storiesFromBefore(ClusterIdentity cluster) {
     return storiesOf(
         clusters.keySet().stream()
@@ -187,12 +188,12 @@ public final class FolderIndex {
   }
 
   private static String suffixOf(ClusterIdentity cluster) {
-    return "~" + HexFormat.of().toHexDigits(cluster.deskId());
+    return "~" + HexFormat.of().toHexDigits(cluster.firstClusterId());
   }
 
-  private static ClusterIdentity identityOf(String issuer, String deskId) {
+  private static ClusterIdentity identityOf(String issuer, String firstClusterId) {
     return new ClusterIdentity(
-        HexFormat.fromHexDigitsToLong(issuer), HexFormat.fromHexDigitsToLong(deskId));
+        HexFormat.fromHexDigitsToLong(issuer), HexFormat.fromHexDigitsToLong(firstClusterId));
   }
 
   public void recordCluster(String copy, ClusterIdentity cluster) {
@@ -227,12 +228,13 @@ public final class FolderIndex {
     }
   }
 
-  private static String deskFileOf(ClusterIdentity cluster) {
-    return "%016x-%016x.desk".formatted(cluster.issuer(), cluster.deskId());
+  private static String reachedFileOf(ClusterIdentity cluster) {
+    return "%016x-%016x.desk".formatted(cluster.issuer(), cluster.firstClusterId());
   }
 
   private static String clusterFileOf(String copy, ClusterIdentity cluster) {
-    return "%s.%016x-%016x.cluster".formatted(stem(copy), cluster.issuer(), cluster.deskId());
+    return "%s.%016x-%016x.cluster"
+        .formatted(stem(copy), cluster.issuer(), cluster.firstClusterId());
   }
 
   private static String stem(String copy) {

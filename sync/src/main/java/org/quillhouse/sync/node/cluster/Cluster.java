@@ -50,7 +50,7 @@ public final class Cluster {
   private final Peers peers;
   private final ShardTable shards;
   private final RevertDetector revertDetector;
-  private final DeskTime deskTime;
+  private final ClusterTime clusterTime;
   private final Witnesses witnesses;
 
   public Cluster(
@@ -61,7 +61,7 @@ public final class Cluster {
       Owner owner) {
     this.context = context;
     this.owner = owner;
-    deskTime = new DeskTime(context.clock());
+    clusterTime = new ClusterTime(context.clock());
     witnesses = new Witnesses(context, commit, this);
     peers = new Peers(context, commit, network, this);
     shards = new ShardTable(context, commit, placementStore, this);
@@ -72,8 +72,8 @@ public final class Cluster {
     return revertDetector;
   }
 
-  public DeskTime deskTime() {
-    return deskTime;
+  public ClusterTime clusterTime() {
+    return clusterTime;
   }
 
   public Peers peers() {

@@ -155,7 +155,7 @@ public final class Peers {
   public void tick(long elapsedMillis) {
     List.copyOf(peers.values()).forEach(peer -> peer.tick(elapsedMillis));
     cluster.witnesses().tick();
-    cluster.deskTime().tick(name -> get(name).hasAddress());
+    cluster.clusterTime().tick(name -> get(name).hasAddress());
   }
 
   public void sweep() {

@@ -7,7 +7,7 @@ import java.util.OptionalLong;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
-import org.quillhouse.sync.node.cluster.DeskTime;
+import org.quillhouse.sync.node.cluster.ClusterTime;
 import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.sync.node.env.Freshness;
 
@@ -22,7 +22,7 @@ public interface ClusterView {
   OptionalInt generationInSync(String story);
 
   /// Any thread may call this.
-  DeskTime deskTime();
+  ClusterTime clusterTime();
 
   /// How the stories are divided. Any thread may call this.
   Shards sharding();

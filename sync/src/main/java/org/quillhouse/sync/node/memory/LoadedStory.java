@@ -5,7 +5,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.EditLists;
-import org.quillhouse.sync.node.cluster.DeskTime;
+import org.quillhouse.sync.node.cluster.ClusterTime;
 import org.quillhouse.sync.node.cluster.Shard;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -47,7 +47,7 @@ public final class LoadedStory {
   private final @Nullable StoryLog log;
   private final NodeContext context;
   private final GroupCommit commit;
-  private final DeskTime deskTime;
+  private final ClusterTime clusterTime;
   private final Owner owner;
   private final CoalescingTimer sealing;
   private long meteredUnsavedBytes;
@@ -59,19 +59,19 @@ public final class LoadedStory {
       Shard shard,
       NodeContext context,
       GroupCommit commit,
-      DeskTime deskTime,
+      ClusterTime clusterTime,
       Owner owner,
       LoadedReplica loaded) {
     this.id = id;
     this.shard = shard;
     this.context = context;
     this.commit = commit;
-    this.deskTime = deskTime;
+    this.clusterTime = clusterTime;
     this.owner = owner;
     replica = loaded.replica();
     pages = loaded.pages();
     reservation = loaded.reservation();
-    dating = new ChangeDating(loaded, shard::wholeUntilEpochMillis, deskTime::latest);
+    dating = new ChangeDating(loaded, shard::wholeUntilEpochMillis, clusterTime::latest);
     log =
         shard.isHome()
             ? new StoryLog(id, loaded, shard.digests(), dating, context, commit, owner)
@@ -129,11 +129,11 @@ public final class LoadedStory {
 
   /// This home has come into sync for the story, so any further change is a new one.
   public void onCaughtUp() {
-    dating.onCaughtUp(deskTime.earliestAt(context.clock().nowMillis()));
+    dating.onCaughtUp(clusterTime.earliestAt(context.clock().nowMillis()));
   }
 
   public void onNewEdit() {
-    dating.onNewEdit(deskTime.earliestAt(context.clock().nowMillis()));
+    dating.onNewEdit(clusterTime.earliestAt(context.clock().nowMillis()));
   }
 
   /// Takes edits from a home's stream. Returns false if they do not follow from what is here.

@@ -7,7 +7,7 @@ import java.util.function.LongSupplier;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.protocol.DatedReplica;
 
-/// Works out when a home's replica of one story last changed, for the order of the desk's list.
+/// Works out when a home's replica of one story last changed, for the order of the story list.
 ///
 /// A home that is keeping up knows that itself. One that was away or is being refilled does not, so
 /// homes tell each other the times of their replicas, and a copy gets the time of its original. No

@@ -18,7 +18,7 @@ class DeskTimeTest {
   /// Embargoes end by this time.
   @Test
   void aNodeWithAFastClockHasTheRightTimeAsSoonAsItHearsFromAnother() {
-    var time = new DeskTime(new StoppedClock(5, NOON_MILLIS + 7_200_000));
+    var time = new ClusterTime(new StoppedClock(5, NOON_MILLIS + 7_200_000));
 
     time.note("n2", NOON_MILLIS);
     assertThat(time.earliest()).isEqualTo(NOON_MILLIS);

@@ -11,7 +11,7 @@ import { claimPorts } from "./ports";
 const quillhouse = (...words: string[]) => promisify(execFile)(LAUNCHER, words);
 
 /** A desk of a test's own, whose cluster an operator replaces from a backup, at the same address. */
-export class RestorableDesk {
+export class RestorableCluster {
   readonly #scratch = mkdtempSync(join(tmpdir(), "quillhouse-restore-"));
   readonly #backup = join(this.#scratch, "desk.backup");
   readonly #claim: Socket;
@@ -22,8 +22,8 @@ export class RestorableDesk {
     this.#claim = claim;
   }
 
-  static async start(): Promise<RestorableDesk> {
-    const desk = new RestorableDesk(await claimPorts(18_000, 30));
+  static async start(): Promise<RestorableCluster> {
+    const desk = new RestorableCluster(await claimPorts(18_000, 30));
     await desk.#init();
     await desk.#startNodes();
     return desk;

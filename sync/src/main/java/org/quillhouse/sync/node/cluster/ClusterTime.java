@@ -7,9 +7,9 @@ import java.util.function.Predicate;
 import org.quillhouse.sync.Clock;
 
 /// The time of day by the median of all nodes' clocks, so that one wrong clock cannot hide a story
-/// from the desk's list, or break an embargo. It gives bounds, since a peer's reading is older than
+/// from the story list, or break an embargo. It gives bounds, since a peer's reading is older than
 /// it seems after a pause or a suspension. For the node's thread, but any thread may read the time.
-public final class DeskTime {
+public final class ClusterTime {
   private final Clock clock;
 
   /// How far each peer's time of day was ahead of [Clock#nowMillis]. A dead peer keeps its vote.
@@ -20,7 +20,7 @@ public final class DeskTime {
 
   private volatile long highLeadMillis;
 
-  DeskTime(Clock clock) {
+  ClusterTime(Clock clock) {
     this.clock = clock;
     tick(_ -> true);
   }

@@ -5,8 +5,8 @@ import { askToSetAside } from "./refused-edits-dialog";
 
 const SHOWN_FOR_MILLIS = 24 * 3_600_000;
 
-/** Says what a restore from a backup has left out of the desk's story, and offers it as a file. */
-export function reportRestoredDesk(story: Story, notices: Notices): void {
+/** Says what a restore from a backup has left out of the cluster's story, and offers it as a file. */
+export function reportRestoredCluster(story: Story, notices: Notices): void {
   const report = () => notices.set("restored", noticeOf(story));
   story.onStatus(report);
   report();
@@ -14,13 +14,13 @@ export function reportRestoredDesk(story: Story, notices: Notices): void {
 }
 
 function noticeOf(story: Story): Notice | undefined {
-  const { awaitedUsers, differsFromDesk, refusal } = story;
-  if (!refusal || (awaitedUsers.length === 0 && !differsFromDesk)) return undefined;
+  const { awaitedUsers, differsFromCluster, refusal } = story;
+  if (!refusal || (awaitedUsers.length === 0 && !differsFromCluster)) return undefined;
   const writers = new Intl.ListFormat("en").format(awaitedUsers);
   return {
     alarm: true,
     title: "The desk was restored from a backup.",
-    detail: differsFromDesk
+    detail: differsFromCluster
       ? "It now has other words in place of some that you see. Set this copy aside to get the desk’s."
       : `It lacks words by ${writers} that you see here. They come back when their writers next connect. Until then, your later edits wait on this laptop.`,
     actions: {

@@ -5,13 +5,13 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HexFormat;
 
-/// The file `desk.id`, in a cluster's folder and in each node's. A desk is named after its first
-/// cluster, so a folder without the file has the id that `init` would have written, unless its
-/// cluster was restored.
-final class DeskIdFile {
+/// The file `desk.id`, in a cluster's folder and in each node's. It names the first cluster, from
+/// which any later one was restored. So a folder without the file has the id that `init` would have
+/// written, unless its cluster was restored.
+final class FirstClusterIdFile {
   static final String NAME = "desk.id";
 
-  private DeskIdFile() {}
+  private FirstClusterIdFile() {}
 
   static long read(Path folder, ClusterSecret secret) {
     Path file = folder.resolve(NAME);
@@ -22,7 +22,7 @@ final class DeskIdFile {
       if (secret.isRestored()) {
         throw new SetupException(
             file
-                + " is missing. Laptops would take this restored cluster for another desk, and"
+                + " is missing. Laptops would take this restored cluster for an unrelated one, and"
                 + " send it none of their edits. Copy it from the cluster's folder or another node's");
       }
       return secret.issuer();
@@ -35,7 +35,7 @@ final class DeskIdFile {
     return HexFormat.fromHexDigitsToLong(hex);
   }
 
-  static void write(Path folder, long deskId) throws IOException {
-    DurableFiles.write(folder.resolve(NAME), HexFormat.of().toHexDigits(deskId) + "\n");
+  static void write(Path folder, long firstClusterId) throws IOException {
+    DurableFiles.write(folder.resolve(NAME), HexFormat.of().toHexDigits(firstClusterId) + "\n");
   }
 }

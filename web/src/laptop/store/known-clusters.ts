@@ -5,12 +5,13 @@ import type { LogHeader, Storage } from "./storage";
 export type Origin = Pick<LogHeader, "issuer" | "deskId">;
 
 /**
- * The desk of each cluster that this browser has reached, so that it is known offline too.
+ * For each cluster that this browser has reached, the first cluster that it descends from by restores.
+ * It is stored, as `deskId`, so that it is known offline too.
  *
- * A stored *copy* of a story belongs to one desk, and never meets another (R8). It is named after its
- * story, with `~DESK` added if another desk's copy has that name already.
+ * A stored *copy* of a story belongs to one cluster and its restores (R8). It is named after its
+ * story, with `~FIRST` added if an unrelated cluster's copy has that name already.
  */
-export class Desks {
+export class KnownClusters {
   /** Resolves once storage has said what it knows, or has failed. */
   readonly recalled: Promise<void>;
   readonly #storage: Storage;
@@ -38,11 +39,11 @@ export class Desks {
     this.#storage.rememberCluster(cluster).catch(() => {});
   }
 
-  /** Whether a copy from `origin` is known to belong to another desk than the cluster `issuer`'s. */
+  /** Whether a copy from `origin` is known to belong to a cluster unrelated to `issuer`. */
   differ(origin: Origin | undefined, issuer: string | undefined): boolean {
     const deskId = issuer && this.of(issuer);
     if (!deskId || !origin?.issuer || origin.issuer === issuer) return false;
-    // A desk is named after its first cluster.
+    // A cluster that was never restored is its own first.
     return (origin.deskId ?? this.of(origin.issuer) ?? origin.issuer) !== deskId;
   }
 }

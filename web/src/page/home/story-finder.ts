@@ -3,7 +3,7 @@ import { button, element, fill, say } from "../element";
 import { icon } from "../icons";
 import { termsOf } from "../search-terms";
 import { throttle } from "../throttle";
-import { DeskQuery, type Listing } from "./desk-query";
+import { type Listing, ListPoller } from "./list-poller";
 import { ReadyQueue } from "./ready-queue";
 import { type Row, StoryList } from "./story-list";
 
@@ -28,7 +28,7 @@ const TYPING_MILLIS = 250;
  * The list of stories, with its search and its filters. The query is kept in the URL, so going back
  * from a story leads to the same list. With no cluster it shows this laptop's stories.
  */
-export class Desk {
+export class StoryFinder {
   readonly element: HTMLElement;
   readonly #search = element("input", {
     type: "search",
@@ -46,9 +46,9 @@ export class Desk {
   readonly #ready = new ReadyQueue();
   readonly #caveat = element("p", { class: "caveat", role: "status" });
   readonly #list = new StoryList();
-  readonly #foot = element("div", { class: "desk-foot" });
+  readonly #foot = element("div", { class: "finder-foot" });
   readonly #more = button({ class: "button" }, () => this.#ask(this.#limit + PAGE), "Show more");
-  readonly #deskQuery = new DeskQuery("stop", (listing) => {
+  readonly #listPoller = new ListPoller("stop", (listing) => {
     this.#listing = listing;
     this.#draw();
   });
@@ -72,11 +72,11 @@ export class Desk {
     this.#search.value = (asked.get("q") ?? "").slice(0, this.#search.maxLength);
     this.element = element(
       "section",
-      { class: "desk", "aria-label": "Stories" },
-      element("div", { class: "desk-bar" }, this.#viewButtons(), this.#searchForm()),
+      { class: "finder", "aria-label": "Stories" },
+      element("div", { class: "finder-bar" }, this.#viewButtons(), this.#searchForm()),
       element(
         "div",
-        { class: "desk-bar filters" },
+        { class: "finder-bar filters" },
         this.#stateButtons(),
         this.#ready.news,
         this.#urgency,
@@ -98,7 +98,7 @@ export class Desk {
   close(): void {
     clearTimeout(this.#typing);
     this.#stopReadingLocal();
-    this.#deskQuery.follow(undefined);
+    this.#listPoller.follow(undefined);
     this.#ready.close();
   }
 
@@ -158,7 +158,7 @@ export class Desk {
       control.setAttribute("aria-pressed", String(each === state));
     }
     const query = { words: this.#words, mine: this.#view === "mine", state, urgency, limit };
-    this.#deskQuery.follow(this.#view === "laptop" ? undefined : query);
+    this.#listPoller.follow(this.#view === "laptop" ? undefined : query);
     this.#list.release();
     this.#draw();
   }
@@ -166,7 +166,7 @@ export class Desk {
   #draw(): void {
     const listing = this.#view === "laptop" ? "laptop" : this.#listing;
     if (listing === undefined) return;
-    const rows = typeof listing === "string" ? this.#localRows() : this.#deskRows(listing);
+    const rows = typeof listing === "string" ? this.#localRows() : this.#listedRows(listing);
     say(this.#caveat, caveatFor(listing));
     this.#list.show(rows, this.#words);
     if (rows.length === 0) {
@@ -181,7 +181,7 @@ export class Desk {
   }
 
   /** The cluster's rows, after any stories with unsaved edits that the cluster did not list. */
-  #deskRows({ stories }: Listing): Row[] {
+  #listedRows({ stories }: Listing): Row[] {
     const unsaved = new Map(this.#local.map((story) => [story.id, story.unsaved]));
     const listed = new Set(stories.map(({ id }) => id));
     const onlyHere = this.#localRows().filter((row) => row.unsaved > 0 && !listed.has(row.id));

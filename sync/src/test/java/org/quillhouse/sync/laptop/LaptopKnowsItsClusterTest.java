@@ -7,16 +7,16 @@ import java.util.Base64;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.quillhouse.sync.laptop.RestoredDesk.Person;
+import org.quillhouse.sync.laptop.RestoredCluster.Person;
 
 /// Promise 24: a restore of a story's own desk gets the user's words back, and no other desk gets
 /// any.
-class LaptopKnowsItsDeskTest {
-  private final RestoredDesk desk = new RestoredDesk();
+class LaptopKnowsItsClusterTest {
+  private final RestoredCluster desk = new RestoredCluster();
   private final Person ana = desk.arrive("ana");
   private final Person ben = desk.arrive("ben");
 
-  LaptopKnowsItsDeskTest() {
+  LaptopKnowsItsClusterTest() {
     desk.script(0, "Verdict: .");
     desk.backUp();
   }
@@ -130,7 +130,7 @@ class LaptopKnowsItsDeskTest {
     desk.replaceCluster(2);
     ben.laptop.online();
     desk.pass(50);
-    desk.renameDesk(1);
+    desk.renameCluster(1);
     ben.laptop.online();
     desk.pass(15_000);
     byte[] claims = "{\"iss\":\"%016x\"}".formatted(2).getBytes(StandardCharsets.UTF_8);

@@ -25,7 +25,7 @@ import org.quillhouse.text.history.Version;
 
 /// Real laptops, and a stand-in for a cluster whose one story can be put back to a backup. It
 /// issues no receipts.
-final class RestoredDesk {
+final class RestoredCluster {
   private static final String STORY = "verdict";
 
   private final List<Person> people = new ArrayList<>();
@@ -134,18 +134,18 @@ final class RestoredDesk {
   }
 
   /// Puts an empty cluster at the same address. Every laptop is offline afterwards.
-  void replaceCluster(long deskId) {
+  void replaceCluster(long firstClusterId) {
     people.forEach(person -> person.laptop.offline());
     pass(6_000);
-    identity = new ClusterIdentity(identity.issuer() + 1, deskId);
+    identity = new ClusterIdentity(identity.issuer() + 1, firstClusterId);
     saved = new Replica();
   }
 
   /// The operator gives the cluster another `desk.id`.
-  void renameDesk(long deskId) {
+  void renameCluster(long firstClusterId) {
     people.forEach(person -> person.laptop.offline());
     pass(100);
-    identity = new ClusterIdentity(identity.issuer(), deskId);
+    identity = new ClusterIdentity(identity.issuer(), firstClusterId);
   }
 
   void pass(int millis) {

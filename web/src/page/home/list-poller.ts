@@ -43,7 +43,7 @@ const RETRY_MILLIS = 2_000;
 const TIMEOUT_MILLIS = 5_000;
 
 /** Polls the cluster with one query for the list of stories. */
-export class DeskQuery {
+export class ListPoller {
   readonly #listener: (listing: Listing | "unreachable") => void;
   readonly #whileHidden: "slow" | "stop";
   #query: ListQuery | undefined;
