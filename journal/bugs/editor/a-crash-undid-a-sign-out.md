@@ -35,3 +35,9 @@ until the next sign-in.
 
 **Still open.** If IndexedDB cannot be read after the crash, the page trusts local storage. Otherwise a reporter whose
 storage has failed would be signed out by every new page. "if IndexedDB cannot be read afterwards" is expected to fail.
+
+## The unreadable case was no limit
+
+We had listed it as one, since the page reads the same bytes either way. A second reader pointed out that the page knows that it could not
+read, and that asking for a new sign-in is right in both cases. So local storage now notes that IndexedDB had this sign-in. If it
+then cannot be read, the token is not used. The price is that a user whose storage breaks cannot start a page offline.

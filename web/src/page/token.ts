@@ -70,16 +70,21 @@ export async function keepToken(accepted: string | undefined): Promise<void> {
  */
 export async function recoverToken(): Promise<Leaver | undefined> {
   let leaver: Leaver | undefined;
+  let wasRead = false;
   const reading = readTokenChange()
     .catch(readTokenChange)
     .then((last) => {
+      wasRead = true;
       if (last !== undefined && last.serial > rememberedSerial()) apply(last);
       if (last?.serial === rememberedSerial()) leaver = last.leaver;
       onDurable(last?.serial ?? 0);
     });
   await waitBriefly(reading, token === undefined ? STORAGE_MILLIS : READ_MILLIS);
   const serial = rememberedSerial();
-  if (durableSerial < serial) await waitBriefly(makeDurable({ token: recall("token"), serial }));
+  // IndexedDB has worked since this sign-in, so it may have a sign-out too. The user signs in again.
+  if (!wasRead && recall("token-durable") === String(serial)) token = undefined;
+  else if (durableSerial < serial)
+    await waitBriefly(makeDurable({ token: recall("token"), serial }));
   return leaver?.user === currentUser() ? undefined : leaver;
 }
 
@@ -124,6 +129,7 @@ function isSettled({ serial }: TokenChange): boolean {
 
 function onDurable(serial: number): void {
   durableSerial = Math.max(durableSerial, serial);
+  if (durableSerial > 0) remember("token-durable", String(durableSerial));
   durableListeners.tell();
 }
 

@@ -2,7 +2,6 @@ import "fake-indexeddb/auto";
 import { IDBFactory } from "fake-indexeddb";
 import { afterEach, beforeEach, expect, test, vi } from "vitest";
 import { readTokenChange, writeTokenChange } from "../../src/page/durable-token";
-import { knownBug } from "../known-bug";
 
 const local = new Map<string, string>();
 
@@ -158,13 +157,13 @@ test("a crash does not undo a sign-out if IndexedDB is slow afterwards", async (
   expect(await atStart).toBeUndefined();
 });
 
-knownBug(
-  "a crash does not undo a sign-out if IndexedDB cannot be read afterwards",
-  /after the crash.*'ana'/,
-  async () => {
-    await signOutAndCrash();
-    failAlways();
+test("nor if IndexedDB cannot be read afterwards, and she can then sign in without it", async () => {
+  await signOutAndCrash();
+  failAlways();
 
-    expect((await openTab()).currentToken(), "after the crash").toBeUndefined();
-  },
-);
+  const tab = await openTab();
+  expect(tab.currentToken(), "after the crash").toBeUndefined();
+
+  await tab.keepToken("ana");
+  expect((await openTab()).currentToken()).toBe("ana");
+});
