@@ -29,10 +29,21 @@ Only the last was built. The others' figures are worked out, for 30 nodes and 1,
 - A lane is opened by an order that reaches two racks, and all nodes in reach, before anything is filed there. A node that hears
   of it late reads it from its start. A repair and a restore find lanes by their stories' names.
 - A reader passes over a volume that it cannot read if a later one has been begun, and names it in its cursor like a delayed item.
-- A lane's homes that are known to be silent are not waited for.
+- Homes that are silent, or at which a read has just timed out, are not waited for.
+
+## Measured
+
+Six nodes on four busy cores, with the feed's triple out. Before this design, all of these got 503.
+
+| The triple | Sign-off, ms | Poll, ms | The feed from its start, ms |
+| --- | --- | --- | --- |
+| Is paused | 77 to 184 | 21 to 48 | |
+| Has lost two disks, without `StalledHomes` | 2,600 | 7,500 | 37,600 |
+| Has lost two disks, with it | 150 | 36 | 232 |
 
 ## Wrong guesses
 
+- I thought that heartbeats would show which homes to skip. Homes that wait for an operator still answer those, hence the table's second row.
 - I meant to count an unreadable log as one delayed item. But a poll promises to lack no more than it counts, so it counts as a full volume.
 - `cursor=recent` first began each lane at its last volume. A spare's last volume can be a year old, so a new customer would have
   got words without the correction that followed in the main lane. Such a cursor now has a time, and passes over older requests in every lane.
@@ -40,7 +51,7 @@ Only the last was built. The others' figures are worked out, for 30 nodes and 1,
 ## What is left
 
 - A lane is never closed. Each adds up to about 400 characters to a cursor on 30 nodes, and more while it has a delayed item.
-- Homes that answer but cannot serve, as while they wait for an operator, cost each read there its timeout of 2.5 s.
+- A node's first request after a triple stalls waits 2.5 s, and so does one about every minute after that.
 
 For filters by desk and for pushed delivery, a customer's filter belongs in `FeedPage`, which has the item's whole history.
 So a kill can go to whoever could have had any revision.

@@ -54,6 +54,18 @@ by taking all their entries.
 | A kill comes back below newer words | It is repeated, above them | Telling customers to let any kill win. A client that keeps the highest revision would keep killed words. |
 | A kill's reason has no room | 422, as an entry | Cutting the reason, which could change its meaning |
 
+## The cost
+
+Medians of 80 requests, on six nodes that shared four busy cores, without the optimising compiler. The columns are single runs, minutes apart.
+
+| Request | a18607f3, ms | With ledgers and lanes, ms |
+| --- | --- | --- |
+| Release | 73 | 116 |
+| Kill | 61 | 112 |
+| Idle poll | 7 | 12 |
+
+A kill took three writes, and now takes five.
+
 ## Wrong guesses
 
 - I first took "words that are not recorded as out stay in" to cover every request in the feed's log with no verdict. But

@@ -6,18 +6,23 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.ledger.CoreStatementStore;
+import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.feed.SignOffStore;
+import org.quillhouse.sync.Names;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.text.edit.Edit;
 
 /// The stories as this node's core has them. For any thread but the core's.
-record CoreSignOffStore(CoreLoop core, Node node, Rebuilds rebuilds) implements SignOffStore {
+record CoreSignOffStore(CoreLoop core, Node node, Rebuilds rebuilds, StalledHomes stalled)
+    implements SignOffStore {
   /// For a story's place in inventories and backups, and for a ledger's own statements.
   private static final long STORY_BYTES = 4 << 10;
 
@@ -42,20 +47,48 @@ record CoreSignOffStore(CoreLoop core, Node node, Rebuilds rebuilds) implements 
 
   @Override
   public boolean isInReach(String story) throws InterruptedException, CoreBusyException {
-    return core.ask(() ->
-        node.isReady()
-            && node.placementOf(story).names().stream().filter(node::isReachable).count() >= 2);
+    return core.ask(() -> {
+      Set<String> homes = Set.copyOf(node.placementOf(story).names());
+      return node.isReady()
+          && !stalled.contains(homes)
+          && homes.stream().filter(node::isReachable).count() >= 2;
+    });
   }
 
   @Override
   public List<Edit.SignOff> read(String story) throws InterruptedException, CoreBusyException {
-    return new CoreStatementStore(core, node.statements()).read(story);
+    try {
+      return statements().read(story);
+    } catch (HttpProblem problem) {
+      noteStall(story);
+      throw problem;
+    }
+  }
+
+  /// It probes an empty story in the same shard, so one that is only too large to load delays no
+  /// other.
+  private void noteStall(String story) throws InterruptedException, CoreBusyException {
+    Shards shards = node.sharding();
+    int shard = shards.of(story);
+    String empty =
+        IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> Names.INTERNAL + "probe." + i)
+            .filter(it -> shards.of(it) == shard)
+            .findFirst()
+            .orElseThrow();
+    stalled.add(
+        Set.copyOf(core.ask(() -> node.placementOf(story).names())),
+        () -> statements().read(empty));
+  }
+
+  private StatementStore statements() {
+    return new CoreStatementStore(core, node.statements());
   }
 
   @Override
   public void enterAll(String story, List<String> statements)
       throws InterruptedException, CoreBusyException {
-    new CoreStatementStore(core, node.statements()).enterAll(story, statements);
+    statements().enterAll(story, statements);
   }
 
   @Override

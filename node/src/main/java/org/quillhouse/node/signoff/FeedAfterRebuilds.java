@@ -62,7 +62,7 @@ public final class FeedAfterRebuilds {
     this.core = core;
     this.node = node;
     this.rebuilds = rebuilds;
-    store = new CoreSignOffStore(core, node, rebuilds);
+    store = new CoreSignOffStore(core, node, rebuilds, new StalledHomes());
     listing = new ClusterListing(core, node, others);
     returnedDisk = new ReturnedDisk(listing, rebuilds);
     current = feedAfter(Rebuilds.NONE);

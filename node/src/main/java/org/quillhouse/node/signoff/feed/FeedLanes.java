@@ -46,6 +46,9 @@ public final class FeedLanes {
   private final Map<Integer, FeedLane> lanes = new ConcurrentHashMap<>();
   private final Set<Integer> opened = ConcurrentHashMap.newKeySet();
 
+  /// Spares most searches for a lane that is in reach.
+  private volatile int lastInReach = 1;
+
   FeedLanes(SignOffStore store) {
     this.store = store;
   }
@@ -83,6 +86,14 @@ public final class FeedLanes {
         HttpProblem.notNow("The sign-off may or may not be saved. Send the same request again."));
   }
 
+  /// Throws a 503 if the story's homes are not worth waiting for, since others are in reach.
+  void checkReach(String story) throws InterruptedException, CoreBusyException {
+    if (!store.isInReach(story)
+        && (store.isInReach(FeedLane.anchorOf(lastInReach)) || !sparesInReach().isEmpty())) {
+      throw HttpProblem.notNow("Two homes of a part of the feed are out of reach.");
+    }
+  }
+
   /// For a read that has failed. A node that can read nothing must send its customers to another.
   boolean canReadFromOtherHomes() throws InterruptedException, CoreBusyException {
     for (int spare : sparesInReach().stream().limit(2).toList()) {
@@ -94,7 +105,7 @@ public final class FeedLanes {
   }
 
   /// Empty after a 503.
-  static <T> Optional<T> unlessDown(ConcurrencyLimit.Work<T> work)
+  public static <T> Optional<T> unlessDown(ConcurrencyLimit.Work<T> work)
       throws InterruptedException, CoreBusyException {
     try {
       return Optional.of(work.run());
@@ -142,6 +153,7 @@ public final class FeedLanes {
       for (int spare : more.values()) {
         if (store.isInReach(FeedLane.anchorOf(spare))) {
           inReach.add(spare);
+          lastInReach = spare;
         }
       }
     }
@@ -171,12 +183,6 @@ public final class FeedLanes {
         throws InterruptedException, CoreBusyException {
       checkReach(story);
       store.enterAll(story, statements);
-    }
-
-    private void checkReach(String story) throws InterruptedException, CoreBusyException {
-      if (!store.isInReach(story) && !sparesInReach().isEmpty()) {
-        throw HttpProblem.notNow("Two homes of a part of the feed are out of reach.");
-      }
     }
   }
 }

@@ -27,6 +27,7 @@ import org.quillhouse.node.signoff.item.SignOffs;
 final class FeedPage {
   private final SignOffStore store;
   private final Publisher publisher;
+  private final FeedLanes lanes;
   private final FeedLane lane;
   private final Instant now;
   private final Map<String, Forked<Map<String, SignOffSummary>>> stories = new HashMap<>();
@@ -39,11 +40,13 @@ final class FeedPage {
   FeedPage(
       SignOffStore store,
       Publisher publisher,
+      FeedLanes lanes,
       FeedLane lane,
       Instant now,
       List<LaneCursor.Entry> entries) {
     this.store = store;
     this.publisher = publisher;
+    this.lanes = lanes;
     this.lane = lane;
     this.now = now;
     entries.stream()
@@ -112,6 +115,7 @@ final class FeedPage {
       lane.log().entriesOf(entries.getFirst().volume());
       return Map.of();
     }
+    lanes.checkReach(story);
     SignOffs signOffs = publisher.signOffsOf(story);
     for (LaneCursor.Entry entry : entries) {
       // One from the embargo schedule that has no verdict is still ahead in the feed log, or was

@@ -66,7 +66,7 @@ record LanePoll(
 
     List<LaneCursor.Entry> all =
         Stream.of(cursor.delayed(), filed.entries, noted).flatMap(List::stream).toList();
-    var page = new FeedPage(store, publisher, lane, now, all);
+    var page = new FeedPage(store, publisher, lanes, lane, now, all);
     page.addNamed(cursor.delayed());
     // No later than `from`: a named entry that is under embargo by this clock has been dropped.
     LaneCursor.Overflow earlier = cursor.overflowWith(0, from);

@@ -15,7 +15,8 @@ public interface SignOffStore extends StatementStore {
   Map<String, Set<String>> homesOf(Set<String> stories)
       throws InterruptedException, CoreBusyException;
 
-  /// Whether two of the story's homes have lately answered this node.
+  /// Whether two of the story's homes have lately answered this node, and no read has just timed
+  /// out there.
   boolean isInReach(String story) throws InterruptedException, CoreBusyException;
 
   /// Returns once two racks, and all nodes in reach, know that this spare lane is in use.
