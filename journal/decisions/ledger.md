@@ -71,6 +71,9 @@ A kill took three writes, and now takes five.
 - I first took "words that are not recorded as out stay in" to cover every request in the feed's log with no verdict. But
   `AfterRecoverTest` showed what that gives up: the log used to bring back acknowledged releases whose own shard was lost. So
   each verdict is now copied into the log, and a repair puts it back. That costs a sign-off one more write, and fills volumes twice as fast.
+- I dated a request by when a node took it. The independent check sent a refused update again after a rebuild had lost the refusal, and it
+  went out, and lifted the rebuild's hold. Words are now also dated by their `signedAt`, and that hold is lifted only as any other is.
+- I counted only entries against a story's room. Racing nodes can store many times that, so claims and offers count too.
 - dde8ae29 recorded nothing as out, so the same rule would have held every item that ever had an embargo in its backups. An old
   record now counts as out if its embargo ended before the backup's newest sign-off was taken.
 

@@ -548,6 +548,8 @@ All of these are in "Decide all that goes on the wire in one ledger for each sto
   two crossed holds were dropped.
 - `SignOffLimitTest` has a heap of 4 MB, not 2. An entry weighs more than a record did, and one release exceeded the third editor's share of so small a heap.
 - `AfterRecoverTest`'s case of lost votes now loses a kill and an embargo's end. Its returned disk also meets an update.
+- Five cases went without a successor, and a second reader found them. Four are back in `SigningTest` and `SignOffLimitTest`. The fifth, of one editor's
+  kills that race in a full story, is in the known issues. The retry of an hour's last embargo is in `FeedTest.oneEditorCannotMake…`.
 - `ArchiveTest`'s refused kill now names a sign-off that does not exist yet, since a wrong `revision` is no longer refused.
 - `SignOffTest` expects the new answers: 422 for the second of two texts, and silence about an item that never went out.
 

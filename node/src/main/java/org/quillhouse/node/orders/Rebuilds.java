@@ -5,6 +5,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,11 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
   /// Comes before every rebuild.
   public static final long NONE = 0;
 
+  /// A rebuild that may have given up saved edits, and when it began.
+  public record Loss(long rebuild, Instant at) {
+    public static final Loss NEVER = new Loss(NONE, Instant.MIN);
+  }
+
   private static final String LATEST = "rebuilt";
   private static final String FEED_REPAIRED = "feed-repaired";
   private static final String FEED_CHANGED = "feed-changed/";
@@ -37,8 +43,8 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
   /// The latest rebuild that may have given something up.
   private static final String LATEST_LOSS = "given-up";
 
-  /// With a rebuild's number and a node's name. The value is the shards that it rebuilt, as a
-  /// [BitSet] in base64.
+  /// With the time at which a node began a rebuild, and its name. The value is the shards that it
+  /// rebuilt, as a [BitSet] in base64.
   private static final String SHARDS = "rebuilt-shards/";
 
   /// With a node's name, and a number no later than the first rebuild that its disk missed.
@@ -66,7 +72,11 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
         new GossipMap.Entry(number, Base64.getEncoder().encodeToString(bits.toByteArray()));
     // Apart and first, so that only a disk which is away hears of the loss before the rebuild.
     quorum.spread(
-        Map.of(LATEST, new GossipMap.Entry(number, self), SHARDS + number + "/" + self, rebuilt));
+        Map.of(
+            LATEST,
+            new GossipMap.Entry(number, self),
+            SHARDS + clock.instant() + "/" + self,
+            rebuilt));
     var loss = new HashMap<>(Map.of(LATEST_LOSS, new GossipMap.Entry(number, "")));
     givenUp.forEach(
         node -> loss.put(ABSENCE + node + "/" + number, new GossipMap.Entry(number, OPEN)));
@@ -169,12 +179,13 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
   }
 
   /// The latest rebuild that may have given up some of this shard's saved edits.
-  public long lastLossIn(int shard) {
-    return quorum.orders().under(SHARDS).values().stream()
-        .filter(it -> BitSet.valueOf(Base64.getDecoder().decode(it.value())).get(shard))
-        .mapToLong(GossipMap.Entry::epochSeconds)
-        .max()
-        .orElse(NONE);
+  public Loss lastLossIn(int shard) {
+    return quorum.orders().under(SHARDS).entrySet().stream()
+        .filter(it -> BitSet.valueOf(Base64.getDecoder().decode(it.getValue().value())).get(shard))
+        .map(it ->
+            new Loss(it.getValue().epochSeconds(), Instant.parse(it.getKey().split("/", -1)[0])))
+        .max(Comparator.comparingLong(Loss::rebuild))
+        .orElse(Loss.NEVER);
   }
 
   /// The node that began the latest rebuild, or this one if there has been none.

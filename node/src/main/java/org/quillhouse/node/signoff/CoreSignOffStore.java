@@ -92,7 +92,7 @@ record CoreSignOffStore(CoreLoop core, Node node, Rebuilds rebuilds, StalledHome
   }
 
   @Override
-  public long lastLossOf(String story) {
+  public Rebuilds.Loss lastLossOf(String story) {
     return rebuilds.lastLossIn(node.sharding().of(story));
   }
 

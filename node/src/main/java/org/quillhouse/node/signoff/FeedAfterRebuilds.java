@@ -205,7 +205,7 @@ public final class FeedAfterRebuilds {
     }
 
     @Override
-    public long lastLossOf(String story) {
+    public Rebuilds.Loss lastLossOf(String story) {
       return store.lastLossOf(story);
     }
 

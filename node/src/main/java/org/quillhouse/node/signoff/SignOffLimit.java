@@ -35,8 +35,7 @@ record SignOffLimit(long wordsWeight, long keptWeight) {
 
   /// @throws HttpProblem 422 if the story has no room for `request`
   void check(SignOffRequest request, String user, SignOffs signOffs, Instant now) {
-    SignOffWeights weights = signOffs.signOffWeights();
-    if (weights.total() < wordsWeight || hasKeptRoom(user, weights)) {
+    if (signOffs.weight() < wordsWeight || hasKeptRoom(user, signOffs.signOffWeights())) {
       return;
     }
     WireItem.@Nullable State state =
@@ -55,7 +54,7 @@ record SignOffLimit(long wordsWeight, long keptWeight) {
           422,
           "This story has so many sign-offs that its live items can only be held or killed."
               + " Send more words from a new story.");
-    } else if (weights.total() < 7 * wordsWeight / 2) {
+    } else if (signOffs.weight() < 7 * wordsWeight / 2) {
       return;
     }
     // Each character of a short reason may be escaped once.

@@ -87,27 +87,29 @@ record SignOffRequest(
     if (follows == null) {
       return Optional.empty();
     }
-    SignOffRecord followed =
+    return Optional.of(
         signOffs
             .find(follows)
-            .orElseThrow(() -> new HttpProblem(422, "This story has no such sign-off to follow."));
-    if (followed.kind() == SignOffKind.KILL) {
-      throw new HttpProblem(422, "No %s can follow this kill.".formatted(kind.word()));
-    }
-    return Optional.of(followed);
+            .orElseThrow(() -> new HttpProblem(422, "This story has no such sign-off to follow.")));
   }
 
-  /// Whether it is a hold or a kill that another kill has overtaken.
+  /// Whether it is a hold or a kill of an item that is killed.
   boolean changesNothingIn(SignOffs signOffs) {
     return !kind.hasWords()
-        && Optional.ofNullable(follows)
-            .flatMap(signOffs::find)
-            .filter(it -> it.kind() != SignOffKind.KILL && signOffs.isKilled(it.id()))
-            .isPresent();
+        && follows != null
+        && signOffs.ids().contains(follows)
+        && signOffs.isKilled(follows);
   }
 
   /// For words only. A hold or a kill is never too old.
-  void checkTime(Instant now) {
+  ///
+  /// @param lostAt when its ledger may last have lost entries
+  void checkTime(Instant now, Instant lostAt) {
+    if (signedAt.isBefore(lostAt)) {
+      throw new HttpProblem(
+          410,
+          "This was signed before a loss of disks, which may have taken its answer. Look at the item, and sign again.");
+    }
     if (Duration.between(signedAt, now).abs().compareTo(LEEWAY) > 0) {
       throw new HttpProblem(422, "signedAt is too far from the time here, which is " + now + ".");
     }

@@ -87,7 +87,7 @@ record Signing(
     if (words == null) {
       return request.toRecord(attempt.user, known, null, clock.instant(), rebuild);
     }
-    request.checkTime(clock.instant());
+    request.checkTime(clock.instant(), store.lastLossOf(known.story()).at());
     // The ledger would refuse them too, but only after they had been stored.
     Optional<HttpProblem> objection =
         followed.flatMap(it -> WireRules.objectionTo(known, request.kind(), it));

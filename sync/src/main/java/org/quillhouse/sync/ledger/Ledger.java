@@ -40,17 +40,22 @@ public final class Ledger {
   private static final Comparator<Offer> BY_PLACE =
       Comparator.comparingLong((Offer it) -> it.slot().number()).thenComparingLong(Offer::name);
 
+  /// What a statement's objects take, however short it is.
+  private static final int STATEMENT_WEIGHT = 128;
+
   private final List<Claim> claims = new ArrayList<>();
   private final List<Offer> offers = new ArrayList<>();
   private final List<String> otherStatements = new ArrayList<>();
   private final List<Entry> entries;
   private final Slot openSlot;
   private final boolean isChain;
+  private long weight;
 
   /// @param statements in any order
   public Ledger(List<String> statements) {
     var chosen = new HashSet<Long>();
     for (String statement : statements) {
+      weight += STATEMENT_WEIGHT + statement.length();
       switch (LedgerLine.parse(statement).orElse(null)) {
         case Claim claim -> claims.add(claim);
         case Offer offer -> offers.add(offer);
@@ -89,6 +94,11 @@ public final class Ledger {
   /// The same for two reads just if they show the same entries.
   public long fingerprint() {
     return openSlot.base();
+  }
+
+  /// About the bytes of all the story's statements, with the claims and offers that lost.
+  public long weight() {
+    return weight;
   }
 
   /// What the story holds besides the ledger, in the order given.

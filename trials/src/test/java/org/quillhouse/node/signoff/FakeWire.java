@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.feed.Feed;
 import org.quillhouse.node.signoff.feed.FeedCursor;
 import org.quillhouse.node.signoff.feed.FeedRepair;
@@ -161,8 +162,8 @@ public final class FakeWire {
     }
 
     @Override
-    public long lastLossOf(String story) {
-      return lastLosses.getOrDefault(SignOffs.storedAs(story), 0L);
+    public Rebuilds.Loss lastLossOf(String story) {
+      return lastLosses.getOrDefault(SignOffs.storedAs(story), Rebuilds.Loss.NEVER);
     }
 
     @Override
@@ -222,7 +223,7 @@ public final class FakeWire {
 
   SignOffLimit limit = SignOffLimit.forHeap(512 << 20);
   private final AtomicInteger starts = new AtomicInteger();
-  private final Map<String, Long> lastLosses = new HashMap<>();
+  private final Map<String, Rebuilds.Loss> lastLosses = new HashMap<>();
   private long rebuild;
   private int asks;
 
@@ -289,7 +290,7 @@ public final class FakeWire {
     for (String story : List.copyOf(stories.keySet())) {
       if (story.startsWith(prefix)) {
         stories.put(story, new ArrayList<>(disk.getOrDefault(story, List.of())));
-        lastLosses.put(story, rebuild);
+        lastLosses.put(story, new Rebuilds.Loss(rebuild, now));
       }
     }
   }

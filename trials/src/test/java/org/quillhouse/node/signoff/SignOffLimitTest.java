@@ -3,8 +3,12 @@ package org.quillhouse.node.signoff;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -131,6 +135,45 @@ class SignOffLimitTest {
 
     assertThat(items).allMatch(item -> sign(SignOffKind.KILL, item, "", "\"".repeat(100)) != null);
     assertCanBeLoaded();
+  }
+
+  @Test
+  void soDoThirtyNodesThatAllEndTheEmbargoesOfAFullStory() {
+    List<Integer> statuses =
+        Stream.generate(() -> node.statusOf(wire.release("live").until(FakeWire.EMBARGO)))
+            .limit(20)
+            .toList();
+    assertThat(statuses).startsWith(200).endsWith(422);
+    wire.now = FakeWire.EMBARGO;
+
+    onThirtyNodesAtOnce(each -> wire.customer().pollThrough(() -> each));
+
+    assertThat(wire.customer().poll()).hasSize(Collections.frequency(statuses, 200));
+    assertCanBeLoaded();
+  }
+
+  @Test
+  void claimsAndOffersThatLostCountAgainstTheLimit() {
+    int taken = 0;
+    for (int status = 200; status == 200; taken++) {
+      FakeWire.Ask release = wire.release("live");
+      onThirtyNodesAtOnce(each -> each.statusOf(release));
+      status = node.statusOf(release);
+    }
+
+    assertThat(taken).isBetween(2, 40);
+    assertCanBeLoaded();
+  }
+
+  /// Each write takes a moment, so that they overlap.
+  private void onThirtyNodesAtOnce(Consumer<FakeWire.FakeNode> request) {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < 30; i++) {
+        FakeWire.FakeNode each =
+            wire.node().beforeEachWrite(_ -> LockSupport.parkNanos(20_000_000));
+        threads.execute(() -> request.accept(each));
+      }
+    }
   }
 
   private void assertCanBeLoaded() {

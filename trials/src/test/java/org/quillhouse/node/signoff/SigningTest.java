@@ -26,6 +26,12 @@ import org.quillhouse.node.signoff.FakeWire.Customer;
 import org.quillhouse.node.signoff.FakeWire.FakeNode;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffSummary;
+import org.quillhouse.node.signoff.item.SignOffs;
+import org.quillhouse.node.signoff.item.SignedText;
+import org.quillhouse.sync.node.feature.StatementLog;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
 
 /// What editors and customers are told while no saved statement is lost. `SignOffTest` has real
 /// nodes, and [CrossedSignOffsTest] races these cases at random.
@@ -79,6 +85,7 @@ class SigningTest {
     SignOffSummary kill = wire.sign(wire.next(KILL, first));
 
     assertThat(wire.node().dyingAtWrite(0).sign(wire.next(kind, first))).isEqualTo(kill);
+    assertThat(wire.node().dyingAtWrite(0).sign(wire.next(kind, kill))).isEqualTo(kill);
   }
 
   @Test
@@ -246,6 +253,55 @@ class SigningTest {
             .toList();
 
     assertThat(polls).allSatisfy(it -> assertThat(it.join()).containsExactly(first.forCustomers()));
+  }
+
+  @Test
+  void aSignOffOfTheLargestSizeIsFiledOnceAndStopsNobody() {
+    Ask heavy = wire.release("heavy");
+    heavy.fields.put("slug", "x".repeat(64_900));
+
+    wire.node().dyingAtWrite(4).sign(heavy);
+    wire.sign(wire.release("light"));
+
+    assertThat(customer.storiesAt(NOON)).containsExactly("heavy", "light");
+  }
+
+  @Test
+  void onlyWhatANodeWroteCountsAsASignOff() {
+    SignOffSummary real = wire.sign(wire.release("toll"));
+    String stored = SignOffs.storedAs("toll");
+    var history = new History();
+    wire.node().read(stored).forEach(history::apply);
+    wire.sign(wire.release("forged"));
+    for (Edit.SignOff edit : wire.node().read(SignOffs.storedAs("forged"))) {
+      history.apply(
+          new Edit.SignOff(new Author("mallory", 1), edit.number(), null, edit.statement()));
+    }
+
+    assertThat(SignOffs.in(stored, StatementLog.statementsIn(history)).ids())
+        .containsExactly(real.id());
+  }
+
+  /// Disks and backups have these bytes, and a retry after an upgrade must get the same id.
+  @Test
+  void anEntryKeepsItsBytes() {
+    String words = "{'version':'AA','from':0,'to':0,'sha256':'00'}";
+    String time = "'2031-05-01T12:00:00.000000001Z'";
+    String request = "['budget','eve'," + time + ",'release',null," + words + ",'']";
+    String id = SignedText.sha256Of(request.replace('\'', '"')).substring(0, 32);
+
+    wire.sign(wire.release("budget"));
+
+    assertThat(wire.signOffsOf("budget").entries().getFirst().encode().replace('"', '\''))
+        .isEqualTo(
+            """
+            taken %1$s %1$s %1$s 599650199711062203 RELEASE 1 OUT - - - - -
+            {'format':2,'id':'%1$s','key':'%1$s','story':'budget','by':'eve','signedAt':%2$s,\
+            'kind':'release','follows':null,'origin':{'id':'%1$s','signedAt':%2$s},'revision':1,\
+            'words':%3$s,'fields':{},'reason':'','excerpt':null,\
+            'takenAt':'2031-05-01T12:00:00Z','rebuild':0}\
+            """
+                .formatted(id, time, words));
   }
 
   @Test

@@ -51,6 +51,7 @@ class WireAfterLossTest {
     assertThat(customer.idsAt(EMBARGO)).isEmpty();
     assertThat(wire.fetch("hoax", first.id())).isEqualTo(410);
     assertThat(wire.itemOf(first).state()).isEqualTo(WireItem.State.HELD);
+    assertThat(wire.node().statusOf(wire.next(UPDATE, first))).isEqualTo(422);
     SignOffSummary again = wire.sign(wire.next(RELEASE, first));
     assertThat(customer.idsAt(EMBARGO)).containsExactly(again.id());
   }
@@ -82,6 +83,21 @@ class WireAfterLossTest {
     wire.repair();
 
     assertThat(customer.poll()).isEmpty();
+  }
+
+  @Test
+  void norDoesItGoOutIfItIsSentAgainAfterTheRebuild() {
+    SignOffSummary first = wire.sign(wire.release("toll"));
+    var old = wire.snapshot();
+    Ask correction = wire.next(CORRECTION, first);
+    wire.sign(wire.next(KILL, first));
+    assertThat(wire.node().statusOf(correction)).isEqualTo(422);
+    wire.now = NOON.plusSeconds(30);
+    wire.rebuildFrom(old, "_");
+    wire.repair();
+
+    assertThat(wire.node().statusOf(correction)).isEqualTo(410);
+    assertThat(customer.idsAt(wire.now)).containsExactly(first.id());
   }
 
   /// A backup copies the ledgers before the feed's log.

@@ -107,6 +107,6 @@ public final class Publisher {
   }
 
   private WireRules rulesFor(SignOffs signOffs, Instant now) {
-    return new WireRules(store.lastLossOf(signOffs.story()), now);
+    return new WireRules(store.lastLossOf(signOffs.story()).rebuild(), now);
   }
 }

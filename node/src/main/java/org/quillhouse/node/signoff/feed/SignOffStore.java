@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.Set;
 import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.orders.Rebuilds;
 
 /// What the wire needs of the cluster, besides its internal stories.
 public interface SignOffStore extends StatementStore {
@@ -25,8 +26,8 @@ public interface SignOffStore extends StatementStore {
   /// The spare lanes that this node has heard of.
   Set<Integer> openLanes();
 
-  /// The latest rebuild that may have given up some of the story's shard, or 0.
-  long lastLossOf(String story);
+  /// The latest rebuild that may have given up some of the story's shard.
+  Rebuilds.Loss lastLossOf(String story);
 
   /// Tells the pages that have `story` open to ask for its sign-offs again. It waits for nothing.
   void announce(String story);

@@ -33,7 +33,11 @@ public final class SignOffs {
   /// What an entry's three statements take, however short it is.
   private static final int ENTRY_WEIGHT = 600;
 
+  /// The statements of an embargo's end if 32 nodes each claim it twice, and offer it.
+  private static final int RACED_END_WEIGHT = 24 << 10;
+
   private final String story;
+  private final long weight;
   private final List<WireEntry> entries = new ArrayList<>();
   private final Map<String, WireEntry> verdictsByKey = new HashMap<>();
   private final Map<String, Taken> byId = new LinkedHashMap<>();
@@ -45,6 +49,10 @@ public final class SignOffs {
     this.story = story;
     EarlierSignOffs.entriesIn(ledger.otherStatements()).forEach(this::add);
     ledger.entries().forEach(it -> add(WireEntry.parse(it.view())));
+    List<Taken> waiting =
+        byId.values().stream().filter(it -> history(it.item()).fateOf(it) == Fate.WAITING).toList();
+    waiting.forEach(it -> signOffWeights.add(it.user(), RACED_END_WEIGHT));
+    weight = ledger.weight() - refusalWeights.total() + (long) RACED_END_WEIGHT * waiting.size();
   }
 
   /// Reads the statements of an internal story that is [#storedAs] a ledger.
@@ -70,9 +78,7 @@ public final class SignOffs {
         byId.putIfAbsent(it.id(), it);
         verdictsByKey.merge(it.key(), it, (first, _) -> first instanceof Taken ? first : it);
         items.computeIfAbsent(it.item(), _ -> new ItemHistory()).add(it);
-        // Nothing may refuse the entry that ends a wait, so its room is counted from the start.
-        int count = it.fate() == Fate.WAITING ? 2 : 1;
-        signOffWeights.add(it.user(), (long) count * ENTRY_WEIGHT + it.json().length());
+        signOffWeights.add(it.user(), (long) ENTRY_WEIGHT + it.json().length());
       }
       case Refused it -> {
         verdictsByKey.putIfAbsent(it.key(), it);
@@ -90,6 +96,12 @@ public final class SignOffs {
   /// The same on every node, earliest first.
   public List<WireEntry> entries() {
     return Collections.unmodifiableList(entries);
+  }
+
+  /// About the bytes of all that is stored but the refusals. Nothing may refuse the end of an
+  /// embargo, so its room is counted from the start.
+  public long weight() {
+    return weight;
   }
 
   public SignOffWeights signOffWeights() {

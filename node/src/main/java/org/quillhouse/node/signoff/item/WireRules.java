@@ -125,10 +125,13 @@ public record WireRules(long lastLoss, Instant now) {
       return refusal(
           "This item has reached revision %d since. Look at that, and follow it."
               .formatted(item.lastRevision()));
-    } else if (latest != null && !item.staysIn(latest) && !kind.mayFollow(latest.kind())) {
-      return refusal("No %s can follow this %s.".formatted(kind.word(), latest.kind().word()));
     }
-    return Optional.empty();
+    // Words that were kept in after a loss stand for a hold.
+    return Optional.ofNullable(latest)
+        .map(it -> item.staysIn(it) ? SignOffKind.HOLD : it.kind())
+        .filter(earlier -> !kind.mayFollow(earlier))
+        .flatMap(
+            earlier -> refusal("No %s can follow this %s.".formatted(kind.word(), earlier.word())));
   }
 
   private static Optional<HttpProblem> refusal(String detail) {
