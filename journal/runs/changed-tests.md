@@ -550,6 +550,8 @@ All of these are in "Decide all that goes on the wire in one ledger for each sto
 - `AfterRecoverTest`'s case of lost votes now loses a kill and an embargo's end. Its returned disk also meets an update.
 - Five cases went without a successor, and a second reader found them. Four are back in `SigningTest` and `SignOffLimitTest`. The fifth, of one editor's
   kills that race in a full story, is in the known issues. The retry of an hour's last embargo is in `FeedTest.oneEditorCannotMake…`.
+- In the round `two-disks-lost`, `FeedCheck` allows a 410 for words, and lets embargoed or unacknowledged words go to no customer, since a rebuild keeps
+  those in. If one customer gets them, all still must. ("Let the fault run expect what a rebuild keeps in")
 - `ArchiveTest`'s refused kill now names a sign-off that does not exist yet, since a wrong `revision` is no longer refused.
 - `SignOffTest` expects the new answers: 422 for the second of two texts, and silence about an item that never went out.
 

@@ -102,12 +102,16 @@ test("what the old story sent can be corrected and killed from the new one", asy
   await ana.page.getByLabel("Reason").fill("The toll");
   await ana.button("Send the correction").click();
   await ana.page.getByText("2 · Correction").waitFor();
+  expect(await onTheWire()).toMatchObject([
+    { text: "12 dead in crash" },
+    { text: "14 dead in crash" },
+  ]);
   await ana.button("Kill").click();
   await ana.page.getByLabel("Reason").fill("A hoax");
   await ana.button("Send the kill").click();
 
   await ana.page.getByRole("heading", { name: "Killed" }).waitFor();
   const sent = await onTheWire();
-  expect(sent.map(({ text }) => text)).toEqual(["12 dead in crash", "14 dead in crash", ""]);
+  expect(sent.map(({ text }) => text)).toEqual(["(gone)", "(gone)", ""]);
   expect(new Set(sent.map(({ uri }) => uri)).size).toBe(1);
 });

@@ -46,12 +46,16 @@ public final class Checker {
       case HistoryEntry.Forged forged -> forged(forged);
       case HistoryEntry.ForgerySaved saved -> equivocationSaved(saved);
       case HistoryEntry.Disks disks -> story(disks.story()).disks.add(disks);
-      case HistoryEntry.Round round -> latencies.begin(round);
+      case HistoryEntry.Round round -> {
+        latencies.begin(round);
+        feed.take(round);
+      }
       case HistoryEntry.Note _ -> {}
       case HistoryEntry.Quiet start ->
           convergence = new ConvergenceCheck(latencies.currentFault(), start.atMicros());
       case HistoryEntry.Look look -> convergenceCheck().add(look);
-      case HistoryEntry.Settled _ -> {
+      case HistoryEntry.Settled settled -> {
+        feed.take(settled);
         latencies.settled(convergenceCheck().check(this::story, findings));
         laptops.values().forEach(LaptopHistory::settled);
         convergence = null;

@@ -52,6 +52,7 @@ final class FeedCheck {
     /// When the first customer had it. From then on all are to get it, whatever stopped it.
     long outMicros = RecordedEdit.NEVER;
 
+    boolean isAcknowledged;
     boolean isCalledWithdrawn;
 
     SignOff(JsonNode statement) {
@@ -84,6 +85,10 @@ final class FeedCheck {
   private final Map<String, FeedConsumer> consumers = new TreeMap<>();
   private final Map<String, SignOff> signOffs = new HashMap<>();
   private final Map<String, String> idOfReason = new HashMap<>();
+
+  /// When each round that rebuilds shards began, and when its cluster had settled.
+  private final NavigableMap<Long, Long> rebuilds = new TreeMap<>();
+
   private long startEpochMicros;
 
   FeedCheck(Findings findings) {
@@ -92,6 +97,25 @@ final class FeedCheck {
 
   void take(HistoryEntry.Start start) {
     startEpochMicros = start.epochMicros();
+  }
+
+  void take(HistoryEntry.Round round) {
+    if (round.fault().equals("two-disks-lost")) {
+      rebuilds.put(round.atMicros(), RecordedEdit.NEVER);
+    }
+  }
+
+  void take(HistoryEntry.Settled settled) {
+    rebuilds.replaceAll((_, end) -> Math.min(end, settled.atMicros()));
+  }
+
+  /// Whether these are words that had been sent by the end of a rebuild, and were not yet out as it
+  /// began.
+  private boolean spansARebuild(JsonNode words, long untilMicros) {
+    long sentMicros =
+        firstSentMicros.getOrDefault(words.path("reason").asString(""), RecordedEdit.NEVER);
+    Map.Entry<Long, Long> rebuild = rebuilds.floorEntry(untilMicros);
+    return words.path("words").isObject() && rebuild != null && sentMicros < rebuild.getValue();
   }
 
   void proofRead(String story, JsonNode proof) {
@@ -161,6 +185,9 @@ final class FeedCheck {
     if (call.purpose() == CallKind.WORDS && call.status() == 410) {
       return items.killOfWords(request.path("id").asString()).filter(wasSent).isPresent();
     }
+    if (call.purpose() == CallKind.SIGN && call.status() == 410) {
+      return spansARebuild(request, call.answeredMicros());
+    }
     return call.purpose() == CallKind.SIGN
         && call.status() == 422
         && request.has("words")
@@ -194,6 +221,7 @@ final class FeedCheck {
 
   private void acknowledged(Call call) {
     SignOff signOff = saw(call.json(), call);
+    signOff.isAcknowledged = true;
     requireInFeed(signOff, call);
     if (!text(signOff, "reason").equals(call.request().path("reason").asString())
         && !isKillOfItsItem(signOff, call.request())) {
@@ -331,7 +359,7 @@ final class FeedCheck {
             Guarantee.WHOLE_FEED, name + " got what is called withdrawn: " + signOff.statement);
       }
       // A withdrawal is never undone, so what stood after a poll also stood during it.
-      long stoodMicros = mayBeWithdrawn(signOff) ? signOff.standingMicros : RecordedEdit.NEVER;
+      long stoodMicros = stoodUntilMicros(signOff);
       long dueMicros =
           Math.max(signOff.requiredMicros, embargoMicros(signOff) + CLOCKS_DIFFER_MICROS);
       long receivedMicros = consumer.receivedMicros.getOrDefault(id, RecordedEdit.NEVER);
@@ -357,6 +385,18 @@ final class FeedCheck {
                     items.getFirst()));
       }
     });
+  }
+
+  /// A rebuild keeps in words that are under embargo, or that no editor has been told are taken.
+  private long stoodUntilMicros(SignOff signOff) {
+    long openUntilMicros =
+        signOff.isAcknowledged
+            ? embargoMicros(signOff) + CLOCKS_DIFFER_MICROS
+            : signOff.knownMicros;
+    if (spansARebuild(signOff.statement, Math.max(openUntilMicros, embargoMicros(signOff)))) {
+      return Long.MIN_VALUE;
+    }
+    return mayBeWithdrawn(signOff) ? signOff.standingMicros : RecordedEdit.NEVER;
   }
 
   /// The load follows no embargoed sign-off, but it may hold or kill the one before. That goes
