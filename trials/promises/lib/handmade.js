@@ -4,12 +4,14 @@ const path = require('node:path');
 const { within } = require('./util');
 
 const [HELLO, OPEN, OFFER] = [1, 3, 7];
-const [REJECTED, CHUNK, LIVE, SAVED, REFUSED] = [2, 5, 6, 8, 9];
+const [REJECTED, CHUNK, LIVE, SAVED, REFUSED, INCOMPATIBLE] = [2, 5, 6, 8, 9, 31];
 const MORE = 5;
+const PROTOCOL = 2;
 
 const bytes = (...parts) => Buffer.concat(parts.map(part => (typeof part === 'number' ? Buffer.of(part) : part)));
 const varint = n => (n > 127 ? bytes((n % 128) | 128, varint(Math.floor(n / 128))) : bytes(n));
 const sized = data => bytes(varint(Buffer.byteLength(data)), Buffer.from(data));
+const hello = token => bytes(HELLO, PROTOCOL, PROTOCOL, sized(token));
 const hex = nonce => nonce.toString(16).padStart(16, '0');
 const author = (user, nonce) => bytes(sized(user), Buffer.from(hex(nonce), 'hex'));
 
@@ -23,9 +25,10 @@ async function subscribe(url, ca, token, story, version = bytes(0)) {
   const send = message => socket.readyState === 1 && socket.send(message, () => {});
   const self = { saved: new Set(), send, offer: batch => send(bytes(OFFER, 1, sized(batch))), close: () => socket.terminate() };
   socket.on('error', () => {}).on('close', () => { self.closed = true; }).on('open', () => {
-    send(bytes(HELLO, 1, 1, sized(token)));
+    send(hello(token));
     send(bytes(OPEN, 1, sized(story), version));
   }).on('message', message => {
+    if (message[0] === INCOMPATIBLE) throw new Error(`harness: the nodes do not speak protocol ${PROTOCOL}`);
     if (message[0] === CHUNK) send(bytes(MORE, 1));
     if (message[0] === LIVE) self.live = true;
     if ((message[0] === REFUSED && message[2] === 0) || (message[0] === REJECTED && message[1] === 0)) self.refusedForGood = true;
@@ -36,4 +39,4 @@ async function subscribe(url, ca, token, story, version = bytes(0)) {
   return self;
 }
 
-module.exports = { annotation, author, bytes, hex, sized, subscribe, varint };
+module.exports = { annotation, author, bytes, hello, hex, sized, subscribe, varint };

@@ -197,20 +197,23 @@ function judgeRebuilds({ rebuilds, about }, { check }) {
     const { byId, byReason, last } = known;
     const mayBeLost = entry => book.losses.some(({ safe, rebuilt }) => entry.sent > safe && !(entry.sent > rebuilt));
     const mayBeHeld = entry => book.losses.some(({ safe, rebuilt }) => entry.embargo && !(entry.sent > rebuilt) && !(known.firstListed.get(entry.id) < safe));
+    // Promise 18's limit: a retry that is dated after the loss of its refusal looks like a new request.
+    const looksNew = entry => entry.repeatedAfterLoss && entry.attempts.some(({ status }) => status === 200) && book.losses.some(({ safe, lost }) => entry.sent > safe && entry.sent < lost && entry.signedAt > lost);
+    const looksLost = entry => /^410/.test(entry.refused) && !isStop(entry) && book.losses.some(({ rebuilt }) => entry.sent > rebuilt && entry.signedAt < rebuilt);
     const listings = book.polls.flatMap(poll => poll.items.map(item => ({ ...item, who: poll.who, answered: poll.answered, entry: byReason.get(item.reason), how: `was listed by ${poll.node}` })));
     const served = book.fetches.filter(fetch => fetch.status === 200 && byId.has(fetch.id)).map(fetch => ({ ...fetch, words: sha256(fetch.text), entry: byId.get(fetch.id), how: `was served by ${fetch.node}` }));
     for (const { entry, id, how, answered, words } of [...listings, ...served]) {
       check(18, entry && (isStop(entry) || words === sha256(entry.text)), () => `in a rebuild, ${id} ${how}, which is not what was approved`);
       if (!entry) continue;
       const where = `in a rebuild, ${name(entry)} ${how} at ${seconds(answered)}`;
-      check(18, !/^422/.test(entry.refused), () => `${where}, though it was refused${entry.repeatedAfterLoss ? ', and sent again after the loss' : ''}`, 0);
+      check(18, !/^422/.test(entry.refused) || looksNew(entry), () => `${where}, though it was refused${entry.repeatedAfterLoss ? ', and sent again after the loss' : ''}`, 0);
       check(19, known.mayHaveEnded(entry, answered), () => `${where}, under embargo`);
       const stop = known.taken.find(next => next.answer.follows === id && !known.mayHaveEnded(entry, next.acknowledged));
       check(19, !stop, () => `${where}, though it was withdrawn under embargo by "${stop.reason}"`, 0);
       check(19, !last.get(id)?.withdrawn, () => `${where}, and its story now says that it never went out`, 0);
     }
     if (!book.read) continue;
-    for (const entry of book.signOffs.filter(each => !mayBeLost(each) && !each.flaw)) {
+    for (const entry of book.signOffs.filter(each => !mayBeLost(each) && !each.flaw && !looksLost(each))) {
       check(18, last.has(entry.id ?? entry.answeredWith), () => `in a rebuild, ${name(entry)} ${entry.refused ? `was refused: ${entry.refused}` : "is missing from its story's list"}`);
     }
     const lastOf = groupBy([...last.values()], item => item.uri);

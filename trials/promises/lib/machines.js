@@ -13,9 +13,9 @@ function withPower(desk, fault) {
     cluster.atThePlug = true;
     const outcome = await fault.run();
     cluster.atThePlug = false;
-    // A lost disk and another home's reboot need an operator, as docs/operations.md says. She vouches only for disks that are current.
+    // A lost disk and another home's suspension need an operator, as promise 14 says. She vouches only for disks that are current.
     const current = cluster.nodes.filter(node => node.lostDiskAt < from).map(node => node.name);
-    if (current.length < cluster.nodes.length && await cluster.whole(5000) !== true) {
+    if (current.length < cluster.nodes.length && cluster.lastSuspension > from && await cluster.whole(5000) !== true) {
       const { status, stderr } = await command(['cluster', 'recover', '--dir', cluster.dir, '--trust-copy', ...current]);
       fact('D7', 'cluster recover --trust-copy', status === 0 || stderr, true);
     }

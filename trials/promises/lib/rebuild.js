@@ -23,7 +23,8 @@ async function loseAndRebuild(desk, name, random, lostOf) {
     const [story, editor, rival] = [`${name}-${i}`, editors[i % 4], editors[(i + 1) % 4]];
     await editor.laptop.open(story);
     if (scene.embargo) await editor.embargo(story, scene.embargo);
-    const first = await editor.release(story);
+    let first; // One that is dated before an earlier rebuild gets 410.
+    for (let tries = 0; !first && tries < 10; tries++) first = await editor.release(story);
     const proofs = [];
     for (const kind of scene.lost) proofs.push(await editor.draft(story, kind));
     return { ...scene, story, editor, rival, first, proofs };
@@ -39,6 +40,7 @@ async function loseAndRebuild(desk, name, random, lostOf) {
   await each(scenes, ({ story, editor, rival, first, proofs, lost: kinds }) => each(kinds, (kind, i) => [editor, rival][i].signOff(story, kind, first, proofs[i])));
   await sleep(1500);
   await each(lost, node => node.kill());
+  loss.lost = now();
   fs.renameSync(homes[0].data, `${homes[0].data}.snapshot`);
   await each(lost, node => node.wipe());
   network.heal();
@@ -54,7 +56,7 @@ async function loseAndRebuild(desk, name, random, lostOf) {
   fact('D12', 'every shard has three copies within 90 s of a rebuild', await cluster.whole(90_000), true);
   loss.rebuilt = now();
 
-  // No answer after the loss can make a refused request go out.
+  // Half of the refused requests come again, as held-up retries would.
   await each(book.signOffs.filter(entry => entry.refused && entry.sent > loss.safe && random.chance(0.5)), entry => Object.assign(entry, { repeatedAfterLoss: true }).repeat());
   await each(scenes.filter(scene => scene.later), async ({ story, editor, later }) => {
     const [item] = (await editor.get(story, 'sign-offs'))?.items ?? [];
