@@ -48,6 +48,10 @@ They also found a real one, in about one run of 1,000. We had matched late keys 
 typed in one gap, a rebase can change the order of the neighbours, and the editor was then told of changes that gave another text than the
 replica's. Each splice now carries its originals. And a sign-out left an entry that a closing tab had added just after the erasure.
 
+**No test found the worst one.** `bench browser` did: no story over 64 KB could be read back. An entry used to be many small values,
+and is now one. Chromium answers a read of so large a value after its transaction has completed, and the fake IndexedDB of the
+unit tests does not. A transaction now also waits for its requests, and a test in a real browser reloads a long story offline.
+
 ## What it costs
 
 - A process that is stopped between `add` and `commit`, as by a debugger, still holds the lock. Spare writes covered that, and now only the

@@ -231,6 +231,21 @@ test("typing stops while storage is held up, goes on only at a click, and then o
   await expect.poll(() => savedText()).toBe("He is not guilty");
 });
 
+test("a long text that is pasted offline is there after a reload", async () => {
+  const ana = await arrive("ana");
+  await ana.readyForOffline();
+  ana.proxy.cut();
+  const text = Array.from({ length: 40_000 }, (_, row) => `Ward ${row * 7919}\n`).join("");
+  await ana.paste(text);
+  await ana.says(/edits on this laptop$/);
+
+  await ana.page.reload();
+
+  await ana.editor.getByText("Ward 0").waitFor();
+  ana.proxy.mend();
+  await expect.poll(async () => (await savedText()) === text).toBe(true);
+});
+
 test("with no storage at all the page says so, and edits still reach the desk", async () => {
   const machine = await Machine.start();
   await machine.context.addInitScript(() => {

@@ -61,7 +61,9 @@ export class Database {
         transaction.onabort = () =>
           reject(transaction.error ?? failed?.error ?? new Error("a write was abandoned"));
       });
-      return await inTime(committed);
+      const requests = await inTime(committed);
+      await inTime(Promise.all([requests].flat().map(answered)));
+      return requests;
     } catch (failure) {
       // Some browsers lose the connection for good, and a new one is all that helps.
       if (!isKeyTaken(failure)) this.#disconnect();
@@ -95,6 +97,16 @@ export class Database {
     );
     this.#database = undefined;
   }
+}
+
+/** Chromium answers a read of a value over 64 KB only after its transaction has completed. */
+function answered(request: unknown): Promise<unknown> {
+  return new Promise((resolve, reject) => {
+    if (!(request instanceof IDBRequest) || request.readyState === "done")
+      return resolve(undefined);
+    request.onsuccess = resolve;
+    request.onerror = () => reject(request.error);
+  });
 }
 
 export function isKeyTaken(failure: unknown): boolean {
