@@ -53,8 +53,14 @@ The prices:
 - `put` can no longer be a laptop, since only nodes write ledgers. It sends HTTP, so a body may now have 16 MB and take 30 s. It has lost the ability to change a story
   that is too long for a node to compare, of over about 30 million characters. PATCH can.
 
+## Still open
+
+Only the next script cancels a stalled write. If none comes, and a dead node returns with the write on its disk, it merges with keys that were saved meanwhile.
+Homes could cancel an overdue write themselves, which would shorten that window to one turn. To close it, they would have to cancel before they save a key.
+
 ## Wrong guesses
 
+- We first listed that open case as a limit of any system. A second reader showed that it is not.
 - We first had the node sign a token for the stalled write's user. That user's own quotas could then have refused the cancellation, and blocked everybody.
   It now goes on the caller's session, which may send another's step only because it is the node's own.
 - A restore nearly became a trap. A backup can have a turn and lack its write, and cancelling that would collide with the copy that laptops bring back. So a turn names its cluster.

@@ -614,3 +614,8 @@ The commit is "Let witnesses verify a rebooted home, and cover refills". Two hom
 | The simulator has two more faults and one more theme, so each seed is another run. `LONE_WITNESS` usually leaves a witness with the two homes, and for a home with witnesses is three times in four a brisker scene that ends in a snapshot. Runs that stand for `never` now have that setting. | Without a witness, that fault would save nothing on six nodes. |
 | `ProtocolModel` has snapshots, witnesses and covers, all off in the old scenarios. | See [witnesses](../decisions/witnesses.md). |
 | The independent check gains `one-stays-down`, and its power cuts gain that and `dead-node`. The fault run's `power-cut` is unchanged. | There a whole rack stays down, which must still give 503. |
+
+## Scripts under faults
+
+- "Show as an open bug that a dead node's write can land beside later keys": during a pause, `ScriptFaultsTest` waits for six more writes by anybody, where it waited for one by a fourth
+  user. One passing run had taken 166 s, probably because that user kept losing the race. Its checks are the same.

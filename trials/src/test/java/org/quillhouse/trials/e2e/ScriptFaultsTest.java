@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
 
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -13,6 +14,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -51,7 +54,9 @@ class ScriptFaultsTest {
       cluster.pause(node);
       inUse = cluster.nodes().stream().filter(it -> !it.equals(node)).toList();
       // The three scripts may all be waiting for the paused node.
-      eventually(() -> assertThat(addWord("dee", "dee-" + node.name())).isTrue());
+      for (int before = saved.size(), count = 0; saved.size() <= before + 5; count++) {
+        addWord("dee", "dee-" + node.name() + "-" + count);
+      }
       cluster.resume(node);
       inUse = cluster.nodes();
     }
@@ -65,10 +70,42 @@ class ScriptFaultsTest {
     }
   }
 
-  /// The other two homes stop while `n1` takes in a long write, and never hear of it. On a busy
-  /// machine the write may be saved before they stop, and the text must be right then too.
   @Test
   void aWriteThatOnlyADeadNodeHasDoesNotLandOverALaterOne() {
+    leaveAWriteWithADeadNode();
+
+    Answer read = SignOffFixture.firstAnswer(() -> cluster.get(anyNode(), PATH).join());
+    String tag = read.headers().firstValue("ETag").orElseThrow();
+    assertThat(answerTo("ben", "If-Match", tag, "Dead: 14").status()).isEqualTo(200);
+    cluster.start(cluster.node("n1"));
+
+    for (Node node : cluster.nodes()) {
+      eventually(() -> assertThat(cluster.text(node, "roll").body()).isEqualTo("Dead: 14"));
+      eventually(() -> assertThat(cluster.localText(node, "roll").body()).isEqualTo("Dead: 14"));
+    }
+  }
+
+  /// Only the next script cancels such a write. The homes could, before they save a key.
+  @Test
+  @KnownBug("the late write has landed")
+  void norBesideKeysThatWereSavedMeanwhile(@TempDir Path scratch) throws InterruptedException {
+    leaveAWriteWithADeadNode();
+
+    try (var users = new LaptopUsers(cluster, scratch)) {
+      users.startLaptop("ben", anyNode(), "roll");
+      users.appendAndSave("ben", "roll", ", police say");
+    }
+    cluster.start(cluster.node("n1"));
+    cluster.awaitReady();
+    // Until `n1` is in sync, the other two answer reads without it.
+    eventually(() -> assertThat(copyAt("n1").equals(copyAt("n2"))).isTrue());
+
+    assertThat(copyAt("n2").contains("333")).as("the late write has landed").isFalse();
+  }
+
+  /// The other two homes stop while `n1` takes in a long write, and never hear of it. On a busy
+  /// machine the write may be saved before they stop.
+  private void leaveAWriteWithADeadNode() {
     Node n1 = cluster.node("n1");
     List<Node> others = cluster.nodes().subList(1, 3);
     answerTo("ana", "If-None-Match", "*", "Dead: 12");
@@ -86,16 +123,10 @@ class ScriptFaultsTest {
     others.forEach(cluster::start);
     others.forEach(cluster::awaitReady);
     inUse = others;
+  }
 
-    Answer read = SignOffFixture.firstAnswer(() -> cluster.get(others.getFirst(), PATH).join());
-    String tag = read.headers().firstValue("ETag").orElseThrow();
-    assertThat(answerTo("ben", "If-Match", tag, "Dead: 14").status()).isEqualTo(200);
-    cluster.start(n1);
-
-    for (Node node : cluster.nodes()) {
-      eventually(() -> assertThat(cluster.text(node, "roll").body()).isEqualTo("Dead: 14"));
-      eventually(() -> assertThat(cluster.localText(node, "roll").body()).isEqualTo("Dead: 14"));
-    }
+  private String copyAt(String node) {
+    return SignOffFixture.firstAnswer(() -> cluster.localText(cluster.node(node), "roll")).body();
   }
 
   private void awaitMoreWrites() {
@@ -109,16 +140,18 @@ class ScriptFaultsTest {
     }
   }
 
-  private boolean addWord(String user, String word) {
+  private void addWord(String user, String word) {
     Answer read = cluster.get(anyNode(), PATH).join();
     if (read.status() != 200) {
-      return false;
+      return;
     }
     String wanted = read.body() + " " + word + ".";
     String tag = read.headers().firstValue("ETag").orElseThrow();
     Answer answer = answerTo(user, "If-Match", tag, wanted);
     assertThat(answer.status()).as(answer.body()).isIn(200, 412);
-    return answer.status() == 200 && saved.add(wanted);
+    if (answer.status() == 200) {
+      saved.add(wanted);
+    }
   }
 
   private Answer answerTo(String user, String condition, String tag, String text) {
