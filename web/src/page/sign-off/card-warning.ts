@@ -6,6 +6,8 @@ import type { Range } from "./excerpt";
 import { confirmation } from "./warning";
 
 const MAX_LISTED = 3;
+/** The story now has other words there than would be sent, so such a card is not quoted. */
+const CAME_LATER = "A card that has opened since: the words below may lack a colleague’s change";
 /** Stands among the cards' keys for those that the review has not had time to find. */
 const UNFINISHED = "unfinished";
 
@@ -32,7 +34,10 @@ export class CardWarning {
     this.#review = review;
     this.#rangeNow = rangeNow;
     this.#isFinished = review.isFinished;
-    this.#atFirst = review.openCards(rangeNow());
+    this.#atFirst = review.openCards(rangeNow()).map((card) => {
+      const quote = card.describe();
+      return { ...card, describe: () => quote };
+    });
     const first = () => this.#shown.find(({ isInWords }) => isInWords) ?? this.#shown[0];
     this.element = element(
       "div",
@@ -56,7 +61,9 @@ export class CardWarning {
     this.#isFinished ||= this.#review.isFinished;
     const known = new Set(this.#atFirst.map(({ key }) => key));
     const later = this.#review.openCards(this.#rangeNow()).filter(({ key }) => !known.has(key));
-    this.#shown = this.#atFirst.concat(later);
+    this.#shown = this.#atFirst.concat(
+      later.map((card) => (card.place ? { ...card, describe: () => CAME_LATER } : card)),
+    );
     const found = `${count(this.#shown.length, "card")} not checked by an editor.`;
     say(this.#title, this.#isFinished ? found : `The review is still looking. So far, ${found}`);
     const inWords = this.#shown.filter(({ isInWords }) => isInWords);
