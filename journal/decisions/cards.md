@@ -20,10 +20,16 @@ No system can know which new sentence is the retyped one, since retyping and wri
 An edit is a key or a transaction. Its *place* is the gap in which it was made, widened to the sentences that it changed, on its author's screen
 and on that screen with all unaware edits added. Places are ranges of characters, deleted ones too. A wording is read from its writer's own view.
 
-The oracle (`screen-oracle.ts`) records what each writer really had on screen, and reads no stamp. It found no broken rule in 10,150 random stories
-of 2 to 24 writers.
+The oracle (`screen-oracle.ts`) records what each writer really had on screen, and reads no stamp. It found no broken rule in 12,650 random stories
+of 2 to 24 writers. Each part of the rule was then taken out alone, with three writers:
 
-Six planted bugs are in the suite, in `cards-oracle.test.ts`.
+| Part taken out | Stories | Stories in which the oracle noticed |
+| --- | --: | --- |
+| The author's own view | 1,000 | 71 missed a delete, and 3 a sentence that nobody wrote |
+| The gap | 1,000 | 10 missed two insertions at one spot |
+| The view with all unaware edits | 4,500 | 1 missed a sentence that nobody wrote. The suite's 452 stories would seldom show that. |
+
+Seven more planted bugs are in the suite, in `cards-oracle.test.ts`.
 
 ## Options
 
@@ -47,10 +53,37 @@ The prototype judged every character afresh. The page judges only what a new edi
 all views share. Each branch of the piece tree can keep the first and last step of each author below it, so a walk steps over old tombstones and over later text.
 Bounds by burst number were rejected on paper: one reporter offline for hours would make them useless.
 
+These are for a whole review from nothing, in Node on a loaded machine. In the page it runs 4 ms at a time.
+
+| Story | Whole review, s | Longest step, ms |
+| --- | --: | --: |
+| 1,000 clashes at one figure. The next key takes under 1 ms. | 1.3 | 33 |
+| A robot's million hidden letters. The first look at them takes 540 ms, and the next 0.4 ms. | 4.6 | 31 |
+| 40,000 scattered offline keys against 44,000 others, in 2 million characters: 3,096 cards | 5.5 | 28 |
+| 2 million characters replaced in one edit, under a correction | 0.5 | 490 |
+| A PUT of over 50,000 figures, under a note | 1.7 | 200 |
+| 30 typists make 3,000 entries at the end of one line | 3.9 | 13 |
+| 2 million characters in 185,000 scattered bursts, typed in turn | 1.2 | 25 |
+| The same, with every burst unaware of one edit | about 30 (two thirds took 20) | 21 |
+
+The last row took three times as long when the machine's load was over 100.
+
 | Changes, measured together | Gain |
 | --- | --- |
 | An edit does not look at later bursts, and steady text is not labelled | The busy story went from 18,000 to 126,000 steps in 20 s |
 | Keys of one run share what they met, and a character counts towards the reach for each delete | The overlapping cuts went from 2,500 of 19,000 steps in 20 s to all in 15 s |
+| One look covers all of a transaction's parts in a line | The PUT went from 5.9 s to 1.7 s |
+
+`bench browser` **missed** its targets both before and after, since three nodes, the laptops and Chromium had to share four cores of an overloaded machine.
+At full size, three runs before had a p99 of 115 to 189 ms and two did not finish. The one run after did not finish. These are at a scale of 0.3, with a load of 65 to 75.
+They cannot show whether the targets still hold, and the one run after is slower at the median.
+
+| Measure, ms | Before | Before | After |
+| --- | --: | --: | --: |
+| First open | 2,639 | 2,403 | 2,600 |
+| Key to paint, median | 43 | 44 | 58 |
+| Key to paint, p99 | 157 | 176 | 196 |
+| Slowest key during a merge | 217 | 338 | 363 |
 
 ## What failed, and wrong guesses
 

@@ -580,7 +580,7 @@ All in "Open a card on every change that met an unaware change". [The decision](
 
 - `clash-marks-model.test.ts` and `clash-marks-wording.test.ts` went with the rule that they modelled. `cards-oracle.test.ts` replaces them.
   It keeps their demands that a wording which nobody had is flagged, that turns are not, and that a follower agrees with a late opener.
-  It drops the demands that some unaware pairs get no mark. Its random stories have one check, at the end, where theirs had checks throughout.
+  It drops the demands that some unaware pairs get no mark. Its random stories have one check at a random moment and one at the end, where theirs had checks throughout.
 - `cards.test.ts` (was `clash-marks.test.ts`) now wants a card for the same cut made twice, a slip taken back, two additions at one spot,
   and words at the edge of a cut. Its cases of over 256 contested cuts are now one, in `retyped-passages.test.ts`.
 - `retyped-passages.test.ts` keeps the scenes of its six expected failures, which pass. The one that was moved and then retyped demands a card

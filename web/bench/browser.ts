@@ -101,9 +101,12 @@ async function figureIn(text: Promise<string | null>): Promise<number> {
 
 async function savedText(page: Page): Promise<object> {
   await page.locator('.save-state[data-kind="saved"]').waitFor();
-  const started = page.waitForEvent("download");
-  await page.getByRole("button", { name: "Download a copy" }).click();
-  return { text: readFileSync(await (await started).path(), "utf8") };
+  for (const alert of await page.getByRole("alert").allTextContents())
+    console.error(`alert: ${alert}`);
+  // A notice may have the same button.
+  const button = page.getByRole("button", { name: "Download a copy" }).first();
+  const [file] = await Promise.all([page.waitForEvent("download"), button.click()]);
+  return { text: readFileSync(await file.path(), "utf8") };
 }
 
 async function serveCommands(browser: BrowserContext): Promise<void> {

@@ -7,7 +7,7 @@ import { isHandIn, STATE_FIELD, standingHandIns, takeBack } from "./story-state"
  *
  * Of each field it is the last withdrawn change. Its copy replaces only a value
  * that it had seen. Any other value stands, and the copy is kept as one that lost to it, which the
- * review marks. It costs O(n log n) in the story's edits that are not text.
+ * review shows in a card. It costs O(n log n) in the story's edits that are not text.
  */
 export class FieldRemake {
   /** These had seen the value that is left. Hand-ins come last, so that none is undone by another. */

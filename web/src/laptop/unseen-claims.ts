@@ -8,7 +8,7 @@ type Ranges = [string, string, ...number[]];
 
 /**
  * One claim for the `steps` that are about to make `edits` again. A claim is the annotation by which
- * the page says that an edit was made unaware of some steps, so that its sentence is marked.
+ * the page says that an edit was made unaware of some steps, so that it gets a card.
  * `ReviewAnnotations` has the format.
  *
  * The new edits' stamps will say that they had seen all of `replica`. So the claim names what the old

@@ -5,6 +5,7 @@ import { LAUNCHER } from "./support/cluster";
 import { onTheWire } from "./support/feed-client";
 import { arrive, cluster, forgive, savedText, story } from "./support/fixtures";
 import { changeStoredHeader } from "./support/stored-header";
+import { openSignOff } from "./support/two-writers";
 
 const archive = () =>
   execFileSync(LAUNCHER, ["archive", story, "--dir", cluster.dir], { stdio: "pipe" })
@@ -28,6 +29,8 @@ test("when a story is archived, its readers go on in the next, and unsent edits 
   await ana.shows("The jury is out.");
   await ana.type("LISBON: ");
   await expect.poll(() => savedText(next)).toBe("LISBON: The jury is out.");
+  await openSignOff(ana);
+  await ana.page.getByRole("dialog").getByText("This story replaces an archived one").waitFor();
 
   ben.proxy.mend();
   await ben.page.getByText("Your latest edits did not reach it.").waitFor();

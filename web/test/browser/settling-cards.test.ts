@@ -37,7 +37,7 @@ test("a card on a moved quote outlasts the stray correction, until an editor che
   await reporter.shows(moved);
   for (const tab of [reporter, editor, await arrive("cleo", 2)]) {
     await expect.poll(() => tab.underlined()).toContain(QUOTE);
-    expect(await tab.cardCount()).toBe(1);
+    await expect.poll(() => tab.cardCount()).toBe(1);
   }
   await editor.select(QUOTE);
   await openSignOff(editor);
@@ -207,6 +207,7 @@ test("an excerpt's sign-off faces the cards elsewhere, and one that opens while 
 
   ana.proxy.mend();
   await expect.poll(listed).toContain("In these words: 1");
+  expect((await listed()).join(), "words that would not be sent").not.toContain("stalled");
   await ben.button("Send to the wire").click();
 
   await ben.page.getByText("A card has opened since you looked. Nothing was sent.").waitFor();

@@ -61,6 +61,16 @@ test.each<[string, Rule, () => void]>([
       }),
   ],
   [
+    "a check covers all that comes later",
+    "a check covers only what its checker had",
+    () =>
+      vi.spyOn(ReviewAnnotations.prototype, "statusOf").mockImplementation(function (
+        this: ReviewAnnotations,
+      ) {
+        return this.count > 0 ? "cleared" : "unchecked";
+      }),
+  ],
+  [
     "a check covers nothing",
     "an editor's check closes every card",
     () => vi.spyOn(ReviewAnnotations.prototype, "checkersOf").mockReturnValue([]),

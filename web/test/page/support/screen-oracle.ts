@@ -22,6 +22,7 @@ export type Rule =
   | "a wording is whole sentences of a screen that its writer had"
   | "keeping a wording leaves that wording"
   | "the order of arrival changes no card"
+  | "a check covers only what its checker had"
   | "editing on closes no card"
   | "an editor's check closes every card";
 
@@ -59,12 +60,23 @@ export function brokenRules(seed: number, shape: Shape): Rule[] {
       return new Set(story.acts.filter(isListed));
     });
   const listed = actsIn(late);
+  // An editor checks every card at some moment, and then gets the rest of the story.
+  const editor = new Reviewer("editor").receive(story.first);
+  for (let acts = seed % (story.acts.length + 1); acts > 0; acts--) story.deliverOne(editor);
+  const checked = editor.check(true).replica.history.version();
+  editor.cards();
+  const reopened = actsIn(editor.receive(...story.writers));
+  const wasChecked = ({ author, step }: Act) => step < (checked.get(author) ?? 0);
   for (const a of story.acts) {
     for (const b of story.acts.filter((each) => wereUnaware(a, each))) {
-      const share = () => listed.some((acts) => acts.has(a) && acts.has(b));
+      const share = (all: Set<Act>[]) => all.some((acts) => acts.has(a) && acts.has(b));
       if (b.deleted.some((id) => a.changed.has(id)))
-        require("a change and an unaware delete in its sentence share a card", share());
-      if (a.gap && a.gap === b.gap) require("two insertions into one gap share a card", share());
+        require("a change and an unaware delete in its sentence share a card", share(listed));
+      else if (a.gap && a.gap === b.gap)
+        require("two insertions into one gap share a card", share(listed));
+      else continue;
+      require("a check covers only what its checker had", (wasChecked(a) && wasChecked(b)) ||
+        share(reopened));
     }
   }
 
