@@ -7,6 +7,8 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.edit.Author;
@@ -16,15 +18,26 @@ import org.quillhouse.trials.simulator.oracle.DurableState;
 
 /// R5: any two homes settle a dispute between themselves. That is safe only because no home ever
 /// objects to steps that three votes have saved, whatever has happened to its disk.
+@ParameterizedClass(name = "with witnesses: {0}")
+@ValueSource(booleans = {false, true})
 class DisputeTest {
   private static final Author EQUIVOCATOR = new Author("forger", 100);
 
-  private final ScriptedCluster scene = new ScriptedCluster(6, 1);
-  private final HostileClient hostileClient = new HostileClient(scene.world);
-  private final SimServer a = scene.a;
-  private final SimServer b = scene.b;
-  private final SimServer c = scene.c;
-  private final SimServer d = scene.spareBeside(c);
+  private final ScriptedCluster scene;
+  private final HostileClient hostileClient;
+  private final SimServer a;
+  private final SimServer b;
+  private final SimServer c;
+  private final SimServer d;
+
+  DisputeTest(boolean hasWitnesses) {
+    scene = new ScriptedCluster(6, 1, hasWitnesses);
+    hostileClient = new HostileClient(scene.world);
+    a = scene.a;
+    b = scene.b;
+    c = scene.c;
+    d = scene.spareBeside(c);
+  }
 
   @Test
   void twoHomesWithTwoContentsMatchWhileTheThirdIsDead() {

@@ -5,17 +5,29 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
 
 /// `a` was restored and has caught up since. Only a node that was away remembers its lost disk, and
 /// that must not void the mark which `a` has earned, even after a reboot (R11).
+@ParameterizedClass(name = "with witnesses: {0}")
+@ValueSource(booleans = {false, true})
 class LateWitnessTest {
-  private final ScriptedCluster scene = new ScriptedCluster(6, 1);
-  private final SimServer a = scene.a;
-  private final SimServer b = scene.b;
-  private final SimServer c = scene.c;
-  private final SimServer witness = scene.spareBeside(b);
+  private final ScriptedCluster scene;
+  private final SimServer a;
+  private final SimServer b;
+  private final SimServer c;
+  private final SimServer witness;
+
+  LateWitnessTest(boolean hasWitnesses) {
+    scene = new ScriptedCluster(6, 1, hasWitnesses);
+    a = scene.a;
+    b = scene.b;
+    c = scene.c;
+    witness = scene.spareBeside(b);
+  }
 
   @Test
   void aLaterBlackoutNeedsNoOperator() {

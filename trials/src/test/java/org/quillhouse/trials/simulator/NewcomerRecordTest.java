@@ -9,6 +9,7 @@ import static org.quillhouse.trials.simulator.ScriptedWorld.SHARDS;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.Placement;
@@ -22,6 +23,8 @@ import org.quillhouse.trials.simulator.oracle.DurableState;
 
 /// R13. `d` takes the place of `c`. What it may have done decides when the shard may go on without
 /// its disk, and `StalledShardTest` has the cases in which it has done nothing.
+@ParameterizedClass(name = "with witnesses: {0}")
+@ValueSource(booleans = {false, true})
 class NewcomerRecordTest {
   private static final int SHARD = SHARDS.of(STORY);
 
@@ -33,11 +36,19 @@ class NewcomerRecordTest {
           .findFirst()
           .orElseThrow();
 
-  private final ScriptedCluster scene = new ScriptedCluster(6, 1);
-  private final SimServer a = scene.a;
-  private final SimServer b = scene.b;
-  private final SimServer c = scene.c;
-  private final SimServer d = scene.spareBeside(c);
+  private final ScriptedCluster scene;
+  private final SimServer a;
+  private final SimServer b;
+  private final SimServer c;
+  private final SimServer d;
+
+  NewcomerRecordTest(boolean hasWitnesses) {
+    scene = new ScriptedCluster(6, 1, hasWitnesses);
+    a = scene.a;
+    b = scene.b;
+    c = scene.c;
+    d = scene.spareBeside(c);
+  }
 
   @Test
   void aWipedNewcomerThatHadVotedDoesNotCopyFromTheHomeThatItReplaces() {
@@ -178,14 +189,20 @@ class NewcomerRecordTest {
   }
 
   @Test
-  void aBlackoutWhileANodeRejoinsNeedsNoOperator() {
+  void aBlackoutWhileANodeRejoinsNeedsNoOperatorIfThereAreWitnesses() {
+    boolean hasWitnesses = !a.witnesses().isEmpty();
+
     blackOutWhileCRejoins(List.of());
+
+    assertThat(scene.read(a)).isEqualTo(hasWitnesses ? "Verdict: " : NOT_NOW);
   }
 
   @Test
   @KnownBug("it is still waiting")
   void norDoesItIfTheWitnessesStayDown() {
     blackOutWhileCRejoins(List.of(scene.spareBeside(a), scene.spareBeside(b)));
+
+    assertThat(scene.read(a)).as("it is still waiting").isNotEqualTo(NOT_NOW);
   }
 
   private void blackOutWhileCRejoins(List<SimServer> stayDown) {
@@ -198,8 +215,6 @@ class NewcomerRecordTest {
     stayDown.forEach(server -> server.crash(true));
     List.of(a, b, c, d).forEach(this::reboot);
     scene.pass(10_000);
-
-    assertThat(scene.read(a)).as("it is still waiting").isNotEqualTo(NOT_NOW);
   }
 
   /// `c` asks for its slot back from `d`, which is complete. It has not been able to hand over.

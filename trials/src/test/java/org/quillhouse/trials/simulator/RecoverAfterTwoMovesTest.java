@@ -7,6 +7,7 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.text.edit.Author;
@@ -17,16 +18,28 @@ import org.quillhouse.trials.simulator.oracle.DurableState;
 /// Only `b` and `c` have the verdict. `d` takes the slot of `c`, and is given up for `e` before it
 /// has copied anything. Then `b` loses its disk. So the one copy is on a node that the placement no
 /// longer names.
+@ParameterizedClass(name = "with witnesses: {0}")
+@ValueSource(booleans = {false, true})
 class RecoverAfterTwoMovesTest {
   private static final Author FORGER = new Author("forger", 100);
 
-  private final ScriptedCluster scene = new ScriptedCluster(9, 1);
-  private final HostileClient forger = new HostileClient(scene.world);
-  private final SimServer a = scene.a;
-  private final SimServer b = scene.b;
-  private final SimServer c = scene.c;
-  private final SimServer d = scene.spareBeside(c);
-  private final SimServer e = scene.spareBeside(c, d);
+  private final ScriptedCluster scene;
+  private final HostileClient forger;
+  private final SimServer a;
+  private final SimServer b;
+  private final SimServer c;
+  private final SimServer d;
+  private final SimServer e;
+
+  RecoverAfterTwoMovesTest(boolean hasWitnesses) {
+    scene = new ScriptedCluster(9, 1, hasWitnesses);
+    forger = new HostileClient(scene.world);
+    a = scene.a;
+    b = scene.b;
+    c = scene.c;
+    d = scene.spareBeside(c);
+    e = scene.spareBeside(c, d);
+  }
 
   @ParameterizedTest(name = "it is switched off: {0}")
   @ValueSource(booleans = {false, true})

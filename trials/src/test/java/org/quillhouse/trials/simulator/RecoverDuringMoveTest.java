@@ -7,6 +7,7 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.node.storage.DiskLayout;
@@ -18,15 +19,26 @@ import org.quillhouse.trials.simulator.oracle.DurableState;
 
 /// Only `b` and `c` have the verdict. `d` takes the slot of `c`, and then `b` and `d` lose their
 /// disks. So the operator rebuilds the shard while the one copy is on a node that is no home.
+@ParameterizedClass(name = "with witnesses: {0}")
+@ValueSource(booleans = {false, true})
 class RecoverDuringMoveTest {
   private static final Author FORGER = new Author("forger", 100);
 
-  private final ScriptedCluster scene = new ScriptedCluster(6, 1);
-  private final HostileClient forger = new HostileClient(scene.world);
-  private final SimServer a = scene.a;
-  private final SimServer b = scene.b;
-  private final SimServer c = scene.c;
-  private final SimServer d = scene.spareBeside(c);
+  private final ScriptedCluster scene;
+  private final HostileClient forger;
+  private final SimServer a;
+  private final SimServer b;
+  private final SimServer c;
+  private final SimServer d;
+
+  RecoverDuringMoveTest(boolean hasWitnesses) {
+    scene = new ScriptedCluster(6, 1, hasWitnesses);
+    forger = new HostileClient(scene.world);
+    a = scene.a;
+    b = scene.b;
+    c = scene.c;
+    d = scene.spareBeside(c);
+  }
 
   @Test
   void aRebuiltShardHasWhatOnlyTheFormerHomeHad() {

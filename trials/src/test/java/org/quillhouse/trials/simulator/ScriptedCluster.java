@@ -56,7 +56,9 @@ final class ScriptedCluster {
     this(nodes, seed, true);
   }
 
-  private ScriptedCluster(int nodes, int seed, boolean hasWitnesses) {
+  /// A scene that isolates nodes should run both ways, since a wait for a witness can hide the lack
+  /// of another rule.
+  ScriptedCluster(int nodes, int seed, boolean hasWitnesses) {
     Simulation.silenceLogs();
     var shape =
         new RunShape(

@@ -83,6 +83,8 @@ class SlowProcessorsTest {
     assertThat(millis.stream().mapToInt(it -> it).average().orElseThrow())
         .as("the mean of %s", millis)
         .isBetween(3_500.0, 4_500.0);
+    assertThat(millis).allMatch(each -> 3_500 <= each && each < 5_000);
+    assertThat(millis).filteredOn(each -> each > 4_500).hasSizeLessThanOrEqualTo(1);
   }
 
   @Test

@@ -7,6 +7,7 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.Placement;
@@ -16,13 +17,24 @@ import org.quillhouse.trials.simulator.oracle.DurableState;
 import org.quillhouse.trials.simulator.world.EventQueue;
 
 /// R15: what a node said no longer counts once its disk, its connection or its placement is gone.
+@ParameterizedClass(name = "with witnesses: {0}")
+@ValueSource(booleans = {false, true})
 class StaleReportsTest {
-  private final ScriptedCluster scene = new ScriptedCluster(6, 1);
-  private final SimServer a = scene.a;
-  private final SimServer b = scene.b;
-  private final SimServer c = scene.c;
-  private final SimServer d = scene.spareBeside(c);
-  private final Placement first = scene.world.cluster.placementOf(STORY);
+  private final ScriptedCluster scene;
+  private final SimServer a;
+  private final SimServer b;
+  private final SimServer c;
+  private final SimServer d;
+  private final Placement first;
+
+  StaleReportsTest(boolean hasWitnesses) {
+    scene = new ScriptedCluster(6, 1, hasWitnesses);
+    a = scene.a;
+    b = scene.b;
+    c = scene.c;
+    d = scene.spareBeside(c);
+    first = scene.world.cluster.placementOf(STORY);
+  }
 
   /// The oracle would see an acknowledgement for words that one disk has.
   @Test
