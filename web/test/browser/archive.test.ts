@@ -103,6 +103,8 @@ test("what the old story sent can be corrected and killed from the new one", asy
   await ana.page.getByText("These may not be the words that went out.").waitFor();
   await ana.page.getByLabel("Send these words in its place").check();
   await ana.page.getByLabel("Reason").fill("The toll");
+  // Nobody has checked the new story yet.
+  await ana.page.getByRole("checkbox", { name: "Send as it reads" }).check();
   await ana.button("Send the correction").click();
   await ana.page.getByText("2 · Correction").waitFor();
   expect(await onTheWire()).toMatchObject([

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.Clock;
 
-class DeskTimeTest {
+class ClusterTimeTest {
   private static final long NOON_MILLIS = 1_935_403_200_000L;
 
   private record StoppedClock(long nowMillis, long epochMillis) implements Clock {
