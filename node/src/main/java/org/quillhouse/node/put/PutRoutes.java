@@ -6,6 +6,7 @@ import java.nio.charset.Charset;
 import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -130,8 +131,13 @@ public final class PutRoutes implements Feature {
     }
   }
 
+  /// A script that sends `only-own=True` must not believe that it is guarded.
   private static boolean isOn(ApiRequest request, String parameter) {
-    return List.of("true").equals(request.query().get(parameter));
+    return switch (String.join(",", request.query().getOrDefault(parameter, List.of("false")))) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw HttpProblem.badRequest(parameter + " must be true or false, in lower case.");
+    };
   }
 
   private static String inputOf(ApiRequest request, Section section) {
@@ -141,6 +147,9 @@ public final class PutRoutes implements Feature {
     }
     String text = TextFile.read(request.body());
     for (String type : request.headers("Content-Type")) {
+      if (type.toLowerCase(Locale.ROOT).startsWith("multipart/")) {
+        throw HttpProblem.badRequest("The body must be the text itself, and not a form around it.");
+      }
       Matcher named = CHARSET.matcher(type);
       if (named.find()
           && !new String(request.body(), UTF_8)

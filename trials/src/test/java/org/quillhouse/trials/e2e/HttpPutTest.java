@@ -425,6 +425,28 @@ class HttpPutTest {
   }
 
   @Test
+  void aGuardThatIsSpelledAnotherWayIsNotTakenForNone() {
+    put(n1, "guarded/text", "Not guilty.");
+
+    for (String query : List.of("only-own=True", "only-own=1", "only-own")) {
+      assertThat(replace(n1, "guarded/text?" + query, "Guilty.").status()).isEqualTo(400);
+    }
+
+    assertThat(get("guarded/text").body()).isEqualTo("Not guilty.");
+    assertThat(replace(n1, "guarded/text?only-own=false", "Cleared.").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aFormIsNotTakenForTheFileInIt() {
+    String form = "--x\r\nContent-Disposition: form-data; name=f\r\n\r\nGuilty.\r\n--x--\r\n";
+
+    Answer answer = put(n1, "form/text", form, "Content-Type", "multipart/form-data; boundary=x");
+
+    assertThat(answer.status()).isEqualTo(400);
+    assertThat(get("form/text").status()).isEqualTo(404);
+  }
+
+  @Test
   void aLongTextMayComeFromAPipeWithNoLength() {
     String text = "More follows. ".repeat(20_000);
     var chunked = BodyPublishers.fromPublisher(BodyPublishers.ofString(text));
