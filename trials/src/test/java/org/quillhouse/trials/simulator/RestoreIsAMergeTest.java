@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.UnaryOperator;
@@ -13,8 +14,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.protocol.Receipt;
 import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Edit;
@@ -185,6 +188,53 @@ class RestoreIsAMergeTest {
     cleo.catchUp();
 
     assertThat(saved().text().equals(before)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReaderBringsBackWhatOnlyAnEditorHadRoomFor(boolean throughAHome) {
+    cluster = new UncheckedCluster(6, HEAP_BYTES);
+    cluster.limits = Map.of(Limit.BYTES_PER_STORY, 1_000_000L);
+    cluster.roles.put("cleo", UserRole.READER);
+    cluster.restore(STORY, List.of(), true);
+    var server =
+        cluster.servers.stream().filter(it -> it.isHomeOf(STORY) == throughAHome).findFirst();
+    UncheckedCluster.Laptop cleo = cluster.laptop("cleo", server.orElseThrow(), true);
+    cleo.open(STORY);
+    Journalist editor = arrive("eva");
+    while (editor.story.whyNotSaving().isEmpty()) {
+      editor.typeAfter("", "word ".repeat(2_000));
+    }
+    editor.laptop.offline();
+    cluster.pass(1_000);
+    int length = saved().length();
+
+    cluster.restore(STORY, List.of(), true);
+    cluster.pass(20_000);
+
+    assertThat(saved().length()).isEqualTo(length).isGreaterThan(500_000);
+    assertThat(cleo.refusals).isEmpty();
+  }
+
+  /// Near a limit, a node takes only a few new authors at a time, and refuses the rest for now.
+  @Test
+  void aReturnThatIsOftenRefusedDoesNotSlowDownWhileItGetsOn() {
+    cluster.limits = Map.of(Limit.AUTHORS_PER_STORY, 32L);
+    cluster.restore(STORY, List.of(), true);
+    Journalist cleo = arrive("cleo");
+    List<Journalist> runs = Stream.generate(() -> arrive("robot")).limit(28).toList();
+    runs.forEach(it -> it.laptop.offline());
+    for (Journalist run : runs) {
+      run.typeAfter("", "x");
+      run.catchUp();
+      run.laptop.offline();
+    }
+    cluster.millisUntil(() -> cleo.screen().length() == runs.size());
+
+    cluster.restore(STORY, List.of(), true);
+    cluster.pass(40_000);
+
+    assertThat(saved().text()).hasSize(runs.size());
   }
 
   static IntStream seeds() {

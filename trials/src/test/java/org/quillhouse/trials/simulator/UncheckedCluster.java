@@ -3,6 +3,7 @@ package org.quillhouse.trials.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -37,6 +38,7 @@ import org.quillhouse.sync.node.env.ReceiptKey;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.trials.simulator.oracle.DurableState;
 import org.quillhouse.trials.simulator.world.EventQueue;
 import org.quillhouse.trials.simulator.world.SeededRandom;
@@ -59,7 +61,13 @@ final class UncheckedCluster {
   /// For each server that starts from now on.
   long heapBytes;
 
+  /// The same.
+  Map<Limit, Long> limits = Map.of();
+
   final Set<String> revoked = new HashSet<>();
+
+  /// Whoever is not named here is an editor.
+  final Map<String, UserRole> roles = new HashMap<>();
 
   private final Map<SimSocket, String> accepted = new WeakHashMap<>();
   private @Nullable BiFunction<String, String, SimSocket.Observer> observers;
@@ -246,7 +254,7 @@ final class UncheckedCluster {
                   members,
                   List.copyOf(receiptKeys),
                   heapBytes,
-                  Map.of(),
+                  limits,
                   NodeSettings.LARGE_AUDIENCE,
                   new ClusterIdentity(receiptKeys.getFirst().issuer(), 1),
                   true),
@@ -255,7 +263,7 @@ final class UncheckedCluster {
                   random.fork(),
                   this,
                   network.networkOf(process),
-                  new EverybodyIsAnEditor(),
+                  new NameIsTheToken(),
                   (_, _, _) -> {},
                   this));
       host.listener = this;
@@ -336,12 +344,12 @@ final class UncheckedCluster {
     }
   }
 
-  private final class EverybodyIsAnEditor implements Authenticator {
+  private final class NameIsTheToken implements Authenticator {
     @Override
     public Verdict check(String user) {
       return revoked.contains(user)
           ? new TurnedDown("revoked")
-          : new Pass(user, UserRole.EDITOR, Long.MAX_VALUE);
+          : new Pass(user, roles.getOrDefault(user, UserRole.EDITOR), Long.MAX_VALUE);
     }
 
     @Override

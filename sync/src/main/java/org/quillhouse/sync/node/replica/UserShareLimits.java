@@ -47,7 +47,7 @@ public final class UserShareLimits {
     maxDisputes = quotas.valueOf(Limit.DISPUTES_PER_STORY);
   }
 
-  /// The users who have offered edits with an editor's token, here or on a guest that said so.
+  /// The users whose edits have been given an editor's share, here or on a guest that said so.
   public Collection<String> editors() {
     return editors;
   }

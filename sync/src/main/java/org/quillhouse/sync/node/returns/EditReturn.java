@@ -282,7 +282,12 @@ public final class EditReturn {
     return Math.min(replica.saved().count(author), laptop.verifiedSteps(author));
   }
 
+  /// Pauses grow only while rounds save nothing. Near a story's limit, each saves just a little.
   private void pause() {
+    if (check.firstLacked().stream()
+        .anyMatch(it -> replica.saved().count(it.author()) > it.number())) {
+      pauseMillis = WAIT_MILLIS;
+    }
     phase = Phase.PAUSED;
     dueMillis = context.clock().nowMillis() + pauseMillis;
     pauseMillis = Math.min(2 * pauseMillis, LONGEST_PAUSE_MILLIS);

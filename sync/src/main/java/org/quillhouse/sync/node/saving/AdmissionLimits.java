@@ -14,6 +14,7 @@ import org.quillhouse.sync.node.replica.UserShareLimits;
 import org.quillhouse.sync.protocol.ReplicationReply;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quotas;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 
 /// Says whether one story, its node and the edit's user have room for an offered edit (R17).
@@ -115,12 +116,12 @@ final class AdmissionLimits {
     if (sender.isFromStorer()) {
       return null;
     }
-    String user = parts.edits().getFirst().author().user();
+    Author author = parts.edits().getFirst().author();
     return spaceLimits.judge(
         parts,
         sender instanceof LaptopSender laptop
-            ? laptop.isFromEditor()
-            : spaceLimits.editors().contains(user));
+            ? laptop.hasEditorsShare(author)
+            : spaceLimits.editors().contains(author.user()));
   }
 
   private OfferOutcome refuse(EditSender sender, Edit first, UserShareLimits.Excess excess) {

@@ -79,11 +79,6 @@ final class EditAdmission {
 
   void offer(EditSender sender, List<Edit> edits, SenderChecksums checksums) {
     passiveHome.onAsked(sender);
-    if (sender instanceof LaptopSender laptop
-        && laptop.isFromEditor()
-        && spaceLimits.addEditor(sender.caller())) {
-      upstreams.introduceEditor(sender.caller());
-    }
     if (limits.isFullFor(sender)) {
       sender.refuse(true, "too many edits are waiting to be saved");
     } else if (sync.isCopying() && (sender.isLaptop() || !copyRules.isTrusted(sender.caller()))) {
@@ -241,6 +236,11 @@ final class EditAdmission {
     if (!sender.isLaptop() && wouldMixContents(whole, sendersContent)) {
       // The sender is told where the two differ when its earlier steps are verified.
       return OfferOutcome.REFUSED;
+    }
+    if (sender instanceof LaptopSender laptop
+        && laptop.hasEditorsShare(author)
+        && spaceLimits.addEditor(author.user())) {
+      upstreams.introduceEditor(author.user());
     }
     OfferOutcome refusal = limits.refuseIfOver(sender, whole);
     if (refusal != null) {

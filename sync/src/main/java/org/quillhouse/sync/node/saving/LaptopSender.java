@@ -7,7 +7,8 @@ import org.quillhouse.text.edit.Author;
 public non-sealed interface LaptopSender extends EditSender {
   VerifiedSteps verified();
 
-  boolean isFromEditor();
+  /// Whether `author`'s edits from this laptop may use the space that is kept for editors.
+  boolean hasEditorsShare(Author author);
 
   /// Asks for the memory to remember how far `author`'s steps are verified.
   boolean tryKeepAuthor(Author author);

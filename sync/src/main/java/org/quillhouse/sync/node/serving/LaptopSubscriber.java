@@ -138,9 +138,10 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     return uploadFingerprint;
   }
 
+  /// Another user's edit that is returned was saved once, and no receipt says in what role.
   @Override
-  public boolean isFromEditor() {
-    return session.isEditor();
+  public boolean hasEditorsShare(Author author) {
+    return session.isEditor() || (returning != null && !author.user().equals(caller()));
   }
 
   @Override
