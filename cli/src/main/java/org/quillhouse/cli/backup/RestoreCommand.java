@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -59,7 +60,8 @@ public final class RestoreCommand implements Runnable {
   @Option(
       names = "--old-dir",
       paramLabel = "OLD",
-      description = "The old cluster's folder, for later archivings (where the backup was made).")
+      description =
+          "The last cluster's folder, for its archivings and receipt keys (archivings: where the backup was made).")
   @Nullable Path oldDir;
 
   @Parameters(paramLabel = "FILE", description = "From backup.")
@@ -79,7 +81,7 @@ public final class RestoreCommand implements Runnable {
   public void run() {
     var folder = new ClusterFolder(dir);
     List<ClusterFile.Entry> nodes = folder.clusterFile().nodes();
-    List<ReceiptKey> earlierKeys = readKeys();
+    var earlierKeys = new LinkedHashSet<>(readKeys());
     try (var lock = FileChannel.open(folder.path().resolve("restore.lock"), CREATE, WRITE)) {
       // A command that fails makes the nodes startable again, so no other may be writing.
       if (lock.tryLock() == null) {
@@ -114,6 +116,10 @@ public final class RestoreCommand implements Runnable {
         if (old.isPresent()) {
           archivings.addAll(old.get());
         }
+        // No file of keys has that of a cluster which was lost before its first backup.
+        if (oldDir != null) {
+          earlierKeys.addAll(new ClusterFolder(oldDir).secret().receiptKeys());
+        }
       } catch (IOException | RuntimeException e) {
         for (ClusterFile.Entry node : startable) {
           DurableFiles.move(hidden(node), Path.of(node.config()));
@@ -122,7 +128,7 @@ public final class RestoreCommand implements Runnable {
       }
       // The folder's own may have been used, by nodes that ran from copies. Only a new secret tells
       // laptops of the restore, and voids the tokens that had been revoked.
-      ClusterSecret secret = ClusterSecret.generate().asRestored(earlierKeys);
+      ClusterSecret secret = ClusterSecret.generate().asRestored(List.copyOf(earlierKeys));
       BackupFile.Summary backup = load(configOf(nodes.getFirst()), secret.checksumKey());
       long firstClusterId =
           old.map(ArchivingRecords::firstClusterId)
@@ -130,6 +136,9 @@ public final class RestoreCommand implements Runnable {
       folder.continueCluster(firstClusterId, secret);
       if (old.isPresent()) {
         new ArchivingRecords(folder.path(), firstClusterId).copyFrom(old.get());
+        System.err.printf(
+            "Repeated any later archivings of the cluster in %s. If another has run since, restore anew with that one's folder as --old-dir.%n",
+            old.get().clusterFolder());
       } else {
         System.err.println(
             "The old cluster's folder was not found (--old-dir), so repeat any `archive` that had not ended before the backup did.");

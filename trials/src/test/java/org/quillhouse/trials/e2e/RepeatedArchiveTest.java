@@ -64,7 +64,9 @@ class RepeatedArchiveTest {
     Path backup = dir.resolve("backup");
     String next = correctASuccessorAfter(backup, /* changesAfterTheBackup= */ true);
     try (var restored = small().init()) {
-      assertThat(startFrom(backup, restored)).doesNotContain("--old-dir");
+      assertThat(startFrom(backup, restored))
+          .contains(dir.resolve("old").toString())
+          .doesNotContain("not found");
 
       assertThat(textOf(restored, next)).isEqualTo("He was guilty. The court rose. More follows.");
       bringCorrectionsBack(restored, next);

@@ -1,0 +1,91 @@
+package org.quillhouse.trials.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.sync.node.env.ReceiptKey;
+import org.quillhouse.trials.KnownBug;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.LocalCluster;
+
+/// A restored cluster is lost before its first backup, so the same backup is restored once more.
+class SecondRestoreTest {
+  @TempDir static Path dir;
+
+  @BeforeAll
+  static void writeAndArchiveInARestoredCluster() {
+    try (var first = small().in(dir.resolve("first")).start();
+        var people = new SignOffFixture(first, dir)) {
+      people.write("budget", "Taxes rise.", Map.of());
+      Launcher.run("backup", backup().toString(), "--dir=" + first.dir()).orThrow();
+    }
+    try (var second = small().in(dir.resolve("second")).init()) {
+      startFromTheBackup(second);
+      Launcher.run("archive", "budget", "--dir=" + second.dir()).orThrow();
+      try (var people = new SignOffFixture(second, dir)) {
+        people.write("verdict", "Not guilty.", Map.of());
+        people.laptopOf("cleo", "reader").open("verdict").join();
+      }
+    }
+  }
+
+  @Test
+  void theLostClustersFolderGivesItsArchivingsAndItsReceiptKey() {
+    try (var third = small().init()) {
+      startFromTheBackup(third, "--old-dir=" + dir.resolve("second"));
+      try (var people = new SignOffFixture(third, dir)) {
+        people.laptopOf("cleo", "reader");
+
+        Eventually.eventually(() ->
+            assertThat(people.get(third.node("n1"), "/api/stories/verdict/text").body())
+                .isEqualTo("Not guilty."));
+        assertThat(people.get(third.node("n1"), "/api/stories/budget/text").status())
+            .isEqualTo(403);
+        assertThat(third.dir().resolve("archivings")).isNotEmptyDirectory();
+      }
+    }
+  }
+
+  @Test
+  @KnownBug("the archivings that were repeated")
+  void itsArchivingsAreRepeatedThoughItsFolderIsNotNamed() {
+    try (var third = small().init()) {
+      third.restore(backup()).orThrow();
+
+      assertThat(third.dir().resolve("archivings"))
+          .as("the archivings that were repeated")
+          .isNotEmptyDirectory();
+    }
+  }
+
+  @Test
+  @KnownBug("what restore says of the keys")
+  void anUnrelatedClustersReceiptKeysCountAsNone() throws IOException {
+    Path keys = Files.writeString(dir.resolve("other.keys"), ReceiptKey.seeded(1, 1).spelled());
+    try (var third = small().init()) {
+      assertThat(third.restore(backup(), "--receipt-keys=" + keys).stderr())
+          .as("what restore says of the keys")
+          .contains("only their own user's edits");
+    }
+  }
+
+  private static void startFromTheBackup(LocalCluster cluster, String... options) {
+    cluster.restore(backup(), options).orThrow();
+    cluster.nodes().forEach(cluster::start);
+    cluster.awaitReady();
+  }
+
+  private static Path backup() {
+    return dir.resolve("backup");
+  }
+
+  private static LocalCluster.Options small() {
+    return LocalCluster.brief(3).initOptions("--shards", "16");
+  }
+}
