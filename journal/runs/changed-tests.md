@@ -620,3 +620,11 @@ The commit is "Let witnesses verify a rebooted home, and cover refills". Two hom
 
 - "Show as an open bug that a dead node's write can land beside later keys": during a pause, `ScriptFaultsTest` waits for six more writes by anybody, where it waited for one by a fourth
   user. One passing run had taken 166 s, probably because that user kept losing the race. Its checks are the same.
+
+## Reads that wait, and returns
+
+- "Count waiting reads through their stories' evictions": `QueuedReadsTest.aHugeStoryWaitsBehindAnother…` demanded 503 for a read of a
+  story that is in memory, when there was no room to count it a second time. The one budget counts a history once, so that test was wrong.
+  The new one queues reads of 14 stories that together pass the heap. Those that wait must fit three quarters of it and be counted,
+  the last must be refused, and all that waited must be answered.
+- "Let any laptop return a nearly full story, and without long pauses": `UncheckedCluster` can be given limits and roles. Its defaults are the same.

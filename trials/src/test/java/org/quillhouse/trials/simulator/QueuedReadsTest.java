@@ -4,17 +4,17 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.handler.codec.http.EmptyHttpHeaders;
-import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.api.StoryRoutes;
 import org.quillhouse.node.api.TextRenderer;
@@ -31,6 +31,7 @@ import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.sync.node.access.ArchivingSnapshot;
 import org.quillhouse.sync.node.feature.ReadResult;
+import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Section;
@@ -39,16 +40,19 @@ import org.quillhouse.text.edit.Section;
 /// readers borrow nothing, so only a read that waits can be short of room.
 class QueuedReadsTest {
   private static final int MB = 1 << 20;
+  private static final int STORY_BYTES = 2_500_000;
 
   private final UncheckedCluster cluster = new UncheckedCluster(3, 32 * MB);
   private final Node node = cluster.servers.getFirst().node;
   private final CoreLoop core = new CoreLoop(Throwable::printStackTrace);
   private final TextRenderer renderer = new TextRenderer(core, node.reads(), node.heapBudget());
 
+  /// A read that waits keeps its story alive, so evicting that story makes no room for the next.
   @Test
   void aHugeStoryWaitsBehindAnotherOnlyIfThereIsRoomToCountIt() throws Exception {
+    List<String> others = IntStream.range(0, 14).mapToObj(i -> "other" + i).toList();
+    others.forEach(story -> write(story).close());
     write("first");
-    write("second");
     var hasBegun = new CompletableFuture<String>();
     var mayEnd = new CompletableFuture<String>();
     try {
@@ -60,20 +64,28 @@ class QueuedReadsTest {
                 return mayEnd.join();
               });
       passUntilDone(hasBegun);
-      while (node.heapBudget().tryBorrow(MB)) {
-        // Until less is left than a story takes.
+
+      var reads = new ArrayList<Future<Optional<String>>>();
+      for (String story : others) {
+        reads.add(read(story, () -> "read"));
+        for (int step = 0; step < 100; step++) {
+          pass(100);
+        }
       }
+      passUntilDone(reads.getLast());
 
-      Future<Optional<String>> second = read("second", () -> "too soon");
-      passUntilDone(second);
-
-      assertThat(second)
-          .failsWithin(Duration.ZERO)
-          .withThrowableOfType(ExecutionException.class)
-          .withMessageContaining("short of memory");
+      assertThat(reads.getLast().exceptionNow()).isInstanceOf(HttpProblem.class);
+      List<Future<Optional<String>>> waiting = reads.stream().filter(it -> !it.isDone()).toList();
+      assertThat(waiting).isNotEmpty();
+      assertThat((1L + waiting.size()) * STORY_BYTES)
+          .isLessThan(node.heapBudget().heapBytes() * 3 / 4)
+          .isLessThan(node.heapBudget().countedBytes() - HeapBudget.BASE_BYTES);
       mayEnd.complete("read");
       assertThat(first.get(20, SECONDS)).contains("read");
-      Future<Optional<String>> alone = read("second", () -> "read");
+      for (Future<Optional<String>> read : waiting) {
+        assertThat(read.get(20, SECONDS)).contains("read");
+      }
+      Future<Optional<String>> alone = read(others.getLast(), () -> "read");
       passUntilDone(alone);
       assertThat(alone.get()).contains("read");
     } finally {
@@ -169,7 +181,7 @@ class QueuedReadsTest {
   private OpenStory write(String id) {
     OpenStory story = cluster.laptop(id, cluster.servers.getFirst(), true).open(id);
     var random = new SplittableRandom(1);
-    for (int paste = 0; paste < 5; paste++) {
+    for (int paste = 0; paste < STORY_BYTES / 500_000; paste++) {
       story.insert(0, new String(random.ints(500_000, '!', '~').toArray(), 0, 500_000));
       cluster.millisUntil(() -> story.unsaved() == 0);
     }
@@ -186,11 +198,15 @@ class QueuedReadsTest {
     long beganNanos = System.nanoTime();
     while (!work.isDone()) {
       assertThat(System.nanoTime() - beganNanos).as("the wait").isLessThan(SECONDS.toNanos(30));
-      core.ask(() -> {
-        cluster.pass(1);
-        return true;
-      });
-      Thread.sleep(1);
+      pass(1);
     }
+  }
+
+  private void pass(int millis) throws InterruptedException, CoreBusyException {
+    core.ask(() -> {
+      cluster.pass(millis);
+      return true;
+    });
+    Thread.sleep(1);
   }
 }
