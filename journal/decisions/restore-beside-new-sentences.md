@@ -18,7 +18,7 @@ both, and told nobody. Yet "12" that became "14" must come back as "12", and not
 | They are a whole paragraph | The same loss happens with sentences. |
 | They are a whole sentence | **Chosen.** |
 
-`Intl.Segmenter` finds the sentences. The price is that a sentence which was retyped from end to end now
+The review's rule finds the sentences. The price is that a sentence which was retyped from end to end now
 stands beside the old one, and the user deletes one of them. That error is on screen, and the other was
 not. Restore this version is still exact.
 
@@ -28,3 +28,7 @@ The first version gave returning words only the separators that they had in the 
 test, which works out from the splices alone which paragraphs are new, found after 487 cases that words
 from the middle of a sentence were then glued to a new paragraph. They now take that paragraph's own line
 break, and 60,000 cases pass. The same test fails the old rule at its second case.
+
+`Intl.Segmenter` found the sentences at first. It takes "Mr." and "Gov." for whole ones, so restoring "Kim" over
+"Lt. Gov. Dan Ray" gave "Kim Gov.". The review's rule errs the other way: a new sentence that follows "U.S." on
+the same line counts as part of the old one, and is removed if the restored passage spans it.

@@ -180,6 +180,22 @@ test.each([
   expect([changed(drafts[1] as string, restored), restored.splitsRewrite]).toEqual([is, false]);
 });
 
+test.each([
+  ["One. He denied it.", 5, 2, "Mr. Lee"],
+  ["One. Lee denied it.", 5, 0, "Dr. "],
+  ["She blamed Kim for it.", 11, 3, "Lt. Gov. Dan Ray"],
+  ["She blamed Kim for it.", 11, 3, "J. R. Ewing"],
+])("a title or an initial is no new sentence, so %s returns exactly", (was, at, cut, text) => {
+  const { story, drafts, timeline } = written([
+    { at: 0, cut: 0, text: was },
+    { at, cut, text },
+  ]);
+
+  const restored = restoration(story, EVERYTHING, timeline.runsAt(0), 0, was.length);
+
+  expect(changed(drafts[1] as string, restored)).toBe(was);
+});
+
 test("words that were replaced together are restored only together", () => {
   const { story, drafts, timeline } = written([
     { at: 0, cut: 0, text: "Dead: about 12." },

@@ -1,10 +1,7 @@
+import { type Range, sentencesOf } from "../review/sentences";
+
 /** Whether a sentence ends at some place depends only on the words around it. */
 const CONTEXT_LENGTH = 100;
-
-interface Range {
-  from: number;
-  to: number;
-}
 
 type Change = Range & { insert: string };
 
@@ -76,12 +73,8 @@ function missing(was: string, neighbour = "\n", own = ""): string {
 /** The sentences in and beside a range, without the white space around each. */
 function sentencesAround(text: string, { from, to }: Range): Range[] {
   const start = Math.max(0, from - CONTEXT_LENGTH);
-  const segmenter = new Intl.Segmenter("en", { granularity: "sentence" });
-  // A line at a time, since some browsers copy the whole input for each sentence.
-  return [...text.slice(start, to + CONTEXT_LENGTH).matchAll(/.+/g)].flatMap((line) =>
-    Array.from(segmenter.segment(line[0]), ({ segment, index }) => {
-      const end = start + line.index + index + segment.trimEnd().length;
-      return { from: end - segment.trim().length, to: end };
-    }).filter((sentence) => sentence.from < sentence.to),
-  );
+  return sentencesOf(text.slice(start, to + CONTEXT_LENGTH)).map((it) => ({
+    from: start + it.from,
+    to: start + it.to,
+  }));
 }
