@@ -38,8 +38,13 @@ We expected a browser to adjust `start` when part of a list is copied. Chromium 
 4 come as a list that starts at 1, and our first version pasted them as "1." and "2.". That was a new
 wrong fact, and only a trial with the real clipboard showed it. A table that is copied from the middle
 of a row likewise lacks that row's first cells. The clipboard is the same as for a whole list or table,
-so no rule can tell. Now a lone item gets no number, and a paste that begins with a list or with a short
-row asks to be checked.
+so no rule can tell. Our second version kept the numbers and asked for a check. A tester then got "5." for item 7
+of a list that starts at 5, and "2., 1." for the top of a countdown from 4, the latter with no warning.
+
+Now a number is written only if the copy proves it: by words beyond the end that the list is counted from,
+or by an item's own `value`. The price is that a whole list, copied with nothing before it, loses its numbers.
+The page says so, and a missing number is plain to see where a wrong one is not. A paste that begins with a short
+row still asks to be checked.
 
 ## Not tried
 

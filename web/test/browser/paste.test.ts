@@ -81,11 +81,11 @@ test("what formatting alone says is spelled out, however a program writes it", a
       "[struck out: 40]",
     ],
     ["<del>was <s>not</s></del> is", "was not is", "[struck out: was not] is"],
-    ["<ol reversed><li>Lee<li>Ali</ol>", "Lee\nAli", "2. Lee\n1. Ali"],
+    ["<ol reversed><li>Lee<li>Ali</ol>End", "Lee\nAli\nEnd", "2. Lee\n1. Ali\nEnd"],
     [
-      '<ol type="I" start="4"><li>Law<ol type="a"><li>Tax</ol><li value="9">End</ol>',
+      'Act<ol type="I" start="4"><li>Law<ol type="a"><li>Tax</ol><li value="9">End</ol>',
       "",
-      "IV. Law\na. Tax\nIX. End",
+      "Act\nIV. Law\na. Tax\nIX. End",
     ],
     ["<ol><li>12 m<sup>2</sup><li>2 km</ol>", "1. 12 m2\n2. 2 km", "1. 12 m²\n2. 2 km"],
     ['<ol style="list-style:none"><li>12 dead</ol>', "12 dead", "12 dead"],
@@ -144,13 +144,26 @@ test("formatting whose words are not in the plain text adds no words, and the us
 });
 
 test.each([
-  ["list", "<ol><li>Lee<li>Ali</ol>", "1. Lee\n2. Ali"],
-  ["table", "<table><tr><td>3<tr><td>Ayr<td>12</table>", "3\nAyr\t12"],
-])("a paste that may begin in the middle of a %s asks to be checked", async (_, html, saved) => {
-  const ana = await expectPastes([
-    ["<ol><li>Alone</ol>", "Alone", "Alone"],
-    [html, "", saved],
-  ]);
+  ["<ol><li>Ann<li>Bo<li id=from>Cy<li id=to>Di</ol>", "Cy\nDi"],
+  ["<ol start=5><li>Ann<li id=from><b id=to>Bo</b></ol>", "Bo"],
+  ["<ol><li>Ann<li id=from>Bo<li value=7>Cy<li id=to>Di</ol>", "Bo\n7. Cy\n8. Di"],
+  ["<div id=from>Top</div><ol reversed><li>Ann<li id=to>Bo<li>Cy</ol>", "Top\nAnn\nBo"],
+])("a part of the list %s gets no number that it did not have", async (html, saved) => {
+  const ana = await arrive("ana");
+  const source = await ana.machine.context.newPage();
+  await source.setContent(html);
+  await source.evaluate("getSelection().setBaseAndExtent(from, 0, to, 1)");
+  await source.keyboard.press("ControlOrMeta+c");
+  await ana.page.bringToFront();
+
+  await ana.press("ControlOrMeta+v");
+
+  await ana.page.getByText("Check what you pasted against its source.").waitFor();
+  expect(await ana.text()).toBe(saved);
+});
+
+test("a paste that may begin in the middle of a table's row asks to be checked", async () => {
+  const ana = await expectPastes([["<table><tr><td>3<tr><td>Ayr<td>12</table>", "", "3\nAyr\t12"]]);
 
   await ana.page.getByText("If you began to copy in the middle").waitFor();
 });

@@ -1,4 +1,4 @@
-import type { CopiedPage } from "./copied-page";
+import { type CopiedPage, lettersOf } from "./copied-page";
 
 const STYLE_OF_TYPE: Record<string, string> = {
   a: "lower-alpha",
@@ -9,24 +9,28 @@ const STYLE_OF_TYPE: Record<string, string> = {
 // biome-ignore format: a table
 const ROMAN = { m: 1000, cm: 900, d: 500, cd: 400, c: 100, xc: 90, l: 50, xl: 40, x: 10, ix: 9, v: 5, iv: 4, i: 1 };
 
-/** The number or letter that a browser draws before each item of the page's numbered lists. */
-export function listNumbers(page: CopiedPage): Map<Element, string> {
-  const numbers = new Map<Element, string>();
+/**
+ * The number or letter that the source drew before each item of its numbered lists, or undefined if the
+ * copy cannot prove it. Browsers copy a part of a list as if it were the whole, so a number is proved
+ * only by an item's own `value`, or by copied words beyond the end that the list is counted from.
+ */
+export function listNumbers(page: CopiedPage): Map<Element, string | undefined> {
+  const numbers = new Map<Element, string | undefined>();
+  const end = lettersOf(page.text).length;
   const styleOf = (element: Element) =>
     page.style(element, "list-style(?:-type)?") ||
     STYLE_OF_TYPE[element.getAttribute("type") ?? ""];
-  for (const list of page.elements.keys()) {
+  for (const [list, { from, to }] of page.elements) {
     if (!(list instanceof HTMLOListElement)) continue;
     const items = [...list.children].filter((it) => it.matches("li") && page.elements.has(it));
-    // One item that is copied from a list comes as a list of one, whatever its number was.
-    if (items.length === 1 && page.elements.get(list)?.from === 0 && !list.hasAttribute("start"))
-      continue;
-    let number = list.reversed && !list.hasAttribute("start") ? items.length : list.start;
+    const isCountedFromEnd = list.reversed && !list.hasAttribute("start");
+    let number = isCountedFromEnd ? items.length : list.start;
+    let isProved = isCountedFromEnd ? to < end : from > 0;
     for (const item of items) {
-      if (item.hasAttribute("value")) number = (item as HTMLLIElement).value;
+      if (item.hasAttribute("value")) [number, isProved] = [(item as HTMLLIElement).value, true];
       const style = styleOf(item) || styleOf(list) || "decimal";
       const isUnnumbered = /none|disc|circle|square/.test(style) && !/decimal|er-/.test(style);
-      if (!isUnnumbered) numbers.set(item, spelled(number, style));
+      if (!isUnnumbered) numbers.set(item, isProved ? spelled(number, style) : undefined);
       number += list.reversed ? -1 : 1;
     }
   }

@@ -15,9 +15,10 @@ const NEEDS_NO_RAISING = /^([^\p{L}\p{Nd}]+|\[.*\]|st|nd|rd|th|er?|re|ère|ème|
 
 const NOT_FOUND =
   "A link, a table, a list or some raised or struck-out words could not be carried over.";
-/** Browsers copy a part of a list or a table as if it were the whole. */
-const CUT_SHORT =
-  "If you began to copy in the middle of a list or a table, its numbers or columns are off.";
+/** Browsers copy a part of a table as if it were the whole. */
+const CUT_SHORT = "If you began to copy in the middle of a table’s row, its columns are off.";
+const UNNUMBERED =
+  "A list’s numbers may be missing. To keep them, copy the list with the words around it.";
 
 type Spelling = (text: AlignedText, letters: Letters) => void;
 
@@ -34,7 +35,8 @@ export function spellOut(plain: string, html: string, withAddresses: boolean): S
   const text = new AlignedText(plain || page.text, page.text);
   const [numbers, cells] = [listNumbers(page), cellStarts(page)];
   const starts = [...page.elements].filter(([, { from }]) => from === 0).map(([it]) => it);
-  let doubt = starts.some((it) => numbers.has(it) || hasShortFirstRow(it)) ? CUT_SHORT : undefined;
+  let doubt = starts.some(hasShortFirstRow) ? CUT_SHORT : undefined;
+  if ([...numbers.values()].includes(undefined)) doubt = UNNUMBERED;
   // Inner elements first, so that an outer one's brackets go around theirs.
   for (const [element, letters] of [...page.elements].reverse()) {
     if (letters.from === letters.to) continue;
