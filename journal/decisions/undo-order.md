@@ -22,6 +22,8 @@ CodeMirror does not show its history, so each editor's undo is first run with no
 read the number. An undo is an action too, with a new number, so redo needs no logic of its own.
 
 A field is replaced whole, so its step applies only while the field still has the user's value.
+Otherwise the undo changes nothing. At first such a step was passed over, and the same key then took back an
+earlier correction in the body.
 
 The price is that Ctrl+Z in the body may undo a change to the headline or the embargo. It then moves the
 focus there.

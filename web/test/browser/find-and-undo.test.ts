@@ -71,8 +71,9 @@ test("Undo takes back my last action wherever it was, and Redo returns them in o
   expect(await page()).toEqual(["Johnson quit.", "By Ana"]);
 });
 
-test("Undo leaves a field that a colleague has changed since", async () => {
+test("Undo leaves a field that a colleague has changed since, and takes back nothing else in its place", async () => {
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  await ana.paste("Johnson quit.");
   await ana.page.getByLabel("Urgency").selectOption("2");
   await expect.poll(() => ben.page.getByLabel("Urgency").inputValue()).toBe("2");
   await ben.page.getByLabel("Urgency").selectOption("5");
@@ -81,6 +82,9 @@ test("Undo leaves a field that a colleague has changed since", async () => {
   await ana.button("Undo my last edit").click();
 
   expect(await ana.page.getByLabel("Urgency").inputValue()).toBe("5");
+  expect(await ana.text()).toBe("Johnson quit.");
+  await ana.button("Undo my last edit").click();
+  expect(await ana.text()).toBe("");
 });
 
 test("one undo takes back a restored version's headline and body together", async () => {

@@ -40,24 +40,24 @@ export class FieldUndo {
     this.#steps.redo = [];
   };
 
-  /** Each field's last step, unless a colleague has changed the field since: that is not the user's to undo. */
+  /** Each field's last step. */
   #nextSteps(direction: Direction): UndoStep[] {
     const steps = this.#steps[direction].filter(({ from, to }) => from !== to);
-    return [...new Map(steps.map((step) => [step.name, step])).values()]
-      .filter(({ name, to }) => this.#story.field(name) === to)
-      .map((step) => ({
-        action: step.action,
-        take: () => this.#take(step, direction),
-        show: () => document.querySelector<HTMLElement>(`.field [name=${step.name}]`)?.focus(),
-      }));
+    return [...new Map(steps.map((step) => [step.name, step])).values()].map((step) => ({
+      action: step.action,
+      take: () => this.#take(step, direction),
+      show: () => document.querySelector<HTMLElement>(`.field [name=${step.name}]`)?.focus(),
+    }));
   }
 
   #take(step: FieldStep, direction: Direction): void {
     const { name, from, to } = step;
     const reverse = { name, from: to, to: from, action: this.#order.action };
     this.#steps[direction] = this.#steps[direction].filter((each) => each !== step);
-    this.#steps[direction === "undo" ? "redo" : "undo"].push(reverse);
     this.#growing = undefined;
+    // A colleague's later value is not the user's to undo, so the step is spent with no change.
+    if (this.#story.field(name) !== to) return;
+    this.#steps[direction === "undo" ? "redo" : "undo"].push(reverse);
     this.#story.setField(name, from);
   }
 }
