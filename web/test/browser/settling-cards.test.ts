@@ -215,3 +215,26 @@ test("an excerpt's sign-off faces the cards elsewhere, and one that opens while 
   await ben.button("Send to the wire").click();
   await ben.page.getByRole("dialog").waitFor({ state: "detached" });
 });
+
+test("a sign-off never quotes later words as those that it will send", async () => {
+  const [ana, ben] = await apartWith(
+    "12 people died.\nHe was guilty.",
+    (tab) => replace(tab, "12", "14"),
+    (tab) => replace(tab, "12", "15"),
+  );
+  await ana.cards(["1415 people died."]);
+  await ben.cards(["1415 people died."]);
+  ana.proxy.cut();
+  await keep(ana, "ana");
+  await replace(ana, "guilty", "cleared");
+  await replace(ben, "He", "Lee");
+  await openSignOff(ben);
+
+  ana.proxy.mend();
+
+  await ben.page.getByText("In these words: 2").waitFor();
+  expect(await ben.page.locator(".open-cards dd").allTextContents()).toEqual([
+    "“1415 people died.”",
+    "A card that has opened since: the words below may lack a colleague’s change",
+  ]);
+});
