@@ -628,3 +628,37 @@ The commit is "Let witnesses verify a rebooted home, and cover refills". Two hom
   The new one queues reads of 14 stories that together pass the heap. Those that wait must fit three quarters of it and be counted,
   the last must be refused, and all that waited must be answered.
 - "Let any laptop return a nearly full story, and without long pauses": `UncheckedCluster` can be given limits and roles. Its defaults are the same.
+
+## The second reading of release 0.2.0's changes
+
+Somebody who wrote no product code read the diffs behind the sections from "The ledger" on. For deleted files, they compared the names of the
+old and new cases, and read those that had no successor. They did not run these tests.
+
+| Change | Verdict |
+| --- | --- |
+| `LedgerOracle`, and `MessageTap`'s two new violations | Stricter. Checks were only added. |
+| Planted bugs that quote renamed code (b1591257, 089f3254) | As strict. Each makes the same change. The second commit's five were not listed. |
+| The tests of PUT, and `PutScript` | Stricter: they have two users, and a tag now counts the writes. **Looser** in the one case that is listed, since the promise changed. |
+| `trials/promises` for the new PUT | Stricter, since no late PUT is excused. But no PUT without a tag was sent over a text any more. Two users now send those throughout, and must get 428. |
+| `UserLimitsTest`'s daily limit (8ee436b0, not listed) | **A little looser.** The large PUT had to be refused itself. Now it is taken, and the next one is refused. |
+| `lost-edits.js` | As strict: one exact text. It expects doubled words after a script has run again, which is an accepted price. Its lost edit no longer deleted anything, which was **looser**, so a lost correction has been added. |
+| The tests of remaking and mending | Sound. Their code is gone, and `RestoreIsAMergeTest` demands the very same edits. |
+| `FeedCheck` and `ItemCheck` | As strict for the new rules: each 422 and 410 needs a cause. It never demands the 410 after a kill, and it takes a later embargo from the refusal's own text. `trials/promises` checks both. |
+| `FeedCheck` in `two-disks-lost` | **Looser**, as far as the new rule for a rebuild needs, and only for words that were sent before that round had settled. |
+| The wire's deleted unit tests | They were **looser**: six cases had no successor, and were not listed. Five are back. That of one editor's racing kills in a full story is now a known issue, so **the system is weaker** there. |
+| `SignOffLimitTest`'s heap of 4 MB | **A little looser** in size. Its bound is the same share of the heap. |
+| `AfterRecoverTest`, `SignOffTest` and `ArchiveTest` | As strict: still exact, about answers that changed on purpose. The first is stricter about a returned disk. |
+| `MemoryInTransitTest`, `LongReadsTest` and `WaitingReadsTest` | Stricter. |
+| `offline.test.ts` | **Looser**, as its author says, because the system is weaker there. |
+| `storage.test.ts` | Stricter about rebases. "While storage lags" passes with another body: the test now stops typing when it is told to. `offline.test.ts` shows that the page does. |
+| `cards-oracle.test.ts` | Stricter about wordings. **Looser** about checks, which come only at the end, and in size: 452 stories, where each old property had 1,000. |
+| `exact-deletes.test.ts` | As strict for the new rule. The system gives less: an undo that was refused now happens, with a card. |
+| `review-cost.test.ts` | **Looser** in the two cases that are listed, and stricter in three. |
+| `BackupRunTest`, `RepeatedArchiveTest` and `ArchivingOracleTest` | Stricter. But an archiving during a backup is now tried only in memory, and not on real processes. |
+| `OldDisksTest` and `StaleReportsTest` | As strict. The scenes still happen, and no assertion changed. |
+| Six scenes that run only without witnesses | The same assertions. **Looser** in reach, since six nodes have witnesses by default. |
+| `SlowProcessorsTest.twentyBacklogs…` | **Looser.** The old test passed by the luck of its seed, so it was right to replace it. But the run that failed now passes, and a mean bounds no single run. |
+| The simulator's operator | Stricter about reboots. **Looser** by its new cause, which takes three dead nodes and is capped at one seed in 100. |
+
+That reader also rewrote the wire's judge in `trials/promises`, which **nobody else has read yet**. It no longer demands that both of two crossing texts
+go out, or that a listed item is served after its kill. An embargo now ends by the median clock, and not by that of the node that is asked.
