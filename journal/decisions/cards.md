@@ -75,15 +75,16 @@ The last row took three times as long when the machine's load was over 100.
 | One look covers all of a transaction's parts in a line | The PUT went from 5.9 s to 1.7 s |
 
 `bench browser` **missed** its targets both before and after, since three nodes, the laptops and Chromium had to share four cores of an overloaded machine.
-At full size, three runs before had a p99 of 115 to 189 ms and two did not finish. The one run after did not finish. These are at a scale of 0.3, with a load of 65 to 75.
-They cannot show whether the targets still hold, and the one run after is slower at the median.
+At full size, three runs before had a p99 of 115 to 189 ms and two did not finish. The one run after did not finish. These are at a scale of 0.3, with a load of 65 to 137.
+They cannot show whether the targets still hold. In both back-to-back or nearby pairs, p99 was about a tenth higher after. The first run after also met a bug of the browser's storage.
 
-| Measure, ms | Before | Before | After |
-| --- | --: | --: | --: |
-| First open | 2,639 | 2,403 | 2,600 |
-| Key to paint, median | 43 | 44 | 58 |
-| Key to paint, p99 | 157 | 176 | 196 |
-| Slowest key during a merge | 217 | 338 | 363 |
+| Measure, ms | Before | Before | After | Before, later | After, later |
+| --- | --: | --: | --: | --: | --: |
+| First open | 2,639 | 2,403 | 2,600 | 2,050 | 1,676 |
+| Open from its own copy | 1,472 | 1,843 | 1,194 | 918 | 1,755 |
+| Key to paint, median | 43 | 44 | 58 | 35 | 37 |
+| Key to paint, p99 | 157 | 176 | 196 | 97 | 105 |
+| Slowest key during a merge | 217 | 338 | 363 | 127 | 200 |
 
 ## What failed, and wrong guesses
 
