@@ -44,7 +44,7 @@ A misspelled parameter's *name*, such as `only_own`, is still ignored. A backup 
 - Both that backup and an earlier one restored all three, a successor's successor, and a story made after the earlier one.
   A reader's laptop brought later corrections back in place. A damaged record stopped the restore, and was named.
 
-**The heap.** In all 45 samples the live heap after a full collection was below the count, and no node died.
+**The heap.** In all 42 samples the live heap after a full collection was below the count, and no node died.
 
 | Case | Highest live heap, MB | Counted, MB |
 | --- | --: | --: |
