@@ -35,3 +35,6 @@ With one disk fault the rebooted home is current, and any rule is safe. So the s
 | `cover_forgets_saved` | 25.9 |
 
 The last rule was not in the first design. A home that is in sync only logs what it learns to be saved, and after a restart that is a plain vote, which an objection can undo.
+
+With moves, `read cover move wipe reboot_b may_stall` holds in 4.8 million states, and `read cover move reboot may_stall` in 5.4 million.
+Covers with both moves and a forger have only been simulated. `cover_before_the_news` and `cover_stale_pledges` remove two more rules, and have not been run.

@@ -28,6 +28,27 @@ unwitnessed. Changing the list needed a second rule. Here a waiver is only a cha
 the node's own disk, and the old list witnesses the change. A snapshot from before it is found out, and one from after it has no
 witnesses to be cleared by. The same rule replaces a dead witness from its rack, so one dead node in thirty leaves no waiver.
 
+## What it gains and costs
+
+Six real nodes shared four busy cores, with 60 typists. Their folders came from 0.1.0. Each figure is one run.
+
+| After a power cut | Seconds from the last node listening until every key was saved |
+| --- | --: |
+| One machine stays dead | 1.7 |
+| One disk is empty | 4.6 |
+
+Nine nodes took 40 keys a second for 12 s, with `restoresSnapshots: never`, which has no witnesses, and with the default. The machine was overloaded, so trust the ratios.
+
+| Homes up | Witnesses | Save p50, ms | Save p99, ms | Fsyncs | Simulated p50, ms |
+| --: | --- | --: | --: | --: | --: |
+| 3 | No | 10.2 | 25.8 | 1,118 | 1.02 |
+| 3 | Yes | 10.1 | 26.8 | 1,237 | 1.02 |
+| 2 | No | 11.1 | 24.1 | 1,970 | 1.80 |
+| 2 | Yes | 14.9 | 30.4 | 3,629 | 2.40 |
+
+So a save by three votes pays nothing, and a pledged one takes a third longer. About 6% of the keys needed pledges with all homes up, which explains the extra fsyncs.
+Asking one witness first would halve those, but a fellow home and a witness die together with their rack.
+
 ## What the model showed
 
 `ProtocolModel` used to invent old disks. It now takes a real snapshot of one node in any state (`WitnessRules`).
@@ -42,6 +63,7 @@ These hold. Add `witnesses` to each, and `may_stall` to those that do not heal.
 | `move wipe put_back deaf_newcomer` | 1.6 | Not checked |
 | `forger rebase snapshot_a` | 5.2 | No |
 | `new_witnesses snapshot_a` | 16.2 | Not checked |
+| `cover move records snapshot_a` | 18.6 | Not checked |
 | `forger move snapshot_a` | 28.0 | No |
 | `forger guest snapshot_a` | 31.6 | No |
 | `forger clone reboot snapshot_a` | 47.3 | No |
@@ -77,5 +99,8 @@ Moves added two rules:
 - A node first emptied its list whenever both witnesses were silent. A power cut that took the switches first would have left nobody with witnesses.
 - A cleared home with a quarantine waited for a second source to show that its one source's steps were not saved. The simulator found that stall.
   Its own quarantine already shows it.
+- A cleared home first kept its old completion record, so that a late peer could still void it. In 2 of 5,000 seeds a peer did, over a heartbeat, after the shard
+  was whole and had lost another disk. That stalled it, though the home had lost nothing that counted. The record is now renewed. If a home and its witness are
+  both snapshots, the third home's return therefore repairs it by anti-entropy, and not by a refill.
 - A machine that has missed time is not cleared. Reverted with its memory, it goes on counting writes under the same incarnation, and could
   pass its witness's number. The same could hide a revert that is followed by a reboot before any peer is reached.

@@ -681,6 +681,9 @@ final class ProtocolModel {
             next -> {
               hearOfStart(next, home, peer);
               forgetRecord(next, home);
+              if (scenario.has(RECORDS)) {
+                WitnessRules.dropUnverifiedProof(next, home);
+              }
               next.nodes[home].inSync = true;
               next.nodes[home].copied = false;
               next.nodes[home].caughtUpWith = 0;

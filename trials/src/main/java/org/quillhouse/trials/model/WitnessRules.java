@@ -303,7 +303,14 @@ final class WitnessRules {
     now.diskKnowsOfB = false;
   }
 
+  /// The code keeps the claim with each proof. Here D's would pass for one of a trusted disk, once
+  /// `node` stops being unverified.
+  static void dropUnverifiedProof(ModelState state, int node) {
+    state.nodes[D].caughtUpWith &= state.nodes[node].copied ? ~setOf(node) : ~0;
+  }
+
   private void findOld(ModelState state) {
+    dropUnverifiedProof(state, subject);
     ModelNode self = state.nodes[subject];
     self.restart();
     self.complete = false;
