@@ -102,5 +102,6 @@ Moves added two rules:
 - A cleared home first kept its old completion record, so that a late peer could still void it. In 2 of 5,000 seeds a peer did, over a heartbeat, after the shard
   was whole and had lost another disk. That stalled it, though the home had lost nothing that counted. The record is now renewed. If a home and its witness are
   both snapshots, the third home's return therefore repairs it by anti-entropy, and not by a refill.
+- A cleared home first waited for any third or former home that answered. One whose story did not load stalled it for good, in 3 of 170 runs of dense disputes. It now waits a second.
 - A machine that has missed time is not cleared. Reverted with its memory, it goes on counting writes under the same incarnation, and could
   pass its witness's number. The same could hide a revert that is followed by a reboot before any peer is reached.

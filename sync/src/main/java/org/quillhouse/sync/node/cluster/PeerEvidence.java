@@ -31,4 +31,9 @@ record PeerEvidence(Cluster cluster) implements SourceRule.Evidence {
   public boolean isClearedByWitnesses() {
     return cluster.witnesses().haveCleared();
   }
+
+  @Override
+  public long millisSinceCleared() {
+    return cluster.witnesses().millisSinceCleared();
+  }
 }

@@ -24,6 +24,9 @@ record SourceRule(
     List<String> namedFormerHomes,
     Evidence evidence) {
 
+  /// How long a cleared home tries for a third or former home, whose story may never load.
+  private static final int OTHER_SOURCES_MILLIS = 1_000;
+
   /// What this node has learned from the other nodes since it started.
   interface Evidence {
     boolean isMember(String node);
@@ -42,6 +45,8 @@ record SourceRule(
 
     /// Whether all its [Witnesses] have seen this disk, and remember no write that it lacks.
     boolean isClearedByWitnesses();
+
+    long millisSinceCleared();
   }
 
   /// Whom to catch up with: the other homes, the [#formerHome] and the [#awaitedFormerHomes].
@@ -68,7 +73,8 @@ record SourceRule(
   /// Whether having caught up with these nodes, on the shard or on one story, puts this home in
   /// sync.
   boolean isEnoughToBeInSync(Map<String, Completeness> caughtUpWith) {
-    if (awaitsFormerHome(caughtUpWith)) {
+    boolean hasTriedTheRest = isCleared() && evidence.millisSinceCleared() >= OTHER_SOURCES_MILLIS;
+    if (awaitsFormerHome(caughtUpWith) && !hasTriedTheRest) {
       return false;
     }
     if (state == ReplicaState.CATCHING_UP || hasCaughtUp()) {
@@ -92,8 +98,9 @@ record SourceRule(
       return true;
     }
     if (isCleared() && counted.entrySet().stream().anyMatch(this::mayBeTheOnlySource)) {
-      return homes.others().stream()
-          .allMatch(home -> caughtUpWith.containsKey(home) || evidence.isSilent(home));
+      return hasTriedTheRest
+          || homes.others().stream()
+              .allMatch(home -> caughtUpWith.containsKey(home) || evidence.isSilent(home));
     }
     if (isCleanNewcomer() && counted.size() < Placement.HOMES) {
       // With all three, it does not matter which one of the four disks may be a snapshot.

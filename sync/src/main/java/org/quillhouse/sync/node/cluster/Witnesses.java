@@ -67,6 +67,7 @@ public final class Witnesses {
   private boolean isOn;
   private boolean hasWarned;
   private long clearedIncarnation;
+  private long clearedAtMillis;
   private long reviewAtMillis = Long.MIN_VALUE;
 
   Witnesses(NodeContext context, GroupCommit commit, Cluster cluster) {
@@ -102,6 +103,10 @@ public final class Witnesses {
     return clearedIncarnation == commit.incarnation();
   }
 
+  long millisSinceCleared() {
+    return haveCleared() ? context.clock().nowMillis() - clearedAtMillis : 0;
+  }
+
   /// Runs `task` once all that is durable now has been witnessed, which may be at once.
   ///
   /// @param fellows the nodes that can stand in for the witnesses, if all of them do
@@ -128,6 +133,7 @@ public final class Witnesses {
     theirs.hasWholeRecord = answer.hasWholeRecord();
     if (!haveCleared() && !names().isEmpty() && names().stream().allMatch(this::vouches)) {
       clearedIncarnation = commit.incarnation();
+      clearedAtMillis = context.clock().nowMillis();
     }
     runWitnessed();
   }
