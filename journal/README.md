@@ -6,18 +6,22 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ## Decisions
 
+- [A restore is a merge](decisions/a-restore-is-a-merge.md)
 - [Anti-entropy: how homes find what they missed](decisions/anti-entropy.md)
+- [Archives across backups and restores](decisions/archives-across-restores.md)
 - [Getting a ruined story back](decisions/archiving.md)
 - [A returning reporter's backlog, and everybody else's keys](decisions/backlogs.md)
 - [Backup and restore, and a put that can be repeated](decisions/backup.md)
 - [A balancer pays by the packet](decisions/balancer.md)
 - [Opening the big story in a browser](decisions/browser-opening.md)
 - [A busy node batches, and what a core holds](decisions/busy-batching.md)
+- [Cards on changes](decisions/cards.md)
 - [A laptop that is cloned with its memory](decisions/cloned-laptops.md)
 - [The collector](decisions/collector.md)
 - [What the compiler costs](decisions/compiling.md)
 - [Copied data folders](decisions/copied-folders.md)
 - [Cost follows characters and pieces, not steps](decisions/cost.md)
+- [A refill is covered after its first round](decisions/covered-refills.md)
 - [A node that is cut off must not trap people](decisions/cut-off-nodes.md)
 - [Keeping the text in order](decisions/data-structure.md)
 - [The desk's latency: ideas that were not kept](decisions/desk-latency.md)
@@ -29,9 +33,13 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [What a failure costs the nodes that are left](decisions/failover-costs.md)
 - [Failover: compare two nodes, and do not guess](decisions/failover.md)
 - [Fan-out: at once, or in batches](decisions/fan-out.md)
+- [What features are handed, and who decides access](decisions/feature-ports.md)
+- [Spare lanes for the feed](decisions/feed-lanes.md)
+- [Find is loose, and Replace all changes what looks the same](decisions/find-by-look.md)
 - [One id with two contents](decisions/forged-ids.md)
 - [Formats: a range for each, and an upgrade that is tested forwards](decisions/formats.md)
 - [When the whole desk comes back at once](decisions/healing.md)
+- [One budget for the whole heap](decisions/heap-budget.md)
 - [The bound on held edits](decisions/held-edits.md)
 - [Against Hocuspocus, and why we wrote our own CRDT](decisions/hocuspocus.md)
 - [Holes in the rules, and how they were closed](decisions/holes-in-the-rules.md)
@@ -39,15 +47,20 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The independent check, after the last fixes](decisions/independent-check.md)
 - [The laptop's store, and when it leaves a node](decisions/laptop.md)
 - [A large transaction's turn on the core](decisions/large-transactions.md)
+- [A sign-out leaves no address and no provider's session](decisions/leaving-a-shared-computer.md)
+- [One ledger for each story](decisions/ledger.md)
+- [The editor adapts to a paragraph's line end and direction](decisions/line-ends-and-direction.md)
 - [Winning back the cost of transactions](decisions/loading.md)
 - [A machine with many cores](decisions/many-cores.md)
 - [Keeping a node inside its heap](decisions/memory.md)
 - [Review after a merge, by words](decisions/merge-review.md)
 - [A model of the rules](decisions/model.md)
+- [One gesture makes one action, by rules at the top of the page](decisions/one-action-for-each-gesture.md)
 - [What a laptop costs: opening the big story, and watching it](decisions/opening.md)
 - [A crowd that a node could not catch up with](decisions/overload.md)
 - [A snapshot is a list of pages](decisions/pages.md)
 - [Passive homes](decisions/passive-homes.md)
+- [A paste has the plain text's words, and spells out the HTML's formatting](decisions/pastes.md)
 - [Shards and placement](decisions/placement.md)
 - [One protocol, for laptops and for nodes](decisions/protocol.md)
 - [Which speed tricks earn their place](decisions/pruning.md)
@@ -55,7 +68,9 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The read quorum](decisions/read-quorum.md)
 - [Replication: who decides that an edit is saved, and what a node keeps](decisions/replication.md)
 - [Restarting a rack on a starved machine](decisions/restarting.md)
+- [Restore selection never deletes a wholly new sentence](decisions/restore-beside-new-sentences.md)
 - [Saturation: fewer, larger offers](decisions/saturation.md)
+- [A script's write names its text, and takes the story's turn](decisions/script-writes.md)
 - [The desk's list, and search](decisions/search.md)
 - [All nodes send a busy story's batch together](decisions/sending-together.md)
 - [Marking sentences that nobody has read](decisions/sentence-marks.md)
@@ -68,15 +83,21 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Stale votes: what a peer said ends with its connection](decisions/stale-words.md)
 - [States and comments: a field and annotations](decisions/states-and-comments.md)
 - [Laptops stay where they land, or are steered to a home](decisions/steering.md)
+- [Browser storage that only grows](decisions/storage-that-only-grows.md)
 - [Storage](decisions/storage.md)
+- [Splitting a story by job, and messages by family](decisions/story-packages.md)
 - [Each user has a share of a story, and the homes judge it](decisions/story-shares.md)
 - [The suite on two cores](decisions/suite.md)
 - [Threads](decisions/threads.md)
 - [The tie rule: own-first Fugue](decisions/tie-rule.md)
 - [A large edit is whole or not there](decisions/transactions.md)
 - [The browser's replica: a TypeScript twin of the Java](decisions/twin.md)
+- [Undo takes back the last action, wherever it was](decisions/undo-order.md)
 - [Waking a thread is the cost](decisions/wake-ups.md)
+- [The sign-off compares the story with what came before](decisions/warnings-before-sending.md)
 - [The wire apart from the drafts](decisions/wire-apart.md)
+- [Witnesses end the stall after a reboot](decisions/witnesses.md)
+- [The relay and the light laptops](decisions/yardsticks.md)
 
 ## Runs
 
@@ -86,6 +107,9 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Tests that were changed after a failure](runs/changed-tests.md)
 - [What the fixes cost the main job](runs/cost-of-the-fixes.md)
 - [Fault runs on real processes](runs/fault-runs.md)
+- [A first try at breaking scripts' writes, restores and the heap budget](runs/first-try-at-scripts-and-restores.md)
+- [A first try at breaking the editor](runs/first-try-at-the-editor.md)
+- [The limits, checked](runs/limits-checked.md)
 - [Checks of the promises](runs/promise-checks.md)
 
 ## Bugs
@@ -299,7 +323,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Closed connections used up a quota for good](bugs/quotas/closed-connections-leak-a-quota.md)
 - [PUTs that found no room were cut off, and not told "not now"](bugs/quotas/crowded-puts-got-no-answer.md)
 - [A forged vote made a user's PUTs to a story loop](bugs/quotas/forged-turn-stops-puts.md)
-- [Forty readers ended a node with a small heap (open)](bugs/quotas/forty-readers-ended-a-small-node.md)
+- [Forty readers ended a node with a small heap](bugs/quotas/forty-readers-ended-a-small-node.md)
 - [A guest refused an editor's stories on an idle desk](bugs/quotas/guest-refused-stories-on-an-idle-desk.md)
 - [A reader filled the homes' memory through guests](bugs/quotas/guests-fill-the-homes.md)
 - [A flood through the balancer closed honest new connections](bugs/quotas/honest-new-connection-closed.md)

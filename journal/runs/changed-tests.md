@@ -662,3 +662,9 @@ old and new cases, and read those that had no successor. They did not run these 
 
 That reader also rewrote the wire's judge in `trials/promises`, which **nobody else has read yet**. It no longer demands that both of two crossing texts
 go out, or that a listed item is served after its kill. An embargo now ends by the median clock, and not by that of the node that is asked.
+
+## The search for costly edits no longer waits for the review
+
+**This is weaker.** `CostSearchTest` bounds the memory that the editor keeps for hostile edits, and ran the review to its end on the way. With
+cards one such story had not finished after seven minutes, which is the known issue of floods. The review now gets 2 s of each story. So
+`quillhouse fuzz` shows that a review is slow, but not how slow. The bound on memory is unchanged. It has had no second reader.

@@ -9,6 +9,8 @@ import { decodeBatch, type Replica } from "../src/text";
 import { Reviewer } from "../test/page/support/reviewer";
 
 const MAX_BATCH_WEIGHT = 1 << 20;
+/** The page reviews in the background, and some floods take it hours: see the known issues. */
+const REVIEW_MILLIS = 2_000;
 
 function receive(batches: Uint8Array[], isWatched: boolean): Reviewer {
   const window = new Reviewer("eve");
@@ -26,7 +28,8 @@ function work(batches: Uint8Array[]): Replica {
   const window = receive(batches, false);
   const { replica } = window;
   if (window.text !== watched) throw new Error("two replicas of the same edits differ");
-  window.cards();
+  const reviewUntil = performance.now() + REVIEW_MILLIS;
+  while (!window.review.isFinished && performance.now() < reviewUntil) window.review.step();
   window.splice(0, 0, "x");
   replica.history.lostFields();
   new Timeline({

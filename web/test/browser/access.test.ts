@@ -39,6 +39,7 @@ test.each([
 
 test("the keyboard alone reaches every control, and the text is no trap", async () => {
   const ana = await arrive("ana");
+  await ana.button("Look on the desk").waitFor();
   const reached = await ana.page.evaluateHandle(() => {
     const elements = new Set<Element | null>();
     // Noted as it happens: after the page's first control, the focus returns at a time of its own.

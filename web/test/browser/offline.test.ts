@@ -241,7 +241,7 @@ test("a long text that is pasted offline is there after a reload", async () => {
 
   await ana.page.reload();
 
-  await ana.editor.getByText("Ward 0").waitFor();
+  await ana.editor.getByText("Ward").first().waitFor();
   ana.proxy.mend();
   await expect.poll(async () => (await savedText()) === text).toBe(true);
 });
