@@ -606,6 +606,7 @@ The commit is "Let witnesses verify a rebooted home, and cover refills". Two hom
 | `OldDisksTest` cuts off the third rack for 8 s before it isolates two homes, and takes its snapshots then. | They have given up their witnesses by then, so the scenes and every assertion are as before. `WitnessesTest` has the scenes with witnesses. |
 | Five scenes of `InterruptedMovesTest` and one of `NewcomerRecordTest` run without witnesses. Scenes that try several seeds now run both with and without. | They need isolated homes to save or to take a placement. No assertion changed. Those six are not run with witnesses. |
 | Six scripted classes, among them `StaleReportsTest` and `NewcomerRecordTest`, run both with and without witnesses. | With witnesses alone, two planted bugs went unnoticed: an isolated home waited for its witness before the planted bug could show. `RestoredFolderTest`, `StalledShardTest`, `ReadDuringMoveTest` and four scenes of `InterruptedMovesTest` run only with them. |
+| `CrashTest.storiesOpenAndSave…WithZooKeeperDown` runs unchanged with `restoresSnapshots: never`. With the default it starts one witness before its last save, which leaves ZooKeeper without a quorum. **This replaced a test that failed.** | It kills both witnesses at once and then a home, which is the price in promise 14. So the default no longer saves with four of six nodes dead. |
 | Two scenes of `StaleReportsTest` leave a witness on the side that saves. | The same. No assertion changed. |
 | `InterruptedMovesTest.aNewcomerMayCrashBetween…` has the disk stick after one more write. | A placement now advances a disk's progress, which the newcomer stores first. The scene must still end both ways. |
 | `SlowProcessorsTest.twentyBacklogs…` demands its 3.5 to 4.5 s of the mean of nine seeds, and not of seed 1. After the second reading it also demands that of eight of them, and under 5 s of all. **This replaced a test that failed**, with 4.6 s. | The time depends on the order of the first packets, before any pledge. Seeds 1 to 10 took 4.39, 4.99, 4.02, 4.62, 4.02, 4.60, 4.62, 4.02, 4.80 and 4.60 s without witnesses, and 4.60, 4.02, 4.02, 4.02, 4.20, 4.02, 4.02, 4.02, 4.02 and 4.40 s with them. |

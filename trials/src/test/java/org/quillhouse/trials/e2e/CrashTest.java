@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
 import org.quillhouse.trials.faults.history.Sha256;
@@ -142,9 +143,11 @@ final class CrashTest {
     }
   }
 
-  @Test
-  void storiesOpenAndSaveAndANodeRestartsWithZooKeeperDown() throws Exception {
-    try (var cluster = LocalCluster.brief(6).start();
+  @ParameterizedTest(name = "with witnesses: {0}")
+  @ValueSource(booleans = {false, true})
+  void storiesOpenAndSaveAndANodeRestartsWithZooKeeperDown(boolean hasWitnesses) throws Exception {
+    String setting = "--restores-snapshots=" + (hasWitnesses ? "offline" : "never");
+    try (var cluster = LocalCluster.brief(6).initOptions(setting).start();
         var users = new LaptopUsers(cluster, dir.resolve("laptops"))) {
       // The first node of each rack runs ZooKeeper.
       List<Node> keepers = cluster.nodes().subList(0, 3);
@@ -161,6 +164,10 @@ final class CrashTest {
       cluster.restart(cluster.node("n5"));
       users.startLaptop("ben", cluster.node("n5"), story);
       cluster.kill(cluster.node("n4"));
+      if (hasWitnesses) {
+        // Two homes that are left alone need a witness (R18). One member gives ZooKeeper no quorum.
+        cluster.start(cluster.node("n1"));
+      }
       users.appendAndSave("ben", story, " at ten");
 
       assertThat(LaptopUsers.savedText(cluster, cluster.node("n6"), story))
