@@ -176,7 +176,9 @@ function judgeFetches(book, known, check) {
     const mayBeKilled = status === 410 && kill?.sent < answered;
     const mayBeIn = (status === 403 && known.mayStillHold(entry, asked, answered)) || (status === 410 && !known.goesOut(entry))
       || ([403, 404, 410].includes(status) && isStop(entry) && !known.wordsBefore(entry).some(known.goesOut));
-    if (who !== 'snooper' || known.firstListed.get(id) < asked) check(19, mayBeKilled, () => `${where}, after the feed had listed it`);
+    // A node has to serve at once what another has listed only if clocks are within 250 ms.
+    const isBehind = status === 403 && known.mayStillHold(entry, asked, answered) && book.clocks.some(each => Math.abs(each.aheadMs) > 125 && each.from < answered && !(each.to < entry.sent));
+    if (who !== 'snooper' || known.firstListed.get(id) < asked) check(19, mayBeKilled || isBehind, () => `${where}, after the feed had listed it`);
     else check('D5', mayBeKilled || mayBeIn, () => where);
   }
 }
