@@ -652,17 +652,22 @@ old and new cases, and read those that had no successor. They did not run these 
 | `MemoryInTransitTest`, `LongReadsTest` and `WaitingReadsTest` | Stricter. |
 | `offline.test.ts` | **Looser**, as its author says, because the system is weaker there. |
 | `storage.test.ts` | Stricter about rebases. "While storage lags" passes with another body: the test now stops typing when it is told to. `offline.test.ts` shows that the page does. |
-| `cards-oracle.test.ts` | Stricter about wordings. **Looser** about checks, which come only at the end, and in size: 452 stories, where each old property had 1,000. |
+| `cards-oracle.test.ts` | Stricter about wordings. It was **looser** about checks, which came only at the end, and now has one in mid-story. It is **looser** in size: 452 stories, where each old property had 1,000. |
 | `exact-deletes.test.ts` | As strict for the new rule. The system gives less: an undo that was refused now happens, with a card. |
 | `review-cost.test.ts` | **Looser** in the two cases that are listed, and stricter in three. |
 | `BackupRunTest`, `RepeatedArchiveTest` and `ArchivingOracleTest` | Stricter. But an archiving during a backup is now tried only in memory, and not on real processes. |
 | `OldDisksTest` and `StaleReportsTest` | As strict. The scenes still happen, and no assertion changed. |
 | Six scenes that run only without witnesses | The same assertions. **Looser** in reach, since six nodes have witnesses by default. |
-| `SlowProcessorsTest.twentyBacklogs…` | **Looser.** The old test passed by the luck of its seed, so it was right to replace it. But the run that failed now passes, and a mean bounds no single run. |
+| `SlowProcessorsTest.twentyBacklogs…` | **Looser.** The old test passed by the luck of its seed, so it was right to replace it. But a mean bounds no single run. It now bounds each of nine, which is stricter overall, though the run that failed with 4.6 s still passes. |
+| `CrashTest` with ZooKeeper down | As strict without witnesses. With the default, **the system is weaker**, by promise 14's price, and the test is **looser** to match. |
+| Six scripted classes, with and without witnesses | Stricter. |
+| `ScriptFaultsTest` during a pause | **Looser.** Its wait for progress had a time limit of its own, and now has none. Nor need any one user succeed. Its checks of the text are the same. |
+| `QueuedReadsTest` | As strict about memory. **A little looser** about the refusal, whose reason is no longer checked. |
 | The simulator's operator | Stricter about reboots. **Looser** by its new cause, which takes three dead nodes and is capped at one seed in 100. |
 
 That reader also rewrote the wire's judge in `trials/promises`, which **nobody else has read yet**. It no longer demands that both of two crossing texts
 go out, or that a listed item is served after its kill. An embargo now ends by the median clock, and not by that of the node that is asked.
+It gained three allowances after runs that failed, each a documented limit: [the record of the runs](promise-checks.md#the-check-of-the-ledger-and-the-witnesses) has them.
 
 ## The search for costly edits no longer waits for the review
 

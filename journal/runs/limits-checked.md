@@ -2,7 +2,7 @@
 
 An entry belongs in [docs/limits.md](../../docs/limits.md) only if no system can fix it. Somebody who wrote none of them checked each proof,
 by asking three things. Do the two situations really look alike to whoever must answer? Do the brief or the promises really need different answers?
-And would another design get round it? This was reasoning only: nothing was run.
+And would another design get round it? This was reasoning only: nothing was run. The three that fail have since left the list.
 
 | Entry | Verdict |
 | --- | --- |
@@ -16,3 +16,7 @@ And would another design get round it? This was reasoning only: nothing was run.
 | A cut-off node shows a revoked admin its status and its own copies. | Holds, since `?copy=local` must ask no other node. |
 | A crash undoes a sign-out that has not finished. | Holds. Nothing has reached a disk. |
 | A crash undoes a finished sign-out, if IndexedDB then cannot be read for 15 s. | **Fails.** The two cases look alike, but one answer is right for both: ask her to sign in. The page knows that it could not read, and her stories cannot be opened offline then anyway. |
+| Two homes that reach nobody else cannot both save and recover by themselves. | Holds. It proves nothing about a reboot long after a whole rack has gone, so that stall is a known issue. |
+| Two snapshots can lose a saved edit. | Holds. Every disk and message is as after a power cut. That it takes two, and not more, is a choice. |
+| A machine that is reverted with its memory can give old text. | Holds. It matches a pause, which must not stop the story. |
+| No node is replaced if a host of ZooKeeper dies before an emptied member has caught up. | **Fails.** The proof shows that a confirmed write to ZooKeeper could be undone. Here that does no harm, since the nodes write its data back. Two members could start afresh. |

@@ -10,11 +10,12 @@ At 34eb062b one full run broke none, but a refill had only 0.14 s to spare.
 At 64dff860, eb054889 and 18a56aa1 **promise 7 was broken**, on cores of which a hypervisor withheld up to 45%. All else held, by a stricter judge.
 At 1a964505 **promise 7 was broken with little withheld**, and other runs and scripts broke 15, 25 and D15.
 At d836722a a short run **broke 21**: a late PUT undid a newer one, just after a restart.
+At 3f7c976d one poll **broke 19**, and the first saves after a blackout **broke 14's five seconds** on busy cores.
 
 The check is [`trials/promises`](../../trials/promises/README.md), and shares no code with the product. It starts each node
 as a process in its own network namespace, with TLS and HAProxy. In each round it causes one fault,
 or a mix, while 200 laptops type, scripts PUT, editors sign off and two wire systems poll. It records
-what clients send and get back, and judges that record. A full run has 48 rounds (29 at dde8ae29), and ends by
+what clients send and get back, and judges that record. A full run has 51 rounds (29 at dde8ae29), and ends by
 restoring a backup. A seed fixes the order of faults but not their timing. No seed was rerun to make
 it pass. [An earlier check](../decisions/independent-check.md) used other drivers.
 
@@ -54,6 +55,11 @@ cores to be 60% busy in the calm round, and every run but seeds 2501 and 2507 wa
 | 19395133 | 2506 | 6 | 48 | 349,031 | 71 | 13.9 | 7 |
 | 202bd5a6 | 2507 | 6 | 48 | 357,052 | 56 | 6.7 | 7 |
 | 202bd5a6 | 2508 | 6 | 48 | 353,167 | 69 | 11.5 | 7 |
+| 41cb6477 | 3006, with `MACHINES` | 6 | 6 | 24,176 | 91 | 4.1 | 14 |
+| 3f7c976d | 3007 | 6 | 31 | 177,762 | 68 | 4.7 | 19 |
+| 3f7c976d | 3008, with `MACHINES` | 6 | 5 | 25,483 | | 3.2 | 14 |
+
+From seed 3006 on, runs had 16 cores. [Seeds 3001 to 3005](#the-check-of-the-ledger-and-the-witnesses) tried the check itself, on four.
 
 ## Seeds 1 to 5, at dde8ae29
 
@@ -648,6 +654,67 @@ In each case that the judge printed, a home was refilling its disk. That is [a k
 The cores were 74 to 99% busy in those rounds, and the host withheld 1% at most, so the host is not the cause.
 
 On the same code, 12,000 new seeds of the simulator and 6,000 with `--disputes` passed. The large model was not run.
+
+## The check of the ledger and the witnesses
+
+The wire's judge was written again from docs/wire.md, by somebody who wrote no product code. The check also gained racing scripts, a rebuild
+and four rounds of reboots. These first runs had 20 or 30 laptops on four cores that were always full, and the machine's load average
+was 65 to 140 on 32 cores. So **their times say little**.
+
+| Commit | Seed | Rounds | Promises broken | What happened |
+| --- | --: | --: | --- | --- |
+| df8bdfb9 | 3001 | 0 | Unfinished | The check parsed a text as JSON, and stopped. |
+| 3a508c93 | 3002 | 8 | 7, 18, 19 | It found the two bugs below. Copies took up to 31 s to match. The logins that broke 19 were the check's own, in typists' slugs. |
+| 1a88519f | 3003 | 4 | 7, 18, 19, 21, D2, D4, D5 | This was a copy with five planted bugs. Copies took up to 19 s. |
+| 939262ff | 3004 | 3 | 7, 18, 29, 30 | The check's hand-written client still spoke protocol 1. It was stopped in `browser-review`. 18 was the first bug below. |
+| e7f02c5e | 3005 | 4 | 7, 14 | With `MACHINES`. Saving took 11 s to resume after `blackout-one-dead`, and copies took up to 16 s. |
+
+**Seed 3002 found two bugs**, which were then fixed. Neither came back in seed 3007.
+
+- A hold or a kill that named its item's kill got 422, where the documents promised that kill as the answer.
+- A request that had got 422 went out. Two racks lost their disks, and the same body was sent again after `cluster recover`. One such update lifted
+  the rebuild's hold on an item that had been killed under embargo. Such a body now gets 410, unless it is dated after the rebuild.
+  That remainder is a new limit of promise 18, and the judge excuses it.
+
+**All five planted bugs were caught**, in one run, each by a message of its own.
+
+| Planted bug | What the judge said |
+| --- | --- |
+| Words may follow any sign-off. | Two were both taken in one place of their item. |
+| Killed words are served. | A node answered 200 after the item was killed. |
+| The feed has whole versions. | An item was listed with a login that is not its signer's. |
+| A rebuild holds nothing. | Words went out that were withdrawn under embargo. |
+| `If-Match` always holds. | A story went back to an older text, or had one that nobody sent. |
+
+`--doctor` **caught 99 of 116** spoilings in the record of seed 3007, and missed none. The other 17 need rounds that this run lacked.
+It now empties only a restored story that had to have a key, which mends its old miss. In the record of seed 3002 it had missed two,
+because it picked cases that spoiled nothing. Those are mended too.
+
+### Seeds 3006 to 3008
+
+Other builds and tests shared the 16 cores. The load average was about 90 for seed 3006, and fell from 80 to 30 during seed 3007.
+The whole suite ran beside that run's rebuild, and beside seed 3008, which was stopped in its sixth round to make room for it.
+
+**Seed 3007 broke promise 19 once**, in 22,425 cases. It had 31 rounds, the restore and the rebuild, and all else that they check held.
+
+- In `mixed`, n0, n1 and n2 were paused or deaf, and n4 acknowledged a release at 46.69 s. The network healed at 47.19 s.
+- A customer polled n1 at 47.51 s. It was told that there was no more and that nothing was delayed, but **it did not get that release**.
+  Its next poll had it, 1.1 s later. Nothing was lost, but a kill could be as late with no alarm.
+- The release was probably filed in a spare lane of which n1 had not yet heard. That is not confirmed, and no test shows it.
+
+As first judged, three 403s in `clocks-jump` broke 19 too. Each was for an item that another node had listed, which the promise allows while clocks differ
+by over 250 ms. The old judge had that allowance, and the new one had dropped it by mistake. It is back, and the same record was judged again.
+
+The run had 1,516 sign-offs, 446 overtaken texts and 172 stops of items that never went out. Of the sign-offs that were replaced or stopped as their embargoes ended, 54 stayed in and 33 went out.
+
+**No reboot needed an operator**, and none lost an edit or gave an old text. But **three of eight missed the five seconds**. The cores were 72 to 99% busy.
+
+| Seconds until all was saved and read | Seed 3006 | Seed 3008 |
+| --- | --: | --: |
+| `blackout-one-dead` | **6.9** | **5.9** |
+| `blackout-one-empty` | **6.2** | 1.8 |
+| `reboot-beside-dead` | 1.5 | 1.6 |
+| `reboot-beside-refill` | 2.6 | 2.0 |
 
 ## What no run checked
 
