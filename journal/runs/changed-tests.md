@@ -673,4 +673,5 @@ It gained three allowances after runs that failed, each a documented limit: [the
 
 **This is weaker.** `CostSearchTest` bounds the memory that the editor keeps for hostile edits, and ran the review to its end on the way. With
 cards one such story had not finished after seven minutes, which is the known issue of floods. The review now gets 2 s of each story. So
-`quillhouse fuzz` shows that a review is slow, but not how slow. The bound on memory is unchanged. It has had no second reader.
+`quillhouse fuzz` shows that a review is slow, but not how slow. The bound on memory is unchanged. A second reader agrees that it is
+**looser**, and adds that it is so about memory too: what a review would keep after its first 2 s is no longer measured.

@@ -666,7 +666,7 @@ was 65 to 140 on 32 cores. So **their times say little**.
 | df8bdfb9 | 3001 | 0 | Unfinished | The check parsed a text as JSON, and stopped. |
 | 3a508c93 | 3002 | 8 | 7, 18, 19 | It found the two bugs below. Copies took up to 31 s to match. The logins that broke 19 were the check's own, in typists' slugs. |
 | 1a88519f | 3003 | 4 | 7, 18, 19, 21, D2, D4, D5 | This was a copy with five planted bugs. Copies took up to 19 s. |
-| 939262ff | 3004 | 3 | 7, 18, 29, 30 | The check's hand-written client still spoke protocol 1. It was stopped in `browser-review`. 18 was the first bug below. |
+| 939262ff | 3004 | 4 | 7, 18, 29, 30 | The check's hand-written client still spoke protocol 1. It was stopped in `browser-review`. 18 was the first bug below. |
 | e7f02c5e | 3005 | 4 | 7, 14 | With `MACHINES`. Saving took 11 s to resume after `blackout-one-dead`, and copies took up to 16 s. |
 
 **Seed 3002 found two bugs**, which were then fixed. Neither came back in seed 3007.
@@ -674,7 +674,7 @@ was 65 to 140 on 32 cores. So **their times say little**.
 - A hold or a kill that named its item's kill got 422, where the documents promised that kill as the answer.
 - A request that had got 422 went out. Two racks lost their disks, and the same body was sent again after `cluster recover`. One such update lifted
   the rebuild's hold on an item that had been killed under embargo. Such a body now gets 410, unless it is dated after the rebuild.
-  That remainder is a new limit of promise 18, and the judge excuses it.
+  That remainder is a new limit of promise 18, and the judge now allows it and the 410.
 
 **All five planted bugs were caught**, in one run, each by a message of its own.
 
