@@ -40,3 +40,20 @@ had just gone (aecaeca), and a node that had been away answered a revoked token 
 | The parallel collector for the simulator | 400 seeds: 169 to 154 | Left: too little to be worth an option |
 
 What remains could be had only with fewer seeds, smaller stories or fewer restarts, so we stopped.
+
+## Side by side, and the quick suite
+
+The suite has since grown to 2,774 tests, and **both of its aims are missed**. Each figure is one run at 254160b8
+on 32 cores. The two runs overlapped for three minutes, and the suite has not been run on two cores again.
+
+| | Minutes | Aim |
+| --- | --: | --: |
+| `./quillhouse test`, from a fresh clone | 19.2 | 15 |
+| Its two builds, which the Java tests wait for | 4.5 | |
+| The trials, in ten processes | 12.9 | |
+| Beside them: the web suite, in four; the modules | 8.6; 5.5 | |
+| The timed tests, alone at the end | 1.8 | |
+| `./quillhouse test quick` | 3.9 | 3 |
+
+Nearly all of the quick suite's time goes on compiling every module again with Error Prone. Its Java tests take
+seconds, and its 300 seeds 34 s.
