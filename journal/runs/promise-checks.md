@@ -11,6 +11,7 @@ At 64dff860, eb054889 and 18a56aa1 **promise 7 was broken**, on cores of which a
 At 1a964505 **promise 7 was broken with little withheld**, and other runs and scripts broke 15, 25 and D15.
 At d836722a a short run **broke 21**: a late PUT undid a newer one, just after a restart.
 At 3f7c976d one poll **broke 19**, and the first saves after a blackout **broke 14's five seconds** on busy cores.
+At 561564b2 a short run **broke 25**, by a known bug.
 
 The check is [`trials/promises`](../../trials/promises/README.md), and shares no code with the product. It starts each node
 as a process in its own network namespace, with TLS and HAProxy. In each round it causes one fault,
@@ -58,6 +59,7 @@ cores to be 60% busy in the calm round, and every run but seeds 2501 and 2507 wa
 | 41cb6477 | 3006, with `MACHINES` | 6 | 6 | 24,176 | 91 | 4.1 | 14 |
 | 3f7c976d | 3007 | 6 | 31 | 177,762 | 68 | 4.7 | 19 |
 | 3f7c976d | 3008, with `MACHINES` | 6 | 5 | 25,483 | | 3.2 | 14 |
+| 561564b2 | 3009, with `MACHINES` | 6 | 12 | 65,177 | 94 | 4.1 | 25 |
 
 From seed 3006 on, runs had 16 cores. [Seeds 3001 to 3005](#the-check-of-the-ledger-and-the-witnesses) tried the check itself, on four.
 
@@ -715,6 +717,18 @@ The run had 1,516 sign-offs, 446 overtaken texts and 172 stops of items that nev
 | `blackout-one-empty` | **6.2** | 1.8 |
 | `reboot-beside-dead` | 1.5 | 1.6 |
 | `reboot-beside-refill` | 2.6 | 2.0 |
+
+### Seed 3009
+
+It had the wire's three rounds, the four reboots, `hostile-callers`, `sign-ins` and `browser-review`. Part of the suite shared the machine, whose load average was 9 before it and 22 after.
+
+**It broke promise 25**, in 27 of 534 cases. Lists and searches said `partial` in `calm`, within 17 s of three homes restarting together.
+That fits [a known bug](../bugs/search/search-is-partial-after-a-blackout.md). All else held.
+
+The reboots took 3.6, 2.1, 3.0 and 0.7 s, in the order of the table above. That does not cancel the earlier misses, or the poll of seed 3007, since no fix was made for either.
+
+These rounds have not run since the ledger and the witnesses came: `kill`, `pause`, `old-disk`, `rolling-restart`, `upgrade`, `add-and-retire`, `laptops-offline`, `flipped-bit`,
+`slow-line`, `long-merge`, `tied-restart`, `large-pastes` and `hostile-in-an-outage`. Nor have `one-stays-down` to its end, the three usual faults with browsers, or most rounds of `MACHINES`.
 
 ## What no run checked
 
