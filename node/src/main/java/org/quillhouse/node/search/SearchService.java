@@ -87,7 +87,8 @@ public final class SearchService implements Feature {
     meters.add("index_questions", "Waiting for this node's index", localSearch::waiting);
   }
 
-  public void start() {
-    indexer.start();
+  /// @param delayMillis how long the indexer waits, unless somebody asks sooner
+  public void start(long delayMillis) {
+    indexer.start(delayMillis);
   }
 }

@@ -108,6 +108,9 @@ public final class PendingChanges {
   /// For each shard, how many reasons for doubt have not been looked into.
   private final AtomicIntegerArray doubts;
 
+  /// The shards in doubt of which the index may lack anything, and not just the latest changes.
+  private final Set<Integer> unknown = ConcurrentHashMap.newKeySet();
+
   PendingChanges(Shards shards, Clock clock) {
     this.clock = clock;
     latestEpochMillis = clock::epochMillis;
@@ -192,12 +195,18 @@ public final class PendingChanges {
   /// Ends the doubts that there were when a comparison began, and no later ones.
   void onCompared(int shard, int doubtsAtStart) {
     doubts.addAndGet(shard, -doubtsAtStart);
+    unknown.remove(shard);
+  }
+
+  boolean hasUnknownShards() {
+    return !unknown.isEmpty();
   }
 
   /// For an index that starts from nothing.
   void doubtAll() {
     stories.values().removeIf(change -> change.reading() != null);
     for (int shard = 0; shard < shards.count(); shard++) {
+      unknown.add(shard);
       doubt(shard);
     }
   }

@@ -12,6 +12,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.apache.lucene.index.DirectoryReader;
+import org.apache.lucene.store.FSDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -73,7 +76,7 @@ final class IndexerTest {
               clock,
               NO_TEXTS,
               _ -> {});
-      Thread thread = indexer.start();
+      Thread thread = indexer.start(0);
       try {
         write(watched, 0, "Budget. ");
         awaitFound(indexer, "budget");
@@ -114,7 +117,7 @@ final class IndexerTest {
           List.of(
               new Disk.Put(key, new byte[] {-1}), DiskLayout.digest(Shards.DEFAULT, "story", 9)),
           () -> {});
-      Thread thread = indexer.start();
+      Thread thread = indexer.start(0);
       try {
         indexer.attend();
         assertThat(reported.take()).isEqualTo("story");
@@ -167,9 +170,46 @@ final class IndexerTest {
               NO_TEXTS,
               _ -> {});
       indexer.hurry(Long.MAX_VALUE);
-      Thread thread = indexer.start();
+      Thread thread = indexer.start(0);
       try {
         assertThat(firstShown.get()).isEqualTo(stories);
+      } finally {
+        stop(thread);
+      }
+    }
+  }
+
+  /// As after a blackout. Nobody has asked yet, and the clock stands still, so it is all one turn.
+  @Test
+  @Timeout(60)
+  void whatWasNotCommittedIsIndexedAtTheStartAndInOneSegment(@TempDir Path dir) throws Exception {
+    NodeConfig config = TestConfigs.found(dir, false).getFirst();
+    try (DataFolder folder = DataFolder.claim(config);
+        var disk = new RocksDisk(folder, Runnable::run, _ -> {}, _ -> {})) {
+      var written = new Semaphore(0);
+      for (int i = 0; i < 9; i++) {
+        write(disk, "story-" + i, 0, "Budget. ", written::release);
+        written.acquire();
+      }
+      var millis = new AtomicLong();
+      var stopped = new SteppingClock(() -> millis.set(0), millis);
+      var changes = new PendingChanges(Shards.DEFAULT, stopped);
+      Path files = dir.resolve("index");
+      var heap = new HeapBudget(1 << 30);
+      var indexer =
+          new Indexer(files, Shards.DEFAULT, disk, changes, heap, stopped, NO_TEXTS, _ -> {});
+
+      Thread thread = indexer.start(0);
+      try (var directory = FSDirectory.open(files)) {
+        while (!DirectoryReader.indexExists(directory)) {
+          Thread.sleep(20);
+        }
+        try (var committed = DirectoryReader.open(directory)) {
+          assertThat(committed.numDocs()).isEqualTo(9);
+          assertThat(committed.leaves()).hasSize(1);
+        }
+        assertThat(IntStream.range(0, Shards.DEFAULT.count()).map(changes::doubtsAbout))
+            .containsOnly(0);
       } finally {
         stop(thread);
       }

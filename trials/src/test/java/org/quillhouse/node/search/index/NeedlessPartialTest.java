@@ -44,7 +44,8 @@ final class NeedlessPartialTest implements Clock {
     assertIsListedWhole(dir, 1, true);
   }
 
-  /// After a start, until the indexer has made up for what it had not committed.
+  /// For a second or two after a start, until the indexer has made up for what it had not
+  /// committed.
   @Test
   @KnownBug(WHOLE)
   void alsoBeforeTheIndexHasBeenComparedWithTheDisk(@TempDir Path dir) throws IOException {
