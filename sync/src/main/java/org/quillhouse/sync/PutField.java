@@ -1,8 +1,10 @@
 package org.quillhouse.sync;
 
+import java.util.List;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.history.History;
 
 /// The story's field in which scripts' writes leave the steps that are not text.
 ///
@@ -27,6 +29,15 @@ public final class PutField {
 
   public static boolean isCancellation(Edit edit) {
     return edit instanceof Edit.Field && edit.equals(cancellationOf(edit.author()));
+  }
+
+  /// The openings of the writes that have neither landed nor been cancelled.
+  public static List<Edit> undecidedIn(History story) {
+    return story.version().stream()
+        .filter(count -> count.getValue() == DECIDING_STEP)
+        .map(count -> story.firstEditOf(count.getKey(), 0, DECIDING_STEP))
+        .filter(step -> step instanceof Edit.Field field && field.name().equals(NAME))
+        .toList();
   }
 
   /// How the record of a write to `section` begins.

@@ -21,6 +21,9 @@ import org.quillhouse.sync.Member;
 /// Asks other nodes as an admin, on their public ports, where no keystroke between nodes can queue
 /// behind an answer. A node that never needs to never loads an HTTP client. Any thread may call it.
 public final class NodeClient {
+  /// The name under which a node asks for itself.
+  public static final String USER = "(node)";
+
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private final NodeConfig config;
@@ -56,7 +59,7 @@ public final class NodeClient {
     URI url = URI.create(other.url() + path);
     return HttpRequest.newBuilder(url)
         .timeout(TIMEOUT)
-        .header("Authorization", "Bearer " + tokens().issueFor(url, "(node)"));
+        .header("Authorization", "Bearer " + tokens().issueFor(url, USER));
   }
 
   private synchronized Tokens tokens() {

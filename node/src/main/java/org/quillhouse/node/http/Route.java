@@ -29,6 +29,10 @@ public record Route(
     }
   }
 
+  public Route answeredBy(Handler other) {
+    return new Route(method, pattern, action, onlyReads, other);
+  }
+
   /// A GET that needs no token.
   public static Route open(String pattern, Handler handler) {
     return new Route("GET", pattern, null, true, handler);

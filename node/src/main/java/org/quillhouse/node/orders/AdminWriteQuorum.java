@@ -50,7 +50,7 @@ public record AdminWriteQuorum(CoreLoop core, ClusterView node, GossipMap orders
           }
           return route.handler().answer(request);
         };
-    return new Route(route.method(), route.pattern(), route.action(), route.onlyReads(), guarded);
+    return route.answeredBy(guarded);
   }
 
   /// Returns the nodes that have not confirmed, and will learn of it when they are back. Throws a

@@ -4,7 +4,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.ledger.Ledgers;
 import org.quillhouse.node.net.CoreBusyException;
@@ -13,7 +12,6 @@ import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.ledger.Ledger;
-import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.feature.StoryReads;
 import org.quillhouse.sync.quota.Limit;
@@ -25,7 +23,7 @@ import org.quillhouse.text.history.History;
 /// For one thread, which it blocks.
 final class NodeWriteTarget implements WriteTarget {
   /// A node answers a write within this time.
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration RETRY = Duration.ofMillis(250);
   private static final int FIRST_POLL_MILLIS = 2;
@@ -39,18 +37,18 @@ final class NodeWriteTarget implements WriteTarget {
       Ledgers ledgers) {}
 
   private final Ports node;
-  private final ApiRequest request;
+  private final WriteCaller caller;
   private final MemoryLoans.Loan loan;
   private final String story;
   private final String ledger;
   private final long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
   private String whyWaiting = "too few of its homes answer";
 
-  NodeWriteTarget(Ports node, ApiRequest request, Section section, MemoryLoans.Loan loan) {
+  NodeWriteTarget(Ports node, WriteCaller caller, Section section, MemoryLoans.Loan loan) {
     this.node = node;
-    this.request = request;
+    this.caller = caller;
     this.loan = loan;
-    story = request.name("story");
+    story = caller.story();
     ledger = Names.attachedTo(story, section.fieldName() + "-turns");
   }
 
@@ -67,7 +65,7 @@ final class NodeWriteTarget implements WriteTarget {
     Edit first = transaction.getFirst();
     History saved = readSaved();
     while (saved.count(first.author()) <= first.number()) {
-      try (var session = new OfferSession(node.core(), node.acceptLaptop(), request)) {
+      try (var session = new OfferSession(node.core(), node.acceptLaptop(), caller)) {
         // A node takes a step only from a sender that has shown it the same earlier ones.
         for (Edit earlier : saved.editsOf(first.author(), 0, first.number())) {
           session.offer(List.of(earlier), this::checkDeadline);
@@ -141,7 +139,7 @@ final class NodeWriteTarget implements WriteTarget {
       checkDeadline();
       try {
         ReadResult<History> result =
-            node.core().await(it -> node.reads().readHistoryFor(request.user(), story, it));
+            node.core().await(it -> node.reads().readHistoryFor(caller.user(), story, it));
         if (result instanceof ReadResult.Found<History>(History saved)) {
           loan.keep(saved.sizeBytes());
           return saved;
@@ -157,8 +155,7 @@ final class NodeWriteTarget implements WriteTarget {
 
   /// A read may have brought the news of a revocation or an archiving.
   private void checkIsAllowed() {
-    request.checkTokenAgain().run();
-    request.require(UserAction.EDIT);
+    caller.checkIsAllowed().run();
   }
 
   private void checkDeadline() {
@@ -169,7 +166,7 @@ final class NodeWriteTarget implements WriteTarget {
 
   /// A write that has its turn goes on without its caller, since others wait for it.
   private void checkCallerIsThere() {
-    if (request.isAbandoned()) {
+    if (caller.hasLeft().getAsBoolean()) {
       throw notSaved("the caller hung up");
     }
   }

@@ -9,7 +9,6 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
-import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.EditLists;
@@ -40,10 +39,10 @@ final class OfferSession implements Receiver, AutoCloseable {
   private boolean isForked;
   private int uploadedSteps;
 
-  OfferSession(CoreLoop core, Function<Connection, Receiver> accept, ApiRequest request) {
-    connection = new InProcessConnection(core, accept, request.user(), deliveries::add, this);
-    send(new Request.Hello(Formats.PROTOCOL, request.token()));
-    send(new Request.Watch(SUBSCRIPTION, request.name("story")));
+  OfferSession(CoreLoop core, Function<Connection, Receiver> accept, WriteCaller caller) {
+    connection = new InProcessConnection(core, accept, caller.user(), deliveries::add, this);
+    send(new Request.Hello(Formats.PROTOCOL, caller.token()));
+    send(new Request.Watch(SUBSCRIPTION, caller.story()));
   }
 
   /// Sends each part of a long transaction once the node has the one before, and leaves out those

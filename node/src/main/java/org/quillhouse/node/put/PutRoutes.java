@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.charset.Charset;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Locale;
@@ -21,10 +22,13 @@ import org.quillhouse.node.http.Conditions;
 import org.quillhouse.node.http.Feature;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.MeterSink;
+import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.ledger.CoreStatementStore;
 import org.quillhouse.node.ledger.Ledgers;
 import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.node.token.Tokens;
+import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.text.edit.Author;
@@ -50,9 +54,12 @@ public final class PutRoutes implements Feature {
   private final MemoryLoans loans;
   private final SecureRandom random = new SecureRandom();
   private final InstantSource clock = InstantSource.system();
+  private final Tokens tokens;
+  private final AbandonedWrites abandoned = new AbandonedWrites(clock, this::cancel);
 
   /// @param cluster the issuer of this cluster's tokens
-  public PutRoutes(CoreLoop core, Node node, long cluster) {
+  public PutRoutes(CoreLoop core, Node node, Tokens tokens, long cluster) {
+    this.tokens = tokens;
     this.cluster = cluster;
     ports =
         new NodeWriteTarget.Ports(
@@ -62,6 +69,7 @@ public final class PutRoutes implements Feature {
             new Ledgers(new CoreStatementStore(core, node.statements())));
     long heapBytes = Runtime.getRuntime().maxMemory();
     loans = new MemoryLoans(node.heapBudget(), heapBytes, () -> System.nanoTime() / 1_000_000);
+    node.savedChanges().listen(abandoned::onSaved);
   }
 
   @Override
@@ -76,6 +84,10 @@ public final class PutRoutes implements Feature {
   @Override
   public void addMeters(MeterSink meters) {
     meters.add("puts", "HTTP writes of a text, under way or waiting", puts::inFlight);
+    meters.add(
+        "undecided_writes",
+        "Scripts' writes that have neither landed nor been cancelled",
+        abandoned::undecided);
   }
 
   private Route.Handler replacing(Section section) {
@@ -94,8 +106,19 @@ public final class PutRoutes implements Feature {
               new Author(request.user(), random.nextLong()),
               clock.instant().getEpochSecond(),
               new PutMemory(request.body().length, loan::growTo));
-      var target = new NodeWriteTarget(ports, request, section, loan);
+      var target = new NodeWriteTarget(ports, WriteCaller.of(request), section, loan);
       return handler.answer(request, planner, new TurnTaker(target, cluster, clock));
+    }
+  }
+
+  private void cancel(AbandonedWrites.Write write) throws InterruptedException {
+    String token = tokens.issue(NodeClient.USER, UserRole.ADMIN, Duration.ofMinutes(5));
+    var caller = new WriteCaller(write.story(), NodeClient.USER, token, () -> {}, () -> false);
+    for (Section section : List.of(Section.BODY, Section.HEADLINE)) {
+      try (var loan = loans.open(caller.user())) {
+        var target = new NodeWriteTarget(ports, caller, section, loan);
+        new TurnTaker(target, cluster, clock).cancelIfInTurn(write.author());
+      }
     }
   }
 

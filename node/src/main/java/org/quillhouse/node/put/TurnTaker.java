@@ -15,8 +15,8 @@ import org.quillhouse.text.history.History;
 /// one text, by any users through any nodes, the second is judged by a story that has the first.
 ///
 /// The turns are agreed in a ledger. A write that is slow over its turn is cancelled by the next,
-/// as [PutField] explains. Clocks decide only when that happens, and never an answer. Typing takes
-/// no turns, and merges with a write as it does with a laptop's edit.
+/// as [PutField] explains, or else by [AbandonedWrites]. Clocks decide only when that happens, and
+/// never an answer. Typing takes no turns, and merges with a write as it does with a laptop's edit.
 final class TurnTaker {
   /// Cancelling a write that is on its way is safe, but raises the alarm for a disputed edit.
   private static final int LEAST_TURN_MILLIS = 3_000;
@@ -57,6 +57,14 @@ final class TurnTaker {
       if (target.takeTurn(last, new WriteTurn(cluster, clock.millis() + millisFor(plan), author))) {
         return useTurn(write, author);
       }
+    }
+  }
+
+  /// Cancels a write that has the turn, unless it has landed. One without a turn has sent nothing.
+  void cancelIfInTurn(Author write) throws InterruptedException {
+    Optional<WriteTurn> turn = target.lastTurn().filter(it -> it.author().equals(write));
+    if (turn.isPresent()) {
+      awaitEndOf(turn.get());
     }
   }
 

@@ -431,6 +431,10 @@ class HttpPutTest {
     for (String query : List.of("only-own=True", "only-own=1", "only-own")) {
       assertThat(replace(n1, "guarded/text?" + query, "Guilty.").status()).isEqualTo(400);
     }
+    String tag = tagOf(get("guarded/text"));
+    Answer misspelled = put(n1, "guarded/text?only_own=true", "Guilty.", "If-Match", tag);
+    assertThat(misspelled.status()).isEqualTo(400);
+    assertThat(misspelled.body()).contains("only_own", "only-own");
 
     assertThat(get("guarded/text").body()).isEqualTo("Not guilty.");
     assertThat(replace(n1, "guarded/text?only-own=false", "Cleared.").status()).isEqualTo(200);

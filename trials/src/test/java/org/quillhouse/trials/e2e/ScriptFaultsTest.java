@@ -15,7 +15,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -85,22 +84,24 @@ class ScriptFaultsTest {
     }
   }
 
-  /// Only the next script cancels such a write. The homes could, before they save a key.
   @Test
-  @KnownBug("the late write has landed")
-  void norBesideKeysThatWereSavedMeanwhile(@TempDir Path scratch) throws InterruptedException {
+  void norBesideKeysThatWereSavedAfterItsTimeWasUp(@TempDir Path scratch)
+      throws InterruptedException {
     leaveAWriteWithADeadNode();
 
     try (var users = new LaptopUsers(cluster, scratch)) {
-      users.startLaptop("ben", anyNode(), "roll");
+      users.startLaptop("ben", cluster.node("n2"), "roll");
+      eventually(() ->
+          assertThat(cluster.metric(cluster.node("n2"), "quillhouse_undecided_writes")).isZero());
       users.appendAndSave("ben", "roll", ", police say");
     }
+    String before = LaptopUsers.savedText(cluster, anyNode(), "roll");
     cluster.start(cluster.node("n1"));
     cluster.awaitReady();
     // Until `n1` is in sync, the other two answer reads without it.
     eventually(() -> assertThat(copyAt("n1").equals(copyAt("n2"))).isTrue());
 
-    assertThat(copyAt("n2").contains("333")).as("the late write has landed").isFalse();
+    assertThat(copyAt("n2").equals(before)).as("the text is as before n1 returned").isTrue();
   }
 
   /// The other two homes stop while `n1` takes in a long write, and never hear of it. On a busy
