@@ -74,7 +74,7 @@ class TranscriptsTest {
     }
     assertThat(lines)
         .as(
-            "If the change is meant, record it: ./mvnw -q test -Dquick -pl trials -am -Dtest=TranscriptsTest -Drecord")
+            "If the change is meant, record it: ./mvnw -q test -pl trials -am -Dtest=TranscriptsTest -Drecord")
         .containsExactlyElementsOf(Files.readAllLines(file));
   }
 
