@@ -11,6 +11,7 @@ import org.quillhouse.trials.bench.InterferenceBench;
 import org.quillhouse.trials.bench.OpenBench;
 import org.quillhouse.trials.bench.OverloadBench;
 import org.quillhouse.trials.bench.ReconnectBench;
+import org.quillhouse.trials.bench.RefillBench;
 import org.quillhouse.trials.bench.SaturationBench;
 import org.quillhouse.trials.bench.SearchBench;
 import org.quillhouse.trials.bench.SlowLinkBench;
@@ -36,6 +37,7 @@ import picocli.CommandLine.Command;
       CapacityBench.class,
       SaturationBench.class,
       AgedClusterBench.class,
+      RefillBench.class,
       SearchBench.class,
       InterferenceBench.class,
       OverloadBench.class,

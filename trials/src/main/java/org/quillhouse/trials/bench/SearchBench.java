@@ -12,10 +12,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.analysis.core.WhitespaceTokenizer;
 import org.apache.lucene.analysis.en.PorterStemFilter;
@@ -23,10 +21,10 @@ import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.node.search.SearchResult;
-import org.quillhouse.node.search.index.SearchQuery;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.laptop.LaptopListener;
+import org.quillhouse.trials.bench.fixture.IndexCoverage;
 import org.quillhouse.trials.bench.fixture.OldStories;
 import org.quillhouse.trials.bench.harness.Barrier;
 import org.quillhouse.trials.bench.harness.BenchFailure;
@@ -161,7 +159,8 @@ public final class SearchBench extends ClusterBenchmark {
   private void awaitIndexed(Testbed testbed) {
     long deadline = System.nanoTime() + INDEXING_SECONDS * 1_000_000_000L;
     for (int copies, tries = 0;
-        (copies = coveredCopies(testbed)) < Placement.HOMES * Shards.DEFAULT.count(); ) {
+        (copies = IndexCoverage.shardsOn(testbed.cluster().nodes(), testbed))
+            < Placement.HOMES * Shards.DEFAULT.count(); ) {
       if (System.nanoTime() - deadline > 0) {
         throw new BenchFailure("the indexes did not catch up");
       }
@@ -170,26 +169,6 @@ public final class SearchBench extends ClusterBenchmark {
       }
       BoundedWaits.sleepMillis(1_000);
     }
-  }
-
-  private int coveredCopies(Testbed testbed) {
-    Map<String, Object> everything =
-        Map.of(
-            "question",
-            new SearchQuery("", "", null, 0, 1),
-            "shards",
-            IntStream.range(0, Shards.DEFAULT.count()).toArray());
-    String admin = testbed.cluster().adminToken();
-    return testbed.cluster().nodes().stream()
-        .map(node ->
-            testbed
-                .post(node, "/api/desk/part", everything, admin)
-                .thenApply(answer -> answer.path("covered").size())
-                .exceptionally(_ -> 0))
-        .toList()
-        .stream()
-        .mapToInt(CompletableFuture::join)
-        .sum();
   }
 
   private void ask(
