@@ -53,10 +53,24 @@ The prices:
 - `put` can no longer be a laptop, since only nodes write ledgers. It sends HTTP, so a body may now have 16 MB and take 30 s. It has lost the ability to change a story
   that is too long for a node to compare, of over about 30 million characters. PATCH can.
 
-## Still open
+## When no other script comes
 
-Only the next script cancels a stalled write. If none comes, and a dead node returns with the write on its disk, it merges with keys that were saved meanwhile.
-Homes could cancel an overdue write themselves, which would shorten that window to one turn. To close it, they would have to cancel before they save a key.
+At first only the next script cancelled a stalled write. A dead node could then return hours later with the write on its disk, and it merged with every key since.
+
+| Option | Why, or why not |
+| --- | --- |
+| Keys wait while a write is undecided | Exact, but a node that dies in a PUT would stop typing for seconds. |
+| A key cancels an undecided write | Exact, but typing would refuse a PATCH, and each race would be a dispute that needs all three homes. |
+| Homes cancel at the end of the turn, after 3 s | A user whose rate is limited would never finish. |
+| **Homes cancel once the request's 30 s are over** | Chosen. An unanswered write then merges only with keys that an answered one could have met. |
+
+A node learns of such a write when its opening step is saved, or when it loads the story. It cancels beside the keys, and not before them. So if the failed
+node returns within a save's time of the other two, the write can still win, beside the keys of that moment.
+
+The old test staged its write by timing and was expected to fail, so it failed the suite whenever the staging missed. The new one passes either way.
+It took 34 s in its first run, so there the staging held.
+
+A misspelled guard, such as `only_own`, was passed over. Each route could have listed its parameters, but `openapi.yaml` already does, so a node refuses any other.
 
 ## Wrong guesses
 

@@ -665,9 +665,21 @@ old and new cases, and read those that had no successor. They did not run these 
 | `QueuedReadsTest` | As strict about memory. **A little looser** about the refusal, whose reason is no longer checked. |
 | The simulator's operator | Stricter about reboots. **Looser** by its new cause, which takes three dead nodes and is capped at one seed in 100. |
 
-That reader also rewrote the wire's judge in `trials/promises`, which **nobody else has read yet**. It no longer demands that both of two crossing texts
+That reader also rewrote the wire's judge in `trials/promises`. It no longer demands that both of two crossing texts
 go out, or that a listed item is served after its kill. An embargo now ends by the median clock, and not by that of the node that is asked.
 It gained three allowances after runs that failed, each a documented limit: [the record of the runs](promise-checks.md#the-check-of-the-ledger-and-the-witnesses) has them.
+
+Somebody who wrote none of it has since read `judge-wire.js`, `judge-rest.js`, `wire.js`, `scripts.js` and `doctor.js` against a18607f3.
+
+- **Stricter:** one line for each item, 410 for killed words, logins, two users' races, and no allowance for a late PUT.
+- **Looser, as the new rules require:** a refusal passes if it has a cause, and a PUT's tag is compared with a GET's, not with a hash.
+- **Looser, for no good reason:** `looksNew` excuses a refused request that is taken after a rebuild. That is a bug in the product.
+- One spoiling lists an item that was withdrawn 3.5 s before its embargo, where it was 0.5 s. Two others still use 0.5 s.
+
+## A late write's test now waits for its time to be up
+
+`ScriptFaultsTest.norBesideKeysThatWereSavedMeanwhile` was expected to fail, and demanded that a write never land beside a key saved after it was sent.
+Its successor demands that only once the write's 30 s are over, so it is **looser**. An answered write merges with such keys too. No second reader yet.
 
 ## The search for costly edits no longer waits for the review
 
