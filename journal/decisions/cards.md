@@ -95,6 +95,13 @@ They cannot show whether the targets still hold. In both back-to-back or nearby 
   different cards. A look that is cut short now has all of those authors' unaware edits judged.
 - An undo that put "14" back at the very start of a sentence seemed to change no sentence, because both versions were compared by the old positions.
 
+## Keep, and a third person
+
+Keep gives exactly one writer's sentences, so it undid whatever a third person had since typed there, and the card did not name them.
+Keeping their words would make a sentence that nobody had on screen, which is what cards exist to prevent. So Keep stays exact, and the rule is that
+it undoes nothing unnamed: each change is either in its own writer's wording on the card, or is quoted with that writer's name above the button.
+That also covers a ninth writer, and a writer's own later changes.
+
 ## What is worse
 
 - A key costs the text around it, where a mark cost its sentence once. A big story that was typed by many at once takes far longer to review when it is opened, and a flood

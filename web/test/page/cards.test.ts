@@ -419,6 +419,21 @@ describe("one click keeps", () => {
     });
   });
 
+  test("a wording, and first names each later change that this would undo", () => {
+    const [ana, ben] = desk("12 people died in the old mill.");
+    ana.rewrite("[12|13]").receive(ben.rewrite("[12|14]"));
+    const cleo = new Reviewer("cleo").receive(ana).rewrite("died[| on Monday]", "[old |]");
+    ben.receive(cleo);
+
+    expect(ben.wordings().map(({ undoes }) => undoes)).toEqual(
+      Array(2).fill([
+        { user: "cleo", did: "typed", text: " on Monday" },
+        { user: "cleo", did: "deleted", text: "old " },
+      ]),
+    );
+    expect(ana.wordings().flatMap(({ undoes }) => undoes)).toEqual([]);
+  });
+
   test("no figure that ten writers had all replaced", () => {
     const [first] = desk("12 died.");
     const writers = Array.from({ length: 10 }, (_, index) =>

@@ -6,7 +6,7 @@ import type { Clash } from "./clashes";
 import type { Checker } from "./review-annotations";
 import { groupBy } from "./steps";
 import { deedRow, describePassage, shortened } from "./tracked-passage";
-import type { Wording } from "./wordings";
+import type { Change, Wording } from "./wordings";
 
 const MAX_ROWS = 4;
 /** Of what an undo claims, a row quotes this many steps of each range. */
@@ -44,7 +44,7 @@ export function showWordings(
   wordings: readonly Wording[],
   onKeep: ((text: string) => void) | undefined,
 ): Child[] {
-  return wordings.map(({ users, text, splices }) => {
+  return wordings.map(({ users, text, splices, undoes }) => {
     const isEmpty = text.trim() === "";
     const had = `${names(users)} had${isEmpty ? " nothing here" : ""}`;
     const label =
@@ -56,8 +56,17 @@ export function showWordings(
       { class: "wording" },
       element("p", { class: "remark" }, splices.length > 0 ? had : `${had}, as it reads now`),
       !isEmpty && element("blockquote", { dir: "auto" }, text.trim()),
+      ...(onKeep ? warnOf(undoes) : []),
       onKeep && splices.length > 0 && button({ class: "button" }, () => onKeep(text), label),
     );
+  });
+}
+
+function warnOf(changes: readonly Change[]): HTMLElement[] {
+  return [...groupBy(changes, ({ user }) => user)].map(([user, own]) => {
+    const said = own.map(({ did, text }) => `${did} “${text.replaceAll("\n", "¶")}”`);
+    const words = `Keeping it also undoes a change by ${user}, who ${shortened(listed(said))}.`;
+    return element("p", { class: "remark undoes" }, words);
   });
 }
 

@@ -14,6 +14,13 @@ export interface Splice extends Range {
   readonly insert: string;
 }
 
+/** Words that somebody typed or deleted. */
+export interface Change {
+  readonly user: string;
+  readonly did: "typed" | "deleted";
+  readonly text: string;
+}
+
 /** How a card's sentences read on one writer's screen. */
 export interface Wording {
   /** More than one if their screens read the same. */
@@ -21,6 +28,8 @@ export interface Wording {
   readonly text: string;
   /** What makes the story read so. None if it does. */
   readonly splices: readonly Splice[];
+  /** Each change that the splices undo, unless the card shows it in its own writer's wording. */
+  readonly undoes: readonly Change[];
 }
 
 /**
@@ -56,18 +65,25 @@ export function wordingsOf(replica: ReadonlyReplica, card: Card): Wording[] {
     widened(own, sentences.concat(differences(weave, bits.map(shownBy)))),
   );
 
-  const wordings = screens.flatMap(({ author }, at) => {
+  const wordings = screens.flatMap((screen, at) => {
     const shown = fragments.filter(shownBy(1 << at));
     // This writer may be one whose delete was not recorded.
     if (shown.some(({ stretch }) => stretch.mayLackDeletes)) return [];
-    return { author, text: textOf(shown), shows: shownBy(1 << at) };
+    return { screen, text: textOf(shown), shows: shownBy(1 << at) };
   });
   const present = textOf(fragments.filter(shownBy(now)));
-  return [...groupBy(wordings, ({ text }) => text)].map(([text, same]) => ({
-    users: [...new Set(same.map(({ author }) => author.user))],
-    text,
-    splices: text === present ? [] : splicesTo(replica, fragments, same[0]?.shows ?? Boolean),
-  }));
+  const isShown = (step: Step) =>
+    wordings.some(({ screen }) => screen.author === step.author && had(replica, screen, step));
+  return [...groupBy(wordings, ({ text }) => text)].map(([text, same]) => {
+    const shows = same[0]?.shows ?? Boolean;
+    const wrong = text === present ? [] : fragments.filter((it) => shows(it) !== shownBy(now)(it));
+    return {
+      users: [...new Set(same.map(({ screen }) => screen.author.user))],
+      text,
+      splices: splicesToggling(replica, wrong),
+      undoes: changesBehind(wrong, isShown),
+    };
+  });
 }
 
 /** In the same order on every replica, so two people who keep one wording keep the same characters. */
@@ -106,15 +122,28 @@ function widened(range: Range, wholes: readonly Range[]): Range {
   return wider.to - wider.from > range.to - range.from ? widened(wider, wholes) : range;
 }
 
-function splicesTo(
-  replica: ReadonlyReplica,
-  fragments: readonly Fragment[],
-  shows: (fragment: Fragment) => boolean,
-): Splice[] {
+/** Who typed those of the fragments that stand, and who deleted the others. */
+function changesBehind(fragments: readonly Fragment[], isShown: (step: Step) => boolean): Change[] {
+  const changes: Change[] = [];
+  let end = -1;
+  for (const { stretch, index, text, from, to } of fragments) {
+    const did = stretch.length > 0 ? "typed" : "deleted";
+    const steps = stretch.stepsOn(index).slice(did === "typed" ? 0 : 1);
+    if (steps.some(isShown)) continue;
+    const { user } = (steps[0] as Step).author;
+    const last = changes.at(-1);
+    const joins = end === from && last?.user === user && last.did === did;
+    changes.push({ user, did, text: (joins ? changes.pop()?.text : "") + text });
+    end = to;
+  }
+  return changes;
+}
+
+/** Deletes those of the fragments that stand, and types the others again. */
+function splicesToggling(replica: ReadonlyReplica, fragments: readonly Fragment[]): Splice[] {
   const splices: Splice[] = [];
   for (const fragment of fragments) {
-    const isWanted = shows(fragment);
-    if (isWanted === fragment.stretch.length > 0) continue;
+    const isWanted = fragment.stretch.length === 0;
     const { from } = replica.rangeOf(firstOf(fragment), firstOf(fragment)) as SectionRange;
     // Touching splices are made one, since an editor may reorder inserts at one position.
     const last = splices.at(-1)?.to === from ? splices.pop() : undefined;
