@@ -32,3 +32,10 @@ break, and 60,000 cases pass. The same test fails the old rule at its second cas
 `Intl.Segmenter` found the sentences at first. It takes "Mr." and "Gov." for whole ones, so restoring "Kim" over
 "Lt. Gov. Dan Ray" gave "Kim Gov.". The review's rule errs the other way: a new sentence that follows "U.S." on
 the same line counts as part of the old one, and is removed if the restored passage spans it.
+
+## A stop that may or may not end a sentence
+
+No rule can tell "the U.S. Talks failed" from "the U.S. Senate voted", and either guess is wrong somewhere. Breaking at every doubtful
+stop turns "Lt. Gov. Dan Ray and Sen. Bob" into a sentence that stays. Breaking only where old text meets new still loses "Talks failed." if "U.S." is new too.
+So the restore is now worked out under both readings. Where they differ, it quotes the words and asks, and Escape keeps them.
+A lone "Dr." is no sentence under either reading, so the four cases above ask nothing.

@@ -94,6 +94,31 @@ test("a restored paragraph returns beside those that a colleague has written in 
   await dev.shows("One.\nThe mayor spoke.\nNine died.\nPolice agree.\nEnd.");
 });
 
+test("a restore asks before it removes what may be a new sentence", async () => {
+  const [ana, dev] = await Promise.all([arrive("ana"), arrive("dev", 1)]);
+  await ana.paste("Nine left the U.S. Ends.");
+  await dev.shows("Nine left the U.S. Ends.");
+  await dev.caretAfter("U.S.");
+  await dev.type(" Talks failed.");
+  await dev.caretAfter("Nine");
+  await dev.type("ty");
+  await ana.shows("Ninety left the U.S. Talks failed. Ends.");
+
+  await ana.button("History").click();
+  await ana.page
+    .getByRole("list", { name: "Revisions" })
+    .getByRole("button", { name: /^ana/ })
+    .click();
+  await ana.page.getByRole("textbox", { name: "The story as it was" }).focus();
+  await ana.press("ControlOrMeta+Home");
+  await ana.press("Shift+End");
+  await ana.button("Restore selection").click();
+  await ana.page.getByText("“Talks failed.”").waitFor();
+  await ana.button("Keep them").click();
+
+  await dev.shows("Nine left the U.S. Talks failed. Ends.");
+});
+
 test("each change of a revision can be brought into view in a long story", async () => {
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
   await ana.paste("A line of copy.\n".repeat(2000));

@@ -193,7 +193,38 @@ test.each([
 
   const restored = restoration(story, EVERYTHING, timeline.runsAt(0), 0, was.length);
 
-  expect(changed(drafts[1] as string, restored)).toBe(was);
+  expect([changed(drafts[1] as string, restored), restored.doubt]).toEqual([was, undefined]);
+});
+
+test.each([
+  [
+    "He left the U.S. End.",
+    16,
+    0,
+    " Talks failed.",
+    "Talks failed.",
+    "He left the U.S. Talks failed. End.",
+  ],
+  ["One. End.", 5, 0, "He left the U.S. ", "He left the U.S.", "One. He left the U.S. End."],
+  [
+    "He left Peru. End.",
+    8,
+    5,
+    "the U.S. Talks failed.",
+    "Talks failed.",
+    "He left Peru. Talks failed. End.",
+  ],
+  ["One. End.", 4, 0, " iPhone sales fell.", "iPhone sales fell.", "One. iPhone sales fell. End."],
+])("in %s, words that may be a new sentence can be kept", (was, at, cut, text, sentence, is) => {
+  const { story, drafts, timeline } = written([
+    { at: 0, cut: 0, text: was },
+    { at, cut, text },
+  ]);
+
+  const restored = restoration(story, EVERYTHING, timeline.runsAt(0), 0, was.length);
+
+  expect(restored.doubt?.sentences).toEqual([sentence]);
+  expect(changed(drafts[1] as string, { ...restored, ...restored.doubt })).toBe(is);
 });
 
 test("words that were replaced together are restored only together", () => {

@@ -1,8 +1,9 @@
-import { type Range, sentencesOf } from "../review/sentences";
+import { possibleSentencesOf, type Range, sentencesOf } from "../review/sentences";
 
 /** Whether a sentence ends at some place depends only on the words around it. */
 const CONTEXT_LENGTH = 100;
 
+type Splitter = typeof sentencesOf;
 type Change = Range & { insert: string };
 
 /** Old words in the place of new ones, with the characters that they once stood between. */
@@ -16,11 +17,15 @@ export interface Replacement extends Change {
  * and no change to the old. Old words that then return beside a sentence get back the space or the
  * line break that they had on that side.
  */
-export function besideNewSentences(text: string, replacements: readonly Replacement[]): Change[] {
+export function besideNewSentences(
+  text: string,
+  replacements: readonly Replacement[],
+  split: Splitter,
+): Change[] {
   return replacements
     .flatMap((replacement) => {
       const { from, to } = replacement;
-      const sentences = sentencesAround(text, replacement);
+      const sentences = sentencesAround(text, replacement, split);
       const whole = sentences.filter((it) => from <= it.from && it.to <= to);
       const [first, last] = [whole[0], whole.at(-1)];
       if (!first || !last) return setApart(text, replacement, sentences);
@@ -44,6 +49,18 @@ export function besideNewSentences(text: string, replacements: readonly Replacem
         : [at(head), { ...tail, insert: "" }];
     })
     .filter(({ from, to, insert }) => from < to || insert !== "");
+}
+
+/** The words under these replacements that may be whole sentences, though the review's rule says not. */
+export function doubtfulSentences(text: string, replacements: readonly Range[]): string[] {
+  return replacements.flatMap((range) => {
+    const isIn = (inner: Range, outer: Range) => outer.from <= inner.from && inner.to <= outer.to;
+    const sure = sentencesAround(text, range).filter((it) => isIn(it, range));
+    const kept = { from: sure[0]?.from ?? 0, to: sure.at(-1)?.to ?? 0 };
+    return sentencesAround(text, range, possibleSentencesOf)
+      .filter((it) => isIn(it, range) && !isIn(it, kept))
+      .map(({ from, to }) => text.slice(from, to));
+  });
 }
 
 /** Whether the old words end in the middle of a sentence that the text after them completes. */
@@ -71,9 +88,9 @@ function missing(was: string, neighbour = "\n", own = ""): string {
 }
 
 /** The sentences in and beside a range, without the white space around each. */
-function sentencesAround(text: string, { from, to }: Range): Range[] {
+function sentencesAround(text: string, { from, to }: Range, split = sentencesOf): Range[] {
   const start = Math.max(0, from - CONTEXT_LENGTH);
-  return sentencesOf(text.slice(start, to + CONTEXT_LENGTH)).map((it) => ({
+  return split(text.slice(start, to + CONTEXT_LENGTH)).map((it) => ({
     from: start + it.from,
     to: start + it.to,
   }));

@@ -1,5 +1,6 @@
 import type { Deed, Story, StoryVersion } from "../../laptop";
-import { besideNewSentences, type Replacement } from "./new-sentences";
+import { possibleSentencesOf, sentencesOf } from "../review/sentences";
+import { besideNewSentences, doubtfulSentences, type Replacement } from "./new-sentences";
 import type { Run } from "./timeline";
 
 /** Changes to the story as it is now, in order, and where the passage lies before they are made. */
@@ -12,6 +13,8 @@ export interface Restoration {
    * new words ("15" and "12" make "1512") or delete them.
    */
   readonly splitsRewrite?: boolean;
+  /** Words that the changes remove but that may be new sentences, and the changes that keep them. */
+  readonly doubt?: { sentences: string[]; changes: Restoration["changes"] } | undefined;
 }
 
 type Source = Pick<Story, "length" | "stretches" | "positionOf" | "text">;
@@ -61,10 +64,14 @@ export function restoration(
   let { to } = placeOf(story, last);
   if (reaches(first, before)) from = before ? placeOf(story, before).to : 0;
   if (reaches(last, after)) to = after ? placeOf(story, after).from : story.length;
-  const changes = besideNewSentences(
-    story.text(),
-    changesBetween(story, listed, from, to, passage),
-  );
+  const text = story.text();
+  const exact = changesBetween(story, listed, from, to, passage);
+  const changes = besideNewSentences(text, exact, sentencesOf);
+  const sentences = doubtfulSentences(text, exact);
+  const doubt =
+    sentences.length > 0
+      ? { sentences, changes: besideNewSentences(text, exact, possibleSentencesOf) }
+      : undefined;
   const opening = changes[0]?.from === from ? changes[0].insert.charAt(0) : "";
   const closing = changes.findLast((change) => change.to === to)?.insert.slice(-1) ?? "";
   const joins = (neighbour: Character | undefined, own: string, position: number) =>
@@ -76,7 +83,7 @@ export function restoration(
     placeOf(story, first).from === placeOf(story, last).to &&
     [before, after].some((neighbour) => neighbour && isDeleted(story, neighbour));
   const deletes = changes.some((change) => change.from < change.to);
-  return { changes, from, to, splitsRewrite: joinsWords || (wentWithNeighbour && deletes) };
+  return { changes, from, to, doubt, splitsRewrite: joinsWords || (wentWithNeighbour && deletes) };
 }
 
 /** Empty outside the text. */

@@ -44,6 +44,24 @@ export const LOOK_BEHIND = 16;
 
 /** The sentences of `text`, without the spaces around them. O(its length). */
 export function sentencesOf(text: string): Range[] {
+  return split(text, endsSentence);
+}
+
+/** As `sentencesOf`, but it breaks when it cannot tell: at any stop before a space, unless a lone "Dr." would be left. */
+export function possibleSentencesOf(text: string): Range[] {
+  return split(
+    text,
+    (_, at, stops, closers, start) =>
+      endsSentence(text, at, stops, closers) ||
+      (SPACE.test(text.charAt(at + stops.length + closers.length)) &&
+        (SPACE.test(text.slice(start, at).trim()) || !followsAbbreviation(text, at, ""))),
+  );
+}
+
+function split(
+  text: string,
+  ends: (text: string, at: number, stops: string, closers: string, start: number) => boolean,
+): Range[] {
   const sentences: Range[] = [];
   let start = 0;
   const endAt = (end: number) => {
@@ -54,7 +72,7 @@ export function sentencesOf(text: string): Range[] {
     start = end;
   };
   for (const { index, 0: whole, 1: stops, 2: closers = "" } of text.matchAll(POSSIBLE_END)) {
-    if (stops === undefined || endsSentence(text, index, stops, closers))
+    if (stops === undefined || ends(text, index, stops, closers, start))
       endAt(index + whole.length);
   }
   endAt(text.length);
@@ -85,9 +103,13 @@ function endsSentence(text: string, at: number, stops: string, closers: string):
   // "Why?" Ana asked.
   if (/[!?]$/.test(stops)) return !/["'”’»]/.test(closers);
   if (stops !== "." || closers !== "") return !stops.endsWith("..");
+  return !followsAbbreviation(text, at, next);
+}
+
+function followsAbbreviation(text: string, at: number, next: string): boolean {
   const before = text.slice(Math.max(0, at - LOOK_BEHIND), at);
   const word = /[\p{L}\p{M}\p{N}.'’]*$/u.exec(before)?.[0].toLowerCase() ?? "";
   // An initial, or the last letters of "U.S." or "Ph.D.".
-  if (/^\p{L}$|\p{L}\.\p{L}{1,2}$/u.test(word) || CAPITALISED.test(before)) return false;
-  return !ABBREVIATIONS.has(word) && !(BEFORE_FIGURES.has(word) && /\d/.test(next));
+  if (/^\p{L}$|\p{L}\.\p{L}{1,2}$/u.test(word) || CAPITALISED.test(before)) return true;
+  return ABBREVIATIONS.has(word) || (BEFORE_FIGURES.has(word) && /\d/.test(next));
 }
