@@ -11,7 +11,8 @@ story stays ready unless all that it now says was sent, and shows when it has un
   Now the sent words and fields must equal the story's at that moment.
 - **Unsent changes.** Comparing versions would count comments as changes, so the page compares the text's
   hash. That is O(story), so it waits for a pause of 2 s, and takes any edit for a change until then. The
-  desk's list has no such tag, since the search index does not know what was sent.
+  desk's list at first had no such tag, so a row said RELEASED over words that never went out. The index now keeps a hash of the
+  text and the wire's fields, and each row compares it with the last sign-off's. Comparing times would have counted comments and hand-ins.
 - **A flash over notes.** It was treated as an empty excerpt, so its update had no text. The update now
   starts from the whole story. It still needs confirmation, because the notes may still be there.
 - **An overtaken hold.** Checking before the request would leave a race. So the page looks afterwards at who

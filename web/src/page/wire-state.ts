@@ -12,8 +12,11 @@ export const STATE_LABELS: Record<WireState, string> = {
 };
 
 /** A tag for each state that one of a story's items is in, as the story and the story list show them. */
-export function stateTags(states: readonly WireState[]): HTMLElement[] {
+export function stateTags(states: readonly WireState[], hasUnsentChanges = false): HTMLElement[] {
   return Object.entries(STATE_LABELS)
     .filter(([state]) => states.includes(state as WireState))
-    .map(([state, label]) => element("span", { class: `wire-state ${state}` }, label));
+    .map(([state, label]) => element("span", { class: `wire-state ${state}` }, label))
+    .concat(
+      hasUnsentChanges ? element("span", { class: "story-state unsent" }, "Unsent changes") : [],
+    );
 }

@@ -321,7 +321,12 @@ test("a story that changed while it was being signed off stays ready, and shows 
   await state.getByText("Unsent changes").waitFor();
   expect(await ana.button("Back to draft").count()).toBe(1);
   await ana.shows("Five died. Police later said nine.");
+  const desk = await dev.machine.visit(cluster.node(1).url);
+  const row = desk.page.locator(`.stories a[href*="${story}"]`);
+  await row.getByText("Unsent changes").waitFor();
   await release(ana, "Update…");
+  await row.getByText("Unsent changes").waitFor({ state: "hidden" });
+  await row.getByText("Released").waitFor();
   await dev.button("Ready for the desk").waitFor();
   await state.getByText("Unsent changes").waitFor({ state: "hidden" });
 });

@@ -15,6 +15,7 @@ export interface StoryCard {
   present: string[];
   presentCount: number;
   wire: WireState[];
+  unsentChanges: boolean;
 }
 
 export interface Listing {

@@ -225,6 +225,7 @@ const UNKNOWN_HERE = {
   state: "draft" as StoryState,
   present: [],
   presentCount: 0,
+  unsentChanges: false,
   wire: [],
 };
 

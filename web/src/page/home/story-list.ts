@@ -85,7 +85,7 @@ function contents(row: Row, when: string, wanted: Set<string>): Child[] {
       "span",
       { class: "tags" },
       stateTag(row.state),
-      ...stateTags(row.wire),
+      ...stateTags(row.wire, row.unsentChanges),
       pressing && element("span", { class: "eyebrow pressing" }, pressing),
       element("span", { class: "eyebrow slug" }, ...highlightTerms(row.slug || row.id, wanted)),
       row.byline !== "" &&

@@ -81,9 +81,7 @@ export class SignOffPane implements Pane {
   #showState(): void {
     const states = (this.#context.history.items ?? []).map(({ state }) => state);
     for (const place of [this.tags, this.narrowTags]) {
-      const tags = stateTags(states);
-      if (this.#hasUnsentChanges)
-        tags.push(element("span", { class: "story-state unsent" }, "Unsent changes"));
+      const tags = stateTags(states, this.#hasUnsentChanges);
       if (place.textContent !== tags.map((tag) => tag.textContent).join("")) fill(place, ...tags);
     }
   }

@@ -5,10 +5,12 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.UnaryOperator;
 import java.util.zip.CRC32C;
 import org.quillhouse.node.disk.RocksDisk;
+import org.quillhouse.node.search.index.StorySummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.WireItem;
 import org.quillhouse.sync.node.feature.StatementLog;
@@ -23,7 +25,8 @@ final class SignOffStates {
   private static final int MAX_REMEMBERED = 1_024;
 
   /// A live story may have thousands of sign-offs, so they are decoded only when they change.
-  private record Remembered(long checksum, Instant validUntil, List<WireItem.State> states) {}
+  private record Remembered(
+      long checksum, Instant validUntil, List<WireItem.State> states, Optional<String> sent) {}
 
   private final RocksDisk disk;
   private final UnaryOperator<String> origins;
@@ -35,12 +38,17 @@ final class SignOffStates {
     this.disk = disk;
   }
 
-  /// Each state that one of the story's items is in.
-  synchronized List<WireItem.State> of(String story, Instant now) {
+  /// The row, with these users and with what its sign-offs say.
+  StorySummary complete(StorySummary row, List<String> present, Instant now) {
+    Remembered known = of(row.id(), now);
+    return row.with(present, known.states, known.sent);
+  }
+
+  private synchronized Remembered of(String story, Instant now) {
     String stored = SignOffs.storedAs(origins.apply(story));
     List<byte[]> batches = disk.readNow(DiskLayout.storyPrefix(stored), DiskLayout::batches);
     if (batches.isEmpty()) {
-      return List.of();
+      return new Remembered(0, Instant.MAX, List.of(), Optional.empty());
     }
     var checksum = new CRC32C();
     batches.forEach(checksum::update);
@@ -52,12 +60,12 @@ final class SignOffStates {
         remembered.pollFirstEntry();
       }
     }
-    return known.states;
+    return known;
   }
 
   /// Whether customers may use one of the story's items, now or when its embargo ends.
   boolean isOnWire(String story) {
-    List<WireItem.State> states = of(story, Instant.now());
+    List<WireItem.State> states = of(story, Instant.now()).states;
     return states.contains(WireItem.State.RELEASED) || states.contains(WireItem.State.EMBARGOED);
   }
 
@@ -69,8 +77,8 @@ final class SignOffStates {
   }
 
   private static Remembered work(String stored, List<byte[]> batches, long checksum, Instant now) {
-    List<WireItem> items =
-        SignOffs.in(stored, StatementLog.statementsIn(historyOf(batches))).items(now);
+    SignOffs signOffs = SignOffs.in(stored, StatementLog.statementsIn(historyOf(batches)));
+    List<WireItem> items = signOffs.items(now);
     return new Remembered(
         checksum,
         items.stream()
@@ -78,6 +86,7 @@ final class SignOffStates {
             .filter(Objects::nonNull)
             .min(Comparator.naturalOrder())
             .orElse(Instant.MAX),
-        items.stream().map(WireItem::state).distinct().sorted().toList());
+        items.stream().map(WireItem::state).distinct().sorted().toList(),
+        signOffs.lastSentWhole());
   }
 }

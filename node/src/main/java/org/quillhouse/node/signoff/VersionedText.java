@@ -1,6 +1,5 @@
 package org.quillhouse.node.signoff;
 
-import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.api.TextAnswers;
@@ -9,6 +8,7 @@ import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.signoff.item.ExcerptAnchors;
 import org.quillhouse.node.signoff.item.SignedText;
+import org.quillhouse.node.signoff.item.WireFingerprint;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.TextPieces;
@@ -19,10 +19,6 @@ import org.quillhouse.text.history.Version;
 ///
 /// @param version as [VersionName] spells it
 public record VersionedText(String version, SortedMap<String, String> fields) {
-  /// The fields that go on the wire. A laptop may set any others.
-  private static final List<String> FIELDS =
-      List.of("slug", "headline", "byline", "dateline", "urgency", "embargo", "note");
-
   /// The words of a sign-off, with the fields as they stood.
   ///
   /// @param presentFields the story's, as they are saved now
@@ -93,7 +89,7 @@ public record VersionedText(String version, SortedMap<String, String> fields) {
 
   private static SortedMap<String, String> fieldsOf(TextSnapshot story) {
     SortedMap<String, String> fields = story.fields();
-    fields.keySet().retainAll(FIELDS);
+    fields.keySet().retainAll(WireFingerprint.FIELDS);
     return fields;
   }
 

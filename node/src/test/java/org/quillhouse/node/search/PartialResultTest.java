@@ -26,6 +26,7 @@ final class PartialResultTest {
         {"stories": [{"id": "verdict", "slug": "COURT", "headline": "Not guilty", "byline": "Ana",
                       "urgency": "2", "state": "spiked", "excerpt": "The jury",
                       "changedAtMillis": 1800000000000, "present": ["ben"], "presentCount": 1,
+                      "fingerprint": "f", "unsentChanges": true,
                       "wire": ["released"]}],
          "covered": [7]}
         """);

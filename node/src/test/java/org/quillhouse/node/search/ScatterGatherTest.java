@@ -21,7 +21,19 @@ final class ScatterGatherTest {
   private static final List<Integer> SHARDS = IntStream.range(0, Shards.MIN_COUNT).boxed().toList();
   private static final StorySummary VERDICT =
       new StorySummary(
-          "verdict", "", "", "", "", StoryState.DRAFT, "Guilty", 1, List.of(), 0, List.of());
+          "verdict",
+          "",
+          "",
+          "",
+          "",
+          StoryState.DRAFT,
+          "Guilty",
+          1,
+          List.of(),
+          0,
+          List.of(),
+          "",
+          false);
   private static final PartialResult BEHIND = new PartialResult(List.of(VERDICT), List.of());
 
   @Test

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.quillhouse.node.disk.RocksDisk;
+import org.quillhouse.node.signoff.item.SignedText;
+import org.quillhouse.node.signoff.item.WireFingerprint;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.replica.HeapBudget;
@@ -120,7 +122,9 @@ record IndexInput(
         changedAtMillis,
         List.of(),
         0,
-        List.of());
+        List.of(),
+        WireFingerprint.of(SignedText.sha256Of(text), fields),
+        false);
   }
 
   String field(String name) {

@@ -88,7 +88,7 @@ public final class StoryIndex implements Closeable {
       List.of("slug", "headline", "byline", "dateline", "note");
 
   private static final Map<String, String> FORMAT =
-      Map.of("words", SearchTerms.VERSION, "kinds", "2");
+      Map.of("words", SearchTerms.VERSION, "kinds", "3");
 
   private static final double BUFFER_MEGABYTES = 8;
 
@@ -197,7 +197,13 @@ public final class StoryIndex implements Closeable {
     story.writers().forEach(user -> document.add(new StringField(WRITER, user, Field.Store.NO)));
     document.add(new StringField(STATE, summary.state().name(), Field.Store.YES));
     document.add(new StringField(URGENCY, summary.urgency(), Field.Store.NO));
-    Stream.of(summary.id(), summary.slug(), summary.headline(), summary.byline(), summary.urgency())
+    Stream.of(
+            summary.id(),
+            summary.slug(),
+            summary.headline(),
+            summary.byline(),
+            summary.urgency(),
+            summary.fingerprint())
         .forEach(value -> document.add(new StoredField(SUMMARY, value)));
     document.add(new StoredField(TEXT, SearchTerms.beginning(story.text(), KEPT_CHARS)));
     if (story.isCut()) {
@@ -398,7 +404,9 @@ public final class StoryIndex implements Closeable {
         (Long) hit.fields[0],
         List.of(),
         0,
-        List.of());
+        List.of(),
+        fields[5],
+        false);
   }
 
   private Map<String, Long> digestsOf(Term term) throws IOException {

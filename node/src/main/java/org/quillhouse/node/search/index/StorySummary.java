@@ -3,6 +3,7 @@ package org.quillhouse.node.search.index;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import org.quillhouse.node.signoff.item.WireItem;
 import org.quillhouse.sync.StoryState;
 
@@ -12,6 +13,8 @@ import org.quillhouse.sync.StoryState;
 /// @param present some of the users who have it open
 /// @param presentCount how many they are in all
 /// @param wire each state that one of its items on the wire is in
+/// @param fingerprint changes whenever anything does that a sign-off would send
+/// @param unsentChanges whether it went out whole, and now differs from that
 public record StorySummary(
     String id,
     String slug,
@@ -23,7 +26,9 @@ public record StorySummary(
     long changedAtMillis,
     List<String> present,
     int presentCount,
-    List<WireItem.State> wire) {
+    List<WireItem.State> wire,
+    String fingerprint,
+    boolean unsentChanges) {
 
   private static final Comparator<StorySummary> LATEST_FIRST =
       Comparator.comparingLong(StorySummary::changedAtMillis)
@@ -44,7 +49,19 @@ public record StorySummary(
 
   public StorySummary changedAt(long millis) {
     return new StorySummary(
-        id, slug, headline, byline, urgency, state, excerpt, millis, present, presentCount, wire);
+        id,
+        slug,
+        headline,
+        byline,
+        urgency,
+        state,
+        excerpt,
+        millis,
+        present,
+        presentCount,
+        wire,
+        fingerprint,
+        unsentChanges);
   }
 
   /// The same place and state in the list, with the words of a later reading.
@@ -60,7 +77,9 @@ public record StorySummary(
         changedAtMillis,
         present,
         presentCount,
-        wire);
+        wire,
+        later.fingerprint,
+        unsentChanges);
   }
 
   StorySummary withUrgency(int value) {
@@ -75,10 +94,13 @@ public record StorySummary(
         changedAtMillis,
         present,
         presentCount,
-        wire);
+        wire,
+        fingerprint,
+        unsentChanges);
   }
 
-  public StorySummary with(List<String> users, List<WireItem.State> states) {
+  public StorySummary with(
+      List<String> users, List<WireItem.State> states, Optional<String> sentFingerprint) {
     List<String> some = users.stream().sorted().limit(MAX_PRESENT).toList();
     return new StorySummary(
         id,
@@ -91,6 +113,8 @@ public record StorySummary(
         changedAtMillis,
         some,
         users.size(),
-        states);
+        states,
+        fingerprint,
+        sentFingerprint.filter(sent -> !sent.equals(fingerprint)).isPresent());
   }
 }

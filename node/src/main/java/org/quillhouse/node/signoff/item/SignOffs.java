@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -163,6 +164,21 @@ public final class SignOffs {
   /// The state of each item, in the order of their first releases.
   public List<WireItem> items(Instant now) {
     return itemsChanged(ids(), now, now);
+  }
+
+  /// The [WireFingerprint] of the last words of the live item that was signed last, if they were
+  /// the whole story.
+  public Optional<String> lastSentWhole() {
+    return items.values().stream()
+        .filter(item -> !item.isKilled())
+        .flatMap(item -> item.latest().stream())
+        .max(Comparator.comparing(latest -> latest.signOff().signedAt()))
+        .map(latest -> history(latest.item()))
+        .flatMap(item ->
+            item.all().stream().filter(it -> it.kind().hasWords()).reduce((_, last) -> last))
+        .map(Taken::signOff)
+        .filter(it -> it.excerpt() == null)
+        .map(it -> WireFingerprint.of(Objects.requireNonNull(it.words()).sha256(), it.fields()));
   }
 
   /// The words that were kept in after a loss, in items that no editor has seen to since.
