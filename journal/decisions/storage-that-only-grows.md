@@ -52,6 +52,17 @@ replica's. Each splice now carries its originals. And a sign-out left an entry t
 and is now one. Chromium answers a read of so large a value after its transaction has completed, and the fake IndexedDB of the
 unit tests does not. A transaction now also waits for its requests, and a test in a real browser reloads a long story offline.
 
+## A blocked upgrade
+
+A frozen tab of release 0.1.0 keeps its database open, and IndexedDB then holds up the upgrade and every open behind it. A new tab's
+first read failed after 5 s. The tab counted no unsaved edits, and so said "Saved" while unsent words lay in storage. The mistake was to
+treat "could not read" as "read nothing".
+
+A failed read is now a state of the story. The page says "Edits may be missing", and reads again every second, also offline. The same
+mistake was in two more places: a sign-out gave no warning, and the search for edits that a restore had lost was never repeated.
+
+We did not try reading the old format before asking for the upgrade. That would help only the first new tab, since its request blocks the others.
+
 ## What it costs
 
 - A process that is stopped between `add` and `commit`, as by a debugger, still holds the lock. Spare writes covered that, and now only the

@@ -360,7 +360,11 @@ export class Laptop {
 
   /** After a restore, any story on this laptop may have words that were lost. */
   async #findUnchecked(): Promise<string[]> {
-    const headers = await this.#headers("all").catch(() => []);
+    const headers = await this.#headers("all").catch(() => {
+      // The next sweep looks again.
+      this.#unchecked = undefined;
+      return [];
+    });
     return headers.filter((each) => isFromAnotherCluster(each, this.#issuer)).map(({ id }) => id);
   }
 

@@ -32,7 +32,13 @@ export async function signOut(): Promise<void> {
 
 /** What signing `user` out would mean for their unsent edits; nothing if there are none. */
 export async function unsentEditsWarning(user: string): Promise<string[]> {
-  const stories = (await withStorage(user, (storage) => storage.headers("unsaved"))) ?? [];
+  const stories = await withStorage(user, (storage) => storage.headers("unsaved"));
+  if (!stories) {
+    return [
+      "This browser’s storage cannot be read, so it may hold edits that the desk has not received.",
+      `They stay on this computer, and are sent only when ${user} next signs in here.`,
+    ];
+  }
   const edits = stories.reduce((sum, { unsaved }) => sum + unsaved, 0);
   if (edits === 0) return [];
   const where = stories.length === 1 ? "one story" : `${stories.length} stories`;

@@ -246,6 +246,34 @@ test("a long text that is pasted offline is there after a reload", async () => {
   await expect.poll(async () => (await savedText()) === text).toBe(true);
 });
 
+test("a tab that cannot read storage never says Saved, and sends what was there once it can", async () => {
+  const before = await arrive("ana");
+  await before.type("He is ");
+  await before.says("Saved");
+  const frozen = await before.machine.visit(`${cluster.node(0).url}/icon.svg`);
+  before.proxy.cut();
+  await before.type("not guilty");
+  await before.says("Offline, 10 edits on this laptop");
+  await before.page.close();
+  before.proxy.mend();
+  // Like a frozen tab of release 0.1.0, it keeps a database open in format 1, and so blocks the upgrade.
+  const database = await frozen.page.evaluateHandle(async () => {
+    const opening = indexedDB.open("quillhouse.spare/ana", 1);
+    opening.onupgradeneeded = () => opening.result.createObjectStore("writes");
+    await new Promise((resolve) => opening.addEventListener("success", resolve));
+    return opening.result;
+  });
+
+  const ana = await before.machine.open(tokenOf("ana"));
+
+  await ana.shows("He is ");
+  await ana.says("Edits may be missing: this laptop’s copy cannot be read");
+  await database.evaluate((it) => it.close());
+  await ana.says("Saved");
+  expect(await savedText()).toBe("He is not guilty");
+  expect(await ana.page.getByRole("alert").allTextContents()).toEqual([]);
+});
+
 test("with no storage at all the page says so, and edits still reach the desk", async () => {
   const machine = await Machine.start();
   await machine.context.addInitScript(() => {

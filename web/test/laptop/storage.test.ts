@@ -61,6 +61,25 @@ test("storage that a newer editor has upgraded is left alone, and the reason is 
   expect(await indexedDB.databases()).toContainEqual({ name: opening.result.name, version: 99 });
 });
 
+test("a copy that could not be read is read again unasked, even offline", async () => {
+  const machine = new Machine();
+  const before = await machine.offlineTab();
+  const typist = await before.open("budget");
+  typist.type("not guilty");
+  await stored(typist);
+  await before.crash();
+  const tab = await machine.offlineTab();
+  tab.storage.beforeRead = () => Promise.reject(new Error("its storage does not answer"));
+  const editor = await tab.open("budget");
+  expect([editor.shown, editor.story.isUnread]).toEqual(["", true]);
+
+  tab.storage.beforeRead = async () => {};
+
+  await until(() => expect(editor.story.isUnread).toBe(false));
+  expect([editor.shown, editor.story.unsaved]).toEqual(["not guilty", 10]);
+  expect(tab.laptop.storageFailure).toBeUndefined();
+});
+
 test("a story that is only looked at leaves nothing behind", async () => {
   const machine = new Machine();
   const tab = await machine.offlineTab();

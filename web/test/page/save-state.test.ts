@@ -9,6 +9,7 @@ const ALL_WELL: SaveFacts = {
   connected: true,
   signedOut: false,
   storageFailed: false,
+  isUnread: false,
   live: true,
   isBlank: false,
   refusal: undefined,
@@ -22,6 +23,7 @@ const anyFacts = fc.record({
   connected: fc.boolean(),
   signedOut: fc.boolean(),
   storageFailed: fc.boolean(),
+  isUnread: fc.boolean(),
   live: fc.boolean(),
   isBlank: fc.boolean(),
   refusal: fc.option(fc.record({ retryable: fc.boolean(), reason: fc.constant("busy") }), {
@@ -30,11 +32,11 @@ const anyFacts = fc.record({
   overdue: fc.boolean(),
 });
 
-test("it never says Saved while an edit is waiting, nor that an unstored edit is on this laptop", () => {
+test("it never says Saved while an edit may be waiting, nor that an unstored edit is on this laptop", () => {
   fc.assert(
     fc.property(anyFacts, (facts) => {
       const { words } = saveState(facts);
-      if (facts.unsaved > 0) expect(words).not.toBe("Saved");
+      if (facts.unsaved > 0 || facts.isUnread) expect(words).not.toBe("Saved");
       const onLaptop = Number(/(\d+) edits? on this laptop/.exec(words)?.[1] ?? 0);
       expect(onLaptop).toBeLessThanOrEqual(Math.max(0, facts.unsaved - facts.unstored));
     }),

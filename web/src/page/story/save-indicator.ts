@@ -62,6 +62,7 @@ export class SaveIndicator {
       connected: node !== undefined || now - this.#startedAt < FIRST_CONNECT_MILLIS,
       signedOut: rejection !== undefined,
       storageFailed: storageFailure !== undefined,
+      isUnread: this.#story.isUnread,
       live: this.#story.live,
       isBlank: this.#story.isBlank,
       refusal: this.#story.refusal,

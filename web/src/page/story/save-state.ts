@@ -9,6 +9,8 @@ export interface SaveFacts {
   connected: boolean;
   signedOut: boolean;
   storageFailed: boolean;
+  /** Storage cannot be read, so it may hold unsaved edits that are not counted here. */
+  isUnread: boolean;
   live: boolean;
   /** Nobody has written in it, so the cluster has no such story. */
   isBlank: boolean;
@@ -23,7 +25,7 @@ export interface SaveState {
 }
 
 /**
- * What to tell the user. It is "Saved" only if every edit is acknowledged and the story is live.
+ * What to tell the user. It is "Saved" only if every edit is known to be acknowledged and the story is live.
  */
 export function saveState(facts: SaveFacts): SaveState {
   const waiting = facts.unsaved > 0 ? `, ${describeUnsaved(facts)}` : "";
@@ -35,6 +37,9 @@ export function saveState(facts: SaveFacts): SaveState {
     return { kind: "failed", words: "At the desk, but not on this laptop" };
   }
   if (waiting && facts.storageFailed) return { kind: "failed", words: `Not saved${waiting}` };
+  if (facts.isUnread) {
+    return { kind: "failed", words: "Edits may be missing: this laptop’s copy cannot be read" };
+  }
   if (!facts.connected) {
     return { kind: "offline", words: `Offline${waiting || ", this copy may be old"}` };
   }
