@@ -64,11 +64,29 @@ public final class LaptopsDriver implements AutoCloseable {
       @Nullable Path ca,
       List<String> jvmOptions,
       Consumer<JsonNode> events) {
+    this(launcher, argumentsOfLaptops(ca), dir, jvmOptions, events);
+  }
+
+  /// Starts a process of light laptops, which only watch.
+  public static LaptopsDriver ofWatchers(
+      Path dir, List<String> jvmOptions, Consumer<JsonNode> events) {
+    return new LaptopsDriver(
+        Launcher.checkout(), List.of("faults", "watchers"), dir, jvmOptions, events);
+  }
+
+  private static List<String> argumentsOfLaptops(@Nullable Path ca) {
+    return ca == null ? List.of("laptops") : List.of("laptops", "--ca", ca.toString());
+  }
+
+  private LaptopsDriver(
+      Path launcher,
+      List<String> command,
+      Path dir,
+      List<String> jvmOptions,
+      Consumer<JsonNode> events) {
     this.events = events;
-    var arguments = new ArrayList<>(List.of("laptops", "--dir", dir.toString()));
-    if (ca != null) {
-      arguments.addAll(List.of("--ca", ca.toString()));
-    }
+    var arguments = new ArrayList<>(command);
+    arguments.addAll(List.of("--dir", dir.toString()));
     process =
         Launcher.start(
             Launcher.quillhouse(launcher, jvmOptions, arguments)

@@ -22,7 +22,7 @@ final class CheckCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     try (var cluster = clusterDir == null ? null : new ClusterDirectory(clusterDir)) {
-      return DurabilityAudit.conclude(dir.resolve("record.jsonl"), cluster) ? 0 : 1;
+      return DurabilityAudit.conclude(dir.resolve("record.jsonl.gz"), cluster) ? 0 : 1;
     }
   }
 }

@@ -25,6 +25,7 @@ import org.quillhouse.trials.faults.rig.Machines;
 import org.quillhouse.trials.faults.rig.NetworkNamespaces;
 import org.quillhouse.trials.faults.rig.Recorder;
 import org.quillhouse.trials.faults.rig.Volumes;
+import org.quillhouse.trials.faults.watchers.WatchersCommand;
 import org.quillhouse.trials.faults.workload.FaultContext;
 import org.quillhouse.trials.faults.workload.Workload;
 import org.quillhouse.trials.faults.workload.WorkloadShape;
@@ -44,7 +45,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "faults",
     description = "Runs real nodes under a desk's load, does them harm, and checks every promise.",
-    subcommands = {LoadCommand.class, CheckCommand.class})
+    subcommands = {LoadCommand.class, CheckCommand.class, WatchersCommand.class})
 public final class FaultsCommand implements Callable<Integer> {
   private static final String ISOLATED = "--isolated";
 
@@ -135,7 +136,7 @@ public final class FaultsCommand implements Callable<Integer> {
   }
 
   private boolean run(List<Fault> rounds, Path dir) throws IOException {
-    Path record = Files.createFile(dir.resolve("record.jsonl"));
+    Path record = Files.createFile(dir.resolve("record.jsonl.gz"));
     System.out.printf("%d nodes, %,d laptops, seed %d%n", nodes, shape.laptops(), shape.seed());
     try (NetworkNamespaces network = isolated ? new NetworkNamespaces(nodes) : null;
         var volumes = rounds.stream().anyMatch(Fault::cutsPower) ? new Volumes(dir) : Volumes.NONE;

@@ -92,7 +92,7 @@ final class LoadCommand implements Callable<Integer> {
     if (!faults.stream().allMatch(Fault::needsOnlyLaptops)) {
       throw new ParameterException(spec.commandLine(), "Harm to nodes must come from outside.");
     }
-    Path record = Files.createDirectories(dir).resolve("record.jsonl");
+    Path record = Files.createDirectories(dir).resolve("record.jsonl.gz");
     try (var cluster = new ClusterDirectory(clusterDir);
         var recorder = new Recorder(resume ? record : Files.createFile(record));
         var workload = new Workload(cluster, null, shape, dir, Volumes.NONE, recorder)) {
@@ -121,7 +121,7 @@ final class LoadCommand implements Callable<Integer> {
       recorder.add(new HistoryEntry.Round(nowMicros, "from " + nowMicros / 1_000_000 + " s"));
       long roundEndMicros = Math.min(endMicros, recorder.after(ROUND_SECONDS));
       if (loseLaptops && round > 0) {
-        int group = round % workload.groupCount();
+        int group = round % workload.realGroupCount();
         workload.kill(group);
         workload.wipe(group);
         workload.start();

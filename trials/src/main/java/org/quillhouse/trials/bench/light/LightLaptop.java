@@ -141,6 +141,10 @@ public final class LightLaptop {
     failover.disconnect();
   }
 
+  public void resume() {
+    failover.connect();
+  }
+
   void onKey(LightStory story) {
     LightSubscription subscription = useOf(story).subscription;
     if (subscription != null) {

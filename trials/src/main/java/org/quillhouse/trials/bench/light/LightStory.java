@@ -3,6 +3,7 @@ package org.quillhouse.trials.bench.light;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -23,6 +24,7 @@ public final class LightStory {
   private @Nullable LightCaret caret;
 
   private int savedKeys;
+  private Consumer<Edit> listener = _ -> {};
 
   LightStory(LightLaptop laptop, SharedStory shared, Author author, StoredCopy stored) {
     this.laptop = laptop;
@@ -46,6 +48,11 @@ public final class LightStory {
     tally.add(shared.stepOf(key));
     unsaved.add(key);
     laptop.onKey(this);
+  }
+
+  /// Tells `next` of each edit that arrives with steps that are new here.
+  public void listen(Consumer<Edit> next) {
+    listener = next;
   }
 
   public CopyDigest digest() {
@@ -119,6 +126,9 @@ public final class LightStory {
     long nowNanos = System.nanoTime();
     for (SharedStory.Step step : steps) {
       int had = tally.add(step);
+      if (had < step.to()) {
+        listener.accept(step.edit());
+      }
       if (had < step.to() && isTimed) {
         step.writer().arrivals().onArrival(had, step.to(), nowNanos);
       }

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 
 import java.io.BufferedOutputStream;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -17,16 +20,29 @@ import java.time.temporal.ChronoUnit;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
 import org.quillhouse.trials.faults.history.Guarantee;
 import org.quillhouse.trials.faults.history.HistoryEntry;
 import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.ObjectWriter;
 import tools.jackson.databind.json.JsonMapper;
 
-/// Owns a run's clock and its record, a file with one JSON entry a line. Any thread may call it.
+/// Owns a run's clock and its record, a gzip file with one JSON entry a line. Any thread may call
+/// it.
 public final class Recorder implements AutoCloseable {
   private static final ObjectWriter WRITER = JsonMapper.shared().writerFor(HistoryEntry.class);
   private static final ObjectReader READER = JsonMapper.shared().readerFor(HistoryEntry.class);
+
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  private static final class FastGzip extends GZIPOutputStream {
+    FastGzip(OutputStream file) throws IOException {
+      super(file, BUFFER_BYTES);
+      def.setLevel(Deflater.BEST_SPEED);
+    }
+  }
 
   private final Path path;
   private final Consumer<HistoryEntry> listener;
@@ -46,9 +62,10 @@ public final class Recorder implements AutoCloseable {
     this.path = path;
     this.listener = listener;
     String first;
-    try (var lines = Files.newBufferedReader(path)) {
+    try (var lines = linesOf(path)) {
       first = lines.readLine();
-      file = new BufferedOutputStream(Files.newOutputStream(path, APPEND), 1 << 20);
+      file =
+          new BufferedOutputStream(new FastGzip(Files.newOutputStream(path, APPEND)), BUFFER_BYTES);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -71,11 +88,19 @@ public final class Recorder implements AutoCloseable {
   }
 
   public static void replay(Path path, Consumer<HistoryEntry> reader) {
-    try (var lines = Files.lines(path, UTF_8)) {
-      lines.forEach(line -> reader.accept(READER.readValue(line)));
+    try (var lines = linesOf(path)) {
+      lines.lines().forEach(line -> reader.accept(READER.readValue(line)));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private static BufferedReader linesOf(Path path) throws IOException {
+    InputStream bytes =
+        Files.size(path) == 0
+            ? InputStream.nullInputStream()
+            : new GZIPInputStream(Files.newInputStream(path), BUFFER_BYTES);
+    return new BufferedReader(new InputStreamReader(bytes, UTF_8));
   }
 
   public long nowMicros() {

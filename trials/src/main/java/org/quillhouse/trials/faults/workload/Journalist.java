@@ -16,8 +16,8 @@ import org.quillhouse.trials.faults.rig.StoryPool;
 import org.quillhouse.trials.faults.rig.TrackedStory;
 import tools.jackson.databind.JsonNode;
 
-/// One simulated person at one real laptop, until its process is killed, on a virtual thread of
-/// their own.
+/// One simulated person at one laptop, until its process is killed, on a virtual thread of their
+/// own.
 ///
 /// They type in bursts, and favour the places where people collide: the end of the story, where
 /// somebody else's run is still growing, and a tally at its start.
@@ -32,6 +32,7 @@ public final class Journalist implements Runnable {
   enum Job {
     HOT_TYPIST(true, 4.5),
     HOT_WATCHER(true, 0),
+    LIGHT_WATCHER(true, 0),
     REPORTER(false, 1.8),
     READER(false, 0);
 
@@ -41,6 +42,10 @@ public final class Journalist implements Runnable {
     Job(boolean onHotStory, double keysPerSecond) {
       this.onHotStory = onHotStory;
       this.keysPerSecond = keysPerSecond;
+    }
+
+    boolean hasHotReplica() {
+      return onHotStory && this != LIGHT_WATCHER;
     }
   }
 

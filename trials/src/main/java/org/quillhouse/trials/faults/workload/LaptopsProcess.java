@@ -21,8 +21,10 @@ import tools.jackson.databind.node.ObjectNode;
 final class LaptopsProcess {
   private static final int BASE_HEAP_MEGABYTES = 256;
 
-  /// A third of the laptops have the hot story, which takes about 40 MB when it is full.
-  private static final int HEAP_MEGABYTES_A_LAPTOP = 18;
+  private static final int HEAP_MEGABYTES_A_LAPTOP = 5;
+
+  /// What one replica of the hot story takes when that is full, with room for its garbage.
+  private static final int HEAP_MEGABYTES_A_HOT_COPY = 60;
 
   private static final int DELETE_WAIT_SECONDS = 30;
 
@@ -39,13 +41,24 @@ final class LaptopsProcess {
   private volatile boolean over;
 
   LaptopsProcess(
-      Path dir, @Nullable Path ca, List<String> names, StoryPool stories, Recorder recorder) {
-    this.names = names;
+      Path dir,
+      @Nullable Path ca,
+      List<Journalist.Assignment> members,
+      StoryPool stories,
+      Recorder recorder) {
+    names = members.stream().map(Journalist.Assignment::laptop).toList();
     this.stories = stories;
     this.recorder = recorder;
-    int heapMegabytes = BASE_HEAP_MEGABYTES + HEAP_MEGABYTES_A_LAPTOP * names.size();
+    long hotCopies = members.stream().filter(it -> it.job().hasHotReplica()).count();
+    long heapMegabytes =
+        BASE_HEAP_MEGABYTES
+            + HEAP_MEGABYTES_A_HOT_COPY * hotCopies
+            + (long) HEAP_MEGABYTES_A_LAPTOP * names.size();
     var jvmOptions = List.of("-Xmx" + heapMegabytes + "m", Launcher.inheritedJvmOptions());
-    laptops = new LaptopsDriver(dir, ca, jvmOptions, this::onEvent);
+    laptops =
+        members.getFirst().job() == Journalist.Job.LIGHT_WATCHER
+            ? LaptopsDriver.ofWatchers(dir, jvmOptions, this::onEvent)
+            : new LaptopsDriver(dir, ca, jvmOptions, this::onEvent);
   }
 
   boolean isOver() {

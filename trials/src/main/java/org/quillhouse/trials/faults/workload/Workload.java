@@ -100,7 +100,12 @@ public final class Workload implements AutoCloseable {
   }
 
   public int groupCount() {
-    return shape.processes();
+    return realGroupCount() + shape.lightProcesses();
+  }
+
+  /// The groups of real laptops have the lowest numbers.
+  public int realGroupCount() {
+    return shape.realProcesses();
   }
 
   public List<Journalist> journalists() {
@@ -141,7 +146,7 @@ public final class Workload implements AutoCloseable {
     Thread.ofVirtual().start(httpReaders);
     backgroundJobs.start(shape.editors(), dir);
     recorder.note(
-        "%,d laptops in %d processes are at work".formatted(assignments.size(), shape.processes()));
+        "%,d laptops in %d processes are at work".formatted(assignments.size(), groupCount()));
   }
 
   public void startAndAwait() {
@@ -261,8 +266,7 @@ public final class Workload implements AutoCloseable {
   }
 
   private Group startGroup(Path groupDir, List<Assignment> members) {
-    var laptopsProcess =
-        new LaptopsProcess(groupDir, cluster.ca(), names(members), stories, recorder);
+    var laptopsProcess = new LaptopsProcess(groupDir, cluster.ca(), members, stories, recorder);
     List<Journalist> journalists =
         members.stream()
             .map(assignment -> new Journalist(assignment, shared, laptopsProcess, random.split()))
@@ -285,9 +289,10 @@ public final class Workload implements AutoCloseable {
   private List<Assignment> drawAssignments() {
     var jobs = new ArrayList<Job>();
     jobs.addAll(Collections.nCopies(shape.hotTypists(), Job.HOT_TYPIST));
-    jobs.addAll(Collections.nCopies(shape.hotWatchers(), Job.HOT_WATCHER));
+    jobs.addAll(Collections.nCopies(shape.hotWatchers() - shape.lightWatchers(), Job.HOT_WATCHER));
     jobs.addAll(Collections.nCopies(shape.reporters(), Job.REPORTER));
-    jobs.addAll(Collections.nCopies(Math.max(0, shape.laptops() - jobs.size()), Job.READER));
+    jobs.addAll(Collections.nCopies(Math.max(0, shape.realLaptops() - jobs.size()), Job.READER));
+    jobs.addAll(Collections.nCopies(shape.lightWatchers(), Job.LIGHT_WATCHER));
     List<String> names = IntStream.range(0, shape.laptops()).mapToObj(i -> "l" + i).toList();
     List<String> tokens = names.stream().map(name -> cluster.token(name, "editor")).toList();
     var drawn = new ArrayList<Assignment>();
@@ -298,7 +303,9 @@ public final class Workload implements AutoCloseable {
       boolean pinned = i % PINNED_ONE_IN == 1;
       // An event for each change on each of the hot story's laptops would be a million a second.
       boolean watches =
-          job.onHotStory ? i - jobs.indexOf(job) < HOT_WATCHING : i % WATCHING_ONE_IN == 0;
+          job.onHotStory
+              ? job.hasHotReplica() && i - jobs.indexOf(job) < HOT_WATCHING
+              : i % WATCHING_ONE_IN == 0;
       List<String> given = List.copyOf(servers.subList(0, pinned ? 1 : 3));
       if (!pinned && i % BEHIND_BALANCER_ONE_IN == 2 && balancer.isPresent()) {
         given = List.of(balancer.get().url());
@@ -311,9 +318,15 @@ public final class Workload implements AutoCloseable {
 
   private List<Assignment> assignmentsOf(int group) {
     return IntStream.range(0, assignments.size())
-        .filter(i -> i % groupCount() == group)
+        .filter(i -> groupOf(i) == group)
         .mapToObj(assignments::get)
         .toList();
+  }
+
+  private int groupOf(int laptop) {
+    return laptop < shape.realLaptops()
+        ? laptop % realGroupCount()
+        : realGroupCount() + laptop % shape.lightProcesses();
   }
 
   private Path groupDir(int group) {

@@ -7,6 +7,7 @@ import picocli.CommandLine.Option;
 public final class WorkloadShape {
   private static final int FULL_SIZE = 4200;
   private static final int LAPTOPS_A_PROCESS = 350;
+  private static final int MOST_REAL_WATCHERS = 150;
 
   @Option(names = "--seed", description = "Decides the faults and the typing (default: 1).")
   long seed = 1;
@@ -53,6 +54,15 @@ public final class WorkloadShape {
     return share(1200);
   }
 
+  /// How many of the hot story's watchers are light laptops.
+  int lightWatchers() {
+    return Math.max(0, hotWatchers() - MOST_REAL_WATCHERS);
+  }
+
+  int realLaptops() {
+    return laptops - lightWatchers();
+  }
+
   int reporters() {
     return share(2000);
   }
@@ -70,8 +80,12 @@ public final class WorkloadShape {
   }
 
   /// At least two, so that one can be killed while another goes on.
-  int processes() {
-    return Math.max(2, Math.ceilDiv(laptops, LAPTOPS_A_PROCESS));
+  int realProcesses() {
+    return Math.max(2, Math.ceilDiv(realLaptops(), LAPTOPS_A_PROCESS));
+  }
+
+  int lightProcesses() {
+    return Math.ceilDiv(lightWatchers(), LAPTOPS_A_PROCESS);
   }
 
   private int share(int atFullSize) {

@@ -41,7 +41,7 @@ public final class LaptopFaults {
   /// disks.
   public void cutPower() {
     kill(workload::cutPower);
-    int group = random.nextInt(workload.groupCount());
+    int group = random.nextInt(workload.realGroupCount());
     recorder.note("stall the disk of laptop process " + group + ", and cut its power");
     workload.killStalled(group, 1);
     workload.cutPower(group);
@@ -50,7 +50,7 @@ public final class LaptopFaults {
   }
 
   private void kill(IntConsumer whenDead) {
-    int group = random.nextInt(workload.groupCount());
+    int group = random.nextInt(workload.realGroupCount());
     context.letRun(0.25);
     // Some die with edits that no node has, which only their own disks can bring back.
     workload.journalistsOf(group).stream()
@@ -65,7 +65,7 @@ public final class LaptopFaults {
   }
 
   private void restore() {
-    int group = random.nextInt(workload.groupCount());
+    int group = random.nextInt(workload.realGroupCount());
     recorder.note("kill -9 laptop process " + group + ", and back up its disks");
     workload.kill(group);
     workload.backUp(group);
