@@ -687,3 +687,8 @@ Its successor demands that only once the write's 30 s are over, so it is **loose
 cards one such story had not finished after seven minutes, which is the known issue of floods. The review now gets 2 s of each story. So
 `quillhouse fuzz` shows that a review is slow, but not how slow. The bound on memory is unchanged. A second reader agrees that it is
 **looser**, and adds that it is so about memory too: what a review would keep after its first 2 s is no longer measured.
+
+## The fault run has light watchers
+
+Beyond 150, the hot story's watchers are light laptops ([why](fault-runs.md#making-it-fit)). Runs of up to 525 laptops, such as the suite's, have none.
+Each process's heap now follows from its replicas of the hot story. No second reader yet.

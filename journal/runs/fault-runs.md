@@ -360,3 +360,19 @@ all three homes' disks. With that text added to the record, NOTHING_LOST held in
 [keep every retry at 503](../bugs/quotas/a-slow-load-was-dropped-before-each-retry.md), which is fixed since.
 
 The 19 rounds that were not played include `power-cut`, `dead-node`, `attack`, `long-merge`, `flood` and `saturation`.
+
+## Making it fit
+
+Of the 1,350 laptops on the hot story, 1,050 are now light, and the record is compressed. The full size has not been tried since.
+
+| Option for the watchers | Verdict |
+| --- | --- |
+| Light laptops inside the run's own process | Not built. The faults that kill every laptop would have needed a second way to do so. |
+| Light laptops that start empty | Not built. After each blackout, 1,050 would download the whole story, where real ones go on from their disks. |
+| **Processes of light laptops that speak the same JSON lines, each with one real replica on disk** | Built. The probe and the checker are unchanged. |
+
+A light watcher reports the replica's hash only if it was itself sent the same steps with the same checksum. It reports its own time of change.
+What is no longer checked on those 1,050 is the real client's own tree and disk, which 300 laptops on that story still exercise. Faults that kill one process pick a real one.
+
+One run had 6 nodes and 900 laptops, 107 of them light, with seed 4101 on a machine at a load average of 60. Every promise held in `laptops-offline`, `blackout`,
+`rack-loss`, `desk-cut`, `two-disks-lost`, `power-cut` and `forgery`. Copies matched within 2.3 s. The record took 20 MB, where it would have taken 84.
