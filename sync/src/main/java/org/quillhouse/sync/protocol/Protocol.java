@@ -21,6 +21,10 @@ public final class Protocol {
   /// The largest message from a node.
   public static final int MAX_NODE_MESSAGE_BYTES = 16 << 20;
 
+  /// The most that the stories of one range take (R12). A key may have to wait for the disk to
+  /// write this much, and the collector treats an array of 512 KiB as huge.
+  public static final int MAX_RANGE_BYTES = 384 << 10;
+
   /// The most that one offer's edits weigh, so that no offer delays other people's keystrokes.
   public static final int OFFER_WEIGHT = 16 << 10;
 

@@ -1,17 +1,14 @@
 package org.quillhouse.trials.cost;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -35,6 +32,7 @@ import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.trials.simulator.oracle.DurableState;
 
 /// Real [Node]s on the caller's thread, with disks in memory and a network that takes no time.
 ///
@@ -67,7 +65,7 @@ final class InProcessCluster implements Clock, NodeListener {
             .toList();
     for (Member member : members) {
       var disk = new MemoryDisk();
-      disk.apply(DiskLayout.firstCompletions(member.name(), Shards.DEFAULT, members));
+      disk.entries.apply(DiskLayout.firstCompletions(member.name(), Shards.DEFAULT, members));
       var node =
           new Node(
               new NodeSettings(
@@ -234,37 +232,23 @@ final class InProcessCluster implements Clock, NodeListener {
   }
 
   private final class MemoryDisk implements Disk {
-    private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
+    private final DurableState entries = new DurableState();
 
     @Override
     public void write(List<Change> changes, Runnable whenDurable) {
-      apply(changes);
+      entries.apply(changes);
       schedule(1, whenDurable);
     }
 
     @Override
     public <T> void read(byte[] prefix, Function<Iterator<Entry>, T> decode, Consumer<T> then) {
-      List<Entry> found =
-          entries.tailMap(prefix).entrySet().stream()
-              .map(entry -> new Entry(entry.getKey(), entry.getValue()))
-              .takeWhile(entry -> startsWith(entry.key(), prefix))
-              .toList();
+      List<Entry> found = entries.read(prefix);
       schedule(0, () -> then.accept(decode.apply(found.iterator())));
     }
 
-    private void apply(List<Change> changes) {
-      for (Change change : changes) {
-        switch (change) {
-          case Put(byte[] key, byte[] value) -> entries.put(key, value);
-          case Delete(byte[] key) -> entries.remove(key);
-          case DeleteRange(byte[] from, byte[] to) -> entries.subMap(from, to).clear();
-        }
-      }
-    }
-
-    private static boolean startsWith(byte[] key, byte[] prefix) {
-      return key.length >= prefix.length
-          && Arrays.equals(key, 0, prefix.length, prefix, 0, prefix.length);
+    @Override
+    public <T> void readInBulk(Function<View, T> work, Consumer<T> then) {
+      schedule(0, () -> then.accept(work.apply(entries)));
     }
   }
 }

@@ -336,6 +336,12 @@ final class UncheckedCluster {
     }
 
     @Override
+    public <T> void readInBulk(Function<View, T> work, Consumer<T> then) {
+      T result = work.apply(disk);
+      process.schedule(diskMillis, () -> then.accept(result));
+    }
+
+    @Override
     public void onSaved(long waitedMillis) {}
 
     @Override

@@ -52,6 +52,11 @@ public final class WatchedDisk implements Disk, DiskLayout.Observer {
     disk.read(prefix, decode, then);
   }
 
+  @Override
+  public <T> void readInBulk(Function<View, T> work, Consumer<T> then) {
+    disk.readInBulk(work, then);
+  }
+
   /// The core says that the write which it has just heard of may have changed a story's state.
   public void onStateWritten(String story) {
     withNewState.add(story);

@@ -2,6 +2,7 @@ package org.quillhouse.sync.node.env;
 
 import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -21,6 +22,14 @@ public interface Disk {
 
   record DeleteRange(byte[] from, byte[] to) implements Change {}
 
+  /// What is durable, for the thread that it is handed to. Each call may see a later moment.
+  interface View {
+    /// The entries with keys from `from` up to, but excluding, `to`.
+    <T> T read(byte[] from, byte[] to, Function<Iterator<Entry>, T> decode);
+
+    Optional<byte[]> get(byte[] key);
+  }
+
   /// Makes `changes`, in order, all or none, and fsyncs. The node has one write under way at a
   /// time, and gathers the next meanwhile.
   void write(List<Change> changes, Runnable whenDurable);
@@ -29,4 +38,8 @@ public interface Disk {
   /// result to `then`. They are as they stood at one moment between the call and the answer, and
   /// all durable.
   <T> void read(byte[] prefix, Function<Iterator<Entry>, T> decode, Consumer<T> then);
+
+  /// Like [#read], for work that no keystroke waits for. It does not hold up other reads, and waits
+  /// while the disk is behind with what it was given to write.
+  <T> void readInBulk(Function<View, T> work, Consumer<T> then);
 }

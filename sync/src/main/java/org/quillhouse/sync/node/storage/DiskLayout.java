@@ -94,6 +94,11 @@ public final class DiskLayout {
   /// The length of a [#bucketPrefix].
   private static final int BUCKET_BYTES = 4;
 
+  /// What comes before and after the story's id in the key of a [#batch].
+  private static final int POSITION_BYTES = 3;
+
+  private static final int SUFFIX_BYTES = 2 + Integer.BYTES;
+
   private DiskLayout() {}
 
   /// What `init` puts on a founder's disk: with no stories yet, all its shards are complete (R11).
@@ -216,10 +221,7 @@ public final class DiskLayout {
 
   /// Deletes all that is stored of a story, but for its digest.
   public static Disk.Change noEditsOf(String story) {
-    byte[] from = storyPrefix(story);
-    byte[] to = Arrays.copyOf(from, from.length + 1);
-    to[from.length] = (byte) 0xff;
-    return new Disk.DeleteRange(from, to);
+    return new Disk.DeleteRange(storyPrefix(story), keyAfter(story));
   }
 
   /// A disk has entries under this prefix from the first time that its node runs.
@@ -237,6 +239,19 @@ public final class DiskLayout {
 
   public static byte[] storyPrefix(String story) {
     return keyOf('s', story, 0).array();
+  }
+
+  /// A key between the story's last and the next story's first.
+  public static byte[] keyAfter(String story) {
+    return keyOf('s', story, 1).put((byte) 0xff).array();
+  }
+
+  static byte[] firstStoryKey(Shards shards, int shard) {
+    return prefix('s', shards.firstPositionOf(shard));
+  }
+
+  static String storyOfBatch(byte[] key) {
+    return new String(key, POSITION_BYTES, key.length - POSITION_BYTES - SUFFIX_BYTES, UTF_8);
   }
 
   /// All of a story's edits, saved or not, from the entries under its [#storyPrefix].
@@ -352,9 +367,7 @@ public final class DiskLayout {
   public static List<Disk.Change> deleteShard(Shards shards, int shard) {
     return List.of(
         new Disk.DeleteRange(digestsPrefix(shard), digestsPrefix(shard + 1)),
-        new Disk.DeleteRange(
-            prefix('s', shards.firstPositionOf(shard)),
-            prefix('s', shards.firstPositionOf(shard + 1))));
+        new Disk.DeleteRange(firstStoryKey(shards, shard), firstStoryKey(shards, shard + 1)));
   }
 
   public static byte[] fact(Fact fact) {

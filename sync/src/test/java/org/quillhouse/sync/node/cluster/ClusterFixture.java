@@ -307,6 +307,11 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
   }
 
   @Override
+  public <T> void readInBulk(Function<View, T> work, Consumer<T> then) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public boolean isCopyingBehind(boolean complete) {
     return false;
   }

@@ -63,6 +63,11 @@ final class SimDisk implements Disk {
 
   @Override
   public <T> void read(byte[] prefix, Function<Iterator<Entry>, T> decode, Consumer<T> then) {
+    readInBulk(_ -> decode.apply(durableState.read(prefix).iterator()), then);
+  }
+
+  @Override
+  public <T> void readInBulk(Function<View, T> work, Consumer<T> then) {
     if (server.readsHang) {
       return;
     }
@@ -71,7 +76,7 @@ final class SimDisk implements Disk {
         fail("a checksum is wrong");
         return;
       }
-      T result = decode.apply(durableState.read(prefix).iterator());
+      T result = work.apply(durableState);
       process.after(latencyMicros(), () -> then.accept(result));
     });
   }

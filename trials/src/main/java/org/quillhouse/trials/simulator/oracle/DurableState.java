@@ -1,17 +1,20 @@
 package org.quillhouse.trials.simulator.oracle;
 
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.codec.Batch;
 
 /// What is durable on one node's disk.
-public final class DurableState {
+public final class DurableState implements Disk.View {
   private final NavigableMap<byte[], byte[]> entries = new TreeMap<>(Arrays::compareUnsigned);
 
   /// A cache of decoded stories, by key prefix. Any change but an append evicts the story.
@@ -76,6 +79,19 @@ public final class DurableState {
         .takeWhile(entry -> hasPrefix(entry.getKey(), prefix))
         .map(entry -> new Disk.Entry(entry.getKey(), entry.getValue()))
         .toList();
+  }
+
+  @Override
+  public <T> T read(byte[] from, byte[] to, Function<Iterator<Disk.Entry>, T> decode) {
+    return decode.apply(
+        entries.subMap(from, to).entrySet().stream()
+            .map(entry -> new Disk.Entry(entry.getKey(), entry.getValue()))
+            .iterator());
+  }
+
+  @Override
+  public Optional<byte[]> get(byte[] key) {
+    return Optional.ofNullable(entries.get(key));
   }
 
   /// @param prefix the story's [DiskLayout#storyPrefix]
