@@ -692,3 +692,19 @@ cards one such story had not finished after seven minutes, which is the known is
 
 Beyond 150, the hot story's watchers are light laptops ([why](fault-runs.md#making-it-fit)). Runs of up to 525 laptops, such as the suite's, have none.
 Each process's heap now follows from its replicas of the hot story. No second reader yet.
+
+## The model, two fixtures and the last two fixes to witnesses
+
+A reader who wrote none of them compared these with a18607f3. This was a reading, and no search of the model was repeated for it.
+
+| Change | Verdict |
+| --- | --- |
+| `ModelNode` | As strict: a flag for R19, and new names. |
+| `ProtocolModel`'s steps | As strict for the old scenarios. Each new guard belongs to a scenario with witnesses or covers. |
+| Its check that what was shown is on some disk | As strict, but for the new scenarios that lose two disks at once. Those demand it only while two homes are in sync, which is the promise: such a loss may stall, and may not be silent. |
+| Its test of having healed | As strict. Two homes are enough only where the third is dead for good, which no old scenario had. |
+| `SimServer` | As strict: new names, and two accessors. |
+| `UncheckedCluster` | As strict. Its seed, roles and limits default to what they were. It now has a cluster's identity, so more code runs. |
+| A cleared home renews its completion record (77bd3d1b) | Sound. Such a home can lack only plain votes, and its one source has what those saved. A peer's late memory no longer exposes a home that went back together with its witness, which is outside the promises. |
+| The model drops a newcomer's proof when its source stops being unverified (77bd3d1b) | Right about the code, which keeps the claim with the proof. **A little looser** in reach: the code can still count that proof as one of all three, and the model now takes it again first. |
+| A cleared home tries the other sources for only a second (f57906f9) | Sound. It could already go on when they were silent, and no safety can rest on the difference between silent and slow. **Neither fix came with a test of its own.** |
