@@ -26,7 +26,7 @@ Only the last was built. The others fell to a counterexample on paper.
 | Freeze, read, write the successor, and then order | A command that stops before its order leaves an open copy that is tied to nothing, perhaps with the vandal's words. |
 | **Freeze, read, order, record, write** | Chosen. It costs one more order, which is about three seconds while a node is down. |
 
-A frozen story refuses edits as "not now". A command that stops there leaves it frozen until it is run again. Before, it left an empty successor.
+A frozen story refuses edits as "not now". A command that stopped there first left it frozen until it was run again: see "Three later corrections".
 
 The claim that two commands used to race for is gone, since different texts now have different stories. The loser's is closed
 by the rule that only the latest is open. Both commands can report success, if one ends between the other's last look and its order.
@@ -62,3 +62,25 @@ Each rule was then taken out alone, by hand:
 | A backup ignores later archivings | 9 | A story is tied to no line |
 | A replaced successor stays open | 5 | A line has two open stories |
 | No record is made | 18 | A story is open again after a restore |
+
+## Three later corrections
+
+**A second restore follows a trail.** The first restore now writes its folder's name beside the backup and into each earlier
+folder, and a restore reads the archivings of every folder that those names lead to. It names each one that it cannot find.
+
+| Option | Why not |
+| --- | --- |
+| `archive` copies each record into the earlier folders too | They are the ones that a disaster took, and `archive` would fail or be silent without them. |
+| Refuse a second restore without `--old-dir` | It needs the same note to know that it is the second, and then stops a recovery for no reason. |
+| Never delete the trail | An `archive` that was rehearsed on a trial restore would close the real story after the next disaster. So a backup deletes it. |
+
+If the folder that `archive` was run from is lost with its cluster, no input of the restore differs from a run with no archiving.
+That is the condition in promise 26, and holds for a first restore too.
+
+**Receipt keys must include one of a known cluster.** A backup now names its maker's issuer. Comparing with the first cluster's id alone
+was my first guess, and would have thrown away good keys after any restore without keys.
+
+**A freeze ends after 30 seconds.** I first meant to have the command renew a lease, and the node refuse an order after a lapse.
+That rests on clocks. Instead the command reads the story again after its order, which is final, and replaces the still empty
+successor if the text has changed. So the freeze only spares people a second move. The oracle now also lets minutes pass between steps.
+A command that is killed after its order still leaves the successor without its text until it is run again.

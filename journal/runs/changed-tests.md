@@ -708,3 +708,6 @@ A reader who wrote none of them compared these with a18607f3. This was a reading
 | A cleared home renews its completion record (77bd3d1b) | Sound. Such a home can lack only plain votes, and its one source has what those saved. A peer's late memory no longer exposes a home that went back together with its witness, which is outside the promises. |
 | The model drops a newcomer's proof when its source stops being unverified (77bd3d1b) | Right about the code, which keeps the claim with the proof. **A little looser** in reach: the code can still count that proof as one of all three, and the model now takes it again first. |
 | A cleared home tries the other sources for only a second (f57906f9) | Sound. It could already go on when they were silent, and no safety can rest on the difference between silent and slow. **Neither fix came with a test of its own.** |
+
+`ArchivingOracleTest` now lets a freeze run out between any two steps, and types then. Its checks are unchanged
+("Find the cluster between two restores, and end a freeze by itself").

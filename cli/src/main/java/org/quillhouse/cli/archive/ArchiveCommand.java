@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.cli.backup.ArchivingRecords;
+import org.quillhouse.cli.backup.BackupOrigin;
 import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.node.config.ClusterFolder;
@@ -80,7 +81,7 @@ public final class ArchiveCommand implements Callable<Integer> {
         System.out.writeBytes(text.getBytes(UTF_8));
         return 0;
       }
-      var records = new ArchivingRecords(folder.path(), folder.firstClusterId());
+      var records = new ArchivingRecords(BackupOrigin.of(folder));
       records.requireWritable();
       String successor = new Archiver(cluster, records).archive(story, kept, again);
       if (again) {

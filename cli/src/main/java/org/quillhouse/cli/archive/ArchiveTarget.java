@@ -11,7 +11,7 @@ interface ArchiveTarget {
   /// All that was saved before the call. It is empty if there is no such story.
   History read(String story);
 
-  /// Returns once the story takes no more edits, with the epoch second of its first freezing.
+  /// Stops the story's edits for a while, and returns the epoch second of that freeze.
   long freeze(String story);
 
   /// Every archiving, latest first.

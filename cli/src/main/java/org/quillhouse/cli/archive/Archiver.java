@@ -16,6 +16,10 @@ import org.quillhouse.text.history.History;
 /// the order, record it for a later restore, and write the text. Each step can be repeated, so a
 /// command that was cut short is finished by running it again.
 ///
+/// A freeze runs out, so a command that stops before its order changes nothing. Only the order
+/// closes the story for good. So the story is read again after it, and if the text has changed
+/// meanwhile, the successor is left empty and another takes its place.
+///
 /// Commands with different texts never write into one story. Of two at once, the later order wins,
 /// which also archives the other's successor.
 record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
@@ -30,8 +34,7 @@ record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
   String archive(String story, KeptSteps kept, boolean again)
       throws InterruptedException, IOException {
     long frozenAt = cluster.freeze(story);
-    History history = cluster.read(story);
-    var text = SuccessorText.of(story, history, frozenAt, author -> kept.of(history, author));
+    SuccessorText text = textOf(story, kept, frozenAt);
     List<Succession> known = cluster.successions();
     Optional<Succession> earlier = find(story, known);
     Optional<String> begun = earlier.filter(_ -> !again).map(Succession::successor);
@@ -43,8 +46,14 @@ record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
     if (!again) {
       requireNoRival(story, successor, known);
     }
+    boolean isLastText;
     try {
-      carryOn(text, successor, begun.isPresent() ? List.of(story) : lineFrom(story, known), known);
+      List<Succession> orders =
+          close(begun.isPresent() ? List.of(story) : lineFrom(story, known), successor, known);
+      isLastText = textOf(story, kept, frozenAt).equals(text);
+      if (isLastText) {
+        carryOn(text, successor, orders);
+      }
     } catch (SetupException e) {
       requireNoRival(
           story,
@@ -53,14 +62,16 @@ record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
       throw e;
     }
     requireNoRival(story, successor, cluster.successions());
-    return successor;
+    return isLastText ? successor : archive(story, kept, /* again= */ true);
+  }
+
+  private SuccessorText textOf(String story, KeptSteps kept, long frozenAt) {
+    History history = cluster.read(story);
+    return SuccessorText.of(story, history, frozenAt, author -> kept.of(history, author));
   }
 
   /// The line's open story is closed first, so that one order moves everybody to the successor.
-  private void carryOn(
-      SuccessorText text, String successor, List<String> line, List<Succession> known)
-      throws InterruptedException, IOException {
-    List<Edit> edits = text.edits();
+  private List<Succession> close(List<String> line, String successor, List<Succession> known) {
     var orders = new ArrayList<Succession>();
     for (String id : line.reversed()) {
       orders.add(
@@ -68,8 +79,14 @@ record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
               id, successor, find(id, known).map(Succession::replaceableAtMillis).orElse(0L)));
     }
     // The line's earlier orders too, whose commands may have stopped before they made a record.
-    String origin = originOf(text.story(), known);
+    String origin = originOf(line.getFirst(), known);
     known.stream().filter(it -> it.origin().equals(origin)).forEach(orders::add);
+    return orders;
+  }
+
+  private void carryOn(SuccessorText text, String successor, List<Succession> orders)
+      throws InterruptedException, IOException {
+    List<Edit> edits = text.edits();
     records.save(successor, orders, edits);
     int written = cluster.read(successor).count(text.author());
     cluster.write(successor, edits.stream().filter(it -> it.end() > written).toList());

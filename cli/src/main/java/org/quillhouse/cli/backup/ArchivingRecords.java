@@ -15,7 +15,7 @@ import org.quillhouse.text.edit.Edit;
 
 /// The folder `archivings` in an operator's folder, by which an archiving outlives its cluster. It
 /// has a small [BackupFile] for each successor, with its line's orders and its first edits.
-public record ArchivingRecords(Path clusterFolder, long firstClusterId) {
+public record ArchivingRecords(BackupOrigin cluster) {
   private static final String SUFFIX = ".backup";
 
   /// Call it before the first order, which cannot be taken back.
@@ -48,7 +48,7 @@ public record ArchivingRecords(Path clusterFolder, long firstClusterId) {
     DurableFiles.createPrivateFolder(folder());
     try (var file = new BackupFile(folder().resolve(successor.story() + SUFFIX), orders)) {
       file.add(successor);
-      file.finish(List.of(), firstClusterId, clusterFolder);
+      file.finish(List.of(), cluster);
     }
   }
 
@@ -62,6 +62,6 @@ public record ArchivingRecords(Path clusterFolder, long firstClusterId) {
   }
 
   private Path folder() {
-    return clusterFolder.resolve("archivings");
+    return cluster.folder().resolve("archivings");
   }
 }

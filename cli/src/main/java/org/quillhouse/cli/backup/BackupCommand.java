@@ -39,7 +39,9 @@ public final class BackupCommand implements Callable<Integer> {
     Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     try (var admin = new AdminClient(folder)) {
       var run = new BackupRun(new ShardSources(admin, folder.clusterFile()), timeout);
-      long stories = run.writeTo(path, folder.firstClusterId(), folder.path());
+      long stories = run.writeTo(path, BackupOrigin.of(folder));
+      RestoreTrail.beside(path).clear();
+      RestoreTrail.in(folder.path()).clear();
       ReceiptKeysFile.write(ReceiptKeysFile.beside(path), folder.secret().receiptKeys());
       System.out.printf(
           "%s has %s, with all that was saved before %s.%n", path, Plurals.stories(stories), began);

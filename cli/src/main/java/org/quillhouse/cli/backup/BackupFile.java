@@ -30,11 +30,12 @@ import org.quillhouse.sync.Formats;
 /// - a line with the format, and the archived stories;
 /// - each [BackupEntry] after a byte 1, or after a byte 2 if it replaces any earlier copy;
 /// - a byte 0, and the stories that were archived meanwhile (from format 3);
-/// - the first cluster's id, which older backups lack, and the operator's folder (from format 4).
+/// - the first cluster's id, which older backups lack, and the rest of its [BackupOrigin] (from
+///   format 4).
 ///
 /// It has its name only once it is complete and fsynced. Any thread may add to it.
 final class BackupFile implements AutoCloseable {
-  record Summary(long stories, OptionalLong firstClusterId, Optional<Path> clusterFolder) {}
+  record Summary(long stories, OptionalLong firstClusterId, Optional<BackupOrigin> origin) {}
 
   interface Dater {
     void date(Path file, FileTime time) throws IOException;
@@ -104,15 +105,20 @@ final class BackupFile implements AutoCloseable {
         readArchived(in, archived);
       }
       byte[] id = in.readNBytes(Long.BYTES);
-      Optional<Path> folder =
-          format >= NAMES_FOLDER ? Optional.of(Path.of(in.readUTF())) : Optional.empty();
+      Optional<BackupOrigin> origin = Optional.empty();
+      if (format >= NAMES_FOLDER) {
+        long issuer = in.readLong();
+        origin =
+            Optional.of(
+                new BackupOrigin(ByteBuffer.wrap(id).getLong(), issuer, Path.of(in.readUTF())));
+      }
       if (id.length % Long.BYTES != 0 || in.read() >= 0) {
         throw new IOException("it goes on after its end");
       }
       return new Summary(
           stories,
           id.length == 0 ? OptionalLong.empty() : OptionalLong.of(ByteBuffer.wrap(id).getLong()),
-          folder);
+          origin);
     } catch (EOFException e) {
       throw new IOException("it ends too soon, so it is not a complete backup", e);
     }
@@ -153,13 +159,13 @@ final class BackupFile implements AutoCloseable {
   }
 
   /// Returns how many stories it has.
-  synchronized long finish(
-      List<Succession> archivedMeanwhile, long firstClusterId, Path clusterFolder)
+  synchronized long finish(List<Succession> archivedMeanwhile, BackupOrigin origin)
       throws IOException {
     out.writeByte(END);
     write(archivedMeanwhile);
-    out.writeLong(firstClusterId);
-    out.writeUTF(clusterFolder.toString());
+    out.writeLong(origin.firstClusterId());
+    out.writeLong(origin.issuer());
+    out.writeUTF(origin.folder().toString());
     out.flush();
     zip.finish();
     file.getFD().sync();

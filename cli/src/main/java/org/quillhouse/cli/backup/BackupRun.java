@@ -59,8 +59,7 @@ final class BackupRun {
   }
 
   /// Returns how many stories the file has.
-  long writeTo(Path path, long firstClusterId, Path clusterFolder)
-      throws IOException, InterruptedException {
+  long writeTo(Path path, BackupOrigin origin) throws IOException, InterruptedException {
     source.locate();
     await(() -> Optional.of(source.groups()).filter(it -> !it.isEmpty()), "no node answers");
     List<Succession> archived = awaitArchived();
@@ -69,7 +68,7 @@ final class BackupRun {
         Predicate<String> isWanted = prefix.equals(FEED) ? volumesSoFar() : it -> isFor(prefix, it);
         forEachGroup(prefix, (shard, contents) -> copy(shard, contents, isWanted, file::add));
       }
-      return file.finish(copyArchivedSince(archived, file), firstClusterId, clusterFolder);
+      return file.finish(copyArchivedSince(archived, file), origin);
     } finally {
       workers.shutdownNow();
     }

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,7 +60,7 @@ public final class RestoreCommand implements Runnable {
       names = "--old-dir",
       paramLabel = "OLD",
       description =
-          "The last cluster's folder, for its archivings and receipt keys (archivings: where the backup was made).")
+          "The last cluster's folder, if it has moved, for its archivings and receipt keys.")
   @Nullable Path oldDir;
 
   @Parameters(paramLabel = "FILE", description = "From backup.")
@@ -81,7 +80,7 @@ public final class RestoreCommand implements Runnable {
   public void run() {
     var folder = new ClusterFolder(dir);
     List<ClusterFile.Entry> nodes = folder.clusterFile().nodes();
-    var earlierKeys = new LinkedHashSet<>(readKeys());
+    List<ReceiptKey> givenKeys = readKeys();
     try (var lock = FileChannel.open(folder.path().resolve("restore.lock"), CREATE, WRITE)) {
       // A command that fails makes the nodes startable again, so no other may be writing.
       if (lock.tryLock() == null) {
@@ -99,7 +98,8 @@ public final class RestoreCommand implements Runnable {
       for (ClusterFile.Entry node : startable) {
         DurableFiles.move(Path.of(node.config()), hidden(node));
       }
-      Optional<ArchivingRecords> old;
+      EarlierClusters earlier;
+      List<ReceiptKey> earlierKeys;
       try {
         claimAll(folder, nodes);
         // Read through once, so that a damaged file leaves the cluster as it was.
@@ -112,14 +112,17 @@ public final class RestoreCommand implements Runnable {
                   + " made this backup, or one before it"
                   + USE_A_FRESH_FOLDER);
         }
-        old = oldRecords(found, folder);
-        if (old.isPresent()) {
-          archivings.addAll(old.get());
+        earlier =
+            new EarlierClusters(
+                path,
+                found,
+                Optional.ofNullable(oldDir).map(ClusterFolder::new),
+                folder,
+                System.err::println);
+        for (ArchivingRecords records : earlier.archivings()) {
+          archivings.addAll(records);
         }
-        // No file of keys has that of a cluster which was lost before its first backup.
-        if (oldDir != null) {
-          earlierKeys.addAll(new ClusterFolder(oldDir).secret().receiptKeys());
-        }
+        earlierKeys = earlier.receiptKeys(givenKeys);
       } catch (IOException | RuntimeException e) {
         for (ClusterFile.Entry node : startable) {
           DurableFiles.move(hidden(node), Path.of(node.config()));
@@ -128,26 +131,16 @@ public final class RestoreCommand implements Runnable {
       }
       // The folder's own may have been used, by nodes that ran from copies. Only a new secret tells
       // laptops of the restore, and voids the tokens that had been revoked.
-      ClusterSecret secret = ClusterSecret.generate().asRestored(List.copyOf(earlierKeys));
+      ClusterSecret secret = ClusterSecret.generate().asRestored(earlierKeys);
       BackupFile.Summary backup = load(configOf(nodes.getFirst()), secret.checksumKey());
-      long firstClusterId =
-          old.map(ArchivingRecords::firstClusterId)
-              .orElse(backup.firstClusterId().orElse(folder.firstClusterId()));
-      folder.continueCluster(firstClusterId, secret);
-      if (old.isPresent()) {
-        new ArchivingRecords(folder.path(), firstClusterId).copyFrom(old.get());
+      folder.continueCluster(earlier.firstClusterId().orElse(folder.firstClusterId()), secret);
+      for (ArchivingRecords records : earlier.archivings()) {
+        new ArchivingRecords(BackupOrigin.of(folder)).copyFrom(records);
         System.err.printf(
-            "Repeated any later archivings of the cluster in %s. If another has run since, restore anew with that one's folder as --old-dir.%n",
-            old.get().clusterFolder());
-      } else {
-        System.err.println(
-            "The old cluster's folder was not found (--old-dir), so repeat any `archive` that had not ended before the backup did.");
+            "Repeated any later archivings of the cluster in %s.%n", records.cluster().folder());
       }
-      if (earlierKeys.isEmpty()) {
-        System.err.println(
-            "There are no receipt keys, so laptops can return only their own user's edits.");
-      }
-      if (backup.firstClusterId().isEmpty() && old.isEmpty()) {
+      earlier.leadTo(folder);
+      if (earlier.firstClusterId().isEmpty()) {
         System.err.println(
             "This backup names no cluster, so laptops will keep their newer edits from this cluster. To get them, copy the old desk.id into each folder that has one.");
       }
@@ -165,23 +158,6 @@ public final class RestoreCommand implements Runnable {
     } finally {
       disks.values().forEach(BulkLoader::close);
     }
-  }
-
-  /// Empty if the folder that the backup names is gone, or now holds another cluster.
-  private Optional<ArchivingRecords> oldRecords(BackupFile.Summary backup, ClusterFolder fresh) {
-    Optional<ArchivingRecords> records =
-        Optional.ofNullable(oldDir)
-            .or(backup::clusterFolder)
-            .map(ClusterFolder::new)
-            .filter(it -> it.hasReadableSecret() && !it.path().equals(fresh.path()))
-            .map(it -> new ArchivingRecords(it.path(), it.firstClusterId()))
-            .filter(
-                it -> it.firstClusterId() == backup.firstClusterId().orElse(it.firstClusterId()));
-    if (oldDir != null && records.isEmpty()) {
-      throw new SetupException(
-          oldDir + " is not the folder of the cluster that " + path + " is from");
-    }
-    return records;
   }
 
   private List<ReceiptKey> readKeys() {

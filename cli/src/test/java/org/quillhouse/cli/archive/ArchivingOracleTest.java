@@ -106,6 +106,39 @@ final class ArchivingOracleTest {
     }
   }
 
+  @Test
+  void aStoryTakesEditsAgainIfTheCommandIsKilledAfterItsFreeze() {
+    new Target(() -> {}).freeze(ORIGIN);
+    assertThat(takesEdits(ORIGIN)).isFalse();
+
+    epochSeconds += 30;
+
+    assertThat(takesEdits(ORIGIN)).isTrue();
+  }
+
+  @Test
+  void aCommandThatOutlastsItsFreezeCarriesOnWhatWasTypedMeanwhile() throws Exception {
+    type();
+
+    String next =
+        new Archiver(
+                new Target(() -> {
+                  if (open().equals(ORIGIN)) {
+                    typeAMinuteLater();
+                  }
+                }),
+                cluster.records())
+            .archive(ORIGIN, History::count, false);
+
+    assertThat(wordsOf(next)).hasSize(6).isEqualTo(wordsOf(ORIGIN));
+    assertThat(open()).isEqualTo(next);
+  }
+
+  private void typeAMinuteLater() {
+    epochSeconds += 60;
+    type();
+  }
+
   private void check() {
     ArchivedStories archived = cluster.archived();
     for (String id : cluster.ids()) {
@@ -134,7 +167,8 @@ final class ArchivingOracleTest {
   }
 
   private boolean takesEdits(String id) {
-    return cluster.archived().frozenAt(id).isEmpty() && cluster.archived().find(id).isEmpty();
+    return !cluster.archived().isFrozenAt(id, epochSeconds)
+        && cluster.archived().find(id).isEmpty();
   }
 
   private Replica replicaOf(String id) {
@@ -195,6 +229,8 @@ final class ArchivingOracleTest {
       depth++;
       archiveSomehow();
       depth--;
+    } else if (choice == 4) {
+      typeAMinuteLater();
     }
   }
 
@@ -240,7 +276,7 @@ final class ArchivingOracleTest {
     @Override
     public long freeze(String story) {
       meanwhile.run();
-      long at = cluster.archived().frozenAt(story).orElse(++epochSeconds);
+      long at = cluster.archived().timeToFreeze(story, ++epochSeconds);
       cluster.order(ArchivedStories.freezing(story, at));
       return at;
     }

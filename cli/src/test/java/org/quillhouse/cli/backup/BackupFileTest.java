@@ -30,7 +30,8 @@ final class BackupFileTest {
     try (var file = new BackupFile(path, List.of(new Succession("old", "new", "first", 7)))) {
       file.add(new BackupEntry("story", List.of("batch".getBytes(ISO_8859_1))));
       file.add(new BackupEntry("dated", List.of(), Optional.of(new ChangeTime(5, 6))));
-      file.finish(List.of(new Succession("new", "next", "first", 8)), 7, FOLDER);
+      file.finish(
+          List.of(new Succession("new", "next", "first", 8)), new BackupOrigin(7, 9, FOLDER));
     }
   }
 
@@ -46,7 +47,7 @@ final class BackupFileTest {
                   + "\1\0\5dated\0\0\0\0\1\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6"
                   + "\0"
                   + "\0\0\0\1\0\3new\0\4next\0\5first\0\0\0\0\0\0\0\10"
-                  + "\0\0\0\0\0\0\0\7\0\4/old");
+                  + "\0\0\0\0\0\0\0\7\0\0\0\0\0\0\0\11\0\4/old");
     }
   }
 
@@ -88,10 +89,10 @@ final class BackupFileTest {
     try (var first = new BackupFile(path, List.of());
         var second = later();
         var third = later()) {
-      second.finish(List.of(), 2, FOLDER);
-      third.finish(List.of(), 3, FOLDER);
+      second.finish(List.of(), new BackupOrigin(2, 9, FOLDER));
+      third.finish(List.of(), new BackupOrigin(3, 9, FOLDER));
 
-      assertThatThrownBy(() -> first.finish(List.of(), 1, FOLDER))
+      assertThatThrownBy(() -> first.finish(List.of(), new BackupOrigin(1, 9, FOLDER)))
           .hasMessageContaining("began later");
     }
 
@@ -105,7 +106,7 @@ final class BackupFileTest {
           throw new FileSystemException(draft.toString(), null, "Operation not permitted");
         };
     try (var file = new BackupFile(path, List.of(), refuses)) {
-      file.finish(List.of(), 8, FOLDER);
+      file.finish(List.of(), new BackupOrigin(8, 9, FOLDER));
     }
 
     assertThat(BackupFile.read(path, _ -> {}, _ -> {}).firstClusterId()).hasValue(8);

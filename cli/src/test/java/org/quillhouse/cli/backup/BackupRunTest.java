@@ -167,7 +167,8 @@ final class BackupRunTest {
   }
 
   private void backUp(Desk desk) throws IOException, InterruptedException {
-    new BackupRun(desk, Duration.ofMinutes(1)).writeTo(path, 1, path.resolveSibling("cluster"));
+    new BackupRun(desk, Duration.ofMinutes(1))
+        .writeTo(path, new BackupOrigin(1, 1, path.resolveSibling("cluster")));
     BackupFile.read(path, archived::add, entry -> copied.add(entry.story()));
   }
 }

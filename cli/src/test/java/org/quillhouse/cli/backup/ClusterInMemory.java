@@ -48,7 +48,7 @@ public final class ClusterInMemory implements BackupSource {
   }
 
   public ArchivingRecords records() {
-    return new ArchivingRecords(dir, 1);
+    return new ArchivingRecords(new BackupOrigin(1, 1, dir));
   }
 
   public void order(Map<String, GossipMap.Entry> order) {
@@ -63,7 +63,7 @@ public final class ClusterInMemory implements BackupSource {
   /// Runs `meanwhile` after each listing and each fetch.
   public void backUp(Path file, Runnable meanwhile) throws IOException, InterruptedException {
     this.meanwhile = meanwhile;
-    new BackupRun(this, Duration.ZERO).writeTo(file, 1, dir);
+    new BackupRun(this, Duration.ZERO).writeTo(file, new BackupOrigin(1, 1, dir));
   }
 
   public void restore(Path file, Optional<ArchivingRecords> old) throws IOException {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.net.peer.GossipMap;
@@ -18,6 +19,9 @@ public record ArchivedStories(GossipMap orders) implements AccessPolicy.Archivin
   private static final String SUCCESSOR = "successor/";
   private static final String ORIGIN = "origin/";
   private static final String FROZEN = "frozen/";
+
+  /// A freeze ends by itself, so that a command that is killed leaves the story open.
+  private static final long FREEZE_SECONDS = 30;
 
   /// That `story` was archived, and is carried on by `successor`.
   ///
@@ -63,16 +67,22 @@ public record ArchivedStories(GossipMap orders) implements AccessPolicy.Archivin
         : Optional.of(new Succession(story, latest, originOf(story), Succession.REPLACED));
   }
 
-  /// The order that stops all edits to `story`, which comes before it has a successor.
+  /// The order that stops all edits to `story` for a while, so that its successor can be named.
   public static Map<String, GossipMap.Entry> freezing(String story, long epochSeconds) {
     return Map.of(FROZEN + story, new GossipMap.Entry(epochSeconds, ""));
   }
 
-  /// When the story stopped taking edits, if it has.
+  /// When the story was last frozen, if ever.
   public Optional<Long> frozenAt(String story) {
     return Optional.ofNullable(orders.get(FROZEN + story))
         .or(() -> Optional.ofNullable(orders.get(SUCCESSOR + story)))
         .map(GossipMap.Entry::epochSeconds);
+  }
+
+  /// The time of a new freeze. An archived story keeps its last, since its successor's first edits
+  /// can depend on it.
+  public long timeToFreeze(String story, long nowEpochSeconds) {
+    return find(story).flatMap(_ -> frozenAt(story)).orElse(nowEpochSeconds);
   }
 
   /// The stories for which `archive` has been begun, whether or not it has finished.
@@ -110,13 +120,19 @@ public record ArchivedStories(GossipMap orders) implements AccessPolicy.Archivin
 
   @Override
   public boolean isFrozen(String story) {
-    return frozenAt(story).isPresent();
+    return isFrozenAt(story, System.currentTimeMillis() / 1000);
+  }
+
+  public boolean isFrozenAt(String story, long epochSeconds) {
+    GossipMap.Entry freeze = orders.get(FROZEN + story);
+    return freeze != null && Math.abs(epochSeconds - freeze.epochSeconds()) < FREEZE_SECONDS;
   }
 
   public ArchivingSnapshot snapshot() {
     var latest = new HashMap<String, String>();
     all().forEach(it -> latest.put(it.story(), latestOf(it.story())));
-    return new ArchivingSnapshot(latest, frozen());
+    return new ArchivingSnapshot(
+        latest, frozen().stream().filter(this::isFrozen).collect(Collectors.toSet()));
   }
 
   public List<Succession> all() {

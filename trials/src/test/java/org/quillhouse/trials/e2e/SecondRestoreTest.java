@@ -10,7 +10,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.sync.node.env.ReceiptKey;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
 
@@ -53,7 +52,6 @@ class SecondRestoreTest {
   }
 
   @Test
-  @KnownBug("the archivings that were repeated")
   void itsArchivingsAreRepeatedThoughItsFolderIsNotNamed() {
     try (var third = small().init()) {
       third.restore(backup()).orThrow();
@@ -65,13 +63,12 @@ class SecondRestoreTest {
   }
 
   @Test
-  @KnownBug("what restore says of the keys")
   void anUnrelatedClustersReceiptKeysCountAsNone() throws IOException {
     Path keys = Files.writeString(dir.resolve("other.keys"), ReceiptKey.seeded(1, 1).spelled());
     try (var third = small().init()) {
       assertThat(third.restore(backup(), "--receipt-keys=" + keys).stderr())
           .as("what restore says of the keys")
-          .contains("only their own user's edits");
+          .contains("another cluster's", "only their own user's edits");
     }
   }
 
