@@ -48,6 +48,24 @@ Six nodes on four busy cores, with the feed's triple out. Before this design, al
 - `cursor=recent` first began each lane at its last volume. A spare's last volume can be a year old, so a new customer would have
   got words without the correction that followed in the main lane. Such a cursor now has a time, and passes over older requests in every lane.
 
+## A poll must prove that it knows every lane
+
+The independent check (seed 3007) saw a poll say `delayed: 0` just after a cut healed, and lack a release that was acknowledged beyond the cut.
+The tests had missed it because their fake nodes shared one set of lanes. Once each had to hear of a lane from its homes, six cases failed.
+
+There were two causes. A poll chose its lanes before its first read, and it is a read that brings a reconnected node the news. The second was worse, and
+no run had shown it: *during* a cut between whole triples, the side with the main lane said `delayed: 0` for as long as the cut lasted.
+
+| Option | Why not |
+| --- | --- |
+| Look for new lanes again after the reads | It mends only the first cause. |
+| A lane is opened by a majority of nodes | Half of a cluster of six could not kill its own stories. |
+| Leases: the opener waits 3 s for nodes that are cut off to notice | The first kill of an outage would take 3 s, and its target is 1 s. |
+| **A poll reads an empty story from each set of homes, and then looks again** | Chosen. It uses no clock, and inherits the rules for moves and empty disks. |
+
+Two of a lane's own homes must now know of it before it is used. The reads run beside the poll's own: none on three nodes, and ten on thirty.
+The price is that `delayed` is above 0 while any triple is out of reach, since a dead triple looks like one that is signing off beyond a cut.
+
 ## What is left
 
 - A lane is never closed. Each adds up to about 400 characters to a cursor on 30 nodes, and more while it has a delayed item.

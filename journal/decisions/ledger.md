@@ -77,8 +77,48 @@ A kill took three writes, and now takes five.
 - dde8ae29 recorded nothing as out, so the same rule would have held every item that ever had an embargo in its backups. An old
   record now counts as out if its embargo ended before the backup's newest sign-off was taken.
 
+## Three answers that a loss made wrong
+
+Each now has a test in `WireAfterLossTest`, which failed first.
+
+### A kill after the loss of the update that ended an embargo
+
+The item looked as if it had never been out, so its kill stayed in while customers had its words. The nodes cannot know: a run with
+that update and a run without it leave the same disks.
+
+| Rule | With the lost update | Without it |
+| --- | --- | --- |
+| The kill stays in, as before | Killed words stay on the wire | Right |
+| It goes out when the old embargo ends | The kill can be days late | The reason of a killed hoax is shown |
+| It goes out at once | Right | The reason breaks the embargo |
+| **It goes out at once, with no reason, slug or headline** | Right, but for the reason | Customers learn a story's id and the signer |
+
+A repair or a restore now adds a `Gap` entry to each live item that is not known to be out. It is an entry, and not a comparison with the
+time of the loss, so that it survives the next backup and needs no clock.
+
+### A hold or a kill that was refused for room
+
+One attempt was filed, and its node died. A second got 422 for room, and the refusal was lost. The repair found a filed kill with no verdict.
+That looks exactly like an acknowledged kill whose verdict was lost, so it must go out. Copying refusals into the log would only need one
+more disk to be lost. So no node can truthfully call such a refusal final. It is now a 413, which is not recorded and promises nothing about earlier attempts.
+The page already tells those apart: "Your earlier try may still go out".
+
+### A refused body that is sent again after a loss
+
+A rebuild was dated, and a restore was not. `restore` now gives the new cluster its time, so words that were signed before it get 410.
+
+Two kinds of body are left: words that were dated ahead, beyond the loss, and a stop that was refused for naming an unknown sign-off which has come back since.
+
+Proof that no system can keep those out: let a body get 422, and let every disk that heard of it be lost. Its editor sends it again, though
+told not to, at a time when it passes every check. In a second run she sends the same bytes then for the first time. All living disks and all messages
+after the loss are the same. The second run's request is a valid sign-off and must be taken, so the first run's is too. The only way out is never to refuse
+a body that is dated ahead, and one dated in the year 9999 would then get no answer. The page dates its requests by the nodes' clock, so it sends no such words.
+
+## The cache of long ledgers
+
+It was eight soft references that nothing counted, each of up to 100 MB. Each is now a loan from the heap budget for 2 s, since other work waits for
+loans to come back. Readers of a live story all ask within that time of a sign-off.
+
 ## What is left
 
-- A hold or a kill that was refused for room can still go out, if another attempt at it had been filed and the refusal is then lost with two disks.
-- If a loss takes the update that ended an embargo early, the item looks as if it had never been out, and customers do not hear of its kill.
 - The end of an embargo has no copy in the log. If a shard loses all its ledgers, every item whose latest words had an embargo is held.

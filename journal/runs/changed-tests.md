@@ -711,3 +711,9 @@ A reader who wrote none of them compared these with a18607f3. This was a reading
 
 `ArchivingOracleTest` now lets a freeze run out between any two steps, and types then. Its checks are unchanged
 ("Find the cluster between two restores, and end a freeze by itself").
+
+## The wire's fake nodes must hear of lanes, and the judge knows a stop without its reason
+
+In "Close the wire's known wrong answers". **Stricter:** `FakeWire`'s nodes used to share one set of open lanes. Each now hears of a lane only by
+reading from its homes, which made six passing cases of `FeedLanesTest` fail until the rule was corrected. **Looser:** `judge-wire.js` found
+each listed item by its reason. After a restore or a rebuild it now also accepts an acknowledged hold or kill with an empty reason, by its id.

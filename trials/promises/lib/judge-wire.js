@@ -40,6 +40,8 @@ function study(book) {
     taken, items, last, firstListed, after, mayHaveEnded, mayStillHold, isWithdrawn, mayBeWithdrawn, staysIn, goesOut, wordsBefore,
     byId: new Map(taken.map(entry => [entry.id, entry])),
     byReason: new Map(book.signOffs.map(entry => [entry.reason, entry])),
+    /** After a loss, a stop of an item that is not known to be out is listed without its reason. */
+    bareStop: item => taken.find(entry => entry.id === item.id && isStop(entry) && item.reason === ''),
     killOf: entry => lineOf(entry).find(other => other.kind === 'kill'),
     isSecret: entry => isStop(entry) && Boolean(entry.id) && wordsBefore(entry).every(staysIn),
   };
@@ -139,7 +141,7 @@ function judgePolls(book, known, check) {
     for (const { node, asked, answered, covers, items, more, logins = [], ...page } of pages) {
       check(19, logins.length === 0, () => `${who} was given a cursor with the logins ${logins}`, 0);
       for (const item of items) {
-        const entry = known.byReason.get(item.reason);
+        const entry = known.byReason.get(item.reason) ?? (covers && known.bareStop(item));
         const isAsTold = entry && (!entry.id || (entry.id === item.id && revisionOf(entry) === item.revision && entry.answer.uri === item.uri)) && entry.kind === item.kind;
         check(18, isAsTold && (!entry.fields || (item.words === sha256(entry.text) && !differ(item.fields, entry.fields))), () => `${who} was given "${item.reason}" as ${item.id}, which is not what was approved`, 0);
         missing.delete(entry);
@@ -202,7 +204,7 @@ function judgeRebuilds({ rebuilds, about }, { check }) {
     // Promise 18's limit: a retry that is dated after the loss of its refusal looks like a new request.
     const looksNew = entry => entry.repeatedAfterLoss && entry.attempts.some(({ status }) => status === 200) && book.losses.some(({ safe, lost }) => entry.sent > safe && entry.sent < lost && entry.signedAt > lost);
     const looksLost = entry => /^410/.test(entry.refused) && !isStop(entry) && book.losses.some(({ rebuilt }) => entry.sent > rebuilt && entry.signedAt < rebuilt);
-    const listings = book.polls.flatMap(poll => poll.items.map(item => ({ ...item, who: poll.who, answered: poll.answered, entry: byReason.get(item.reason), how: `was listed by ${poll.node}` })));
+    const listings = book.polls.flatMap(poll => poll.items.map(item => ({ ...item, who: poll.who, answered: poll.answered, entry: byReason.get(item.reason) ?? known.bareStop(item), how: `was listed by ${poll.node}` })));
     const served = book.fetches.filter(fetch => fetch.status === 200 && byId.has(fetch.id)).map(fetch => ({ ...fetch, words: sha256(fetch.text), entry: byId.get(fetch.id), how: `was served by ${fetch.node}` }));
     for (const { entry, id, how, answered, words } of [...listings, ...served]) {
       check(18, entry && (isStop(entry) || words === sha256(entry.text)), () => `in a rebuild, ${id} ${how}, which is not what was approved`);

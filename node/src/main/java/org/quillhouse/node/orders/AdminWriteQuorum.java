@@ -73,9 +73,9 @@ public record AdminWriteQuorum(CoreLoop core, ClusterView node, GossipMap orders
   }
 
   /// The same, but it does not wait at all for nodes that are known to be out of reach.
-  public void spreadInReach(Map<String, GossipMap.Entry> order)
+  public List<String> spreadInReach(Map<String, GossipMap.Entry> order)
       throws InterruptedException, CoreBusyException {
-    spread(order, node::isReachable);
+    return spread(order, node::isReachable);
   }
 
   /// @param isAwaited is asked on the core's thread

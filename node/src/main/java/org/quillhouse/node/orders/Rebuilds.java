@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
@@ -31,7 +32,8 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
   /// Comes before every rebuild.
   public static final long NONE = 0;
 
-  /// A rebuild that may have given up saved edits, and when it began.
+  /// A rebuild that may have given up saved edits, and when it began. The restore that made this
+  /// cluster is one too, with the number [#NONE].
   public record Loss(long rebuild, Instant at) {
     public static final Loss NEVER = new Loss(NONE, Instant.MIN);
   }
@@ -57,8 +59,16 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
   /// With a node's name. The value is when an operator vouched for its disk, which was old.
   private static final String TRUSTED = "trusted/";
 
+  /// The value is when this cluster was restored from a backup.
+  private static final String RESTORED = "restored";
+
   private static final String OPEN = "open";
   private static final String SETTLED = "settled";
+
+  /// The order with which a restored cluster starts.
+  public static Map<String, GossipMap.Entry> restoredAt(Instant time) {
+    return Map.of(RESTORED, new GossipMap.Entry(time.getEpochSecond(), time.toString()));
+  }
 
   /// Returns once nodes in two racks know that this one is about to rebuild shards.
   ///
@@ -185,6 +195,9 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
         .map(it ->
             new Loss(it.getValue().epochSeconds(), Instant.parse(it.getKey().split("/", -1)[0])))
         .max(Comparator.comparingLong(Loss::rebuild))
+        .or(() ->
+            Optional.ofNullable(quorum.orders().get(RESTORED))
+                .map(it -> new Loss(NONE, Instant.parse(it.value()))))
         .orElse(Loss.NEVER);
   }
 

@@ -1,12 +1,13 @@
 package org.quillhouse.node.signoff;
 
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.ledger.CoreStatementStore;
 import org.quillhouse.node.ledger.StatementStore;
@@ -14,14 +15,20 @@ import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.orders.Rebuilds;
+import org.quillhouse.node.signoff.feed.FeedLanes;
 import org.quillhouse.node.signoff.feed.SignOffStore;
 import org.quillhouse.sync.Names;
+import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.edit.Edit;
 
 /// The stories as this node's core has them. For any thread but the core's.
-record CoreSignOffStore(CoreLoop core, Node node, Rebuilds rebuilds, StalledHomes stalled)
+///
+/// @param probes for each shard, the id of a story in it that is never written
+record CoreSignOffStore(
+    CoreLoop core, Node node, Rebuilds rebuilds, StalledHomes stalled, List<String> probes)
     implements SignOffStore {
   /// For a story's place in inventories and backups, and for a ledger's own statements.
   private static final long STORY_BYTES = 4 << 10;
@@ -29,13 +36,44 @@ record CoreSignOffStore(CoreLoop core, Node node, Rebuilds rebuilds, StalledHome
   /// Starts the key of an order, which the lane's number ends.
   private static final String OPEN_LANE = "wire-lane/";
 
+  CoreSignOffStore(CoreLoop core, Node node, Rebuilds rebuilds) {
+    this(core, node, rebuilds, new StalledHomes(), probesFor(node.sharding()));
+  }
+
+  private static List<String> probesFor(Shards shards) {
+    var byShard = new TreeMap<Integer, String>();
+    for (int i = 0; byShard.size() < shards.count(); i++) {
+      String probe = Names.INTERNAL + "probe." + i;
+      byShard.putIfAbsent(shards.of(probe), probe);
+    }
+    return List.copyOf(byShard.values());
+  }
+
   static Map<String, GossipMap.Entry> orderToOpen(int lane) {
     return Map.of(OPEN_LANE + lane, new GossipMap.Entry(1, ""));
   }
 
   @Override
   public void openLane(int number) throws InterruptedException, CoreBusyException {
-    rebuilds.quorum().spreadInReach(orderToOpen(number));
+    List<String> unaware = rebuilds.quorum().spreadInReach(orderToOpen(number));
+    List<String> homes = core.ask(() -> node.placementOf(FeedLanes.anchorOf(number)).names());
+    if (homes.stream().filter(unaware::contains).count() > 1) {
+      throw HttpProblem.notNow("Two homes of a spare lane are out of reach.");
+    }
+  }
+
+  @Override
+  public List<String> emptyStoryOnEachSetOfHomes() throws InterruptedException, CoreBusyException {
+    var byHomes = new LinkedHashMap<List<String>, String>();
+    for (Placement placement : core.ask(() -> probes.stream().map(node::placementOf).toList())) {
+      byHomes.putIfAbsent(placement.names(), probes.get(placement.shard()));
+    }
+    return List.copyOf(byHomes.values());
+  }
+
+  @Override
+  public HeapBudget heapBudget() {
+    return node.heapBudget();
   }
 
   @Override
@@ -68,14 +106,7 @@ record CoreSignOffStore(CoreLoop core, Node node, Rebuilds rebuilds, StalledHome
   /// It probes an empty story in the same shard, so one that is only too large to load delays no
   /// other.
   private void noteStall(String story) throws InterruptedException, CoreBusyException {
-    Shards shards = node.sharding();
-    int shard = shards.of(story);
-    String empty =
-        IntStream.iterate(0, i -> i + 1)
-            .mapToObj(i -> Names.INTERNAL + "probe." + i)
-            .filter(it -> shards.of(it) == shard)
-            .findFirst()
-            .orElseThrow();
+    String empty = probes.get(node.sharding().of(story));
     stalled.add(
         Set.copyOf(core.ask(() -> node.placementOf(story).names())),
         () -> statements().read(empty));

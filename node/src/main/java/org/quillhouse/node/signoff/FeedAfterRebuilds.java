@@ -20,6 +20,7 @@ import org.quillhouse.node.signoff.feed.FeedCursor;
 import org.quillhouse.node.signoff.feed.FeedRepair;
 import org.quillhouse.node.signoff.feed.SignOffStore;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.edit.Edit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,7 +63,7 @@ public final class FeedAfterRebuilds {
     this.core = core;
     this.node = node;
     this.rebuilds = rebuilds;
-    store = new CoreSignOffStore(core, node, rebuilds, new StalledHomes());
+    store = new CoreSignOffStore(core, node, rebuilds);
     listing = new ClusterListing(core, node, others);
     returnedDisk = new ReturnedDisk(listing, rebuilds);
     current = feedAfter(Rebuilds.NONE);
@@ -192,6 +193,17 @@ public final class FeedAfterRebuilds {
     public Map<String, Set<String>> homesOf(Set<String> stories)
         throws InterruptedException, CoreBusyException {
       return store.homesOf(stories);
+    }
+
+    @Override
+    public List<String> emptyStoryOnEachSetOfHomes()
+        throws InterruptedException, CoreBusyException {
+      return store.emptyStoryOnEachSetOfHomes();
+    }
+
+    @Override
+    public HeapBudget heapBudget() {
+      return store.heapBudget();
     }
 
     @Override

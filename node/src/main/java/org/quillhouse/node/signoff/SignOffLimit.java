@@ -33,7 +33,9 @@ record SignOffLimit(long wordsWeight, long keptWeight) {
         Math.min(MAX_WORDS_WEIGHT / 2, heapBytes / 512));
   }
 
-  /// @throws HttpProblem 422 if the story has no room for `request`
+  /// @throws HttpProblem if the story has no room for `request`. For words that is a 422, which is
+  ///   final. For a hold or a kill it is a 413: another attempt may have been filed, and that must
+  ///   go out if a loss takes the verdict, which could have been a 200.
   void check(SignOffRequest request, String user, SignOffs signOffs, Instant now) {
     if (signOffs.weight() < wordsWeight || hasKeptRoom(user, signOffs.signOffWeights())) {
       return;
@@ -51,7 +53,7 @@ record SignOffLimit(long wordsWeight, long keptWeight) {
                 || (request.kind() == SignOffKind.HOLD && state != WireItem.State.HELD));
     if (!stopsAnItem) {
       throw new HttpProblem(
-          422,
+          request.kind().hasWords() ? 422 : 413,
           "This story has so many sign-offs that its live items can only be held or killed."
               + " Send more words from a new story.");
     } else if (signOffs.weight() < 7 * wordsWeight / 2) {
@@ -62,7 +64,7 @@ record SignOffLimit(long wordsWeight, long keptWeight) {
         || Json.MAPPER.writeValueAsString(request.reason()).length()
             > 2 * SHORT_REASON_LENGTH + 2) {
       throw new HttpProblem(
-          422,
+          413,
           "This story has room only for kills whose reason is at most %d characters."
               .formatted(SHORT_REASON_LENGTH));
     }

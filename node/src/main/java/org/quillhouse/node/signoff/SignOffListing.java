@@ -65,6 +65,7 @@ record SignOffListing(
                   case WireEntry.Taken it -> it.id();
                   case WireEntry.Refused it -> it.key();
                   case WireEntry.Ended it -> it.id() + it.fate();
+                  case WireEntry.Gap it -> "gap" + it.item();
                 })
             .mapToLong(Shards::hash)
             .sum());

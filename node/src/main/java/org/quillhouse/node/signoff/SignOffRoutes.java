@@ -285,6 +285,7 @@ public final class SignOffRoutes implements Feature {
     SignOffRecord signOff = signOffs.find(request.name("id")).orElseThrow(CustomerAccess::notFound);
     if (!request.may(UserAction.READ_OFF_THE_WIRE)) {
       new CustomerAccess(publisher(), clock).check(signOffs, signOff);
+      return signOffs.forCustomers(signOff.id());
     }
     return signOff;
   }

@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.net.peer.GossipMap;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.feed.FeedLanes;
 import org.quillhouse.node.signoff.feed.RestoredLedgers;
 import org.quillhouse.node.signoff.item.SignOffRecord;
@@ -36,6 +37,7 @@ public final class WireInBackup {
 
   public WireInBackup(Instant now) {
     ledgers = new RestoredLedgers(now, random);
+    orders.putAll(Rebuilds.restoredAt(now));
   }
 
   /// Without this it amends nothing, which is right only if nothing was signed off after the
@@ -68,7 +70,7 @@ public final class WireInBackup {
         .toList();
   }
 
-  /// The orders that open the backup's spare lanes in the new cluster.
+  /// The orders that date the restore, and open the backup's spare lanes in the new cluster.
   public Map<String, GossipMap.Entry> orders() {
     return Map.copyOf(orders);
   }

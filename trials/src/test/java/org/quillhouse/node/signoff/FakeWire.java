@@ -20,6 +20,7 @@ import java.util.function.IntConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.HttpProblem;
@@ -36,6 +37,7 @@ import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.node.signoff.item.WireItem;
+import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 
@@ -81,11 +83,13 @@ public final class FakeWire {
 
   /// One run of one node.
   public final class FakeNode implements SignOffStore {
+    private final HeapBudget heapBudget = new HeapBudget(512 << 20);
     public final Feed feed = new Feed(this);
     private final Author author = new Author("(sign-off)", starts.incrementAndGet());
     private final Map<String, Integer> steps = new ConcurrentHashMap<>();
     private final AtomicInteger writes = new AtomicInteger();
     private IntConsumer beforeWrite = _ -> {};
+    private final Set<Integer> heardOf = ConcurrentHashMap.newKeySet();
 
     public FakeNode beforeWrite(int number, Interlude interlude) {
       return beforeEachWrite(write -> {
@@ -122,6 +126,10 @@ public final class FakeWire {
     @Override
     public List<Edit.SignOff> read(String story) {
       checkIsUp(story);
+      // A lane's own homes are the only ones that are sure to know of it.
+      lanes.stream()
+          .filter(it -> tripleOf.apply("lane" + it).equals(tripleOf.apply(story)))
+          .forEach(heardOf::add);
       synchronized (stories) {
         return List.copyOf(stories.getOrDefault(story, List.of()));
       }
@@ -152,18 +160,33 @@ public final class FakeWire {
     }
 
     @Override
+    public List<String> emptyStoryOnEachSetOfHomes() {
+      var byTriple = new TreeMap<String, String>();
+      IntStream.range(0, 64)
+          .mapToObj(i -> "_probe." + i)
+          .forEach(it -> byTriple.putIfAbsent(tripleOf.apply(it), it));
+      return List.copyOf(byTriple.values());
+    }
+
+    @Override
+    public HeapBudget heapBudget() {
+      return heapBudget;
+    }
+
+    @Override
     public void openLane(int number) {
       lanes.add(number);
+      heardOf.add(number);
     }
 
     @Override
     public Set<Integer> openLanes() {
-      return lanes;
+      return heardOf;
     }
 
     @Override
     public Rebuilds.Loss lastLossOf(String story) {
-      return lastLosses.getOrDefault(SignOffs.storedAs(story), Rebuilds.Loss.NEVER);
+      return lastLosses.getOrDefault(SignOffs.storedAs(story), restored);
     }
 
     @Override
@@ -224,6 +247,7 @@ public final class FakeWire {
   SignOffLimit limit = SignOffLimit.forHeap(512 << 20);
   private final AtomicInteger starts = new AtomicInteger();
   private final Map<String, Rebuilds.Loss> lastLosses = new HashMap<>();
+  private Rebuilds.Loss restored = Rebuilds.Loss.NEVER;
   private long rebuild;
   private int asks;
 
@@ -326,6 +350,7 @@ public final class FakeWire {
   public List<String> restore(Map<String, List<Edit.SignOff>> backup) {
     stories.clear();
     lastLosses.clear();
+    restored = new Rebuilds.Loss(Rebuilds.NONE, now);
     bringBack(backup);
     var ledgers = new RestoredLedgers(now, new SplittableRandom(starts.get()));
     backup.forEach((story, edits) -> {

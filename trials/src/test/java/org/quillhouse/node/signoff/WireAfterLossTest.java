@@ -27,6 +27,7 @@ import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.WireItem;
+import org.quillhouse.text.edit.Edit;
 
 /// The wire after a restore, a rebuild, and the return of a disk that was given up.
 /// `AfterRecoverTest` and `BackupTest` have real nodes.
@@ -85,19 +86,64 @@ class WireAfterLossTest {
     assertThat(customer.poll()).isEmpty();
   }
 
-  @Test
-  void norDoesItGoOutIfItIsSentAgainAfterTheRebuild() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItGoOutIfItIsSentAgainAfterTheLoss(boolean isRestore) {
     SignOffSummary first = wire.sign(wire.release("toll"));
     var old = wire.snapshot();
     Ask correction = wire.next(CORRECTION, first);
     wire.sign(wire.next(KILL, first));
     assertThat(wire.node().statusOf(correction)).isEqualTo(422);
     wire.now = NOON.plusSeconds(30);
-    wire.rebuildFrom(old, "_");
-    wire.repair();
+    goBackTo(old, isRestore);
 
     assertThat(wire.node().statusOf(correction)).isEqualTo(410);
     assertThat(customer.idsAt(wire.now)).containsExactly(first.id());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKillIsHeardThoughTheUpdateThatEndedItsEmbargoIsLost(boolean isRestore) {
+    Ask release = wire.release("rates").until(EMBARGO);
+    release.fields.put("headline", "Rates rise");
+    SignOffSummary first = wire.sign(release);
+    var old = wire.snapshot();
+    SignOffSummary early = wire.sign(wire.next(UPDATE, first));
+    assertThat(customer.idsAt(NOON)).containsExactly(early.id());
+    goBackTo(old, isRestore);
+
+    SignOffSummary kill = wire.sign(wire.ask("rates", "eve", KILL, first.id(), "They will fall"));
+
+    assertThat(kill.reason()).isEqualTo("They will fall");
+    assertThat(wire.fetch("rates", kill.id())).isEqualTo(200);
+    List<SignOffSummary> heard = wire.customer().poll();
+    assertThat(heard).extracting(SignOffSummary::uri).containsOnly(early.uri());
+    assertThat(heard.toString()).doesNotContain("rise", "fall");
+  }
+
+  @Test
+  void theKillOfAnItemThatBeganAfterTheLossAndNeverWentOutIsNotHeard() {
+    wire.sign(wire.release("rates").until(EMBARGO));
+    goBackTo(wire.snapshot(), false);
+
+    wire.sign(wire.next(KILL, wire.sign(wire.release("rates").until(EMBARGO))));
+
+    assertThat(customer.idsAt(EMBARGO)).isEmpty();
+  }
+
+  @Test
+  void aHoldThatIsFiledAndThenFindsNoRoomIsNotToldThatItWillNeverGoOut() {
+    SignOffSummary first = wire.sign(wire.release("toll"));
+    Ask hold = wire.next(SignOffKind.HOLD, first);
+    assertThat(wire.node().dyingAtWrite(1).statusOf(hold)).isEqualTo(503);
+    var old = wire.snapshot();
+    wire.limit = new SignOffLimit(1 << 8, 0);
+
+    int status = wire.node().statusOf(hold);
+    goBackTo(old, false);
+
+    assertThat(customer.idsAt(NOON)).contains(hold.id());
+    assertThat(status).isEqualTo(413);
   }
 
   /// A backup copies the ledgers before the feed's log.
@@ -223,6 +269,15 @@ class WireAfterLossTest {
     wire.newRepair().runFor(stored);
 
     assertThat(wire.itemOf(first).state()).isEqualTo(WireItem.State.KILLED);
+  }
+
+  private void goBackTo(Map<String, List<Edit.SignOff>> old, boolean isRestore) {
+    if (isRestore) {
+      wire.restore(old);
+    } else {
+      wire.rebuildFrom(old, "_");
+      wire.repair();
+    }
   }
 
   private List<String> releaseMany(int count) {

@@ -7,6 +7,7 @@ import static org.quillhouse.trials.e2e.SignOffFixture.release;
 import static org.quillhouse.trials.e2e.SignOffFixture.request;
 
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -61,6 +62,7 @@ final class WireWithoutATripleTest {
   /// Returns what the command printed, and then the story's list of sign-offs.
   private static String restore(
       String backup, Path laptops, String story, List<String> out, String... options) {
+    String before = Instant.now().toString();
     try (var cluster = LocalCluster.brief(3).initOptions("--shards", "16").init()) {
       String printed = cluster.restore(Path.of(backup), options).orThrow();
       cluster.nodes().forEach(cluster::start);
@@ -68,6 +70,11 @@ final class WireWithoutATripleTest {
       try (var desk = new SignOffFixture(cluster, laptops)) {
         Node node = cluster.nodes().getFirst();
         assertThat(ids(desk.poll(node))).hasSameElementsAs(out);
+        var old = release(desk.laptop.open(story).join()).put("signedAt", before);
+        assertThat(
+                SignOffFixture.firstAnswer(() -> desk.post(node, desk.editorToken, story, old))
+                    .status())
+            .isEqualTo(410);
         return printed + desk.get(node, "/api/stories/" + story + "/sign-offs").body();
       }
     }

@@ -20,7 +20,7 @@ final class DecidedRequests {
       switch (entry) {
         case WireEntry.Taken it -> add(it.id());
         case WireEntry.Refused it -> add(it.key());
-        case WireEntry.Ended _ -> {}
+        case WireEntry.Ended _, WireEntry.Gap _ -> {}
       }
     }
   }

@@ -67,18 +67,17 @@ public final class Feed {
   }
 
   public Page after(FeedCursor cursor, Instant now) throws InterruptedException, CoreBusyException {
-    var places = new TreeMap<>(cursor.lanes());
-    lanes
-        .inUse()
-        .forEach(it -> places.putIfAbsent(it, new LaneCursor(0, EmbargoSchedule.Place.at(now))));
+    var survey = new LaneSurvey(store, lanes);
     var polls = new TreeMap<Integer, Forked<LanePoll.Result>>();
-    places.forEach((lane, place) -> {
-      var poll = new LanePoll(store, publisher, lanes, lanes.get(lane), cursor.since(), now);
-      polls.put(lane, new Forked<>(() -> poll.after(place)));
-    });
+    pollNewLanes(cursor, now, polls);
+    int delayed = LanePoll.UNKNOWN_ITEMS * survey.unheard();
+    polls.firstEntry().getValue().join();
+    // A node that was cut off may have heard of a lane only in the course of those reads.
+    pollNewLanes(cursor, now, polls);
+
+    var places = new TreeMap<Integer, LaneCursor>();
     var items = new LinkedHashMap<String, SignOffSummary>();
     boolean more = false;
-    int delayed = 0;
     for (Map.Entry<Integer, Forked<LanePoll.Result>> poll : polls.entrySet()) {
       LanePoll.Result result = poll.getValue().join();
       places.put(poll.getKey(), result.cursor());
@@ -93,5 +92,18 @@ public final class Feed {
         new FeedCursor(places, cursor.since()).encode(),
         more,
         delayed);
+  }
+
+  private void pollNewLanes(
+      FeedCursor cursor, Instant now, Map<Integer, Forked<LanePoll.Result>> polls) {
+    var places = new TreeMap<>(cursor.lanes());
+    lanes
+        .inUse()
+        .forEach(it -> places.putIfAbsent(it, new LaneCursor(0, EmbargoSchedule.Place.at(now))));
+    places.keySet().removeAll(polls.keySet());
+    places.forEach((lane, place) -> {
+      var poll = new LanePoll(store, publisher, lanes, lanes.get(lane), cursor.since(), now);
+      polls.put(lane, new Forked<>(() -> poll.after(place)));
+    });
   }
 }

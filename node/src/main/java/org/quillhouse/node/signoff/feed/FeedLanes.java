@@ -61,6 +61,11 @@ public final class FeedLanes {
         .filter(it -> it != FeedLane.MAIN);
   }
 
+  /// A story that has the same homes as this spare lane.
+  public static String anchorOf(int spare) {
+    return FeedLane.anchorOf(spare);
+  }
+
   FeedLane get(int number) {
     return lanes.computeIfAbsent(number, _ -> new FeedLane(number, new QuickToFail()));
   }

@@ -130,7 +130,9 @@ final class FeedPage {
     // The embargo schedule will bring again any that are still under embargo.
     return ids.stream()
         .filter(id -> decided.isListedAt(id, now))
-        .collect(Collectors.toMap(id -> id, id -> decided.summaryOf(id).forCustomers()));
+        .collect(
+            Collectors.toMap(
+                id -> id, id -> decided.summaryOf(decided.forCustomers(id)).forCustomers()));
   }
 
   private SignOffs finish(SignOffs known, LaneCursor.Entry entry)

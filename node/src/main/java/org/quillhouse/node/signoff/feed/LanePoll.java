@@ -31,7 +31,7 @@ record LanePoll(
     Instant since,
     Instant now) {
   /// What an internal story that cannot be read counts for, since nobody knows what it holds.
-  private static final int UNKNOWN_ITEMS = FeedLog.FULL_ENTRIES;
+  static final int UNKNOWN_ITEMS = FeedLog.FULL_ENTRIES;
 
   record Result(List<SignOffSummary> items, LaneCursor cursor, boolean more, int delayed) {}
 

@@ -1,10 +1,12 @@
 package org.quillhouse.node.signoff.feed;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.orders.Rebuilds;
+import org.quillhouse.sync.node.replica.HeapBudget;
 
 /// What the wire needs of the cluster, besides its internal stories.
 public interface SignOffStore extends StatementStore {
@@ -20,7 +22,12 @@ public interface SignOffStore extends StatementStore {
   /// out there.
   boolean isInReach(String story) throws InterruptedException, CoreBusyException;
 
-  /// Returns once two racks, and all nodes in reach, know that this spare lane is in use.
+  /// One for each set of three nodes that are the homes of some shard.
+  List<String> emptyStoryOnEachSetOfHomes() throws InterruptedException, CoreBusyException;
+
+  HeapBudget heapBudget();
+
+  /// Returns once two of its homes, and all nodes in reach, know that this spare lane is in use.
   void openLane(int number) throws InterruptedException, CoreBusyException;
 
   /// The spare lanes that this node has heard of.

@@ -26,11 +26,16 @@ final class ItemHistory {
   private final Map<String, List<String>> followers = new HashMap<>();
   private final Set<String> replaced = new HashSet<>();
   private final Set<String> tooLate = new TreeSet<>();
+  private final Set<String> stopsBeforeWords = new HashSet<>();
+  private boolean hasGap;
   private int lastRevision;
   private boolean isKilled;
 
   void add(Taken taken) {
     if (signOffs.putIfAbsent(taken.id(), taken) == null) {
+      if (hasGap && !taken.kind().hasWords() && all().stream().noneMatch(this::mayBeWordsOut)) {
+        stopsBeforeWords.add(taken.id());
+      }
       replaced.addAll(taken.replaces());
       if (taken.follows() != null) {
         followers.computeIfAbsent(taken.follows(), _ -> new ArrayList<>()).add(taken.id());
@@ -45,6 +50,26 @@ final class ItemHistory {
 
   void advance(String id, Fate fate) {
     fates.merge(id, fate, BinaryOperator.maxBy(Comparator.naturalOrder()));
+  }
+
+  void noteGap() {
+    hasGap = true;
+  }
+
+  /// See [WireEntry.Gap].
+  boolean hasGap() {
+    return hasGap;
+  }
+
+  /// Whether customers hear of this hold or kill only because of a gap. The item may well be still
+  /// secret, so they learn no more than which item it is.
+  boolean hidesReasonOf(Taken stop) {
+    return stopsBeforeWords.contains(stop.id());
+  }
+
+  /// Whether these are words that some customer may have had.
+  boolean mayBeWordsOut(Taken signOff) {
+    return signOff.kind().hasWords() && fateOf(signOff).compareTo(Fate.IN_DOUBT) >= 0;
   }
 
   Collection<Taken> all() {

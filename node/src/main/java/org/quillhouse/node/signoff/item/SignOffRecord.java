@@ -93,6 +93,12 @@ public record SignOffRecord(
         null, takenAt, rebuild);
   }
 
+  SignOffRecord withoutReason() {
+    return new SignOffRecord(
+        format, id, key, story, by, signedAt, kind, follows, origin, revision, words, fields, "",
+        excerpt, takenAt, rebuild);
+  }
+
   /// Whether it was stored as an [EarlierRecord].
   public boolean cameBeforeLedgers() {
     return !id.equals(key);

@@ -87,6 +87,7 @@ public final class SignOffs {
       }
       case Ended it ->
           items.computeIfAbsent(it.item(), _ -> new ItemHistory()).advance(it.id(), it.fate());
+      case WireEntry.Gap it -> items.computeIfAbsent(it.item(), _ -> new ItemHistory()).noteGap();
     }
   }
 
@@ -210,7 +211,7 @@ public final class SignOffs {
           ids.addAll(history(it.item()).followersOf(it.follows()));
         }
         case Ended it -> ids.add(it.id());
-        case Refused _ -> {}
+        case Refused _, WireEntry.Gap _ -> {}
       }
     }
     ids.retainAll(byId.keySet());
@@ -228,9 +229,22 @@ public final class SignOffs {
   }
 
   public SignOffSummary summaryOf(String id) {
+    return summaryOf(taken(id).signOff());
+  }
+
+  /// One of these sign-offs, without what customers must not learn from it.
+  public SignOffRecord forCustomers(String id) {
+    Taken taken = taken(id);
+    return history(taken.item()).hidesReasonOf(taken)
+        ? taken.signOff().withoutReason()
+        : taken.signOff();
+  }
+
+  /// @param signOff one of these
+  public SignOffSummary summaryOf(SignOffRecord signOff) {
+    String id = signOff.id();
     Taken taken = taken(id);
     ItemHistory item = history(taken.item());
-    SignOffRecord signOff = taken.signOff();
     return new SignOffSummary(
         id,
         signOff.story(),

@@ -77,6 +77,10 @@ public sealed interface WireEntry {
   /// Ends the wait of words that had an embargo.
   record Ended(String id, String item, Fate fate) implements WireEntry {}
 
+  /// Says that a loss may have taken sign-offs of an item, so customers may have had it although
+  /// none that is left went out.
+  record Gap(String item) implements WireEntry {}
+
   static long hashOf(String user) {
     return Long.parseUnsignedLong(SignedText.sha256Of(user), 0, 15, 16);
   }
@@ -101,6 +105,7 @@ public sealed interface WireEntry {
               + it.json;
       case Refused it -> line("refused", it.key, it.user, it.status) + it.detail;
       case Ended it -> line("ended", it.id, it.item, it.fate);
+      case Gap it -> line("gap", it.item);
     };
   }
 
@@ -131,6 +136,7 @@ public sealed interface WireEntry {
       case "refused" ->
           new Refused(words[1], Long.parseLong(words[2]), Integer.parseInt(words[3]), rest);
       case "ended" -> new Ended(words[1], words[2], Fate.valueOf(words[3]));
+      case "gap" -> new Gap(words[1]);
       default -> throw new IllegalStateException("a ledger has an unknown entry: " + words[0]);
     };
   }

@@ -24,7 +24,8 @@ import org.quillhouse.node.token.ClockSkew;
 /// - A hold or a kill goes after whatever is latest. On a killed item it changes nothing.
 /// - Words leave an embargo by an entry of their own. Whatever was taken under the embargo, and
 ///   comes before that entry, withdraws them.
-/// - Customers hear of a hold or a kill only if they may have had the item.
+/// - Customers hear of a hold or a kill only if they may have had the item. After a loss, that is
+///   any item from before it.
 /// - Words from before a loss stay in, unless they are recorded as out. What refused or stopped
 ///   them may be what was lost.
 ///
@@ -69,12 +70,13 @@ public record WireRules(long lastLoss, Instant now) {
         .map(it -> end(signOffs.history(it.origin().id()), it));
   }
 
-  /// Ends the wait of one of those that were taken before the loss.
+  /// Ends the wait of one of those that were taken before the loss, and then notes the gaps.
   public Optional<WireEntry> keepIn(SignOffs signOffs) {
     return waiting(signOffs, signOffs.ids())
         .filter(it -> it.rebuild() < lastLoss)
         .findFirst()
-        .map(it -> end(signOffs.history(it.origin().id()), it));
+        .map(it -> end(signOffs.history(it.origin().id()), it))
+        .or(() -> signOffs.histories().stream().flatMap(it -> gapIn(it).stream()).findFirst());
   }
 
   /// The oldest builds recorded nothing as out. So in a backup, an [EarlierRecord] that nothing
@@ -158,8 +160,12 @@ public record WireRules(long lastLoss, Instant now) {
       Fate fate = filed.isEmbargoedAt(filed.takenAt()) ? Fate.WAITING : Fate.OUT;
       return Taken.of(filed, fate, idsOf(ends), idsOf(waiting), idsOf(tooLate));
     }
+    Optional<WireEntry> gap = gapIn(item);
+    if (gap.isPresent()) {
+      return gap.get();
+    }
     // If what it follows is lost, customers may have had that.
-    boolean isHeard = item.mayBeOut() || item.find(filed.follows()).isEmpty();
+    boolean isHeard = item.mayBeOut() || item.hasGap() || item.find(filed.follows()).isEmpty();
     SignOffRecord stop =
         filed.placed(
             item.latest().map(Taken::id).orElse(filed.follows()),
@@ -167,6 +173,18 @@ public record WireRules(long lastLoss, Instant now) {
             labelsOf(item));
     return Taken.of(
         stop, isHeard ? Fate.OUT : Fate.KEPT_IN, idsOf(ends), idsOf(waiting), idsOf(tooLate));
+  }
+
+  /// An item that was alive before the loss, and is not known to be out, may have had an update
+  /// that went out at once.
+  private Optional<WireEntry> gapIn(ItemHistory item) {
+    if (item.hasGap() || item.isKilled() || item.mayBeOut()) {
+      return Optional.empty();
+    }
+    return item.all().stream()
+        .findFirst()
+        .filter(it -> it.signOff().rebuild() < lastLoss)
+        .map(it -> new WireEntry.Gap(it.item()));
   }
 
   /// A hold or a kill goes out at once, so it names its item only by words that are out.

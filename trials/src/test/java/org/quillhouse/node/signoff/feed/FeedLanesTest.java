@@ -79,6 +79,37 @@ class FeedLanesTest {
   }
 
   @Test
+  void aNodeThatWasCutOffWhileALaneWasOpenedListsItsKillInTheFirstPoll() {
+    SignOffSummary kill = killBeyondACut();
+    down.clear();
+
+    assertThat(customer.idsAt(NOON)).containsExactly(kill.id());
+    assertThat(customer.delayed).isZero();
+  }
+
+  @Test
+  void untilThatCutHealsItSaysThatItemsMayBeDelayed() {
+    SignOffSummary kill = killBeyondACut();
+    down.clear();
+    down.add(tripleOf(kill.story()));
+
+    assertThat(customer.poll()).isEmpty();
+    assertThat(customer.delayed).isPositive();
+  }
+
+  /// On a triple that reaches no other, and has no part of the main lane.
+  private SignOffSummary killBeyondACut() {
+    List<String> main =
+        List.of(tripleOf("_wire.0"), tripleOf("_embargo." + NOON.getEpochSecond() / 3_600));
+    String story = storyOn(it -> !main.contains(it));
+    SignOffSummary first = wire.sign(wire.release(story));
+    customer.poll();
+    down.addAll(List.of("0", "1", "2", "3"));
+    down.remove(tripleOf(story));
+    return wire.sign(wire.next(KILL, first));
+  }
+
+  @Test
   void aNodeThatCanReadNothingSaysNotNow() {
     wire.isDown = _ -> true;
 
