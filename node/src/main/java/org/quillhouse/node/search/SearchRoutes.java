@@ -103,8 +103,9 @@ final class SearchRoutes {
         : ApiResponse.json(new SearchResult(stories, true));
   }
 
-  private ApiResponse part(ApiRequest request) throws InterruptedException {
+  private ApiResponse part(ApiRequest request) throws InterruptedException, CoreBusyException {
     PartialResult.Request asked = request.json(PartialResult.Request.class);
+    NewsOfOrders.awaitClocks(core, node);
     return ApiResponse.json(await(localSearch.ask(asked)));
   }
 

@@ -1,0 +1,36 @@
+# News must be newer than the request
+
+A node takes an edit, and answers a search, only after a node in another rack has answered a ping that was sent after the request came.
+That costs each key one round trip between nodes, and it is the only rule we found that needs no clock.
+
+## The problem
+
+A node used to accept an answered ping up to 2 s old as proof that it had missed no revocation. If a hypervisor stopped both of the machine's
+clocks, then for 2 s after waking it took a revoked user's edit, and called an old search whole
+(`UnawareNodeTest.norDoesOneWhoseTimeOfDayStoodStillToo`).
+
+## The options
+
+| Option | Verdict |
+| --- | --- |
+| Call it a limit | Wrong. Only a node that asks nobody cannot tell. Asking costs time, and breaks no promise. |
+| Leave it, since promise 22 needs clocks within 250 ms | Free, but a known leak would stay for the sake of speed. |
+| Have the other homes refuse the edit | The woken home has voted for it on disk by then. Nodes that judge each other's edits can end with different copies (R9). |
+| Drop such edits once `RevertDetector` notices | It would have to take back votes, and misses sleeps under a second. |
+| **Wait for the answer to a new ping** | Built. The pings, and what their answers prove, were there already. Tickets replace their times. |
+
+All of a turn's offers share one ping to each other rack, so one stopped node delays nothing, and no timer is needed. Fellow homes are
+preferred, since on a busy node those pings ride in packets that are sent anyway.
+
+A search does not need a new round of anti-entropy, as we first thought. It needs to know that its own clock has missed no time. So its ping also asks
+for the peer's clocks, and `Freshness` voids older proofs if that clock has gained.
+
+## What failed
+
+- **Clocks with every heartbeat** took an idle node past its budget of messages (`LargeClusterTest`).
+- **Waiting inside the session alone.** The answer released all offers at once, past `FairQueue`, its 1 ms slices, TCP's backpressure and the
+  load shedder's measure of delay. Twenty simulated backlogs took 4.52 s where 4.5 is the limit, which is how we noticed. Now an offer gets
+  its ticket on arrival and stays in the edge's queue. The session's own queue is for a node that is cut off, and lets one offer go in each turn.
+
+Waiting offers moved from `held_bytes` to `kept_bytes`. Now that every offer waits, a full hold-back would have refused the very edit that could empty it.
+
