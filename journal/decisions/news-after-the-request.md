@@ -1,11 +1,14 @@
-# News must be newer than the request
+# News that is newer than the request: built, and removed
 
-A node takes an edit, and answers a search, only after a node in another rack has answered a ping that was sent after the request came.
-That costs each key one round trip between nodes, and it is the only rule we found that needs no clock.
+A node still takes an edit on news that is up to 2 s old, so one whose clocks both stood still can take a revoked user's edit for 2 s.
+The cure works, but costs every key a round trip between nodes, for a case that already breaks promise 22's condition on clocks.
+
+Its code is the commit "Take an edit only after news that is newer than it", which the next commit reverts. The rest describes that commit.
+Its cost on real processes was not measured. By count it adds two hops to a save, and four packets to a key on a node that is not batching.
 
 ## The problem
 
-A node used to accept an answered ping up to 2 s old as proof that it had missed no revocation. If a hypervisor stopped both of the machine's
+A node accepts an answered ping up to 2 s old as proof that it had missed no revocation. If a hypervisor stopped both of the machine's
 clocks, then for 2 s after waking it took a revoked user's edit, and called an old search whole
 (`UnawareNodeTest.norDoesOneWhoseTimeOfDayStoodStillToo`).
 
@@ -14,10 +17,10 @@ clocks, then for 2 s after waking it took a revoked user's edit, and called an o
 | Option | Verdict |
 | --- | --- |
 | Call it a limit | Wrong. Only a node that asks nobody cannot tell. Asking costs time, and breaks no promise. |
-| Leave it, since promise 22 needs clocks within 250 ms | Free, but a known leak would stay for the sake of speed. |
+| Leave it, since promise 22 needs clocks within 250 ms | **Chosen.** The leak stays, and the promise says so. |
 | Have the other homes refuse the edit | The woken home has voted for it on disk by then. Nodes that judge each other's edits can end with different copies (R9). |
 | Drop such edits once `RevertDetector` notices | It would have to take back votes, and misses sleeps under a second. |
-| **Wait for the answer to a new ping** | Built. The pings, and what their answers prove, were there already. Tickets replace their times. |
+| Wait for the answer to a new ping | Built, and it passed the test. The pings, and what their answers prove, were there already. Tickets replace their times. |
 
 All of a turn's offers share one ping to each other rack, so one stopped node delays nothing, and no timer is needed. Fellow homes are
 preferred, since on a busy node those pings ride in packets that are sent anyway.
@@ -31,6 +34,9 @@ for the peer's clocks, and `Freshness` voids older proofs if that clock has gain
 - **Waiting inside the session alone.** The answer released all offers at once, past `FairQueue`, its 1 ms slices, TCP's backpressure and the
   load shedder's measure of delay. Twenty simulated backlogs took 4.52 s where 4.5 is the limit, which is how we noticed. Now an offer gets
   its ticket on arrival and stays in the edge's queue. The session's own queue is for a node that is cut off, and lets one offer go in each turn.
+
+That test of twenty backlogs still failed, with three of its nine seeds over 4.5 s where it allows one. It passes by luck of its seeds: over 54 seeds,
+16 were over 4.5 s with no wait for news, and 14 with it.
 
 Waiting offers moved from `held_bytes` to `kept_bytes`. Now that every offer waits, a full hold-back would have refused the very edit that could empty it.
 

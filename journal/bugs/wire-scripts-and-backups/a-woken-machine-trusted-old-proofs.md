@@ -29,7 +29,7 @@ time of day is set forward.
 
 **Still open.** If a hypervisor stops the time of day too, no clock of the machine shows the sleep until it
 is set. For 2 s after waking such a node can still do both. The fix would be a round trip to another
-rack before each edit is taken, and a round for each search. That has not been tried.
+rack before each edit is taken, and a round for each search. That was later [built and removed](../../decisions/news-after-the-request.md).
 
 **Tests.** `UnawareNodeTest.aMachineThatWakesFromASuspensionTakesNothingOnOldNews` and `SuspendedSearchTest`.
 `UnawareNodeTest.norDoesOneWhoseTimeOfDayStoodStillToo` is expected to fail.

@@ -5,18 +5,6 @@ public interface Receiver {
   /// `message` comes from outside and may hold anything.
   void onMessage(byte[] message);
 
-  /// An edge that queues messages calls this as each comes, and keeps the result as its
-  /// [Connection#arrivalTicket].
-  default long onArrival(byte[] message) {
-    return 0;
-  }
-
-  /// Whether the message with this ticket had better stay in the edge's queue, where it holds up
-  /// only its own connection. If so, `askAgain` will be run.
-  default boolean postpones(long ticket, Runnable askAgain) {
-    return false;
-  }
-
   /// The TCP connection is made. The TLS and WebSocket handshakes may still take a while.
   default void onPickedUp() {}
 

@@ -14,6 +14,7 @@ import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.node.access.UserAction;
+import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.feature.ClusterView;
 
 /// Writes a revocation or an archiving to the [GossipMap]. Like an edit, it is confirmed once it is
@@ -21,7 +22,9 @@ import org.quillhouse.sync.node.feature.ClusterView;
 public record AdminWriteQuorum(CoreLoop core, ClusterView node, GossipMap orders) {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
-  private static final Duration SPREAD_TIME = Duration.ofSeconds(3);
+  /// The extra second is for the nodes in reach to write the order down and pass it on.
+  private static final Duration UNAWARE_TIME =
+      Duration.ofMillis(Authenticator.MAX_NEWS_AGE_MILLIS).plusSeconds(1);
 
   private static final Pattern STATUS = Pattern.compile("/api/(status|cluster(/.*)?)");
 
@@ -57,13 +60,13 @@ public record AdminWriteQuorum(CoreLoop core, ClusterView node, GossipMap orders
     long beganNanos = System.nanoTime();
     List<String> unconfirmed = spread(order);
     if (!unconfirmed.isEmpty()) {
-      // Such a node may ask any other for news, so those in reach get time to pass the order on.
-      Thread.sleep(SPREAD_TIME.minusNanos(System.nanoTime() - beganNanos));
+      // Until then, such a node may take edits and answer searches on the strength of older news.
+      Thread.sleep(UNAWARE_TIME.minusNanos(System.nanoTime() - beganNanos));
     }
     return unconfirmed;
   }
 
-  /// Like [#save], but returns without waiting for the order to be passed on.
+  /// Like [#save], but returns without waiting for nodes that are cut off to notice it.
   List<String> spread(Map<String, GossipMap.Entry> order)
       throws InterruptedException, CoreBusyException {
     return spread(order, _ -> true);

@@ -103,9 +103,8 @@ final class SearchRoutes {
         : ApiResponse.json(new SearchResult(stories, true));
   }
 
-  private ApiResponse part(ApiRequest request) throws InterruptedException, CoreBusyException {
+  private ApiResponse part(ApiRequest request) throws InterruptedException {
     PartialResult.Request asked = request.json(PartialResult.Request.class);
-    NewsOfOrders.awaitClocks(core, node);
     return ApiResponse.json(await(localSearch.ask(asked)));
   }
 

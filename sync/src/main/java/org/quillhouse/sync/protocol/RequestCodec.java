@@ -36,15 +36,6 @@ public final class RequestCodec {
 
   private RequestCodec() {}
 
-  /// Whether a laptop's message, which has not been decoded, is part of sending edits.
-  public static boolean bringsEdits(byte[] message) {
-    return message.length > 0
-        && switch (message[0]) {
-          case OFFER, OFFER_STANDALONE, UPLOAD, RETURN -> true;
-          default -> false;
-        };
-  }
-
   public static byte[] encode(Request request) {
     var out = new ByteWriter();
     switch (request) {

@@ -26,7 +26,6 @@ public final class Peers {
   private final Cluster cluster;
   private final Member self;
   private final Map<String, Peer> peers = new LinkedHashMap<>();
-  private final NewsCheck news;
   private List<Member> members = List.of();
 
   Peers(NodeContext context, GroupCommit commit, Network network, Cluster cluster) {
@@ -35,7 +34,6 @@ public final class Peers {
     this.network = network;
     this.cluster = cluster;
     this.self = context.self();
-    this.news = new NewsCheck(context.clock(), self.rack());
   }
 
   public void restore(List<Member> configured, NodeMetadata metadata) {
@@ -126,21 +124,27 @@ public final class Peers {
   }
 
   public boolean reachedAnotherRackLately() {
+    return peers.values().stream()
+        .anyMatch(peer -> peer.wasReachedLately() && !peer.rack().equals(self.rack()));
+  }
+
+  /// Whether this node has all that some node of another rack had sent it by `millis`.
+  public boolean hasNewsOfAnotherRackAsOf(long millis) {
     for (Peer peer : peers.values()) {
-      if (peer.wasReachedLately() && !peer.rack().equals(self.rack())) {
+      if (peer.answeredAsOfMillis() >= millis && !peer.rack().equals(self.rack())) {
         return true;
       }
     }
     return false;
   }
 
-  public NewsCheck news() {
-    return news;
-  }
-
   /// Whether nodes of two racks have brought news since this node started.
   public boolean haveBroughtNewsFromTwoRacks() {
-    return peers.values().stream().filter(Peer::hasBroughtNews).map(Peer::rack).distinct().count()
+    return peers.values().stream()
+            .filter(peer -> peer.answeredAsOfMillis() > Long.MIN_VALUE)
+            .map(Peer::rack)
+            .distinct()
+            .count()
         >= 2;
   }
 
@@ -150,7 +154,6 @@ public final class Peers {
 
   public void tick(long elapsedMillis) {
     List.copyOf(peers.values()).forEach(peer -> peer.tick(elapsedMillis));
-    news.tick(peers.values());
     cluster.witnesses().tick();
     cluster.clusterTime().tick(name -> get(name).hasAddress());
   }

@@ -1,25 +1,18 @@
 package org.quillhouse.sync.node.env;
 
-import java.util.HashMap;
-import java.util.Map;
 import org.quillhouse.sync.Clock;
-import org.quillhouse.sync.protocol.ClockReading;
 
 /// Decides whether a proof is recent enough. Whatever relies on a proof's age must ask here, since
 /// [Clock#nowMillis] stands still while the machine is suspended.
 ///
-/// A suspension shows as the time of day gaining on that clock. If that stood still too, it shows
-/// as a peer's clock gaining, so a request first waits for `NewsCheck.askWithClocks`. Nothing from
-/// before such a gain is fresh. A clock that is set forward looks the same, and costs the wait for
-/// one more proof. Any thread may call this.
+/// A suspension shows as the time of day gaining on that clock. Nothing from before such a gain is
+/// fresh. A clock that is set forward looks the same, and costs the wait for one more proof. Any
+/// thread may call this.
 public final class Freshness {
   /// A smaller gain is ignored, until several add up. Every promised age has this much to spare.
   private static final int TOLERANCE_MILLIS = 50;
 
-  private record PeerReading(ClockReading theirs, long pingedMillis) {}
-
   private final Clock clock;
-  private final Map<String, PeerReading> readings = new HashMap<>();
 
   /// The least lead of the time of day over [Clock#nowMillis] since `awakeSinceMillis`.
   private long leadMillis = Long.MAX_VALUE;
@@ -41,31 +34,10 @@ public final class Freshness {
   public synchronized void sample() {
     long lead = -clock.nowMillis() + clock.epochMillis();
     if (lead - TOLERANCE_MILLIS > leadMillis) {
-      onSuspension();
+      // The present millisecond may have begun before the suspension.
+      awakeSinceMillis = clock.nowMillis() + 1;
       leadMillis = lead;
     }
     leadMillis = Math.min(leadMillis, lead);
-  }
-
-  /// `peer` read its clocks after a ping that was sent at `pingedMillis`.
-  public synchronized void note(String peer, ClockReading theirs, long pingedMillis) {
-    readings.put(peer, new PeerReading(theirs, pingedMillis));
-  }
-
-  /// Compares a reading that has just come with the last that was noted. A peer that is new or has
-  /// rebooted cannot show that this machine stayed awake.
-  public synchronized void check(String peer, ClockReading theirs) {
-    PeerReading before = readings.get(peer);
-    if (before == null
-        || before.theirs().boot() != theirs.boot()
-        || theirs.machineMillis() - before.theirs().machineMillis()
-            > clock.nowMillis() - before.pingedMillis() + TOLERANCE_MILLIS) {
-      onSuspension();
-    }
-  }
-
-  private void onSuspension() {
-    // The present millisecond may have begun before the suspension.
-    awakeSinceMillis = clock.nowMillis() + 1;
   }
 }

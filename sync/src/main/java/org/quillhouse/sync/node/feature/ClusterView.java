@@ -8,7 +8,6 @@ import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.cluster.ClusterTime;
-import org.quillhouse.sync.node.cluster.NewsCheck;
 import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.sync.node.env.Freshness;
 
@@ -37,10 +36,9 @@ public interface ClusterView {
   /// known. Both are by the node's own clock.
   OptionalLong caughtUpAt(int shard, long millis);
 
-  NewsCheck news();
-
-  /// An admin's order is on disks in two racks, so a node that has lost its own must hear from two.
-  boolean mayHaveLostOrders();
+  /// Whether it has heard, from another rack, of the admins' orders up to `millis` (R9). An order
+  /// is on disks in two racks, so a node that has lost its own must have heard from two.
+  boolean hasNewsAsOf(long millis);
 
   /// Whether, since it started, it has heard of the orders that two racks have.
   boolean hasHadNewsFromTwoRacks();

@@ -3,10 +3,11 @@ package org.quillhouse.sync.node.session;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import org.quillhouse.sync.Clock;
-import org.quillhouse.sync.CoalescingTimer;
-import org.quillhouse.sync.node.cluster.NewsCheck;
+import java.util.function.LongPredicate;
+import org.quillhouse.sync.node.env.Authenticator;
+import org.quillhouse.sync.node.env.Freshness;
 import org.quillhouse.sync.node.serving.LaptopSubscriber;
+import org.quillhouse.sync.node.serving.Subscriber;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.sync.quota.Limit;
 
@@ -14,49 +15,46 @@ import org.quillhouse.sync.quota.Limit;
 /// when they came (R9). An edit that is taken cannot be taken back.
 ///
 /// They are not refused, since a node that is only slow or was paused would then refuse honest
-/// users, and one on a slow link would never take an edit. They count as [Limit#KEPT_BYTES], and go
-/// with their connection. For the node's thread.
+/// users, and one on a slow link would never take an edit. They count as held edits, and go with
+/// their connection (R7). For the node's thread.
 final class WaitingOffers {
   private static final int ENTRY_BYTES = 100;
 
   private record Entry(
-      LaptopSubscriber subscriber, Request.OnSubscription request, int bytes, long ticket) {}
+      LaptopSubscriber subscriber,
+      Request.OnSubscription request,
+      int bytes,
+      long newsAsOfMillis) {}
 
-  private final LaptopSubscriber.LaptopCaller session;
-  private final NewsCheck news;
+  private final Subscriber.Caller session;
+  private final LongPredicate hasNewsAsOf;
   private final Deque<Entry> entries = new ArrayDeque<>(0);
-  private final CoalescingTimer releasing;
-  private final Runnable release;
 
-  WaitingOffers(LaptopSubscriber.LaptopCaller session, NewsCheck news, Clock clock) {
+  /// @param hasNewsAsOf whether the node has heard of every revocation up to a time
+  WaitingOffers(Subscriber.Caller session, LongPredicate hasNewsAsOf) {
     this.session = session;
-    this.news = news;
-    releasing = new CoalescingTimer(clock, this::releaseOne);
-    release = () -> releasing.runWithin(0);
+    this.hasNewsAsOf = hasNewsAsOf;
   }
 
+  /// Passes `request` on, now or later.
   void add(
-      LaptopSubscriber subscriber, Request.OnSubscription request, int bytes, long arrivalTicket) {
-    long ticket = arrivalTicket == 0 ? news.ask() : arrivalTicket;
-    if (entries.isEmpty() && news.isProven(ticket)) {
+      LaptopSubscriber subscriber, Request.OnSubscription request, int bytes, Freshness freshness) {
+    long newsAsOfMillis = freshness.since(Authenticator.MAX_NEWS_AGE_MILLIS);
+    if (entries.isEmpty() && hasNewsAsOf.test(newsAsOfMillis)) {
       subscriber.onRequest(request, bytes);
-    } else if (session.tryKeep(ENTRY_BYTES + bytes)) {
-      entries.add(new Entry(subscriber, request, bytes, ticket));
-      news.onNextProof(release);
+    } else if (session.holdBudget().tryTake(ENTRY_BYTES + bytes)) {
+      entries.add(new Entry(subscriber, request, bytes, newsAsOfMillis));
     } else {
-      subscriber.decline(Limit.KEPT_BYTES);
+      subscriber.decline(Limit.HELD_BYTES);
     }
   }
 
-  /// One in each turn, so that a long queue holds up nobody else.
-  private void releaseOne() {
-    if (!entries.isEmpty() && news.isProven(entries.getFirst().ticket())) {
+  /// Passes on those that have waited long enough.
+  void release() {
+    while (!entries.isEmpty() && hasNewsAsOf.test(entries.getFirst().newsAsOfMillis())) {
       Entry next = entries.removeFirst();
-      session.release(ENTRY_BYTES + next.bytes());
+      session.holdBudget().giveBack(ENTRY_BYTES + next.bytes());
       session.guard(() -> next.subscriber().onRequest(next.request(), next.bytes()));
-      release.run();
-    } else if (!entries.isEmpty()) {
-      news.onNextProof(release);
     }
   }
 
@@ -74,8 +72,7 @@ final class WaitingOffers {
   }
 
   void clear() {
-    entries.forEach(entry -> session.release(ENTRY_BYTES + entry.bytes()));
+    entries.forEach(entry -> session.holdBudget().giveBack(ENTRY_BYTES + entry.bytes()));
     entries.clear();
-    news.cancel(release);
   }
 }
