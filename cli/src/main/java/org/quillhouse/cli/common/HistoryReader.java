@@ -17,6 +17,7 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 import org.quillhouse.node.api.NodeStatus;
+import org.quillhouse.node.archive.ArchiveRoutes;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes;
 import org.quillhouse.node.config.ClusterFile;
@@ -119,12 +120,16 @@ public record HistoryReader(AdminClient admin, ClusterFile cluster) {
       Optional<BackupEntry> page =
           fetch(admin.request(home + "/api/stories/" + story + "/edits" + query))
               .map(HistoryReader::entryIn);
-      if (page.isEmpty() || page.get().batches().isEmpty()) {
-        return page.filter(_ -> homesInSync(story).contains(home))
-            .map(_ -> new BackupEntry(story, batches));
+      if (page.isEmpty()) {
+        return page;
       }
       page.get().batches().forEach(checksum::update);
       batches.addAll(page.get().batches());
+      if (page.get().batches().stream().mapToLong(it -> it.length).sum()
+          < ArchiveRoutes.PAGE_BYTES) {
+        return page.filter(_ -> homesInSync(story).contains(home))
+            .map(_ -> new BackupEntry(story, batches));
+      }
     }
   }
 

@@ -13,7 +13,7 @@ import org.quillhouse.text.edit.Edit;
 /// The *row* form is for live typing, where a keystroke takes about seven bytes. The *packed* form
 /// is for pages and snapshots. Decoding gives back exactly the list that was encoded.
 public final class Batch {
-  private static final int ROWS = 1;
+  static final int ROWS = 1;
   private static final int PACKED = 2;
 
   /// Below this weight deflate's tables cost more than they save.

@@ -8,8 +8,16 @@ import org.quillhouse.text.edit.Author;
 
 /// Writes the primitives of `docs/encoding.md` into a growing array. For one thread.
 public final class ByteWriter {
-  private byte[] bytes = new byte[32];
+  private byte[] bytes;
   private int size;
+
+  public ByteWriter() {
+    this(32);
+  }
+
+  public ByteWriter(int capacity) {
+    bytes = new byte[capacity];
+  }
 
   /// Writes the low eight bits of `value`.
   public void writeByte(int value) {
@@ -73,6 +81,10 @@ public final class ByteWriter {
     makeRoom(length);
     System.arraycopy(value, 0, bytes, size, length);
     size += length;
+  }
+
+  void copyTo(ByteWriter other) {
+    other.writeRaw(bytes, size);
   }
 
   public int capacity() {

@@ -1,13 +1,10 @@
 package org.quillhouse.sync.node.replica;
 
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.quillhouse.sync.ChangeTime;
-import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -21,16 +18,14 @@ import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.codec.ByteWriter;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.text.history.Version;
 
 /// Keeps a home's disk up to date with its [StoryReplica] of one story (R4).
 ///
 /// Each write holds all that has been applied since the last, so the disk always has a state that
-/// the replica once had. Usually that is one more log record, and one of the new pledges if there
-/// are any. Now and then it is a snapshot instead: the new pages, the tail, and only the unsaved
-/// edits with their pledges.
+/// the replica once had. Usually that adds to the [LogRecords]. Now and then it is a snapshot
+/// instead: the new pages, the tail, and only the unsaved edits with their pledges.
 public final class StoryLog implements GroupCommit.Writer {
-  private static final int MAX_RECORDS = 2048;
+  private static final int MAX_ADDITIONS = 2048;
 
   public interface Listener {
     /// This node's disk now has these authors this far, and these pledges.
@@ -38,6 +33,9 @@ public final class StoryLog implements GroupCommit.Writer {
   }
 
   private final String story;
+  private final byte[] digestKey;
+  private final byte[] changeTimeKey;
+  private final LogRecords records;
   private final StoryReplica replica;
   private final SnapshotPages pages;
   private final ShardDigests digests;
@@ -51,8 +49,6 @@ public final class StoryLog implements GroupCommit.Writer {
   private final List<Edit> aside = new ArrayList<>();
   private int disputes;
   private int disputesOnDisk;
-  private int records;
-  private int pledgeRecords;
   private int pagesWritten;
   private long durableDigest;
   private long unwrittenBytes;
@@ -79,8 +75,9 @@ public final class StoryLog implements GroupCommit.Writer {
     this.context = context;
     this.commit = commit;
     this.listener = listener;
-    this.records = loaded.logRecords();
-    this.pledgeRecords = loaded.pledgeRecords();
+    this.digestKey = DiskLayout.digestKey(context.shards(), story);
+    this.changeTimeKey = DiskLayout.batch(story, Section.CHANGED, 0);
+    this.records = new LogRecords(story, loaded);
     this.pagesWritten = loaded.pages().size();
     this.durableDigest = loaded.replica().digest();
   }
@@ -121,7 +118,7 @@ public final class StoryLog implements GroupCommit.Writer {
 
   /// Whether the story can leave memory. If not, starts on what will let it.
   public boolean finish() {
-    if (records + pledgeRecords > 0 && replica.unsettled().isEmpty() && !writing) {
+    if (records.additions() > 0 && replica.unsettled().isEmpty() && !writing) {
       if (pages.maySeal()) {
         // The tail is one array, and for a large paste that takes several times the story's memory.
         return false;
@@ -144,39 +141,38 @@ public final class StoryLog implements GroupCommit.Writer {
       return;
     }
 
-    if (snapshotWanted || records + pledgeRecords >= MAX_RECORDS) {
+    if (snapshotWanted || records.additions() >= MAX_ADDITIONS) {
       gatherSnapshot(changes);
     } else {
-      gatherRecord(changes, unwritten);
-      gatherPledges(changes, pledging);
+      records.addEdits(unwritten, changes);
+      records.addPledges(pledging, changes);
     }
     long digest = replica.digest();
-    boolean isUnsettled = records > 0 || !replica.quarantined().isEmpty();
+    boolean isUnsettled = records.hasEdits() || !replica.quarantined().isEmpty();
     if (isUnsettled) {
       // Already now, since anti-entropy may read the new digest before this write is confirmed.
       digests.setUnsettled(story, true);
     }
-    changes.add(
-        isUnsettled
-            ? DiskLayout.unsettledDigest(context.shards(), story, digest)
-            : DiskLayout.digest(context.shards(), story, digest));
+    changes.add(new Disk.Put(digestKey, DiskLayout.digestValue(digest, isUnsettled)));
 
     var reached = new ArrayList<Vote>(authors.size());
     for (Author author : authors) {
       AuthorProgress progress = replica.get(author);
       reached.add(new Vote(author, progress.applied(), progress.appliedSum()));
     }
-    var pledgers = List.copyOf(pledging);
+    List<AuthorProgress> pledgers = pledging.isEmpty() ? List.of() : List.copyOf(pledging);
     // Steps that have been saved meanwhile are as good as pledged, and the asker may not know yet.
     List<Vote> pledged =
-        pledgers.stream().map(progress -> progress.voteAt(progress.bound())).toList();
+        pledgers.isEmpty()
+            ? List.of()
+            : pledgers.stream().map(progress -> progress.voteAt(progress.bound())).toList();
     pledging.clear();
     if (unwrittenChangesState) {
       whenDurable.add(() -> context.onStoryStateWritten(story));
     }
     if (digest != durableDigest) {
       ChangeTime time = dating.current().orElseThrow().time();
-      changes.add(DiskLayout.changeTime(story, time));
+      changes.add(DiskLayout.changeTime(changeTimeKey, time));
       whenDurable.add(() -> context.onStoryChanged(story, time));
     }
     forgetUnwritten();
@@ -206,15 +202,10 @@ public final class StoryLog implements GroupCommit.Writer {
       changes.add(put(Section.PAGE, pagesWritten, pages.get(pagesWritten).batch()));
     }
     changes.add(put(Section.TAIL, 0, Batch.encode(pages.tail())));
-    while (records > 0) {
-      changes.add(new Disk.Delete(DiskLayout.batch(story, Section.LOG, --records)));
-    }
-    while (pledgeRecords > 0) {
-      changes.add(new Disk.Delete(DiskLayout.batch(story, Section.PLEDGED, --pledgeRecords)));
-    }
-    gatherRecord(changes, replica.unsaved(_ -> true));
-    gatherPledges(
-        changes, replica.unsettled().stream().filter(it -> it.pledged() > it.saved()).toList());
+    records.deleteAll(changes);
+    records.addEdits(replica.unsaved(_ -> true), changes);
+    records.addPledges(
+        replica.unsettled().stream().filter(it -> it.pledged() > it.saved()).toList(), changes);
     if (!replica.quarantined().isEmpty()) {
       var out = new ByteWriter();
       ValueCodecs.writeList(out, List.copyOf(replica.quarantined()), ByteWriter::writeAuthor);
@@ -224,22 +215,6 @@ public final class StoryLog implements GroupCommit.Writer {
       byte[] key = DiskLayout.setAside(story, context.clock().epochMillis());
       changes.add(new Disk.Put(key, Batch.encode(aside)));
       aside.clear();
-    }
-  }
-
-  /// A large paste takes several records, so that a read can stop for memory between them.
-  private void gatherRecord(List<Disk.Change> changes, List<Edit> edits) {
-    for (List<Edit> some : EditLists.cut(edits)) {
-      changes.add(put(Section.LOG, records++, Batch.encode(some)));
-    }
-  }
-
-  private void gatherPledges(List<Disk.Change> changes, Collection<AuthorProgress> pledgers) {
-    if (!pledgers.isEmpty()) {
-      var counts = new HashMap<Author, Integer>();
-      pledgers.forEach(progress -> counts.put(progress.author, progress.pledged()));
-      byte[] key = DiskLayout.batch(story, Section.PLEDGED, pledgeRecords++);
-      changes.add(DiskLayout.put(key, Version.of(counts)::write));
     }
   }
 

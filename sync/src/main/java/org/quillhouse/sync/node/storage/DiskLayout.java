@@ -275,7 +275,11 @@ public final class DiskLayout {
   }
 
   public static Disk.Put changeTime(String story, ChangeTime time) {
-    return put(batch(story, Section.CHANGED, 0), out -> ValueCodecs.writeTime(out, time));
+    return changeTime(batch(story, Section.CHANGED, 0), time);
+  }
+
+  public static Disk.Put changeTime(byte[] key, ChangeTime time) {
+    return put(key, out -> ValueCodecs.writeTime(out, time));
   }
 
   /// What an entry under a [#storyPrefix] holds, if that is a [#changeTime].
@@ -333,19 +337,18 @@ public final class DiskLayout {
   }
 
   public static Disk.Put digest(Shards shards, String story, long digest) {
-    byte[] value = ByteBuffer.allocate(Long.BYTES).putLong(digest).array();
-    return new Disk.Put(digestKey(shards, story), value);
+    return new Disk.Put(digestKey(shards, story), digestValue(digest, /* isUnsettled= */ false));
   }
 
   public static byte[] digestKey(Shards shards, String story) {
     return join(bucketPrefix(shards.of(story), shards.bucketOf(story)), story);
   }
 
-  /// The digest of a story that is more than saved edits: it has a log, or a quarantine.
-  public static Disk.Put unsettledDigest(Shards shards, String story, long digest) {
-    Disk.Put plain = digest(shards, story, digest);
-    byte[] value = ByteBuffer.allocate(Long.BYTES + 1).put(plain.value()).put((byte) 1).array();
-    return new Disk.Put(plain.key(), value);
+  /// @param isUnsettled whether the story is more than saved edits: it has a log, or a quarantine
+  public static byte[] digestValue(long digest, boolean isUnsettled) {
+    return isUnsettled
+        ? ByteBuffer.allocate(Long.BYTES + 1).putLong(digest).put((byte) 1).array()
+        : ByteBuffer.allocate(Long.BYTES).putLong(digest).array();
   }
 
   static boolean isUnsettled(Disk.Entry digest) {

@@ -2,10 +2,10 @@ package org.quillhouse.sync.node.storage;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.protocol.ClusterReply.StoryDigest;
@@ -17,7 +17,7 @@ import org.quillhouse.sync.protocol.ClusterReply.StoryDigest;
 public final class ShardDigests {
   private final Shards shards;
   private final long[] buckets;
-  private final Set<String> unsettled = new TreeSet<>();
+  private final Set<String> unsettled = new HashSet<>();
   private long total;
 
   public ShardDigests(Shards shards) {
@@ -68,7 +68,7 @@ public final class ShardDigests {
   /// The stories that have a log or a quarantine on this disk. A digest leaves out what is pledged
   /// and what is saved, so for these an equal one does not show that two disks promise the same.
   public List<String> unsettled() {
-    return List.copyOf(unsettled);
+    return unsettled.stream().sorted().toList();
   }
 
   public void setUnsettled(String story, boolean isUnsettled) {

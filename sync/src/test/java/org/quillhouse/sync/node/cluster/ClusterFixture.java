@@ -238,7 +238,10 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
     loaded.replica().addUnsaved(edit, 0, false);
     log.append(loaded.replica().measure(List.of(edit)));
     runDue();
-    Put digest = DiskLayout.unsettledDigest(SHARDS, STORY, loaded.replica().digest());
+    Put digest =
+        new Put(
+            DiskLayout.digestKey(SHARDS, STORY),
+            DiskLayout.digestValue(loaded.replica().digest(), true));
     storyDigests.add(new Entry(digest.key(), digest.value()));
     return loaded.replica().digest();
   }

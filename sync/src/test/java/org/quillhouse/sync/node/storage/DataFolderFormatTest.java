@@ -41,7 +41,12 @@ class DataFolderFormatTest {
     }
     lines.add("Restored " + hex(DiskLayout.restored(SHARD)));
     lines.add("Digest " + hex(DiskLayout.digest(Shards.DEFAULT, "budget", 1)));
-    lines.add("UnsettledDigest " + hex(DiskLayout.unsettledDigest(Shards.DEFAULT, "budget", 1)));
+    lines.add(
+        "UnsettledDigest "
+            + hex(
+                new Disk.Put(
+                    DiskLayout.digestKey(Shards.DEFAULT, "budget"),
+                    DiskLayout.digestValue(1, true))));
     lines.add("ChangeTime " + hex(DiskLayout.changeTime("budget", new ChangeTime(300, 301))));
     lines.add("SetAside " + hex(DiskLayout.setAside("budget", 300)));
 

@@ -1,0 +1,94 @@
+package org.quillhouse.sync.node.replica;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.EditLists;
+import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.node.storage.DiskLayout.Section;
+import org.quillhouse.text.codec.GrowingBatch;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.Version;
+
+/// The records of edits and of pledges that follow one story's snapshot on disk.
+///
+/// While the last record is small, a write replaces it with a longer one. The disk's journal keeps
+/// a value that is rewritten in memory, so some tens of keystrokes cost the store one entry.
+final class LogRecords {
+  private static final int FULL_BYTES = 256;
+  private static final int FULL_PLEDGES = 8;
+
+  private record Open<T>(byte[] key, T content) {}
+
+  private final String story;
+  private int editRecords;
+  private int pledgeRecords;
+  private int additions;
+  private @Nullable Open<GrowingBatch> lastEdits;
+  private @Nullable Open<Map<Author, Integer>> lastPledges;
+
+  LogRecords(String story, LoadedReplica loaded) {
+    this.story = story;
+    editRecords = loaded.logRecords();
+    pledgeRecords = loaded.pledgeRecords();
+    additions = editRecords + pledgeRecords;
+  }
+
+  boolean hasEdits() {
+    return editRecords > 0;
+  }
+
+  /// How often a record has been written since the snapshot.
+  int additions() {
+    return additions;
+  }
+
+  /// A large paste takes several records, so that a read can stop for memory between them.
+  void addEdits(List<Edit> edits, List<Disk.Change> changes) {
+    if (edits.isEmpty()) {
+      return;
+    }
+    for (List<Edit> some : EditLists.cut(edits)) {
+      Open<GrowingBatch> last =
+          lastEdits != null
+              ? lastEdits
+              : new Open<>(DiskLayout.batch(story, Section.LOG, editRecords++), new GrowingBatch());
+      some.forEach(last.content()::add);
+      byte[] batch = last.content().toBytes();
+      changes.add(new Disk.Put(last.key(), batch));
+      additions++;
+      lastEdits = batch.length < FULL_BYTES ? last : null;
+    }
+  }
+
+  void addPledges(Collection<AuthorProgress> pledgers, List<Disk.Change> changes) {
+    if (pledgers.isEmpty()) {
+      return;
+    }
+    Open<Map<Author, Integer>> last =
+        lastPledges != null
+            ? lastPledges
+            : new Open<>(
+                DiskLayout.batch(story, Section.PLEDGED, pledgeRecords++), new HashMap<>());
+    pledgers.forEach(it -> last.content().merge(it.author, it.pledged(), Math::max));
+    changes.add(DiskLayout.put(last.key(), Version.of(last.content())::write));
+    additions++;
+    lastPledges = last.content().size() < FULL_PLEDGES ? last : null;
+  }
+
+  void deleteAll(List<Disk.Change> changes) {
+    while (editRecords > 0) {
+      changes.add(new Disk.Delete(DiskLayout.batch(story, Section.LOG, --editRecords)));
+    }
+    while (pledgeRecords > 0) {
+      changes.add(new Disk.Delete(DiskLayout.batch(story, Section.PLEDGED, --pledgeRecords)));
+    }
+    additions = 0;
+    lastEdits = null;
+    lastPledges = null;
+  }
+}
