@@ -7,6 +7,9 @@ import org.quillhouse.text.edit.Author;
 
 /// What a story's [Upstreams] tell, and ask of, the parts that save and serve it.
 public interface HomeListener {
+  /// The story has begun to follow its homes, for whatever reason.
+  void onFollowing();
+
   /// A subscription to a home has opened. The home knows nothing that was said on the last one.
   void onSubscribed();
 

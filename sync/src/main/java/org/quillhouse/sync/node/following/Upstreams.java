@@ -79,6 +79,7 @@ public final class Upstreams {
       return;
     }
     open = true;
+    listener.onFollowing();
     askedMillis = clock.nowMillis();
     story.shard().sources().forEach(this::upstreamTo);
     story.requestTicks();

@@ -111,8 +111,14 @@ final class PassiveHome {
 
   void wake() {
     if (!upstreams.isOpen()) {
-      meters.count(Meter.PASSIVE_HOME_WAKES_TOTAL);
       story.residency().useFor(HANDOVER_MILLIS);
+    }
+  }
+
+  /// Counts every waking, also by a repair, a probe or a standby.
+  void onFollowing() {
+    if (clock.nowMillis() < responsibleUntilMillis) {
+      meters.count(Meter.PASSIVE_HOME_WAKES_TOTAL);
     }
   }
 

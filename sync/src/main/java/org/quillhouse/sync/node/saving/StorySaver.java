@@ -154,6 +154,10 @@ public final class StorySaver {
     admission.forget(sender);
   }
 
+  public void onFollowing() {
+    passiveHome.onFollowing();
+  }
+
   public void onNodeLeft() {
     passiveHome.onSenderLeft();
   }
