@@ -262,7 +262,6 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
     if (!isFromHome()) {
       votes.forEach(vote -> awaitedPledges.merge(vote.author(), vote.count(), Math::max));
     }
-    story.audience().standbys().onTrouble();
     story.saver().onAskedToPledge(this, votes, second.batch());
   }
 
