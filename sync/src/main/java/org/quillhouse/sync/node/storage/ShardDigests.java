@@ -18,6 +18,7 @@ public final class ShardDigests {
   private final Shards shards;
   private final long[] buckets;
   private final Set<String> unsettled = new HashSet<>();
+  private final RecentDigests recent = new RecentDigests();
   private long total;
 
   public ShardDigests(Shards shards) {
@@ -58,10 +59,17 @@ public final class ShardDigests {
     return Arrays.stream(buckets).boxed().toList();
   }
 
+  public RecentDigests recent() {
+    return recent;
+  }
+
   public void change(String story, long from, long to) {
+    long hash = Shards.hash(story);
+    int bucket = shards.bucketOf(story);
+    recent.add(hash, from, to, bucket, buckets[bucket]);
     // Weighted by the id, or the same edits in two stories could stand in for each other.
-    long change = (to - from) * (Shards.hash(story) | 1);
-    buckets[shards.bucketOf(story)] += change;
+    long change = (to - from) * (hash | 1);
+    buckets[bucket] += change;
     total += change;
   }
 
