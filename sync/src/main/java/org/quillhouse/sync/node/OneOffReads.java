@@ -70,7 +70,10 @@ final class OneOffReads implements StoryReads {
 
   @Override
   public long unchangedSinceMillis(String story) {
-    return lastChangeTimes.of(story);
+    return Optional.ofNullable(stories.find(story))
+        .map(HostedStory::changedEpochMillis)
+        .filter(millis -> millis != 0)
+        .orElseGet(() -> lastChangeTimes.of(story));
   }
 
   /// Gives `part` of a story once it has all that was saved before.

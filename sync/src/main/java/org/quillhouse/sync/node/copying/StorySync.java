@@ -88,10 +88,15 @@ public final class StorySync {
     return proofs.stream().anyMatch(CopyProof::isRepairing);
   }
 
+  /// Whether anything may be waiting for a [CopyProof].
+  public boolean awaitsProof() {
+    return mayBeRepairing || (!inSync && story.isHome());
+  }
+
   /// More is saved or on this node's disk, or a report has come.
   public void checkCopied() {
     // This runs after every message, and looking at each subscription took 3% of the core thread.
-    if (!mayBeRepairing && (!story.isHome() || inSync)) {
+    if (!awaitsProof()) {
       return;
     }
     for (int i = 0; i < proofs.size(); i++) {

@@ -311,7 +311,9 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
     if (isHome() && durable.placement() == story.shard().fingerprint()) {
       writeQuorum.setProvisional(slot, durable.provisional());
       durable.votes().forEach(vote -> writeQuorum.vote(slot, vote, durable.pledged()));
-      story.settle();
+      if (writeQuorum.hasDecided()) {
+        story.settle();
+      }
     }
   }
 

@@ -207,7 +207,7 @@ public final class LoadedStory {
     return log == null || log.finish();
   }
 
-  /// Whoever changes the replica or counts a vote calls this afterwards. It saves, acknowledges and
+  /// Whoever changes the replica or counts a deciding vote calls this afterwards. It saves, acknowledges and
   /// answers whatever has become possible.
   public void settle() {
     owner.settle();

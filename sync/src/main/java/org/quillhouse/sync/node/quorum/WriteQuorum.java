@@ -1,5 +1,7 @@
 package org.quillhouse.sync.node.quorum;
 
+import org.quillhouse.sync.node.replica.Ballot;
+import org.quillhouse.sync.node.replica.AuthorSet;
 import static org.quillhouse.text.edit.Preconditions.checkState;
 
 import java.util.ArrayList;
@@ -31,34 +33,16 @@ public final class WriteQuorum {
     void onSecondVote(AuthorProgress progress, int from, int to);
   }
 
-  /// How far each slot has voted for one author's steps, and how far it has pledged them.
-  private static final class Ballot {
-    /// The greatest of `voted`, `pledged` and a provisional vote.
-    final int[] confirmed = new int[Placement.HOMES];
-
-    final int[] voted = new int[Placement.HOMES];
-    final int[] pledged = new int[Placement.HOMES];
-    final List<EarlyVote> early = new ArrayList<>(0);
-
-    int highest() {
-      return Math.max(confirmed[0], Math.max(confirmed[1], confirmed[2]));
-    }
-
-    int agreed() {
-      int lowest = Math.min(voted[0], Math.min(voted[1], voted[2]));
-      return Math.max(lowest, secondHighest(pledged));
-    }
-  }
-
   private final StoryReplica replica;
   private final Listener listener;
-  private final Map<Author, Ballot> ballots = new HashMap<>();
+  private final Map<Author, List<EarlyVote>> earlyVotes = new HashMap<>();
 
   /// Authors with enough votes or pledges for more than is saved. They wait only for what their
   /// edits refer to.
-  private final Set<AuthorProgress> decided = new LinkedHashSet<>();
+  private final AuthorSet decided = new AuthorSet(AuthorSet.Kind.DECIDED);
 
-  private final boolean[] provisional = new boolean[Placement.HOMES];
+  /// A bit for each slot.
+  private int provisionalSlots;
 
   public WriteQuorum(StoryReplica replica, Listener listener) {
     this.replica = replica;
@@ -69,108 +53,94 @@ public final class WriteQuorum {
   /// newcomer until it is complete: after a restart it copies again, and may drop what it voted
   /// for.
   public void setProvisional(int slot, boolean isProvisional) {
-    provisional[slot] = isProvisional;
+    provisionalSlots = isProvisional ? provisionalSlots | (1 << slot) : provisionalSlots & ~(1 << slot);
   }
 
   public void vote(int slot, Vote vote, boolean pledged) {
-    if (vote.count() <= replica.saved().count(vote.author())) {
-      return;
-    }
-    Ballot ballot = ballots.computeIfAbsent(vote.author(), _ -> new Ballot());
-    if (!tryCount(ballot, slot, vote, pledged)) {
-      if (ballot.early.size() == MAX_EARLY_VOTES) {
+    if (!tryCount(slot, vote, pledged)) {
+      List<EarlyVote> early = earlyVotes.computeIfAbsent(vote.author(), _ -> new ArrayList<>(2));
+      if (early.size() == MAX_EARLY_VOTES) {
         // Keep the oldest, which can be counted first, and each slot's newest, which may be its
         // last.
-        ballot.early.remove(lastSuperseded(ballot.early, slot));
+        early.remove(lastSuperseded(early, slot));
       }
-      ballot.early.add(new EarlyVote(slot, vote, pledged));
+      early.add(new EarlyVote(slot, vote, pledged));
     }
   }
 
   /// The replica has applied or saved more of `author`.
   public void onProgress(Author author) {
-    Ballot ballot = ballots.get(author);
-    if (ballot == null) {
-      return;
+    List<EarlyVote> early = earlyVotes.isEmpty() ? null : earlyVotes.get(author);
+    if (early != null) {
+      early.removeIf(it -> tryCount(it.slot(), it.vote(), it.pledged()));
+      if (early.isEmpty()) {
+        earlyVotes.remove(author);
+      }
     }
-    ballot.early.removeIf(early -> tryCount(ballot, early.slot(), early.vote(), early.pledged()));
-    if (ballot.early.isEmpty() && ballot.highest() <= replica.saved().count(author)) {
-      ballots.remove(author);
-    }
+  }
+
+  /// Whether [#settle] may have anything to save.
+  public boolean hasDecided() {
+    return !decided.isEmpty();
   }
 
   /// Saves all that the votes allow.
   public void settle() {
-    boolean progressed = !decided.isEmpty();
+    boolean progressed = hasDecided();
     while (progressed) {
       long before = replica.saved().steps();
-      decided.removeIf(progress -> replica.save(progress, agreed(progress.author)));
-      progressed = !decided.isEmpty() && replica.saved().steps() > before;
+      for (int i = 0; i < decided.size(); ) {
+        AuthorProgress progress = decided.get(i);
+        if (replica.save(progress, progress.ballot().agreed())) {
+          decided.exclude(progress);
+        } else {
+          i++;
+        }
+      }
+      progressed = hasDecided() && replica.saved().steps() > before;
     }
   }
 
+  /// Whether the slot has voted for or pledged these steps, which are not all saved.
   public boolean hasVoted(int slot, Author author, int count) {
-    Ballot ballot = ballots.get(author);
-    return ballot != null && ballot.confirmed[slot] >= count;
+    AuthorProgress progress = replica.find(author);
+    return progress != null && progress.ballot().confirmedBy(slot) >= count;
   }
 
   /// A home whose connection has ended may come back with another disk.
   public void forget(int slot) {
-    for (Ballot ballot : ballots.values()) {
-      ballot.confirmed[slot] = 0;
-      ballot.voted[slot] = 0;
-      ballot.pledged[slot] = 0;
-      ballot.early.removeIf(early -> early.slot() == slot);
-    }
+    replica.unsettled().forEach(progress -> progress.ballot().forget(slot));
+    earlyVotes.values().forEach(early -> early.removeIf(it -> it.slot() == slot));
+    earlyVotes.values().removeIf(List::isEmpty);
   }
 
   /// Some of the author's steps have been taken back.
   public void forget(AuthorProgress progress) {
-    ballots.remove(progress.author);
-    decided.remove(progress);
+    earlyVotes.remove(progress.author);
+    decided.exclude(progress);
   }
 
   public void clear() {
-    ballots.clear();
+    replica.unsettled().forEach(AuthorProgress::forgetVotes);
+    earlyVotes.clear();
     decided.clear();
   }
 
-  private int agreed(Author author) {
-    Ballot ballot = ballots.get(author);
-    return ballot == null ? 0 : ballot.agreed();
-  }
-
-  /// How many of the author's steps have two votes.
-  public int withTwoVotes(Author author) {
-    Ballot ballot = ballots.get(author);
-    return ballot == null ? 0 : secondHighest(ballot.confirmed);
-  }
-
-  private static int secondHighest(int[] counts) {
-    int higher = Math.max(counts[0], counts[1]);
-    return Math.max(Math.min(counts[0], counts[1]), Math.min(higher, counts[2]));
-  }
-
   /// Returns false if the replica has not got far enough to check the vote.
-  private boolean tryCount(Ballot ballot, int slot, Vote vote, boolean pledged) {
+  private boolean tryCount(int slot, Vote vote, boolean pledged) {
     AuthorProgress progress = replica.find(vote.author());
     if (progress == null || vote.count() > progress.applied()) {
       return false;
     }
     if (vote.count() > progress.saved() && progress.sumAt(vote.count()) == vote.checksum()) {
-      int withTwoVotesBefore = Math.max(secondHighest(ballot.confirmed), progress.saved());
-      ballot.confirmed[slot] = Math.max(ballot.confirmed[slot], vote.count());
-      if (pledged || !provisional[slot]) {
-        int[] kind = pledged ? ballot.pledged : ballot.voted;
-        kind[slot] = Math.max(kind[slot], vote.count());
-      }
-      checkState(ballot.agreed() <= secondHighest(ballot.confirmed), "one home saves nothing");
+      Ballot ballot = progress.ballot();
+      int withTwoVotesBefore = Math.max(ballot.withTwoVotes(), progress.saved());
+      ballot.add(slot, vote.count(), pledged, (provisionalSlots & (1 << slot)) != 0);
       if (ballot.agreed() > progress.saved()) {
-        decided.add(progress);
+        decided.include(progress);
       }
-      int withTwoVotes = secondHighest(ballot.confirmed);
-      if (withTwoVotes > withTwoVotesBefore) {
-        listener.onSecondVote(progress, withTwoVotesBefore, withTwoVotes);
+      if (ballot.withTwoVotes() > withTwoVotesBefore) {
+        listener.onSecondVote(progress, withTwoVotesBefore, ballot.withTwoVotes());
       }
     }
     return true;

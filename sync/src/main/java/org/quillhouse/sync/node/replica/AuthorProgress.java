@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node.replica;
 
+import org.jspecify.annotations.Nullable;
 import static org.quillhouse.text.edit.Preconditions.checkState;
 
 import java.util.ArrayList;
@@ -49,6 +50,9 @@ public final class AuthorProgress {
     }
   }
 
+  /// A list of so few entries is used again, and a longer one gives its memory back.
+  private static final int FEW_ENTRIES = 10;
+
   public final Author author;
   final StoryUsageByUser.Account usage = new StoryUsageByUser.Account();
 
@@ -62,8 +66,20 @@ public final class AuthorProgress {
 
   private int head;
 
-  /// Where each unsaved transaction starts, and where it ends.
-  private final TreeMap<Integer, Integer> transactions = new TreeMap<>();
+  /// Where each unsaved transaction starts, and where it ends. Null while there is none.
+  private @Nullable TreeMap<Integer, Integer> transactions;
+
+  private @Nullable Ballot ballot;
+
+  // The latest stretch of steps that are known to insert. A typist's next key builds on the last.
+  private int charactersFrom;
+  private int charactersTo;
+
+  // This author's last place in each kind of AuthorSet.
+  private int unsettledPlace;
+  private int progressedPlace;
+  private int decidedPlace;
+  private int untoldPlace;
 
   private int saved;
   private long savedSum;
@@ -142,6 +158,40 @@ public final class AuthorProgress {
     awaited = applied;
   }
 
+  public Ballot ballot() {
+    if (ballot == null) {
+      ballot = new Ballot();
+    }
+    return ballot;
+  }
+
+  public void forgetVotes() {
+    ballot = null;
+  }
+
+  int placeIn(AuthorSet.Kind kind) {
+    return switch (kind) {
+      case UNSETTLED -> unsettledPlace;
+      case PROGRESSED -> progressedPlace;
+      case DECIDED -> decidedPlace;
+      case UNTOLD -> untoldPlace;
+    };
+  }
+
+  void setPlaceIn(AuthorSet.Kind kind, int place) {
+    switch (kind) {
+      case UNSETTLED -> unsettledPlace = place;
+      case PROGRESSED -> progressedPlace = place;
+      case DECIDED -> decidedPlace = place;
+      case UNTOLD -> untoldPlace = place;
+    }
+  }
+
+  /// Whether these steps are among the latest to be applied, and all insert. False says nothing.
+  boolean areRecentCharacters(int from, int to) {
+    return charactersFrom <= from && to <= charactersTo;
+  }
+
   public Collection<Unsaved> unsaved() {
     return entries.subList(head, entries.size());
   }
@@ -177,13 +227,13 @@ public final class AuthorProgress {
 
   /// `count`, or the start of the unsaved transaction that it would cut.
   public int roundDown(int count) {
-    var cut = transactions.lowerEntry(count);
+    var cut = transactions == null ? null : transactions.lowerEntry(count);
     return cut != null && count < cut.getValue() ? cut.getKey() : count;
   }
 
   /// `count`, or the end of the unsaved transaction that it would cut.
   int roundUp(int count) {
-    var cut = transactions.lowerEntry(count);
+    var cut = transactions == null ? null : transactions.lowerEntry(count);
     return cut == null ? count : Math.max(count, cut.getValue());
   }
 
@@ -214,10 +264,15 @@ public final class AuthorProgress {
       Edit edit = edits.get(i);
       checkState(edit.number() == applied, "an author's steps apply in order");
       if (edit.transactionSteps() > 0) {
+        transactions = transactions == null ? new TreeMap<>() : transactions;
         transactions.put(edit.number(), edit.number() + edit.transactionSteps());
       }
       applied = edit.end();
       appliedSum += parts.sumOf(i);
+      if (edit instanceof Edit.Insert) {
+        charactersFrom = charactersTo == edit.number() ? charactersFrom : edit.number();
+        charactersTo = applied;
+      }
       insertsFrom = edit instanceof Edit.Insert ? insertsFrom : applied;
       entries.add(
           new Unsaved(edit, order, nowMillis, fromLaptop, appliedSum, graceMillis, insertsFrom));
@@ -240,8 +295,9 @@ public final class AuthorProgress {
     int end = Math.min(count, first.edit().end());
     savedSum = end == first.edit().end() ? first.sumAfter() : sumAt(end);
     saved = end;
-    if (first.edit().transactionSteps() > 0) {
+    if (transactions != null && first.edit().transactionSteps() > 0) {
       transactions.remove(first.edit().number());
+      transactions = transactions.isEmpty() ? null : transactions;
     }
     if (end < first.edit().end()) {
       entries.set(head, first.from(end));
@@ -281,7 +337,13 @@ public final class AuthorProgress {
     List<Unsaved> removed = List.copyOf(between(number, applied));
     appliedSum = sumAt(number);
     applied = number;
-    transactions.tailMap(number).clear();
+    if (transactions != null) {
+      transactions.tailMap(number).clear();
+    }
+    // Other content may come under the same ids.
+    forgetVotes();
+    charactersFrom = 0;
+    charactersTo = 0;
     durable = Math.min(durable, number);
     pledged = Math.min(pledged, number);
     pledgedOnDisk = Math.min(pledgedOnDisk, number);
@@ -292,12 +354,16 @@ public final class AuthorProgress {
       entries.add(first.upTo(number, appliedSum));
     }
     dropSavedEntries();
+    entries.trimToSize();
     return removed.stream().map(Unsaved::edit).toList();
   }
 
   /// Only once they are half of the list, so that saving an edit costs O(1) on average.
   private void dropSavedEntries() {
-    if (2 * head >= entries.size()) {
+    if (head == entries.size() && head <= FEW_ENTRIES) {
+      entries.clear();
+      head = 0;
+    } else if (2 * head >= entries.size()) {
       entries = new ArrayList<>(unsaved());
       head = 0;
     }

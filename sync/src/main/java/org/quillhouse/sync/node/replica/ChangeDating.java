@@ -21,7 +21,13 @@ public final class ChangeDating {
   private final Map<String, DatedReplica> heard = new HashMap<>(0);
 
   private long digest;
-  private Optional<ChangeTime> time;
+
+  // Its ChangeTime, as numbers, since a new object for each keystroke would outlive collections.
+  private boolean isDated;
+  private long earliestMillis;
+  private long latestMillis;
+
+  private boolean hasNewEdit;
 
   /// No later change can have been saved before this.
   private long floorMillis;
@@ -33,7 +39,7 @@ public final class ChangeDating {
     this.wholeUntilMillis = wholeUntilMillis;
     this.nowMillis = nowMillis;
     digest = replica.digest();
-    time = loaded.changeTime();
+    loaded.changeTime().ifPresent(this::setTime);
   }
 
   public void hear(String node, DatedReplica theirs) {
@@ -48,6 +54,7 @@ public final class ChangeDating {
 
   /// The replica has just taken an edit that its sender does not know to be saved.
   public void onNewEdit(long epochMillis) {
+    hasNewEdit = true;
     floorMillis = epochMillis;
   }
 
@@ -56,15 +63,28 @@ public final class ChangeDating {
   public Optional<DatedReplica> current() {
     if (digest != replica.digest()) {
       digest = replica.digest();
-      time = Optional.of(timeOfChange());
+      setTime(timeOfChange());
     }
-    return time.map(it -> new DatedReplica(digest, it));
+    return isDated
+        ? Optional.of(new DatedReplica(digest, new ChangeTime(earliestMillis, latestMillis)))
+        : Optional.empty();
+  }
+
+  private void setTime(ChangeTime time) {
+    isDated = true;
+    hasNewEdit = false;
+    earliestMillis = time.earliestMillis();
+    latestMillis = time.latestMillis();
   }
 
   private ChangeTime timeOfChange() {
-    long earliest = Math.max(floorMillis, wholeUntilMillis.getAsLong());
-    earliest = Math.max(earliest, time.map(ChangeTime::earliestMillis).orElse(0L));
+    long earliest = Math.max(floorMillis, earliestMillis);
     long latest = nowMillis.getAsLong();
+    if (hasNewEdit) {
+      // This home saw the change happen, so nobody can date it better.
+      return new ChangeTime(Math.min(earliest, latest), latest);
+    }
+    earliest = Math.max(earliest, wholeUntilMillis.getAsLong());
     for (DatedReplica theirs : heard.values()) {
       // This replica is about to get whatever theirs has, if it does not have that yet.
       earliest = Math.max(earliest, theirs.time().earliestMillis());

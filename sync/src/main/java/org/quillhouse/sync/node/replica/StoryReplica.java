@@ -61,12 +61,18 @@ public final class StoryReplica implements KnownSteps {
   private static final long BYTES_PER_GRACE_MILLI = 4 << 10;
   private static final int MAX_GRACE_MILLIS = 2_000;
 
+  private static final int RECENT_AUTHORS = 8;
+
   private final Checksum checksum;
   private final History saved = new History();
   private final StoryUsageByUser usage = new StoryUsageByUser(saved);
   private final TransactionAssembler arriving = new TransactionAssembler(saved);
   private final Map<Author, AuthorProgress> progressByAuthor = new LinkedHashMap<>();
-  private final Set<AuthorProgress> unsettled = new LinkedHashSet<>();
+
+  /// A cache of that map, by an author's nonce. It saves a keystroke three reads of cold memory.
+  private final @Nullable AuthorProgress[] recentAuthors = new AuthorProgress[RECENT_AUTHORS];
+
+  private final AuthorSet unsettled = new AuthorSet(AuthorSet.Kind.UNSETTLED);
   private final Set<Author> quarantined = new LinkedHashSet<>();
   private @Nullable Listener listener;
   private long arrivals;
@@ -89,12 +95,18 @@ public final class StoryReplica implements KnownSteps {
   }
 
   public @Nullable AuthorProgress find(Author author) {
-    return progressByAuthor.get(author);
+    int place = (int) author.nonce() & (RECENT_AUTHORS - 1);
+    AuthorProgress progress = recentAuthors[place];
+    if (progress == null || !progress.author.equals(author)) {
+      progress = progressByAuthor.get(author);
+      recentAuthors[place] = progress;
+    }
+    return progress;
   }
 
   /// The progress of an author that this replica has had steps of.
   public AuthorProgress get(Author author) {
-    return Objects.requireNonNull(progressByAuthor.get(author));
+    return Objects.requireNonNull(find(author));
   }
 
   Collection<AuthorProgress> allProgress() {
@@ -138,15 +150,18 @@ public final class StoryReplica implements KnownSteps {
 
   @Override
   public int count(Author author) {
-    AuthorProgress progress = progressByAuthor.get(author);
+    AuthorProgress progress = find(author);
     return progress == null ? 0 : progress.applied();
   }
 
   @Override
   public boolean areCharacters(Author author, int from, int to) {
-    AuthorProgress progress = progressByAuthor.get(author);
+    AuthorProgress progress = find(author);
     if (progress == null || to > progress.applied()) {
       return false;
+    }
+    if (progress.areRecentCharacters(from, to)) {
+      return true;
     }
     int split = progress.saved();
     if (from < split && !saved.areCharacters(author, from, Math.min(to, split))) {
@@ -306,7 +321,7 @@ public final class StoryReplica implements KnownSteps {
       }
       usage.recount(progress);
       if (progress.saved() == progress.applied()) {
-        unsettled.remove(progress);
+        unsettled.exclude(progress);
       }
       if (listener != null) {
         listener.onSaved(parts, first);
@@ -434,7 +449,7 @@ public final class StoryReplica implements KnownSteps {
     progress.unsaved().forEach(entry -> usage.countUnsaved(progress, entry, 1));
     usage.recount(progress);
     if (progress.saved() == progress.applied()) {
-      unsettled.remove(progress);
+      unsettled.exclude(progress);
     }
     return taken;
   }
@@ -449,10 +464,6 @@ public final class StoryReplica implements KnownSteps {
         .toList();
   }
 
-  /// Whether the step with which `edit` ends is applied here, and not saved.
-  public boolean endsUnsaved(Edit edit) {
-    return saved.count(edit.author()) < edit.end() && edit.end() <= count(edit.author());
-  }
 
   /// Whether the last step of `edit` is applied and not yet saved.
   public boolean awaitsSave(Edit edit) {
@@ -479,7 +490,7 @@ public final class StoryReplica implements KnownSteps {
 
   /// Whether this replica's steps, followed by `parts`, are the content that was voted for.
   public boolean leadsTo(Vote vote, MeasuredParts parts) {
-    AuthorProgress progress = progressByAuthor.get(vote.author());
+    AuthorProgress progress = find(vote.author());
     int from = Math.max(parts.edits().getFirst().number(), saved.count(vote.author()));
     if (from > count(vote.author())) {
       return false;
@@ -492,7 +503,7 @@ public final class StoryReplica implements KnownSteps {
 
   /// Whether this replica has the very content that was voted for, or has those steps saved.
   public boolean has(Vote vote) {
-    AuthorProgress progress = progressByAuthor.get(vote.author());
+    AuthorProgress progress = find(vote.author());
     return progress != null
         && vote.count() <= progress.applied()
         && (vote.count() <= progress.saved() || progress.sumAt(vote.count()) == vote.checksum());
@@ -507,7 +518,7 @@ public final class StoryReplica implements KnownSteps {
   }
 
   public boolean hasOnDisk(Map.Entry<Author, Integer> steps) {
-    AuthorProgress progress = progressByAuthor.get(steps.getKey());
+    AuthorProgress progress = find(steps.getKey());
     return progress != null
         && progress.durable() >= steps.getValue()
         && progress.isPledgeDurable(steps.getValue());
@@ -525,7 +536,7 @@ public final class StoryReplica implements KnownSteps {
       checkState(
           progress.saved() == saved.count(progress.author), "the history has other steps saved");
       checkState(
-          unsettled.contains(progress) == progress.saved() < progress.applied(),
+          unsettled.includes(progress) == progress.saved() < progress.applied(),
           "an author is misfiled");
       sum += progress.appliedSum();
     }
@@ -560,7 +571,7 @@ public final class StoryReplica implements KnownSteps {
   }
 
   private AuthorProgress progressOf(Author author) {
-    AuthorProgress progress = progressByAuthor.get(author);
+    AuthorProgress progress = find(author);
     if (progress == null) {
       progress = new AuthorProgress(author, usage.account(author.user()), checksum);
       progressByAuthor.put(author, progress);
@@ -573,9 +584,11 @@ public final class StoryReplica implements KnownSteps {
     AuthorProgress progress = progressOf(parts.edits().getFirst().author());
     progress.addUnsaved(parts, arrivals++, arrivedMillis, fromLaptop, graceMillis);
     usage.countUnsaved(progress, parts, graceMillis);
-    usage.recount(progress);
+    if (progress.saved() == 0) {
+      usage.recount(progress);
+    }
     digest += parts.sum();
-    unsettled.add(progress);
+    unsettled.include(progress);
     if (listener != null) {
       listener.onApplied(parts);
     }

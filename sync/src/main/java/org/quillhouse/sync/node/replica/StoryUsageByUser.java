@@ -124,7 +124,7 @@ public final class StoryUsageByUser {
     total.quarantinedAuthors++;
   }
 
-  /// Must follow every change to how far `progress` is applied or saved.
+  /// Must follow every change to how far `progress` is saved, or to whether it has any steps.
   void recount(AuthorProgress progress) {
     Account own = progress.usage;
     Account user = progress.userUsage;

@@ -288,7 +288,7 @@ final class EditAdmission {
   private void onTakenFromLaptop(LaptopSender laptop, List<Edit> parts) {
     Edit last = parts.getLast();
     laptop.verified().onCompared(last);
-    int saved = replica.saved().count(last.author());
+    int saved = replica.get(last.author()).saved();
     if (parts.getFirst().number() < saved) {
       senders.onSavedAgain(last.author());
     }

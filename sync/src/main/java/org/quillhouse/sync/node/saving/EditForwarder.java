@@ -72,7 +72,7 @@ final class EditForwarder {
     List<Edit> round = EditLists.round(outbox);
     // Some may have been saved or taken back while they waited.
     var unsaved = new ArrayList<>(round);
-    unsaved.removeIf(edit -> !replica.endsUnsaved(edit));
+    unsaved.removeIf(edit -> !replica.awaitsSave(edit));
     forwardNow(unsaved);
     round.clear();
     if (!outbox.isEmpty()) {

@@ -43,7 +43,6 @@ final class PledgeRound {
   private final Upstreams upstreams;
   private final LoadedStory story;
   private final CopyRules copyRules;
-  private final WriteQuorum writeQuorum;
   private final StoryReplica replica;
   private final Clock clock;
   private final ThirdVoteTimeout delay;
@@ -58,7 +57,6 @@ final class PledgeRound {
     this.upstreams = upstreams;
     this.story = followed.story();
     this.copyRules = followed.copyRules();
-    this.writeQuorum = followed.writeQuorum();
     this.replica = story.replica();
     this.clock = context.clock();
     this.delay = delay;
@@ -68,7 +66,7 @@ final class PledgeRound {
 
   /// Somebody is waiting for all the steps that this author has now.
   void markAwaited(AuthorProgress progress) {
-    int withTwoVotes = writeQuorum.withTwoVotes(progress.author);
+    int withTwoVotes = progress.ballot().withTwoVotes();
     if (Math.max(progress.awaited(), progress.saved()) < withTwoVotes) {
       awaitThirdVote(progress, withTwoVotes, false);
     }
@@ -94,7 +92,7 @@ final class PledgeRound {
     boolean passesOnPledges = copyRules.passesOnPledges();
     for (AuthorProgress progress : replica.unsettled()) {
       int pledged = passesOnPledges ? progress.pledged() : 0;
-      int count = Math.max(writeQuorum.withTwoVotes(progress.author), pledged);
+      int count = Math.max(progress.ballot().withTwoVotes(), pledged);
       if (count > progress.saved()) {
         any = true;
         AuthorProgress.Unsaved next = progress.next();

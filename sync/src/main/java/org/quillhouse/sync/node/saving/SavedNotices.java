@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node.saving;
 
+import org.quillhouse.sync.node.replica.AuthorSet;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,7 +23,7 @@ final class SavedNotices {
   private final LoadedStory story;
   private final Upstreams upstreams;
   private final EditSenders senders;
-  private final Set<AuthorProgress> untold = new LinkedHashSet<>();
+  private final AuthorSet untold = new AuthorSet(AuthorSet.Kind.UNTOLD);
 
   SavedNotices(LoadedStory story, Upstreams upstreams, EditSenders senders) {
     this.story = story;
@@ -32,7 +33,7 @@ final class SavedNotices {
 
   void onSaved(AuthorProgress progress) {
     if (story.isHome() && upstreams.isOpen() && untold.size() < MAX_AUTHORS) {
-      untold.add(progress);
+      untold.include(progress);
     }
   }
 

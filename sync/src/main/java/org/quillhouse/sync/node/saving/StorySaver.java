@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node.saving;
 
+import org.quillhouse.sync.node.copying.StorySync;
 import java.util.List;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.node.copying.CopyRules;
@@ -51,6 +52,7 @@ public final class StorySaver {
 
   private final EditSenders senders;
   private final LoadedStory story;
+  private final StorySync sync;
   private final CopyRules copyRules;
   private final WriteQuorum writeQuorum;
   private final UserShareLimits spaceLimits;
@@ -68,6 +70,7 @@ public final class StorySaver {
       EditSenders senders, Upstreams upstreams, FollowedStory followed, Services services) {
     this.senders = senders;
     this.story = followed.story();
+    this.sync = followed.sync();
     this.copyRules = followed.copyRules();
     this.writeQuorum = followed.writeQuorum();
     this.spaceLimits = followed.spaceLimits();
@@ -221,7 +224,9 @@ public final class StorySaver {
     pledged.forEach(vote -> replica.get(vote.author()).markPledgeDurable(vote.count()));
     voter.vote(reached);
     voter.pledge(pledged);
-    story.settle();
+    if (writeQuorum.hasDecided() || sync.awaitsProof()) {
+      story.settle();
+    }
   }
 
   /// The replica has applied or saved more of `author`, which may free votes and held edits.

@@ -59,7 +59,7 @@ class WriteQuorumTest {
 
     vote(0, verdict);
     vote(1, verdict);
-    assertThat(writeQuorum.withTwoVotes(ANA)).isEqualTo(verdict.end());
+    assertThat(replica.get(ANA).ballot().withTwoVotes()).isEqualTo(verdict.end());
     vote(2, verdict);
     assertThat(savedText()).isEmpty();
 
@@ -75,7 +75,7 @@ class WriteQuorumTest {
     vote(0, verdict);
     vote(1, verdict);
     assertThat(savedText()).isEmpty();
-    assertThat(writeQuorum.withTwoVotes(ANA)).isEqualTo(verdict.end());
+    assertThat(replica.get(ANA).ballot().withTwoVotes()).isEqualTo(verdict.end());
 
     vote(2, verdict);
     assertThat(savedText()).isEqualTo("guilty");

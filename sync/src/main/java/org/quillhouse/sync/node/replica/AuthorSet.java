@@ -1,0 +1,87 @@
+package org.quillhouse.sync.node.replica;
+
+import java.util.Objects;
+import java.util.Arrays;
+import java.util.AbstractList;
+/// Some of a story's authors, in no particular order. Every keystroke enters and leaves several such
+/// sets, so none of that hashes or allocates: each [AuthorProgress] knows its place in each set. So
+/// a story may have only one set of each [Kind].
+public final class AuthorSet extends AbstractList<AuthorProgress> {
+  public enum Kind {
+    /// They have unsaved edits.
+    UNSETTLED,
+    /// More of them has been applied or saved since the story last settled.
+    PROGRESSED,
+    /// They have the votes for more than is saved.
+    DECIDED,
+    /// More of them is saved than the passive homes have been told.
+    UNTOLD
+  }
+
+  private static final AuthorProgress[] NONE = {};
+
+  private final Kind kind;
+
+  /// Places from `size` on keep their last author, who lives as long as the story does anyway.
+  private AuthorProgress[] members = NONE;
+
+  private int size;
+
+  public AuthorSet(Kind kind) {
+    this.kind = kind;
+  }
+
+  @Override
+  public int size() {
+    return size;
+  }
+
+  @Override
+  public AuthorProgress get(int index) {
+    return members[Objects.checkIndex(index, size)];
+  }
+
+  public void include(AuthorProgress progress) {
+    if (!includes(progress)) {
+      if (size == members.length) {
+        members = Arrays.copyOf(members, 2 * size + 1);
+      }
+      modCount++;
+      put(size++, progress);
+    }
+  }
+
+  /// The last author takes its place.
+  public void exclude(AuthorProgress progress) {
+    if (includes(progress)) {
+      modCount++;
+      put(progress.placeIn(kind), members[--size]);
+    }
+  }
+
+  public boolean includes(AuthorProgress progress) {
+    int place = progress.placeIn(kind);
+    return place < size && members[place] == progress;
+  }
+
+  @Override
+  public AuthorProgress removeLast() {
+    AuthorProgress last = getLast();
+    exclude(last);
+    return last;
+  }
+
+  @Override
+  public void clear() {
+    modCount++;
+    size = 0;
+  }
+
+  private void put(int place, AuthorProgress progress) {
+    progress.setPlaceIn(kind, place);
+    // The collector rescans an old object after any reference is stored in it, even the same one.
+    if (members[place] != progress) {
+      members[place] = progress;
+    }
+  }
+}

@@ -1,0 +1,56 @@
+package org.quillhouse.sync.node.replica;
+
+import static org.quillhouse.text.edit.Preconditions.checkState;
+import org.quillhouse.sync.Placement;
+/// How far each of the three homes has voted for one author's steps, and how far it has pledged
+/// them (R5). It is kept with the author's [AuthorProgress], and `WriteQuorum` fills it in. Counts
+/// that are no higher than what is saved mean nothing.
+public final class Ballot {
+  // Each kind of count has a place for each slot.
+  private static final int VOTED = 0;
+  private static final int PLEDGED = Placement.HOMES;
+
+  /// The greatest of the other two and a provisional vote.
+  private static final int CONFIRMED = 2 * Placement.HOMES;
+
+  private final int[] counts = new int[3 * Placement.HOMES];
+
+  /// @param provisional whether a plain vote is too weak to be one of three
+  public void add(int slot, int count, boolean pledged, boolean provisional) {
+    raise(CONFIRMED + slot, count);
+    if (pledged || !provisional) {
+      raise((pledged ? PLEDGED : VOTED) + slot, count);
+    }
+    checkState(agreed() <= withTwoVotes(), "one home saves nothing");
+  }
+
+  /// How many steps have three votes or two pledges.
+  public int agreed() {
+    int lowest = Math.min(counts[VOTED], Math.min(counts[VOTED + 1], counts[VOTED + 2]));
+    return Math.max(lowest, secondHighest(PLEDGED));
+  }
+
+  public int withTwoVotes() {
+    return secondHighest(CONFIRMED);
+  }
+
+  public int confirmedBy(int slot) {
+    return counts[CONFIRMED + slot];
+  }
+
+  public void forget(int slot) {
+    counts[VOTED + slot] = 0;
+    counts[PLEDGED + slot] = 0;
+    counts[CONFIRMED + slot] = 0;
+  }
+
+  private void raise(int place, int count) {
+    counts[place] = Math.max(counts[place], count);
+  }
+
+  private int secondHighest(int kind) {
+    int first = counts[kind];
+    int second = counts[kind + 1];
+    return Math.max(Math.min(first, second), Math.min(Math.max(first, second), counts[kind + 2]));
+  }
+}
