@@ -16,7 +16,7 @@ public sealed interface ReplicationRequest extends Request.FromNodeOnSubscriptio
   /// Says that two homes have voted for these steps, and asks the receiver to pledge them (R5).
   ///
   /// @param batch standalone: the steps themselves, if the receiver may have others, and then there
-  ///   is one vote; otherwise no edits
+  ///   is one vote; otherwise empty
   record AskForPledges(int subscriptionId, long placement, List<Vote> votes, byte[] batch)
       implements ReplicationRequest {}
 

@@ -235,7 +235,9 @@ public final class Witnesses {
   }
 
   boolean isWitnessed(DiskProgress progress, List<String> fellows) {
-    return lists.stream().allMatch(list -> isWitnessedBy(list, progress))
+    // With a rack down the list is empty, and each keystroke asks.
+    return (lists.size() == 1 && names().isEmpty())
+        || lists.stream().allMatch(list -> isWitnessedBy(list, progress))
         || fellows.stream().allMatch(home -> hasNoted(home, progress));
   }
 

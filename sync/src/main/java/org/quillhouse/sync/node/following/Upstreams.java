@@ -33,6 +33,7 @@ public final class Upstreams {
 
   private static final int ASK_AGAIN_MILLIS = 300;
   private static final int ELSEWHERE_MILLIS = 1_000;
+  private static final byte[] NO_STEPS = {};
   private static final long NEVER = Long.MAX_VALUE;
 
   private final FollowedStory followed;
@@ -157,8 +158,7 @@ public final class Upstreams {
   }
 
   public void askToPledge(List<Vote> votes) {
-    byte[] noSteps = Batch.encode(List.of());
-    upstreams.forEach(upstream -> upstream.askToPledge(votes, noSteps));
+    upstreams.forEach(upstream -> upstream.askToPledge(votes, NO_STEPS));
   }
 
   public void askToQuarantine(Author author) {

@@ -465,6 +465,16 @@ public final class StoryReplica implements KnownSteps {
   }
 
 
+  /// Whether any unsaved edit had arrived by `millis`.
+  public boolean hasUnsavedSince(long millis) {
+    for (int i = 0; i < unsettled.size(); i++) {
+      if (unsettled.get(i).next().arrivedMillis() <= millis) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /// Whether the last step of `edit` is applied and not yet saved.
   public boolean awaitsSave(Edit edit) {
     AuthorProgress progress = find(edit.author());

@@ -18,8 +18,6 @@ import org.quillhouse.text.edit.Edit;
 /// home hears of an edit once. If that node dies halfway, whoever has the edit finds it still
 /// unsaved a moment later, and relays it.
 final class EditForwarder {
-  /// A vote may be as late as this without anything being wrong.
-  private static final int RELAY_AFTER_MILLIS = Connection.MAX_DEFERRAL_MILLIS + 150;
 
   private final StoryReplica replica;
   private final Upstreams upstreams;
@@ -51,12 +49,9 @@ final class EditForwarder {
 
   /// Relays what has stayed unsaved for too long, once. Says whether more may need it.
   boolean relayOverdue() {
-    if (replica.unsettled().isEmpty()) {
-      return false;
-    }
     long from = relayedBeforeMillis;
     long to =
-        Math.max(from, context.clock().nowMillis() - RELAY_AFTER_MILLIS - context.slackMillis());
+        Math.max(from, context.clock().nowMillis() - PledgeRound.OVERDUE_MILLIS - context.slackMillis());
     relayedBeforeMillis = to;
     ToLongFunction<AuthorProgress.Unsaved> since =
         entry -> entry.arrivedMillis() + entry.graceMillis();

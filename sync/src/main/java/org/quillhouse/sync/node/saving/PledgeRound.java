@@ -34,41 +34,34 @@ import org.quillhouse.text.edit.Transactions;
 /// ask only for steps that are overdue, and then again until those are saved.
 final class PledgeRound {
   /// A vote may be as late as this without anything being wrong.
-  private static final int OVERDUE_MILLIS = Connection.MAX_DEFERRAL_MILLIS + 150;
+  static final int OVERDUE_MILLIS = Connection.MAX_DEFERRAL_MILLIS + 150;
 
-  /// @param isTimed whether the steps came from a laptop on this node, so that the wait says
-  ///   something about how late third votes are
-  private record Wait(AuthorProgress progress, int count, long untilMillis, boolean isTimed) {}
 
   private final Upstreams upstreams;
   private final LoadedStory story;
   private final CopyRules copyRules;
   private final StoryReplica replica;
   private final Clock clock;
-  private final ThirdVoteTimeout delay;
+  private final ThirdVoteWaits waits;
   private final NodeContext context;
-  private final Queue<Wait> waits =
-      new PriorityQueue<>(1, Comparator.comparingLong(Wait::untilMillis));
-  private final CoalescingTimer timer;
   private long repeatAtMillis = Long.MIN_VALUE;
 
   PledgeRound(
-      Upstreams upstreams, FollowedStory followed, NodeContext context, ThirdVoteTimeout delay) {
+      Upstreams upstreams, FollowedStory followed, NodeContext context, ThirdVoteWaits waits) {
     this.upstreams = upstreams;
     this.story = followed.story();
     this.copyRules = followed.copyRules();
     this.replica = story.replica();
     this.clock = context.clock();
-    this.delay = delay;
+    this.waits = waits;
     this.context = context;
-    this.timer = new CoalescingTimer(clock, this::askForLate);
   }
 
   /// Somebody is waiting for all the steps that this author has now.
   void markAwaited(AuthorProgress progress) {
     int withTwoVotes = progress.ballot().withTwoVotes();
     if (Math.max(progress.awaited(), progress.saved()) < withTwoVotes) {
-      awaitThirdVote(progress, withTwoVotes, false);
+      awaitThirdVote(progress, withTwoVotes, clock.nowMillis(), false);
     }
     progress.awaitAll();
   }
@@ -77,10 +70,11 @@ final class PledgeRound {
   void onSecondVote(AuthorProgress progress, int from, int to) {
     if (from < progress.awaited()) {
       AuthorProgress.Unsaved first = progress.at(from);
+      long now = clock.nowMillis();
       if (first.isTimed()) {
-        delay.onTwoVotes(clock.nowMillis(), clock.nowMillis() - first.arrivedMillis());
+        waits.onTwoVotes(now, now - first.arrivedMillis());
       }
-      awaitThirdVote(progress, to, first.isTimed());
+      awaitThirdVote(progress, to, now, first.isTimed());
     }
   }
 
@@ -148,44 +142,16 @@ final class PledgeRound {
     }
   }
 
-  /// The votes that the waits were for no longer count.
-  void forget() {
-    waits.clear();
-  }
-
-  /// Some of the author's steps have been taken back.
-  void forget(AuthorProgress progress) {
-    waits.removeIf(wait -> wait.progress() == progress);
-  }
-
-  private void awaitThirdVote(AuthorProgress progress, int count, boolean isTimed) {
+  private void awaitThirdVote(AuthorProgress progress, int count, long nowMillis, boolean isTimed) {
     boolean mayCome = upstreams.healthyHomes() == Placement.HOMES;
-    long waitMillis = mayCome ? delay.millis() + context.slackMillis() : 0;
-    waits.add(new Wait(progress, count, clock.nowMillis() + waitMillis, isTimed && mayCome));
-    timer.runWithin(waitMillis);
+    waits.add(
+        new ThirdVoteWaits.Wait(this, progress, progress.ballot(), count, nowMillis, isTimed), mayCome);
   }
 
-  private void askForLate() {
-    var late = new ArrayList<Vote>();
-    while (!waits.isEmpty() && waits.element().untilMillis() <= clock.nowMillis()) {
-      Wait wait = waits.remove();
-      boolean isLate = wait.count() > wait.progress().saved();
-      if (wait.isTimed()) {
-        delay.onWaited(isLate);
-      }
-      if (isLate) {
-        late.add(wait.progress().voteAt(wait.count()));
-      }
+  void ask(List<Vote> votes) {
+    if (story.isDropped()) {
+      return;
     }
-    if (!waits.isEmpty()) {
-      timer.runWithin(waits.element().untilMillis() - clock.nowMillis());
-    }
-    if (!late.isEmpty() && !story.isDropped()) {
-      ask(late);
-    }
-  }
-
-  private void ask(List<Vote> votes) {
     context.meters().count(Meter.PLEDGE_ROUNDS_TOTAL);
     pledge(votes);
     upstreams.askToPledge(votes);

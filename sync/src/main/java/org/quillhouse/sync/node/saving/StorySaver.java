@@ -44,7 +44,7 @@ public final class StorySaver {
   public record Services(
       NodeContext context,
       GroupCommit commit,
-      ThirdVoteTimeout thirdVoteTimeout,
+      ThirdVoteWaits thirdVoteWaits,
       HeapBudget heapBudget,
       HeavyWriters heavyWriters,
       Quotas quotas,
@@ -78,7 +78,7 @@ public final class StorySaver {
     replica = story.replica();
     clock = context.clock();
     voter = new Voter(upstreams, senders, followed);
-    pledgeRound = new PledgeRound(upstreams, followed, context, services.thirdVoteTimeout());
+    pledgeRound = new PledgeRound(upstreams, followed, context, services.thirdVoteWaits());
     equivocations = new Equivocations(upstreams, senders, services.commit(), followed, context);
     passiveHome =
         new PassiveHome(story, followed.sync(), upstreams, senders, this::isHolding, context);
@@ -120,10 +120,10 @@ public final class StorySaver {
     story.settle();
   }
 
-  /// @param batch the steps of the one vote, or no edits
+  /// @param batch the steps of the one vote, or no bytes
   public void onAskedToPledge(NodeSender node, List<Vote> votes, byte[] batch) {
     passiveHome.onAsked(node);
-    List<Edit> steps = Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT);
+    List<Edit> steps = batch.length == 0 ? List.of() : Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT);
     if (!steps.isEmpty() && story.shard().isBoundBy(node.caller())) {
       story.residency().use();
     }
@@ -199,7 +199,6 @@ public final class StorySaver {
     if (progress != null
         && !replica.takeBack(progress, Math.max(number, progress.saved())).isEmpty()) {
       writeQuorum.forget(progress);
-      pledgeRound.forget(progress);
       senders.onTakenBack(author, reason);
       story.settle();
     }
@@ -208,7 +207,6 @@ public final class StorySaver {
   /// No vote so far counts any more.
   public void forgetVotes() {
     writeQuorum.clear();
-    pledgeRound.forget();
   }
 
   // What happens on this node.
@@ -266,6 +264,9 @@ public final class StorySaver {
 
   /// Does what is overdue, and says whether anything may still become so.
   public boolean tick() {
+    if (!replica.hasUnsavedSince(clock.nowMillis() - PledgeRound.OVERDUE_MILLIS)) {
+      return story.hasUnsaved();
+    }
     boolean relaying = forwarder.relayOverdue();
     return pledgeRound.tick() || relaying;
   }
