@@ -26,12 +26,18 @@ public final class ValueCodecs {
 
   public static <T> void writeList(ByteWriter out, List<T> items, BiConsumer<ByteWriter, T> each) {
     out.writeVarint(items.size());
-    items.forEach(item -> each.accept(out, item));
+    for (int i = 0; i < items.size(); i++) {
+ each.accept(out, items.get(i));
+}
   }
 
   public static <T> List<T> readList(ByteReader in, Function<ByteReader, T> each) {
+    int count = in.readCount();
+    if (count <= 1) {
+      return count == 0 ? List.of() : List.of(each.apply(in));
+    }
     var items = new ArrayList<T>();
-    for (int left = in.readCount(); left > 0; left--) {
+    for (int left = count; left > 0; left--) {
       items.add(each.apply(in));
     }
     return items;

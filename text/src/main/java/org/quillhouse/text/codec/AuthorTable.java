@@ -1,5 +1,6 @@
 package org.quillhouse.text.codec;
 
+import org.jspecify.annotations.Nullable;
 import static org.quillhouse.text.edit.Preconditions.checkArgument;
 
 import java.util.ArrayList;
@@ -19,8 +20,8 @@ public final class AuthorTable {
 
   private final List<Author> authors = new ArrayList<>(2);
 
-  /// The numbers of the authors after the first few.
-  private final Map<Author, Integer> numbers = new HashMap<>();
+  /// The numbers of the authors after the first few, once there are any.
+  private @Nullable Map<Author, Integer> numbers;
 
   public AuthorTable() {}
 
@@ -44,7 +45,7 @@ public final class AuthorTable {
         return number;
       }
     }
-    Integer number = size() > FEW ? numbers.get(author) : null;
+    Integer number = numbers == null ? null : numbers.get(author);
     return number == null ? size() : number;
   }
 
@@ -55,6 +56,7 @@ public final class AuthorTable {
   void add(Author author) {
     checkArgument(numberOf(author) == size(), "an author is listed twice");
     if (size() >= FEW) {
+      numbers = numbers == null ? new HashMap<>() : numbers;
       numbers.put(author, size());
     }
     authors.add(author);
@@ -62,7 +64,10 @@ public final class AuthorTable {
 
   void truncate(int size) {
     while (authors.size() > size) {
-      numbers.remove(authors.removeLast());
+      Author last = authors.removeLast();
+ if (numbers != null) {
+ numbers.remove(last);
+}
     }
   }
 }

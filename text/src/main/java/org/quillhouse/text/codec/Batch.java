@@ -37,7 +37,8 @@ public final class Batch {
 
   /// The row form. It spells out only the authors that are new to `table`, and adds them to it.
   public static byte[] encode(List<? extends Edit> edits, AuthorTable table) {
-    var out = new ByteWriter();
+    // Room for a keystroke, and for its author's name if that must be spelled out.
+    var out = new ByteWriter(table.size() == 0 ? 52 : 20);
     out.writeByte(ROWS);
     out.writeVarint(edits.size());
     edits.forEach(new EditWriter(Columns.allIn(out), table)::write);

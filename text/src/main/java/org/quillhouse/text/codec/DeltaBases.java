@@ -4,19 +4,35 @@ package org.quillhouse.text.codec;
 /// encoded as distances from there.
 ///
 /// It is a hash table so that a batch of one keystroke costs the same however many authors the
-/// stream has.
+/// stream has. The first author needs no table, since most batches have no other.
 final class DeltaBases {
+  private static final int[] NO_PAIRS = {};
+
+  private int firstAuthor = -1;
+  private int firstStep;
+
   /// Pairs of an author's number plus one, and a step; zero marks a free pair.
-  private int[] pairs = new int[8];
+  private int[] pairs = NO_PAIRS;
 
   private int size;
 
   /// Zero for an author with no edit in the batch so far.
   int get(int author) {
-    return pairs[find(author) + 1];
+    if (author == firstAuthor) {
+ return firstStep;
+}
+    return size == 0 ? 0 : pairs[find(author) + 1];
   }
 
   void set(int author, int step) {
+    if (firstAuthor < 0 || author == firstAuthor) {
+      firstAuthor = author;
+      firstStep = step;
+      return;
+    }
+    if (size == 0) {
+      pairs = new int[8];
+    }
     int i = find(author);
     pairs[i + 1] = step;
     if (pairs[i] == 0) {

@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node.env;
 
+import javax.crypto.ShortBufferException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
@@ -13,6 +14,7 @@ import org.quillhouse.text.edit.Author;
 public final class ReceiptSigner {
   private final Checksum checksum;
   private final Mac mac;
+  private final ByteBuffer digest = ByteBuffer.allocate(32);
 
   public ReceiptSigner(ReceiptKey key) {
     checksum = new Checksum(key.checksumKey());
@@ -31,11 +33,17 @@ public final class ReceiptSigner {
 
   /// The tag tells a laptop nothing of `sum`, which is the [#checksum] of the first `count` steps.
   public long tag(String story, Author author, int count, long sum) {
-    var signed = new ByteWriter();
+    var signed = new ByteWriter(story.length() + author.user().length() + 32);
     signed.writeString(story);
     signed.writeAuthor(author);
     signed.writeVarint(count);
     signed.writeLong(sum);
-    return ByteBuffer.wrap(mac.doFinal(signed.toBytes())).getLong();
+    mac.update(signed.toBytes());
+    try {
+      mac.doFinal(digest.array(), 0);
+    } catch (ShortBufferException e) {
+      throw new IllegalStateException("SHA-256 has 32 bytes", e);
+    }
+    return digest.getLong(0);
   }
 }

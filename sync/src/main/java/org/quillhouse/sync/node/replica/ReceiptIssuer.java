@@ -22,6 +22,11 @@ public final class ReceiptIssuer {
   }
 
   public List<Long> tagsFor(List<Edit> edits) {
+    if (edits.size() == 1) {
+      Edit key = edits.getFirst();
+      long sum = checksums.sumAt(key.author(), key.end());
+      return List.of(signer.tag(story, key.author(), key.end(), sum));
+    }
     return tagsAt(EditLists.ends(edits), new long[0]);
   }
 

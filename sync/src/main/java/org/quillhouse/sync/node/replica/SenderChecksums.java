@@ -15,7 +15,9 @@ import org.quillhouse.text.edit.Id;
 /// An edit's number says how many steps come before it, but not which. A home takes the edit only
 /// if it then has the same checksum, so it never joins one laptop's steps to a clone's (R5).
 public final class SenderChecksums {
-  private final Map<Id, Long> byLastStep = new HashMap<>();
+  // A keystroke comes alone, and needs no map.
+  private @Nullable Vote latest;
+  private @Nullable Map<Id, Vote> earlierByLastStep;
 
   /// Has no checksums, as for a laptop's edits. `VerifiedSteps` does this job for those.
   public SenderChecksums() {}
@@ -25,21 +27,32 @@ public final class SenderChecksums {
       throw new MalformedException("not one checksum for each edit");
     }
     for (int i = 0; i < edits.size(); i++) {
-      byLastStep.put(lastStepOf(edits.get(i)), checksums.get(i));
+      add(new Vote(edits.get(i).author(), edits.get(i).end(), checksums.get(i)));
     }
   }
 
   public void add(Vote content) {
-    byLastStep.put(new Id(content.author(), content.count() - 1), content.checksum());
+    if (latest != null) {
+      earlierByLastStep = earlierByLastStep == null ? new HashMap<>() : earlierByLastStep;
+      earlierByLastStep.put(lastStepOf(latest), latest);
+    }
+    latest = content;
   }
 
   /// Takes out what the sender has up to the end of `edit`, or returns null if that is not here.
   public @Nullable Vote remove(Edit edit) {
-    Long checksum = byLastStep.remove(lastStepOf(edit));
-    return checksum == null ? null : new Vote(edit.author(), edit.end(), checksum);
+    Vote content =
+        earlierByLastStep == null
+            ? null
+            : earlierByLastStep.remove(new Id(edit.author(), edit.end() - 1));
+    if (latest != null && latest.count() == edit.end() && latest.author().equals(edit.author())) {
+      content = latest;
+      latest = null;
+    }
+    return content;
   }
 
-  private static Id lastStepOf(Edit edit) {
-    return new Id(edit.author(), edit.end() - 1);
+  private static Id lastStepOf(Vote content) {
+    return new Id(content.author(), content.count() - 1);
   }
 }

@@ -141,6 +141,7 @@ final class EditAdmission {
     // A transaction's first part may already show that it is in dispute.
     boolean isDisputed =
         !edits.isEmpty()
+ && edits.getFirst().needsSequel()
             && !Transactions.isWhole(edits.subList(0, Transactions.endIndex(edits, 0)))
             && equivocations.objectTo(sender, replica.measure(edits.subList(0, 1)));
     if (!isDisputed || !sender.isLaptop()) {
@@ -163,7 +164,7 @@ final class EditAdmission {
           upload == null
               ? Transactions.endIndex(edits, from)
               : Transactions.endIndex(edits, from, upload.transaction.end());
-      List<Edit> parts = edits.subList(from, to);
+      List<Edit> parts = to - from == edits.size() ? edits : edits.subList(from, to);
       if (upload == null && !Transactions.isWhole(parts)) {
         if (++begun > MAX_UPLOADS_AN_OFFER && sender.isLaptop()) {
           sender.refuse(true, "too many of this user's large edits are unfinished");

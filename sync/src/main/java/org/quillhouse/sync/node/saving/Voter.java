@@ -144,10 +144,17 @@ final class Voter {
   }
 
   private List<Vote> plainVotes(List<Vote> reached) {
-    var votes = new ArrayList<>(reached);
-    // A pledge may have taken the place of other content, and so must not pass for a first vote.
-    votes.removeIf(vote -> vote.count() <= story.replica().get(vote.author()).pledged());
-    return votes;
+    for (int i = 0; i < reached.size(); i++) {
+      if (!isPlain(reached.get(i))) {
+        return reached.stream().filter(this::isPlain).toList();
+      }
+    }
+    return reached;
+  }
+
+  /// A pledge may have taken the place of other content, and so must not pass for a first vote.
+  private boolean isPlain(Vote vote) {
+    return vote.count() > story.replica().get(vote.author()).pledged();
   }
 
   private void announce(List<Vote> votes, boolean pledged) {
