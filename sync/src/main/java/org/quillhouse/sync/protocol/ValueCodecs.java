@@ -27,8 +27,8 @@ public final class ValueCodecs {
   public static <T> void writeList(ByteWriter out, List<T> items, BiConsumer<ByteWriter, T> each) {
     out.writeVarint(items.size());
     for (int i = 0; i < items.size(); i++) {
- each.accept(out, items.get(i));
-}
+      each.accept(out, items.get(i));
+    }
   }
 
   public static <T> List<T> readList(ByteReader in, Function<ByteReader, T> each) {

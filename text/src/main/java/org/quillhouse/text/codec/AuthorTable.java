@@ -1,12 +1,12 @@
 package org.quillhouse.text.codec;
 
-import org.jspecify.annotations.Nullable;
 import static org.quillhouse.text.edit.Preconditions.checkArgument;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.Author;
 
 /// Small numbers for the authors on one stream of batches, in the order of their first mention.
@@ -65,9 +65,9 @@ public final class AuthorTable {
   void truncate(int size) {
     while (authors.size() > size) {
       Author last = authors.removeLast();
- if (numbers != null) {
- numbers.remove(last);
-}
+      if (numbers != null) {
+        numbers.remove(last);
+      }
     }
   }
 }

@@ -19,8 +19,8 @@ final class DeltaBases {
   /// Zero for an author with no edit in the batch so far.
   int get(int author) {
     if (author == firstAuthor) {
- return firstStep;
-}
+      return firstStep;
+    }
     return size == 0 ? 0 : pairs[find(author) + 1];
   }
 

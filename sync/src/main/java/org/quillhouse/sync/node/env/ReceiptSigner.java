@@ -1,10 +1,10 @@
 package org.quillhouse.sync.node.env;
 
-import javax.crypto.ShortBufferException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.util.HexFormat;
 import javax.crypto.Mac;
+import javax.crypto.ShortBufferException;
 import javax.crypto.spec.SecretKeySpec;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.codec.ByteWriter;

@@ -207,8 +207,8 @@ public final class LoadedStory {
     return log == null || log.finish();
   }
 
-  /// Whoever changes the replica or counts a deciding vote calls this afterwards. It saves, acknowledges and
-  /// answers whatever has become possible.
+  /// Whoever changes the replica or counts a deciding vote calls this afterwards. It saves,
+  /// acknowledges and answers whatever has become possible.
   public void settle() {
     owner.settle();
   }

@@ -1,17 +1,13 @@
 package org.quillhouse.sync.node.quorum;
 
-import org.quillhouse.sync.node.replica.Ballot;
-import org.quillhouse.sync.node.replica.AuthorSet;
-import static org.quillhouse.text.edit.Preconditions.checkState;
-
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.replica.AuthorProgress;
+import org.quillhouse.sync.node.replica.AuthorSet;
+import org.quillhouse.sync.node.replica.Ballot;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.edit.Author;
@@ -53,7 +49,8 @@ public final class WriteQuorum {
   /// newcomer until it is complete: after a restart it copies again, and may drop what it voted
   /// for.
   public void setProvisional(int slot, boolean isProvisional) {
-    provisionalSlots = isProvisional ? provisionalSlots | (1 << slot) : provisionalSlots & ~(1 << slot);
+    provisionalSlots =
+        isProvisional ? provisionalSlots | (1 << slot) : provisionalSlots & ~(1 << slot);
   }
 
   public void vote(int slot, Vote vote, boolean pledged) {

@@ -1,12 +1,12 @@
 package org.quillhouse.sync.node.replica;
 
-import org.jspecify.annotations.Nullable;
 import static org.quillhouse.text.edit.Preconditions.checkState;
 
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.edit.Author;

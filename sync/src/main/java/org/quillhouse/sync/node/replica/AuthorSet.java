@@ -1,11 +1,12 @@
 package org.quillhouse.sync.node.replica;
 
-import java.util.Objects;
-import java.util.Arrays;
 import java.util.AbstractList;
-/// Some of a story's authors, in no particular order. Every keystroke enters and leaves several such
-/// sets, so none of that hashes or allocates: each [AuthorProgress] knows its place in each set. So
-/// a story may have only one set of each [Kind].
+import java.util.Arrays;
+import java.util.Objects;
+
+/// Some of a story's authors, in no particular order. Every keystroke enters and leaves several
+/// such sets, so none of that hashes or allocates: each [AuthorProgress] knows its place in each
+/// set. So a story may have only one set of each [Kind].
 public final class AuthorSet extends AbstractList<AuthorProgress> {
   public enum Kind {
     /// They have unsaved edits.

@@ -1,7 +1,9 @@
 package org.quillhouse.sync.node.replica;
 
 import static org.quillhouse.text.edit.Preconditions.checkState;
+
 import org.quillhouse.sync.Placement;
+
 /// How far each of the three homes has voted for one author's steps, and how far it has pledged
 /// them (R5). It is kept with the author's [AuthorProgress], and `WriteQuorum` fills it in. Counts
 /// that are no higher than what is saved mean nothing.

@@ -464,7 +464,6 @@ public final class StoryReplica implements KnownSteps {
         .toList();
   }
 
-
   /// Whether any unsaved edit had arrived by `millis`.
   public boolean hasUnsavedSince(long millis) {
     for (int i = 0; i < unsettled.size(); i++) {

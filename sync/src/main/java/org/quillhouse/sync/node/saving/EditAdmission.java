@@ -141,7 +141,7 @@ final class EditAdmission {
     // A transaction's first part may already show that it is in dispute.
     boolean isDisputed =
         !edits.isEmpty()
- && edits.getFirst().needsSequel()
+            && edits.getFirst().needsSequel()
             && !Transactions.isWhole(edits.subList(0, Transactions.endIndex(edits, 0)))
             && equivocations.objectTo(sender, replica.measure(edits.subList(0, 1)));
     if (!isDisputed || !sender.isLaptop()) {

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
 import org.quillhouse.sync.CoalescingTimer;
-import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.following.Upstreams;
@@ -51,7 +50,8 @@ final class EditForwarder {
   boolean relayOverdue() {
     long from = relayedBeforeMillis;
     long to =
-        Math.max(from, context.clock().nowMillis() - PledgeRound.OVERDUE_MILLIS - context.slackMillis());
+        Math.max(
+            from, context.clock().nowMillis() - PledgeRound.OVERDUE_MILLIS - context.slackMillis());
     relayedBeforeMillis = to;
     ToLongFunction<AuthorProgress.Unsaved> since =
         entry -> entry.arrivedMillis() + entry.graceMillis();

@@ -1,12 +1,8 @@
 package org.quillhouse.sync.node.saving;
 
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import org.quillhouse.sync.Clock;
-import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.Placement;
@@ -17,8 +13,6 @@ import org.quillhouse.sync.node.following.FollowedStory;
 import org.quillhouse.sync.node.following.Upstream;
 import org.quillhouse.sync.node.following.Upstreams;
 import org.quillhouse.sync.node.memory.LoadedStory;
-import org.quillhouse.sync.node.pacing.ThirdVoteTimeout;
-import org.quillhouse.sync.node.quorum.WriteQuorum;
 import org.quillhouse.sync.node.replica.AuthorProgress;
 import org.quillhouse.sync.node.replica.MeasuredParts;
 import org.quillhouse.sync.node.replica.StoryReplica;
@@ -35,7 +29,6 @@ import org.quillhouse.text.edit.Transactions;
 final class PledgeRound {
   /// A vote may be as late as this without anything being wrong.
   static final int OVERDUE_MILLIS = Connection.MAX_DEFERRAL_MILLIS + 150;
-
 
   private final Upstreams upstreams;
   private final LoadedStory story;
@@ -145,7 +138,8 @@ final class PledgeRound {
   private void awaitThirdVote(AuthorProgress progress, int count, long nowMillis, boolean isTimed) {
     boolean mayCome = upstreams.healthyHomes() == Placement.HOMES;
     waits.add(
-        new ThirdVoteWaits.Wait(this, progress, progress.ballot(), count, nowMillis, isTimed), mayCome);
+        new ThirdVoteWaits.Wait(this, progress, progress.ballot(), count, nowMillis, isTimed),
+        mayCome);
   }
 
   void ask(List<Vote> votes) {

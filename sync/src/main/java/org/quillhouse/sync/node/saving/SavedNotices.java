@@ -1,13 +1,11 @@
 package org.quillhouse.sync.node.saving;
 
-import org.quillhouse.sync.node.replica.AuthorSet;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.quillhouse.sync.node.following.Upstreams;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.replica.AuthorProgress;
+import org.quillhouse.sync.node.replica.AuthorSet;
 import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.edit.Edit;
 

@@ -1,15 +1,14 @@
 package org.quillhouse.sync.node.saving;
 
-import org.quillhouse.sync.node.copying.StorySync;
 import java.util.List;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.node.copying.CopyRules;
+import org.quillhouse.sync.node.copying.StorySync;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.following.FollowedStory;
 import org.quillhouse.sync.node.following.Upstreams;
 import org.quillhouse.sync.node.memory.HeavyWriters;
 import org.quillhouse.sync.node.memory.LoadedStory;
-import org.quillhouse.sync.node.pacing.ThirdVoteTimeout;
 import org.quillhouse.sync.node.quorum.WriteQuorum;
 import org.quillhouse.sync.node.replica.AuthorProgress;
 import org.quillhouse.sync.node.replica.HeapBudget;
@@ -123,7 +122,8 @@ public final class StorySaver {
   /// @param batch the steps of the one vote, or no bytes
   public void onAskedToPledge(NodeSender node, List<Vote> votes, byte[] batch) {
     passiveHome.onAsked(node);
-    List<Edit> steps = batch.length == 0 ? List.of() : Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT);
+    List<Edit> steps =
+        batch.length == 0 ? List.of() : Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT);
     if (!steps.isEmpty() && story.shard().isBoundBy(node.caller())) {
       story.residency().use();
     }

@@ -1,16 +1,17 @@
 package org.quillhouse.sync.node.saving;
 
-import org.quillhouse.sync.protocol.Vote;
-import org.quillhouse.sync.CoalescingTimer;
-import org.quillhouse.sync.node.pacing.ThirdVoteTimeout;
-import org.quillhouse.sync.node.env.NodeContext;
-import org.quillhouse.sync.node.replica.Ballot;
-import org.quillhouse.sync.node.replica.AuthorProgress;
-import java.util.Queue;
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.ArrayList;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Queue;
+import org.quillhouse.sync.CoalescingTimer;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.pacing.ThirdVoteTimeout;
+import org.quillhouse.sync.node.replica.AuthorProgress;
+import org.quillhouse.sync.node.replica.Ballot;
+import org.quillhouse.sync.protocol.Vote;
+
 /// All of a node's waits for a third vote (R5). Nearly every keystroke has one, and nearly all end
 /// with nothing to do. They last equally long, so they share one queue and one timer.
 public final class ThirdVoteWaits {

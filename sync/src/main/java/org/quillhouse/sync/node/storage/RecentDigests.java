@@ -1,8 +1,9 @@
 package org.quillhouse.sync.node.storage;
 
-import org.quillhouse.sync.Shards;
-import java.util.stream.LongStream;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.quillhouse.sync.Shards;
+
 /// The last few changes to one shard's digests on this disk.
 ///
 /// While people type, two homes' disks pass through the same states a few milliseconds apart. So
@@ -56,7 +57,8 @@ public final class RecentDigests {
   }
 
   private IntStream changesSince(long since) {
-    return LongStream.range(Math.max(since, changes - KEPT), changes).mapToInt(RecentDigests::placeOf);
+    return LongStream.range(Math.max(since, changes - KEPT), changes)
+        .mapToInt(RecentDigests::placeOf);
   }
 
   private static int placeOf(long change) {
