@@ -16,7 +16,7 @@ import org.quillhouse.sync.node.env.Meter;
 /// @param ready what `/ready` says
 /// @param unreachable the members that do not answer this node in time
 /// @param incompatible those of them that speak none of its `protocols`
-/// @param damage what is or was wrong with its disk or the stories on it, or empty
+/// @param damage what is or was wrong with its disk, the stories on it or its witnesses, or empty
 /// @param shards all of them in order, or none until the node has read its disk
 public record NodeStatus(
     String node,
@@ -107,6 +107,12 @@ public record NodeStatus(
             faults.add(
                 "the story %s is too large to load, and needs a heap of about %d MB"
                     .formatted(story, Math.ceilDiv(heapBytes, 32 << 20) * 32)));
+    List<String> witnesses = node.lostWitnesses();
+    if (!witnesses.isEmpty()) {
+      faults.add(
+          "has lost both witnesses, so its saves need all three homes: start "
+              + String.join(" or ", witnesses));
+    }
     return String.join("; ", faults);
   }
 }

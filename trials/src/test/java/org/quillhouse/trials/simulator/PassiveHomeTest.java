@@ -3,8 +3,10 @@ package org.quillhouse.trials.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.simulator.actors.SimServer;
@@ -27,6 +29,31 @@ class PassiveHomeTest {
           assertThat(meter(home, Meter.PASSIVE_HOME_WAKES_TOTAL)).isZero();
           assertThat(meter(home, Meter.DELIVERIES_TOTAL)).isZero();
         });
+  }
+
+  @Test
+  void keysInFlightAreNotRepairedAndWakeNobody() {
+    var cluster = new UncheckedCluster(3, 512L << 20);
+    cluster.delayBetweenServers(10);
+    OpenStory story = cluster.laptop("ana", cluster.servers.getFirst(), true).open("verdict");
+    LongSupplier repairsAndWakes =
+        () ->
+            cluster.servers.stream()
+                .mapToLong(it ->
+                    it.node.meter(Meter.STORIES_REPAIRED_TOTAL)
+                        + it.node.meter(Meter.PASSIVE_HOME_WAKES_TOTAL))
+                .sum();
+    story.insert(0, "Guilty");
+    cluster.pass(5_000);
+    long before = repairsAndWakes.getAsLong();
+
+    for (int key = 0; key < 300; key++) {
+      story.insert(0, "x");
+      cluster.pass(37);
+    }
+    cluster.millisUntil(() -> story.unsaved() == 0);
+
+    assertThat(repairsAndWakes.getAsLong()).isEqualTo(before);
   }
 
   @Test

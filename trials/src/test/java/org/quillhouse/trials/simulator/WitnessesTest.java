@@ -202,6 +202,8 @@ class WitnessesTest {
     a.start();
     assertThat(scene.read(c)).isEqualTo(NOT_NOW);
     assertThat(scene.isSaved(author)).isFalse();
+    assertThat(ScriptedCluster.nodeOf(a).lostWitnesses())
+        .containsExactlyInAnyOrder(besideB.name(), besideC.name());
 
     scene.partition(List.of(a, c, besideB));
     scene.pass(3_000);

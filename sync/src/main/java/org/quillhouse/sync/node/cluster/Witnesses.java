@@ -98,6 +98,12 @@ public final class Witnesses {
     return names().stream().filter(this::vouches).count();
   }
 
+  /// Its witnesses if none of them answers, and otherwise nobody. The list cannot change then, so
+  /// each of this node's pledges needs both fellow homes.
+  public List<String> lost() {
+    return lists.stream().filter(this::isLost).findFirst().orElse(List.of());
+  }
+
   /// Whether this disk is known to have every write that has been witnessed.
   boolean haveCleared() {
     return clearedIncarnation == commit.incarnation();
@@ -168,7 +174,7 @@ public final class Witnesses {
     if (!isOn || lists.size() > 1 || !isVerified()) {
       return;
     }
-    if (canClear(names()) && names().stream().noneMatch(it -> cluster.peer(it).isAnswering())) {
+    if (isLost(names())) {
       // No change could count. If the switches have lost power first, this list will soon be
       // needed.
       return;
@@ -248,6 +254,10 @@ public final class Witnesses {
   /// A list whose nodes have all been retired clears nobody, just as an empty one.
   private boolean canClear(List<String> list) {
     return list.stream().anyMatch(cluster.peers()::isMember);
+  }
+
+  private boolean isLost(List<String> list) {
+    return canClear(list) && list.stream().noneMatch(it -> cluster.peer(it).isAnswering());
   }
 
   private boolean hasNoted(String node, DiskProgress progress) {

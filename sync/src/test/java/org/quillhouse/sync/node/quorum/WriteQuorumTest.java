@@ -81,6 +81,19 @@ class WriteQuorumTest {
     assertThat(savedText()).isEqualTo("guilty");
   }
 
+  @Test
+  void votesForStepsThatWereTakenBackDoNotCountForOthersUnderTheirIds() {
+    Edit guilty = offer(type(ANA, "guilty"));
+    vote(0, guilty);
+    vote(1, guilty);
+    replica.takeBack(replica.get(ANA), 0);
+
+    Edit freed = offer(new Replica().insert(ANA, 0, "freed.", 0));
+    vote(2, freed);
+
+    assertThat(savedText()).isEmpty();
+  }
+
   /// The pledge may have taken the place of a vote for other words.
   @Test
   void aPledgeDoesNotStandInForTheThirdVote() {
