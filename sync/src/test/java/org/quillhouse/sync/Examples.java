@@ -7,6 +7,7 @@ import java.lang.reflect.Type;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.quillhouse.text.edit.Author;
@@ -43,6 +44,11 @@ final class Examples {
   private Object make(Type wanted) {
     if (wanted instanceof ParameterizedType list && list.getRawType() == List.class) {
       return List.of(make(list.getActualTypeArguments()[0]));
+    }
+    if (wanted instanceof ParameterizedType maybe && maybe.getRawType() == Optional.class) {
+      return (boolean) make(boolean.class)
+          ? Optional.of(make(maybe.getActualTypeArguments()[0]))
+          : Optional.empty();
     }
     Class<?> type = (Class<?>) wanted;
     if (type == boolean.class) {

@@ -42,6 +42,7 @@ class ModulesTest {
           "sync.node",
           "sync.node.feature",
           "sync.node.session",
+          "sync.node.ranges",
           "sync.node.story",
           "sync.node.serving",
           "sync.node.saving",

@@ -14,6 +14,7 @@ import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.search.index.Indexer;
 import org.quillhouse.node.search.index.PendingChanges;
 import org.quillhouse.node.search.index.WatchedDisk;
+import org.quillhouse.sync.Member;
 import org.quillhouse.sync.node.feature.ClusterView;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.feature.StoryReads;
@@ -47,6 +48,12 @@ public final class SearchService implements Feature {
         new Indexer(
             folder,
             config.shards(),
+            config.members().stream()
+                .map(Member::rack)
+                .distinct()
+                .sorted()
+                .toList()
+                .indexOf(config.self().rack()),
             watched.disk(),
             watched.changes(),
             heapBudget,

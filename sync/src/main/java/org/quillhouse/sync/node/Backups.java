@@ -120,7 +120,7 @@ public final class Backups {
     }
     entries.add(
         new Disk.Put(
-            DiskLayout.batch(story, DiskLayout.Section.TAIL, 0), Batch.encode(pages.tail())));
+            DiskLayout.batch(story, DiskLayout.Section.TAIL, 0), Batch.pack(pages.tail())));
     copy.time().ifPresent(time -> entries.add(DiskLayout.changeTime(story, time)));
     entries.add(DiskLayout.digest(shards, story, replica.digest()));
     return entries;

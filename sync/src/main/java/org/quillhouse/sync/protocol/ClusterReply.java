@@ -1,6 +1,7 @@
 package org.quillhouse.sync.protocol;
 
 import java.util.List;
+import java.util.Optional;
 import org.quillhouse.sync.Placement;
 
 /// What a node tells one that dialled it, outside any subscription: [Family#CLUSTER]. A field named
@@ -46,7 +47,15 @@ public sealed interface ClusterReply extends Reply.ToNode {
   /// How one shard stands.
   ///
   /// @param buckets the digest of each bucket, or none if the whole shard matches the asker's
-  record Summary(int shard, long placement, Completeness completeness, List<Long> buckets) {}
+  /// @param quietStories about how many could be sent in a [Range]
+  record Summary(
+      int shard, long placement, Completeness completeness, List<Long> buckets, int quietStories) {}
+
+  /// Answers the [ClusterRequest.FetchRange] with this `id`. It claims only that the edits are
+  /// saved.
+  ///
+  /// @param last the story after which the next range begins, or nothing if the shard has ended
+  record Range(int id, Optional<String> last, List<PackedStory> stories) implements ClusterReply {}
 
   /// Answers a [ClusterRequest.ListBucket] with the digest of each story in the bucket (R12).
   record Listing(int shard, int bucket, List<StoryDigest> stories) implements ClusterReply {}

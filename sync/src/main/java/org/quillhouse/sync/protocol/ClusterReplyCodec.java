@@ -6,6 +6,7 @@ import static org.quillhouse.sync.protocol.ValueCodecs.readList;
 import static org.quillhouse.sync.protocol.ValueCodecs.readShard;
 import static org.quillhouse.sync.protocol.ValueCodecs.writeList;
 
+import java.util.Optional;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.protocol.ClusterReply.AudienceSize;
 import org.quillhouse.sync.protocol.ClusterReply.Clocks;
@@ -17,6 +18,7 @@ import org.quillhouse.sync.protocol.ClusterReply.Holds;
 import org.quillhouse.sync.protocol.ClusterReply.Listing;
 import org.quillhouse.sync.protocol.ClusterReply.Moved;
 import org.quillhouse.sync.protocol.ClusterReply.Noted;
+import org.quillhouse.sync.protocol.ClusterReply.Range;
 import org.quillhouse.sync.protocol.ClusterReply.Registered;
 import org.quillhouse.sync.protocol.ClusterReply.Started;
 import org.quillhouse.sync.protocol.ClusterReply.StoryDigest;
@@ -43,6 +45,7 @@ final class ClusterReplyCodec {
   private static final int AUDIENCE_SIZE = 43;
   private static final int NOTED = 44;
   private static final int COVERED = 45;
+  private static final int RANGE = 70;
 
   private ClusterReplyCodec() {}
 
@@ -80,6 +83,13 @@ final class ClusterReplyCodec {
         begin(out, LISTING, shard);
         out.writeVarint(bucket);
         writeList(out, stories, ClusterReplyCodec::writeStoryDigest);
+      }
+      case Range(int id, var last, var stories) -> {
+        begin(out, RANGE, id);
+        out.writeBoolean(last.isPresent());
+        last.ifPresent(out::writeString);
+        out.resize(out.capacity() + stories.stream().mapToInt(PackedStory::sizeBytes).sum());
+        writeList(out, stories, (_, story) -> story.write(out));
       }
       case StoryLoads(String story) -> {
         out.writeByte(STORY_LOADS);
@@ -131,6 +141,11 @@ final class ClusterReplyCodec {
               readShard(in),
               ValueCodecs.readBelow(in, Shards.MAX_BUCKETS),
               readList(in, ClusterReplyCodec::readStoryDigest));
+      case RANGE ->
+          new Range(
+              in.readInt(),
+              in.readBoolean() ? Optional.of(in.readString()) : Optional.empty(),
+              readList(in, PackedStory::read));
       case MOVED -> new Moved(readList(in, ValueCodecs::readPlacement));
       case REGISTERED ->
           new Registered(
@@ -153,6 +168,7 @@ final class ClusterReplyCodec {
     out.writeLong(summary.placement());
     out.writeVarint(summary.completeness().ordinal());
     writeList(out, summary.buckets(), ByteWriter::writeLong);
+    out.writeVarint(summary.quietStories());
   }
 
   private static Summary readSummary(ByteReader in) {
@@ -160,7 +176,8 @@ final class ClusterReplyCodec {
         readShard(in),
         in.readLong(),
         readEnum(in, Completeness.values()),
-        readList(in, ByteReader::readLong));
+        readList(in, ByteReader::readLong),
+        in.readInt());
   }
 
   private static void writeStoryDigest(ByteWriter out, StoryDigest story) {

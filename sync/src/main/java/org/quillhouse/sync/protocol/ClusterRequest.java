@@ -36,11 +36,19 @@ public sealed interface ClusterRequest extends Request.FromNode {
   /// Asks for a [ClusterReply.AudienceSize], once the node could answer an open of the story.
   record CountAudience(String story) implements ClusterRequest {}
 
-  /// Asks for a [ClusterReply.StoryLoads]. The sender's own copy of the story does not load (R4).
+  /// Asks for a [ClusterReply.StoryLoads]. The sender's own copy of the story does not load, or the
+  /// one that it got in a range did not match its digest (R4).
   record CheckStory(String story) implements ClusterRequest {}
 
   /// Asks for a [ClusterReply.Listing].
   record ListBucket(int shard, int bucket) implements ClusterRequest {}
+
+  /// Asks for a [ClusterReply.Range]. It goes on a connection of its own, which has no [Greet].
+  ///
+  /// @param incarnation of the node that it is meant for. Any other hangs up.
+  /// @param after the story that the range follows, or empty for the start of the shard
+  record FetchRange(int id, long incarnation, int shard, String after, int maxBytes)
+      implements ClusterRequest {}
 
   /// Asks an old home to record that the newest may reach `stage`, and to say
   /// [ClusterReply.Registered]. With `JOINED` it only asks what has been recorded.

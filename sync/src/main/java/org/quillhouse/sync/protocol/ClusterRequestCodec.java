@@ -10,6 +10,7 @@ import org.quillhouse.sync.protocol.ClusterRequest.CheckStory;
 import org.quillhouse.sync.protocol.ClusterRequest.Compare;
 import org.quillhouse.sync.protocol.ClusterRequest.CountAudience;
 import org.quillhouse.sync.protocol.ClusterRequest.Cover;
+import org.quillhouse.sync.protocol.ClusterRequest.FetchRange;
 import org.quillhouse.sync.protocol.ClusterRequest.Greet;
 import org.quillhouse.sync.protocol.ClusterRequest.Handover;
 import org.quillhouse.sync.protocol.ClusterRequest.ListBucket;
@@ -35,6 +36,7 @@ final class ClusterRequestCodec {
   private static final int TELL_SIGNED_OFF = 40;
   private static final int NOTE = 41;
   private static final int COVER = 42;
+  private static final int FETCH_RANGE = 70;
 
   private ClusterRequestCodec() {}
 
@@ -73,6 +75,13 @@ final class ClusterRequestCodec {
         begin(out, LIST_BUCKET, shard);
         out.writeVarint(bucket);
       }
+      case FetchRange(int id, long incarnation, int shard, String after, int maxBytes) -> {
+        begin(out, FETCH_RANGE, id);
+        out.writeVarint(incarnation);
+        out.writeVarint(shard);
+        out.writeString(after);
+        out.writeVarint(maxBytes);
+      }
       case Register(int shard, long placement, var stage) -> {
         begin(out, REGISTER, shard);
         out.writeLong(placement);
@@ -109,6 +118,13 @@ final class ClusterRequestCodec {
       case COMPARE -> new Compare(readList(in, _ -> new ShardDigest(readShard(in), in.readLong())));
       case LIST_BUCKET ->
           new ListBucket(readShard(in), ValueCodecs.readBelow(in, Shards.MAX_BUCKETS));
+      case FETCH_RANGE ->
+          new FetchRange(
+              in.readInt(),
+              in.readVarint(),
+              readShard(in),
+              in.readString(),
+              ValueCodecs.readBelow(in, Protocol.MAX_RANGE_BYTES + 1));
       case REGISTER ->
           new Register(
               readShard(in), in.readLong(), ValueCodecs.readEnum(in, NewcomerStage.values()));

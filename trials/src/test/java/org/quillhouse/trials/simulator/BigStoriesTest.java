@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -264,14 +265,21 @@ class BigStoriesTest {
   @Test
   @KnownBug("beside one that is too large")
   void aStoryThatNoNodeCanLoadKeepsNoDiskFromBeingRefilled() {
-    assertThat(readBesideABigStoryAfterARefill(4 << 20))
+    int[] letters = new SplittableRandom(1).ints(TEXT.length(), 'a', 'z').toArray();
+    assertThat(readBesideABigStoryAfterARefill(4 << 20, new String(letters, 0, letters.length)))
         .as("a read of a story beside one that is too large")
         .isInstanceOf(ReadResult.Found.class);
   }
 
   @Test
+  void norDoesOneThatPacksIntoARange() {
+    assertThat(readBesideABigStoryAfterARefill(4 << 20, TEXT)).isInstanceOf(ReadResult.Found.class);
+  }
+
+  @Test
   void norDoesOneThatTheyCan() {
-    assertThat(readBesideABigStoryAfterARefill(64 << 20)).isInstanceOf(ReadResult.Found.class);
+    assertThat(readBesideABigStoryAfterARefill(64 << 20, TEXT))
+        .isInstanceOf(ReadResult.Found.class);
   }
 
   @Test
@@ -307,12 +315,13 @@ class BigStoriesTest {
     return answers.getFirst();
   }
 
-  private static ReadResult<TextSnapshot> readBesideABigStoryAfterARefill(long heapBytes) {
+  private static ReadResult<TextSnapshot> readBesideABigStoryAfterARefill(
+      long heapBytes, String text) {
     var cluster = new UncheckedCluster(3, 64 << 20);
     Laptop ana = cluster.laptop("ana", cluster.servers.getFirst(), true);
     OpenStory big = ana.open("live");
     for (int paste = 0; paste < 8; paste++) {
-      big.insert(0, TEXT);
+      big.insert(0, text);
       cluster.millisUntil(() -> big.unsaved() == 0);
     }
     var shards = cluster.servers.getFirst().node.sharding();

@@ -168,6 +168,12 @@ class ListOrderTest {
 
   private void watch(Server server) {
     server.node.listenToStoryChanges(times::put);
+    // The list takes the time of a story that came in a range from the disk.
+    server.node.listenToStoryCopies(story -> {
+      for (Disk.Entry entry : server.disk.read(DiskLayout.storyPrefix(story))) {
+        DiskLayout.changeTimeIn(entry).ifPresent(time -> times.put(story, time));
+      }
+    });
   }
 
   private Laptop file(long clockErrorMillis) {

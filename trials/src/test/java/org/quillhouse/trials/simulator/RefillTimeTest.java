@@ -35,7 +35,6 @@ class RefillTimeTest {
   /// A busy machine took 0.6 ms for each of 10,000. Here stories are fewer and cost more, so that
   /// the test is quick.
   @Test
-  @KnownBug("until a slow processor has copied")
   void aDiskIsRefilledWithinFiveSecondsThoughItsProcessorIsSlow() {
     assertThat(millisToRefill(50, 10, 10_000))
         .as("the milliseconds until a slow processor has copied 600 stories")
@@ -55,6 +54,7 @@ class RefillTimeTest {
         .isLessThan(5_000);
   }
 
+  /// The stories are still in use, so they cannot come in ranges.
   private static int millisToCatchUpAfterARestart(int microsForAStory) {
     var cluster = new UncheckedCluster(3, 512 << 20);
     Server away = cluster.servers.getLast();
@@ -65,7 +65,7 @@ class RefillTimeTest {
     restarted.chargeForEach(Meter.STORIES_REPAIRED_TOTAL, microsForAStory);
 
     return cluster.millisUntil(
-        () -> restarted.node.meter(Meter.STORIES_REPAIRED_TOTAL) >= 50 * LAPTOPS);
+        () -> restarted.node.meter(Meter.SHARDS_VOUCHED) == UncheckedCluster.SHARDS.count());
   }
 
   private static void write(UncheckedCluster cluster, int storiesEach, List<Server> through) {
@@ -80,16 +80,18 @@ class RefillTimeTest {
       cluster.millisUntil(() -> stories.stream().allMatch(story -> story.unsaved() == 0));
       laptop.machine.stop(() -> {});
     }
-    cluster.pass(30_000);
   }
 
   private static int millisToRefill(int storiesEach, int diskMillis, int microsForAStory) {
     var cluster = new UncheckedCluster(3, 512 << 20);
     cluster.diskMillis = diskMillis;
     write(cluster, storiesEach, cluster.servers);
+    cluster.pass(30_000);
 
     Server wiped = cluster.wipe(cluster.servers.get(1));
     wiped.chargeForEach(Meter.STORIES_REPAIRED_TOTAL, microsForAStory);
+    // By the CPU time of all of a real node's threads, as if there were only one.
+    wiped.chargeForEach(Meter.RANGE_STORIES_TOTAL, microsForAStory / 10);
     Node node = wiped.node;
 
     return cluster.millisUntil(

@@ -72,6 +72,7 @@ class SimulationTest {
             "meter: disputes_total",
             "meter: flushes_total",
             "meter: old_disks_total",
+            "meter: range_stories_total",
             "meter: slow_readers_total",
             "meter: passive_home_wakes_total",
             "meter: stories_repaired_total",

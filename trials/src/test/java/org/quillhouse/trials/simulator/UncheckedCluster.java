@@ -51,12 +51,15 @@ import org.quillhouse.trials.simulator.world.SimSocket;
 /// slow for megabytes of stories. Work takes no time here, so a test sees the waits that timers and
 /// queues cause, the same on any machine.
 final class UncheckedCluster {
-  private static final Shards SHARDS = new Shards(16);
+  static final Shards SHARDS = new Shards(16);
 
   final List<Server> servers = new ArrayList<>();
 
   /// How long each read or write of a node's disk takes.
   int diskMillis = 2;
+
+  /// How much longer a read in bulk takes.
+  int bulkReadMillis;
 
   /// For each server that starts from now on.
   long heapBytes;
@@ -235,9 +238,9 @@ final class UncheckedCluster {
     int diskReads;
     int largestValueWritten;
     private long stalledUntilMillis;
-    private final SimHost host;
+    final SimHost host;
     private final SimProcess process;
-    private final DurableState disk;
+    final DurableState disk;
 
     private Server(Member member, DurableState disk) {
       this.member = member;
@@ -338,7 +341,7 @@ final class UncheckedCluster {
     @Override
     public <T> void readInBulk(Function<View, T> work, Consumer<T> then) {
       T result = work.apply(disk);
-      process.schedule(diskMillis, () -> then.accept(result));
+      process.schedule(diskMillis + bulkReadMillis, () -> then.accept(result));
     }
 
     @Override

@@ -2,9 +2,12 @@ package org.quillhouse.node.net.peer;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
@@ -51,6 +54,7 @@ public final class PeerNetwork implements Network {
       new UnauthenticatedPool<>(
           UnauthenticatedPool.MAX_PEERS, peer -> peer.drop(DropReason.CROWDED));
   private final Set<PeerConnection> open = new HashSet<>();
+  private @Nullable EventLoop bulkLoop;
   private long nextWarningMillis;
   private boolean sweeping;
 
@@ -102,7 +106,7 @@ public final class PeerNetwork implements Network {
       warn("Cannot call " + url, e);
       return new FailedDial(core, receiver);
     }
-    var peer = new PeerConnection(core, socket, gossip, drops);
+    var peer = new PeerConnection(core, socket, gossip, drops, this::bulkLoop);
     peer.setReceiver(receiver);
     if (tls != null) {
       socket.pipeline().addLast(tls.toNode(address));
@@ -141,7 +145,7 @@ public final class PeerNetwork implements Network {
   }
 
   private void onAccepted(Channel socket, Function<Connection, Receiver> accept) {
-    var peer = new PeerConnection(core, socket, gossip, drops);
+    var peer = new PeerConnection(core, socket, gossip, drops, this::bulkLoop);
     unproven.add(peer, UnauthenticatedPool.addressOf(socket));
     if (tls != null) {
       socket.pipeline().addLast(tls.fromNode());
@@ -165,13 +169,23 @@ public final class PeerNetwork implements Network {
     }
   }
 
+  /// Most nodes never need it.
+  private EventLoop bulkLoop() {
+    if (bulkLoop == null) {
+      bulkLoop =
+          new SingleThreadIoEventLoop(
+              null, new DefaultThreadFactory("bulk-io", true), Transport.handlers());
+    }
+    return bulkLoop;
+  }
+
   // One timer serves all callers, so a flood of them leaves nothing behind.
   private void sweep(List<PeerConnection> waiting) {
     core.schedule(
         HANDSHAKE_MILLIS / 2,
         () -> {
           waiting.stream()
-              .filter(peer -> !peer.isEstablished())
+              .filter(peer -> !peer.isProven())
               .forEach(peer -> peer.drop(DropReason.TOO_SLOW));
           sweeping = unproven.size() > 0;
           if (sweeping) {

@@ -3,7 +3,9 @@ package org.quillhouse.node.search.index;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.node.signoff.item.WireFingerprint;
@@ -47,6 +49,9 @@ record IndexInput(
   /// A word takes at least two bytes on disk, and each of those counts as four to build.
   private static final int MIN_BUILD_BYTES_PER_WORD = 8;
 
+  /// About a million typed characters. A larger story is left to the indexer's own thread.
+  private static final long MAX_SMALL_BUILD_BYTES = 4 << 20;
+
   private static final int MEMORY_RETRY_MILLIS = 1_000;
   private static final int TRIES_FOR_A_COPY = 3;
   private static final int MAX_FIELD_CHARS = 300;
@@ -89,6 +94,16 @@ record IndexInput(
     } finally {
       heapBudget.giveBack(bytes);
     }
+  }
+
+  /// Never waits. Empty if the story is too large or not on the disk, or if `tryBorrow` refuses the
+  /// memory to index it.
+  static Optional<IndexInput> readIfSmall(String id, RocksDisk disk, LongPredicate tryBorrow) {
+    return disk.readNow(
+            DiskLayout.storyPrefix(id), all -> StoryScan.ifAtMost(all, MAX_SMALL_BUILD_BYTES))
+        .filter(
+            scan -> scan.bytesToBuild() > 0 && tryBorrow.test(bytesToIndex(scan.bytesToBuild())))
+        .map(scan -> scan.build(id));
   }
 
   private static void borrow(HeapLoan loan, TextSnapshot copy, long bytesToRead) {

@@ -20,7 +20,6 @@ import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.replica.HeapBudget;
-import org.quillhouse.sync.node.storage.DiskLayout;
 
 /// One question to this node's stories. It is answered from the index, with the latest
 /// [PendingChanges] laid over it, so the order of stories is current to the last keystroke.
@@ -33,9 +32,6 @@ import org.quillhouse.sync.node.storage.DiskLayout;
 /// `caughtUpAt` always gives, for each shard, the time by which all that the answer needs was
 /// written. For one thread, which must close it.
 public final class Lookup implements AutoCloseable {
-  /// About a million typed characters. A larger story is left to the indexer.
-  private static final long MAX_STORY_BUILD_BYTES = 4 << 20;
-
   private static final long MAX_KEPT_BYTES = 32 << 20;
 
   /// @param covered the shards of which nothing is missing or too old
@@ -195,22 +191,15 @@ public final class Lookup implements AutoCloseable {
   /// story is left to the indexer, which reports it.
   private @Nullable IndexInput read(String id) {
     try {
-      Optional<StoryScan> scan =
-          disk.readNow(
-              DiskLayout.storyPrefix(id), all -> StoryScan.ifAtMost(all, MAX_STORY_BUILD_BYTES));
-      long buildBytes = scan.map(StoryScan::bytesToBuild).orElse(0L);
-      if (buildBytes == 0 || !tryBorrow(buildBytes)) {
-        return null;
-      }
-      return scan.orElseThrow().build(id);
+      return IndexInput.readIfSmall(id, disk, this::tryBorrow).orElse(null);
     } catch (RuntimeException _) {
       return null;
     }
   }
 
   /// Makes sure of room for what `own` keeps, and for reading one more story.
-  private boolean tryBorrow(long buildBytes) {
-    long moreBytes = Math.max(0, keptBytes + IndexInput.bytesToIndex(buildBytes) - borrowedBytes);
+  private boolean tryBorrow(long storyBytes) {
+    long moreBytes = Math.max(0, keptBytes + storyBytes - borrowedBytes);
     boolean hasRoom = keptBytes < MAX_KEPT_BYTES && heapBudget.tryBorrow(moreBytes);
     borrowedBytes += hasRoom ? moreBytes : 0;
     return hasRoom;

@@ -20,6 +20,9 @@ import org.quillhouse.sync.Shards;
 public final class PendingChanges {
   private static final int MAX_STORIES = 8_192;
 
+  /// With no range for this long, a refill is taken to have ended.
+  private static final int COPYING_GAP_MILLIS = 500;
+
   /// Editors are waiting for a change of state, so that cuts a story's delay by this factor. With
   /// no delay at all, switching a big story's state to and fro would keep the indexer from other
   /// work.
@@ -103,6 +106,7 @@ public final class PendingChanges {
   private final Shards shards;
   private final Clock clock;
   private volatile LongSupplier latestEpochMillis;
+  private volatile long copyingUntilMillis = Long.MIN_VALUE;
   private final Map<String, Change> stories = new ConcurrentHashMap<>();
 
   /// For each shard, how many reasons for doubt have not been looked into.
@@ -156,6 +160,18 @@ public final class PendingChanges {
         });
   }
 
+  void onCopied(String story) {
+    int shard = shards.of(story);
+    copyingUntilMillis = clock.nowMillis() + COPYING_GAP_MILLIS;
+    doubt(shard);
+    unknown.add(shard);
+  }
+
+  /// Whether stories are coming in bulk.
+  boolean isCopying() {
+    return clock.nowMillis() < copyingUntilMillis;
+  }
+
   void onShardDeleted(int shard) {
     stories.keySet().removeIf(story -> shards.of(story) == shard);
     doubt(shard);
@@ -195,7 +211,15 @@ public final class PendingChanges {
   /// Ends the doubts that there were when a comparison began, and no later ones.
   void onCompared(int shard, int doubtsAtStart) {
     doubts.addAndGet(shard, -doubtsAtStart);
-    unknown.remove(shard);
+  }
+
+  /// Says whether the shard was unknown.
+  boolean beginComparing(int shard) {
+    return unknown.remove(shard);
+  }
+
+  boolean isInDoubt(int shard) {
+    return doubtsAbout(shard) > 0 || unknown.contains(shard);
   }
 
   boolean hasUnknownShards() {

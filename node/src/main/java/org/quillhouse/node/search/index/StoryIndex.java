@@ -23,6 +23,7 @@ import org.apache.lucene.document.NumericDocValuesField;
 import org.apache.lucene.document.StoredField;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.document.TextField;
+import org.apache.lucene.index.ConcurrentMergeScheduler;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexWriter;
@@ -32,7 +33,6 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.QueryTimeoutImpl;
 import org.apache.lucene.index.ReaderUtil;
-import org.apache.lucene.index.SerialMergeScheduler;
 import org.apache.lucene.index.StoredFields;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TieredMergePolicy;
@@ -69,8 +69,9 @@ import org.quillhouse.sync.StoryState;
 /// that may have too many is indexed in *parts*: further documents, with only the id and some
 /// words.
 ///
-/// One thread writes, and also does the merging. Any may search, but must never be interrupted,
-/// which would close the files. They are read and not mapped, to keep the node's memory small.
+/// The indexer's thread writes, at times with helpers. Any may search, but must never be
+/// interrupted, which would close the files. They are read and not mapped, to keep the node's
+/// memory small.
 public final class StoryIndex implements Closeable {
   private static final String ID = "id";
   private static final Term PART = new Term("kind", "part");
@@ -92,7 +93,10 @@ public final class StoryIndex implements Closeable {
 
   private static final double BUFFER_MEGABYTES = 8;
 
-  /// Merging one of this size holds up the indexer for a few seconds.
+  /// What the buffer grows by for each further thread that writes.
+  static final long HELPER_BUFFER_BYTES = 4 << 20;
+
+  /// Merging one of this size takes a core for a few seconds.
   private static final double SEGMENT_MEGABYTES = 64;
 
   /// Passages are looked for in this much of a story, which is all of most. All is searched.
@@ -145,7 +149,7 @@ public final class StoryIndex implements Closeable {
             directory,
             new IndexWriterConfig(SearchTerms.ANALYZER)
                 .setRAMBufferSizeMB(BUFFER_MEGABYTES)
-                .setMergeScheduler(new SerialMergeScheduler())
+                .setMergeScheduler(mergeScheduler())
                 .setMergePolicy(new TieredMergePolicy().setMaxMergedSegmentMB(SEGMENT_MEGABYTES))
                 .setMaxFullFlushMergeWaitMillis(0)
                 .setCommitOnClose(false));
@@ -156,6 +160,26 @@ public final class StoryIndex implements Closeable {
       IOUtils.closeWhileHandlingException(writer, directory);
       throw e;
     }
+  }
+
+  private static ConcurrentMergeScheduler mergeScheduler() {
+    var scheduler =
+        new ConcurrentMergeScheduler() {
+          // The writer has failed too, and throws the cause at its next use.
+          @Override
+          protected void handleMergeException(Throwable cause) {}
+        };
+    int threads = Math.ceilDiv(ShardComparer.THREADS, 2);
+    scheduler.setMaxMergesAndThreads(2 * threads, threads);
+    scheduler.disableAutoIOThrottle();
+    return scheduler;
+  }
+
+  /// Makes room for so many more threads to [#put] stories.
+  void setHelpers(int threads) {
+    writer
+        .getConfig()
+        .setRAMBufferSizeMB(BUFFER_MEGABYTES + threads * (double) (HELPER_BUFFER_BYTES >> 20));
   }
 
   private static void checkCommitted(Directory directory) throws IOException {
@@ -224,7 +248,7 @@ public final class StoryIndex implements Closeable {
       }
     }
     writer.updateDocument(new Term(ID, story.id()), document);
-    // One by one, since Lucene cannot flush inside a block. Only this thread refreshes or commits.
+    // One by one, since Lucene cannot flush inside a block. Nobody refreshes or commits meanwhile.
     for (String text : tooLong) {
       for (SearchTerms.Stretch stretch : SearchTerms.stretchesOf(text, maxWords)) {
         Document part = documentOf(story.id());

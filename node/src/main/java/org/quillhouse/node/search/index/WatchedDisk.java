@@ -21,6 +21,7 @@ import org.quillhouse.sync.node.storage.DiskLayout;
 public final class WatchedDisk implements Disk, DiskLayout.Observer {
   private final RocksDisk disk;
   private final PendingChanges changes;
+  private final Set<String> copied = new HashSet<>();
   private final Set<String> withNewState = new HashSet<>();
   private final Map<String, ChangeTime> times = new HashMap<>();
 
@@ -57,6 +58,11 @@ public final class WatchedDisk implements Disk, DiskLayout.Observer {
     disk.readInBulk(work, then);
   }
 
+  /// The core says that the story came in bulk. There may be too many of those to remember.
+  public void onCopied(String story) {
+    copied.add(story);
+  }
+
   /// The core says that the write which it has just heard of may have changed a story's state.
   public void onStateWritten(String story) {
     withNewState.add(story);
@@ -69,6 +75,10 @@ public final class WatchedDisk implements Disk, DiskLayout.Observer {
 
   @Override
   public void onStoryWritten(String story, long digest) {
+    if (copied.remove(story)) {
+      changes.onCopied(story);
+      return;
+    }
     ChangeTime time = Objects.requireNonNullElseGet(times.remove(story), changes::anyTimeUntilNow);
     changes.onWritten(story, digest, withNewState.remove(story), time);
   }

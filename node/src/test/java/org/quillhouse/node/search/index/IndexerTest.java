@@ -13,6 +13,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.index.DirectoryReader;
 import org.apache.lucene.store.FSDirectory;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,7 @@ final class IndexerTest {
           new Indexer(
               dir.resolve("index"),
               Shards.DEFAULT,
+              0,
               disk,
               watched.changes(),
               heap,
@@ -106,6 +108,7 @@ final class IndexerTest {
           new Indexer(
               dir.resolve("index"),
               Shards.DEFAULT,
+              0,
               disk,
               watched.changes(),
               heap,
@@ -163,6 +166,7 @@ final class IndexerTest {
           new Indexer(
               dir.resolve("index"),
               Shards.DEFAULT,
+              0,
               disk,
               changes,
               heap,
@@ -197,7 +201,7 @@ final class IndexerTest {
       Path files = dir.resolve("index");
       var heap = new HeapBudget(1 << 30);
       var indexer =
-          new Indexer(files, Shards.DEFAULT, disk, changes, heap, stopped, NO_TEXTS, _ -> {});
+          new Indexer(files, Shards.DEFAULT, 0, disk, changes, heap, stopped, NO_TEXTS, _ -> {});
 
       Thread thread = indexer.start(0);
       try (var directory = FSDirectory.open(files)) {
@@ -214,6 +218,17 @@ final class IndexerTest {
         stop(thread);
       }
     }
+  }
+
+  @Test
+  void threeRacksHaveEveryShardBetweenThemAfterAThirdOfTheWork() {
+    int third = Math.ceilDiv(Shards.DEFAULT.count(), 3);
+
+    assertThat(
+            Stream.of(0, 1, 2)
+                .flatMap(rack -> ShardComparer.orderFor(rack, Shards.DEFAULT).stream().limit(third))
+                .distinct())
+        .hasSize(Shards.DEFAULT.count());
   }
 
   @Test

@@ -35,6 +35,16 @@ public final class Cluster {
         BooleanSupplier isWanted,
         Consumer<Boolean> done);
 
+    /// If this disk lacks many of the shard's stories, of which `source` has `quietStories`,
+    /// fetches them in bulk. Tells `done`, perhaps at once, true if what is left should be copied
+    /// one by one, and false if `source` has failed.
+    void copyRanges(
+        Shard shard,
+        Peer source,
+        int quietStories,
+        BooleanSupplier isWanted,
+        Consumer<Boolean> done);
+
     /// Has this node's disk say which steps of `stories` are saved, as their logs do not. Tells
     /// `done` false if one of them has a pledge in dispute.
     void recordSaved(List<String> stories, Consumer<Boolean> done);

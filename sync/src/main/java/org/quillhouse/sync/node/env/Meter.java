@@ -33,6 +33,8 @@ public enum Meter {
   FLUSHES_TOTAL("Times that the leading home of a busy story told this node to send its batch"),
   DISK_WRITES_TOTAL("Fsynced writes"),
   STORIES_REPAIRED_TOTAL("Stories compared and brought up to a peer's replica"),
+  RANGE_STORIES_TOTAL("Stories that this disk lacked, and got in bulk"),
+  RANGE_STORIES_REFUSED_TOTAL("Stories that came in bulk, and did not match their digests"),
   REFUSALS_TOTAL("Offers refused"),
   SLOW_READERS_TOTAL("Readers sent back to catch up"),
   BAD_MESSAGES_TOTAL("Connections ended for breaking the protocol"),

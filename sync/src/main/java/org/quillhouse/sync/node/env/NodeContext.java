@@ -46,6 +46,7 @@ public final class NodeContext {
   private final PendingReads pendingReads = new PendingReads();
   private State state = State.STARTING;
   private volatile Consumer<String> storyStateListener = _ -> {};
+  private volatile Consumer<String> storyCopyListener = _ -> {};
   private volatile BiConsumer<String, ChangeTime> storyChangeListener = (_, _) -> {};
   private volatile BiConsumer<String, List<Edit>> savedListener = (_, _) -> {};
 
@@ -156,6 +157,15 @@ public final class NodeContext {
   }
 
   /// Any thread may call this.
+  public synchronized void listenToStoryCopies(Consumer<String> listener) {
+    storyCopyListener = storyCopyListener.andThen(listener);
+  }
+
+  public void onStoryCopied(String story) {
+    storyCopyListener.accept(story);
+  }
+
+  /// Any thread may call this.
   public synchronized void listenToStoryChanges(BiConsumer<String, ChangeTime> listener) {
     storyChangeListener = storyChangeListener.andThen(listener);
   }
@@ -175,19 +185,25 @@ public final class NodeContext {
 
   /// See [Disk#read].
   public <T> void read(byte[] prefix, Function<Iterator<Disk.Entry>, T> decode, Consumer<T> then) {
-    long ticket = pendingReads.begin();
-    disk.read(
-        prefix,
-        decode,
-        result -> {
-          pendingReads.end(ticket);
-          unlessFailed(() -> then.accept(result)).run();
-        });
+    disk.read(prefix, decode, pending(then));
+  }
+
+  /// See [Disk#readInBulk].
+  public <T> void readInBulk(Function<Disk.View, T> work, Consumer<T> then) {
+    disk.readInBulk(work, pending(then));
   }
 
   /// See [Disk#write]. Only the group commit calls it.
   public void write(List<Disk.Change> changes, Runnable whenDurable) {
     disk.write(changes, unlessFailed(whenDurable));
+  }
+
+  private <T> Consumer<T> pending(Consumer<T> then) {
+    long ticket = pendingReads.begin();
+    return result -> {
+      pendingReads.end(ticket);
+      unlessFailed(() -> then.accept(result)).run();
+    };
   }
 
   private Runnable unlessFailed(Runnable task) {

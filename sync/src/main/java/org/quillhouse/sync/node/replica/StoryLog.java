@@ -54,6 +54,7 @@ public final class StoryLog implements GroupCommit.Writer {
   private long unwrittenBytes;
   private boolean unwrittenChangesState;
   private boolean snapshotWanted;
+  private boolean isLeaving;
   private boolean queued;
   private boolean writing;
   private boolean abandoned;
@@ -123,6 +124,7 @@ public final class StoryLog implements GroupCommit.Writer {
         // The tail is one array, and for a large paste that takes several times the story's memory.
         return false;
       }
+      isLeaving = true;
       snapshot();
     }
     return !queued && !writing;
@@ -201,7 +203,10 @@ public final class StoryLog implements GroupCommit.Writer {
     for (; pagesWritten < pages.size(); pagesWritten++) {
       changes.add(put(Section.PAGE, pagesWritten, pages.get(pagesWritten).batch()));
     }
-    changes.add(put(Section.TAIL, 0, Batch.encode(pages.tail())));
+    // Only a tail that may lie there for years is worth packing.
+    List<Edit> tail = pages.tail();
+    changes.add(put(Section.TAIL, 0, isLeaving ? Batch.pack(tail) : Batch.encode(tail)));
+    isLeaving = false;
     records.deleteAll(changes);
     records.addEdits(replica.unsaved(_ -> true), changes);
     records.addPledges(

@@ -34,6 +34,9 @@ public final class PackedStories {
   /// @param last the story after which the next range begins, or nothing if the shard has ended
   public record Range(List<PackedStory> stories, Optional<String> last) {}
 
+  /// A tail can be far heavier than a page, if it was written in the middle of a large paste.
+  private static final int MAX_STORED_WEIGHT = 16 * Protocol.MAX_BATCH_WEIGHT;
+
   private PackedStories() {}
 
   /// Reads up to `maxBytes`, from the story that follows `after`, or from the first if that is
@@ -77,13 +80,24 @@ public final class PackedStories {
     }
   }
 
+  /// Whether the story is quiet, and fails [#matchesDigest]. Nobody may write it meanwhile.
+  public static boolean isDamaged(Disk.View disk, Shards shards, String story, Checksum checksum) {
+    return disk.read(
+        DiskLayout.storyPrefix(story),
+        DiskLayout.keyAfter(story),
+        entries -> {
+          var cursor = new StoryCursor(entries, _ -> digestOf(disk, shards, story));
+          return cursor.hasNext()
+              && cursor.next().filter(it -> !matchesDigest(it, checksum)).isPresent();
+        });
+  }
+
   /// The digest of a story that has these pages and this tail.
   ///
   /// @throws MalformedException if one does not decode, or an edit comes before what it needs
   public static long digestOf(List<byte[]> batches, Checksum checksum) {
     var sum = new RunningDigest(checksum);
-    batches.forEach(
-        batch -> Batch.decode(batch, new AuthorTable(), Protocol.MAX_BATCH_WEIGHT, sum));
+    batches.forEach(batch -> Batch.decode(batch, new AuthorTable(), MAX_STORED_WEIGHT, sum));
     return sum.digest;
   }
 

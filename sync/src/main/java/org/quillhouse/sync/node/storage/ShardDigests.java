@@ -20,6 +20,7 @@ public final class ShardDigests {
   private final Set<String> unsettled = new HashSet<>();
   private final RecentDigests recent = new RecentDigests();
   private long total;
+  private int stories;
 
   public ShardDigests(Shards shards) {
     this.shards = shards;
@@ -51,6 +52,15 @@ public final class ShardDigests {
     return total;
   }
 
+  public int stories() {
+    return stories;
+  }
+
+  /// About how many are not [#unsettled].
+  public int quietStories() {
+    return Math.max(0, stories - unsettled.size());
+  }
+
   public long bucket(int index) {
     return buckets[index];
   }
@@ -71,6 +81,7 @@ public final class ShardDigests {
     long change = (to - from) * (hash | 1);
     buckets[bucket] += change;
     total += change;
+    stories += (to == 0 ? 0 : 1) - (from == 0 ? 0 : 1);
   }
 
   /// The stories that have a log or a quarantine on this disk. A digest leaves out what is pledged
@@ -91,5 +102,6 @@ public final class ShardDigests {
     unsettled.clear();
     Arrays.fill(buckets, 0);
     total = 0;
+    stories = 0;
   }
 }

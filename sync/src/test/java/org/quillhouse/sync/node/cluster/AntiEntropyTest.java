@@ -84,7 +84,7 @@ class AntiEntropyTest {
 
     node.b.reply(
         new ClusterReply.Summaries(
-            List.of(new ClusterReply.Summary(SHARD, other, Completeness.COMPLETE, List.of()))));
+            List.of(new ClusterReply.Summary(SHARD, other, Completeness.COMPLETE, List.of(), 0))));
 
     assertThat(node.shard().isInSync()).isFalse();
   }

@@ -123,7 +123,8 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
     }
 
     void summarize(Completeness completeness, List<Long> buckets) {
-      var summary = new ClusterReply.Summary(SHARD, shard().fingerprint(), completeness, buckets);
+      var summary =
+          new ClusterReply.Summary(SHARD, shard().fingerprint(), completeness, buckets, 0);
       reply(new ClusterReply.Summaries(List.of(summary)));
     }
 
@@ -307,6 +308,16 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
       BooleanSupplier isWanted,
       Consumer<Boolean> done) {
     copyOrders.add(new CopyOrder(stories, peer, done));
+  }
+
+  @Override
+  public void copyRanges(
+      Shard shard,
+      Peer source,
+      int quietStories,
+      BooleanSupplier isWanted,
+      Consumer<Boolean> done) {
+    done.accept(true);
   }
 
   @Override

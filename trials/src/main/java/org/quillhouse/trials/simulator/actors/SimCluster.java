@@ -19,12 +19,16 @@ import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.Triples;
 import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.NodeSettings;
 import org.quillhouse.sync.node.env.ReceiptKey;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.quota.Limit;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.trials.simulator.world.SeededRandom;
 
 /// The servers, and what Helix and the operator would know of them: who is a member, and where each
 /// shard should be.
@@ -86,10 +90,18 @@ public final class SimCluster implements Authenticator {
 
   /// @param marked whether `init` has put the first completion records on the disks
   public void found(boolean marked) {
-    found(marked, SimMachines.PLAIN);
+    found(marked, SimMachines.PLAIN, Map.of());
   }
 
+  /// The same with some [QuietStories] on the disks, if they are marked.
   public void found(boolean marked, SimMachines machines) {
+    found(
+        marked,
+        machines,
+        marked ? QuietStories.draw(world.shape, new SeededRandom(checksumKey)) : Map.of());
+  }
+
+  private void found(boolean marked, SimMachines machines, Map<String, Edit> quietStories) {
     this.machines = machines;
     for (Member founder : founders) {
       SimServer server = build(founder);
@@ -101,6 +113,12 @@ public final class SimCluster implements Authenticator {
             .forEach(first -> server.foundedIncomplete.add(first.shard()));
       }
     }
+    quietStories.forEach((story, edit) -> {
+      var entries =
+          Backups.entriesOf(shards, story, List.of(Batch.encode(List.of(edit))), checksumKey);
+      placementOf(story).names().forEach(home -> server(home).durableState().apply(entries));
+      world.oracle.onRestored(story, edit);
+    });
     servers().forEach(SimServer::start);
   }
 

@@ -58,6 +58,12 @@ public final class Oracle {
     return Objects.requireNonNull(references.get(story), story);
   }
 
+  /// `edit` was saved before the run began.
+  public void onRestored(String story, Edit edit) {
+    references.computeIfAbsent(story, ReferenceText::new).add(edit, Version.EMPTY, null);
+    onPublished(story, List.of(edit), "a restore");
+  }
+
   public void addDisk(DurableState disk) {
     disks.add(disk);
   }
