@@ -47,6 +47,10 @@ public final class Peers {
     }
   }
 
+  public void sendFrames() {
+    peers.values().forEach(Peer::sendFrame);
+  }
+
   public Peer get(String name) {
     return peers.computeIfAbsent(name, _ -> new Peer(name, context, commit, network, cluster));
   }

@@ -44,6 +44,7 @@ public final class StorySaver {
       NodeContext context,
       GroupCommit commit,
       ThirdVoteWaits thirdVoteWaits,
+      Forwarding forwarding,
       HeapBudget heapBudget,
       HeavyWriters heavyWriters,
       Quotas quotas,
@@ -82,7 +83,7 @@ public final class StorySaver {
     passiveHome =
         new PassiveHome(story, followed.sync(), upstreams, senders, this::isHolding, context);
     savedNotices = new SavedNotices(story, upstreams, senders);
-    forwarder = new EditForwarder(replica, upstreams, savedNotices, context);
+    forwarder = new EditForwarder(replica, upstreams, savedNotices, context, services.forwarding());
     var limits =
         new AdmissionLimits(
             story,

@@ -34,13 +34,15 @@ public final class ThirdVoteWaits {
 
   private final NodeContext context;
   private final ThirdVoteTimeout timeout;
+  private final Forwarding forwarding;
   private final CoalescingTimer timer;
   private final Queue<Wait> waiting = new ArrayDeque<>();
 
   /// Those that end with this turn of the loop.
   private final List<Wait> ending = new ArrayList<>();
 
-  public ThirdVoteWaits(NodeContext context, ThirdVoteTimeout timeout) {
+  public ThirdVoteWaits(NodeContext context, ThirdVoteTimeout timeout, Forwarding forwarding) {
+    this.forwarding = forwarding;
     this.context = context;
     this.timeout = timeout;
     this.timer = new CoalescingTimer(context.clock(), this::endThoseDue);
@@ -88,5 +90,6 @@ public final class ThirdVoteWaits {
     }
     ending.clear();
     late.forEach(PledgeRound::ask);
+    forwarding.sendFrames();
   }
 }
