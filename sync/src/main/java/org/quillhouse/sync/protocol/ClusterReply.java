@@ -85,11 +85,4 @@ public sealed interface ClusterReply extends Reply.ToNode {
 
   /// Answers a [ClusterRequest.Cover]: this disk has all that the third home had when that came.
   record Covered(int shard, int attempt) implements ClusterReply {}
-
-  /// Votes and pledges for the records of [ClusterRequest.Frame]s. Bit `i` stands for the
-  /// [ReplicationReply.Votes] that the record `received - 1 - i` asked for. A zero says nothing.
-  record Durable(long received, byte[] bits) implements ClusterReply {
-    /// Only so many of the latest records can get a bit, so the sender may forget the rest.
-    public static final int WINDOW = 1024;
-  }
 }

@@ -46,7 +46,6 @@ final class ClusterReplyCodec {
   private static final int NOTED = 44;
   private static final int COVERED = 45;
   private static final int RANGE = 70;
-  private static final int DURABLE = 46;
 
   private ClusterReplyCodec() {}
 
@@ -108,10 +107,6 @@ final class ClusterReplyCodec {
         out.writeVarint(registered.completeness().ordinal());
         out.writeBoolean(registered.undoesUnusedMove());
       }
-      case ClusterReply.Durable(long received, byte[] bits) -> {
-        begin(out, DURABLE, received);
-        out.writeBytes(bits);
-      }
       case Noted(DiskProgress progress, boolean hasWholeRecord) -> {
         out.writeByte(NOTED);
         ValueCodecs.writeProgress(out, progress);
@@ -159,7 +154,6 @@ final class ClusterReplyCodec {
               readEnum(in, NewcomerStage.values()),
               readEnum(in, Completeness.values()),
               in.readBoolean());
-      case DURABLE -> new ClusterReply.Durable(in.readVarint(), in.readBytes());
       case NOTED -> new Noted(ValueCodecs.readProgress(in), in.readBoolean());
       case COVERED -> new Covered(readShard(in), in.readInt());
       case HOLDS -> new Holds(readShard(in), in.readLong());

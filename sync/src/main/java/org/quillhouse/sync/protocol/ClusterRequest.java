@@ -22,17 +22,6 @@ public sealed interface ClusterRequest extends Request.FromNode {
       DiskProgress remembered)
       implements ClusterRequest {}
 
-  /// What one turn of the sender's loop asks this home to vote for and then to pledge. The records
-  /// are numbered from `first`, so that [ClusterReply.Durable] can answer each with one bit.
-  record Frame(long first, List<ToVote> toVote, List<ToPledge> toPledge)
-      implements ClusterRequest {}
-
-  /// A [ReplicationRequest.Forward], and the placement under which a vote for it would count.
-  record ToVote(long placement, ReplicationRequest.Forward forward) {}
-
-  /// A [ReplicationRequest.AskForPledges] with one vote and no steps.
-  record ToPledge(int subscriptionId, long placement, Vote vote) {}
-
   /// The sender's clocks. It is the first request after [ClusterReply.Greeted].
   record TellClocks(ClockReading reading) implements ClusterRequest {}
 

@@ -37,7 +37,6 @@ final class ClusterRequestCodec {
   private static final int NOTE = 41;
   private static final int COVER = 42;
   private static final int FETCH_RANGE = 70;
-  private static final int FRAME = 43;
 
   private ClusterRequestCodec() {}
 
@@ -51,12 +50,6 @@ final class ClusterRequestCodec {
         out.writeString(to);
         out.writeVarint(incarnation);
         ValueCodecs.writeProgress(out, remembered);
-      }
-      case ClusterRequest.Frame(long first, var toVote, var toPledge) -> {
-        out.resize(32 + 64 * (toVote.size() + toPledge.size()));
-        begin(out, FRAME, first);
-        writeList(out, toVote, ClusterRequestCodec::writeToVote);
-        writeList(out, toPledge, ClusterRequestCodec::writeToPledge);
       }
       case TellClocks(var reading) -> {
         out.writeByte(TELL_CLOCKS);
@@ -121,11 +114,6 @@ final class ClusterRequestCodec {
               in.readString(),
               in.readVarint(),
               ValueCodecs.readProgress(in));
-      case FRAME ->
-          new ClusterRequest.Frame(
-              in.readVarint(),
-              readList(in, ClusterRequestCodec::readToVote),
-              readList(in, ClusterRequestCodec::readToPledge));
       case TELL_CLOCKS -> new TellClocks(ValueCodecs.readClocks(in));
       case COMPARE -> new Compare(readList(in, _ -> new ShardDigest(readShard(in), in.readLong())));
       case LIST_BUCKET ->
@@ -148,30 +136,6 @@ final class ClusterRequestCodec {
       case TELL_SIGNED_OFF -> new TellSignedOff(in.readString());
       default -> throw new MalformedException("unknown kind of request: " + tag);
     };
-  }
-
-  private static void writeToVote(ByteWriter out, ClusterRequest.ToVote record) {
-    out.writeLong(record.placement());
-    out.writeVarint(record.forward().subscriptionId());
-    out.writeBytes(record.forward().batch());
-    writeList(out, record.forward().checksums(), ByteWriter::writeLong);
-  }
-
-  private static ClusterRequest.ToVote readToVote(ByteReader in) {
-    return new ClusterRequest.ToVote(
-        in.readLong(),
-        new ReplicationRequest.Forward(
-            in.readInt(), in.readBytes(), readList(in, ByteReader::readLong)));
-  }
-
-  private static void writeToPledge(ByteWriter out, ClusterRequest.ToPledge record) {
-    out.writeVarint(record.subscriptionId());
-    out.writeLong(record.placement());
-    ValueCodecs.writeVote(out, record.vote());
-  }
-
-  private static ClusterRequest.ToPledge readToPledge(ByteReader in) {
-    return new ClusterRequest.ToPledge(in.readInt(), in.readLong(), ValueCodecs.readVote(in));
   }
 
   private static void writeShardDigest(ByteWriter out, ShardDigest shard) {

@@ -47,10 +47,6 @@ public final class Peers {
     }
   }
 
-  public void sendFrames() {
-    peers.values().forEach(Peer::sendFrame);
-  }
-
   public Peer get(String name) {
     return peers.computeIfAbsent(name, _ -> new Peer(name, context, commit, network, cluster));
   }

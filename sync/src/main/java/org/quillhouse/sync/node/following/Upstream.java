@@ -12,7 +12,6 @@ import org.quillhouse.sync.node.quorum.Objections;
 import org.quillhouse.sync.node.quorum.ReadQuorum;
 import org.quillhouse.sync.node.quorum.WriteQuorum;
 import org.quillhouse.sync.node.replica.UserShareLimits;
-import org.quillhouse.sync.protocol.ClusterRequest;
 import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.sync.protocol.Presence;
 import org.quillhouse.sync.protocol.ReplicationReply;
@@ -215,20 +214,6 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
   void offer(byte[] batch, List<Long> checksums) {
     if (isHome() && state != State.CLOSED) {
       peer.send(new ReplicationRequest.Forward(subscriptionId, batch, checksums));
-    }
-  }
-
-  void offerInFrame(byte[] batch, List<Long> checksums, Vote last) {
-    if (isHome() && state != State.CLOSED) {
-      var forward = new ReplicationRequest.Forward(subscriptionId, batch, checksums);
-      peer.addToFrame(new ClusterRequest.ToVote(story.shard().fingerprint(), forward), last);
-    }
-  }
-
-  void askInFrame(Vote vote) {
-    if (isHome() && state != State.CLOSED) {
-      peer.addToFrame(
-          new ClusterRequest.ToPledge(subscriptionId, story.shard().fingerprint(), vote));
     }
   }
 

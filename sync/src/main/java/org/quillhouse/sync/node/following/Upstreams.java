@@ -33,7 +33,7 @@ public final class Upstreams {
 
   private static final int ASK_AGAIN_MILLIS = 300;
   private static final int ELSEWHERE_MILLIS = 1_000;
-  private static final int MAX_BYTES_IN_FRAME = 256;
+  private static final byte[] NO_STEPS = {};
   private static final long NEVER = Long.MAX_VALUE;
 
   private final FollowedStory followed;
@@ -140,14 +140,7 @@ public final class Upstreams {
     for (List<Edit> part : EditLists.cut(edits)) {
       byte[] batch = Batch.encode(part);
       List<Long> checksums = story.replica().checksumsAfter(part);
-      var last = new Vote(part.getLast().author(), part.getLast().end(), checksums.getLast());
-      for (Upstream upstream : upstreams) {
-        if (batch.length <= MAX_BYTES_IN_FRAME) {
-          upstream.offerInFrame(batch, checksums, last);
-        } else {
-          upstream.offer(batch, checksums);
-        }
-      }
+      upstreams.forEach(upstream -> upstream.offer(batch, checksums));
     }
   }
 
@@ -165,7 +158,7 @@ public final class Upstreams {
   }
 
   public void askToPledge(List<Vote> votes) {
-    upstreams.forEach(upstream -> votes.forEach(upstream::askInFrame));
+    upstreams.forEach(upstream -> upstream.askToPledge(votes, NO_STEPS));
   }
 
   public void askToQuarantine(Author author) {

@@ -22,39 +22,26 @@ final class EditForwarder {
   private final Upstreams upstreams;
   private final SavedNotices savedNotices;
   private final NodeContext context;
-  private final Forwarding all;
   private final List<Edit> outbox = new ArrayList<>();
   private final CoalescingTimer forwarding;
   private long relayedBeforeMillis = Long.MIN_VALUE;
 
   EditForwarder(
-      StoryReplica replica,
-      Upstreams upstreams,
-      SavedNotices savedNotices,
-      NodeContext context,
-      Forwarding all) {
-    this.all = all;
+      StoryReplica replica, Upstreams upstreams, SavedNotices savedNotices, NodeContext context) {
     this.replica = replica;
     this.upstreams = upstreams;
     this.savedNotices = savedNotices;
     this.context = context;
-    this.forwarding = new CoalescingTimer(context.clock(), () -> all.add(this));
+    this.forwarding = new CoalescingTimer(context.clock(), this::forward);
   }
 
   /// Forwards `parts` at the end of this turn of the loop, with whatever else has come by then.
   void forwardSoon(List<Edit> parts) {
-    if (outbox.isEmpty()) {
-      all.add(this);
-    }
     outbox.addAll(parts);
+    forwarding.runSoon();
   }
 
   void forwardNow(List<Edit> edits) {
-    offer(edits);
-    all.sendFramesSoon();
-  }
-
-  private void offer(List<Edit> edits) {
     savedNotices.beforeForwarding(edits);
     upstreams.offer(edits);
   }
@@ -76,12 +63,12 @@ final class EditForwarder {
         .anyMatch(entry -> since.applyAsLong(entry) >= to);
   }
 
-  void forward() {
+  private void forward() {
     List<Edit> round = EditLists.round(outbox);
     // Some may have been saved or taken back while they waited.
     var unsaved = new ArrayList<>(round);
     unsaved.removeIf(edit -> !replica.awaitsSave(edit));
-    offer(unsaved);
+    forwardNow(unsaved);
     round.clear();
     if (!outbox.isEmpty()) {
       forwarding.runWithin(EditLists.ROUND_MILLIS);

@@ -44,7 +44,6 @@ public final class StorySaver {
       NodeContext context,
       GroupCommit commit,
       ThirdVoteWaits thirdVoteWaits,
-      Forwarding forwarding,
       HeapBudget heapBudget,
       HeavyWriters heavyWriters,
       Quotas quotas,
@@ -83,7 +82,7 @@ public final class StorySaver {
     passiveHome =
         new PassiveHome(story, followed.sync(), upstreams, senders, this::isHolding, context);
     savedNotices = new SavedNotices(story, upstreams, senders);
-    forwarder = new EditForwarder(replica, upstreams, savedNotices, context, services.forwarding());
+    forwarder = new EditForwarder(replica, upstreams, savedNotices, context);
     var limits =
         new AdmissionLimits(
             story,

@@ -34,15 +34,13 @@ public final class ThirdVoteWaits {
 
   private final NodeContext context;
   private final ThirdVoteTimeout timeout;
-  private final Forwarding forwarding;
   private final CoalescingTimer timer;
   private final Queue<Wait> waiting = new ArrayDeque<>();
 
   /// Those that end with this turn of the loop.
   private final List<Wait> ending = new ArrayList<>();
 
-  public ThirdVoteWaits(NodeContext context, ThirdVoteTimeout timeout, Forwarding forwarding) {
-    this.forwarding = forwarding;
+  public ThirdVoteWaits(NodeContext context, ThirdVoteTimeout timeout) {
     this.context = context;
     this.timeout = timeout;
     this.timer = new CoalescingTimer(context.clock(), this::endThoseDue);
@@ -90,6 +88,5 @@ public final class ThirdVoteWaits {
     }
     ending.clear();
     late.forEach(PledgeRound::ask);
-    forwarding.sendFrames();
   }
 }

@@ -10,7 +10,6 @@ import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.replica.CatchUp;
 import org.quillhouse.sync.node.replica.SenderChecksums;
 import org.quillhouse.sync.node.saving.NodeSender;
-import org.quillhouse.sync.protocol.ClusterRequest;
 import org.quillhouse.sync.protocol.DatedReplica;
 import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.sync.protocol.Protocol;
@@ -34,7 +33,6 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   private static final int NEED_MILLIS = 1_000;
 
   private final Caller session;
-  private final VoteBits voteBits;
   private final Clock clock;
   private final SenderChecksums heldChecksums = new SenderChecksums();
   private final Map<Author, RefusedStep> refusedSteps = new HashMap<>();
@@ -59,11 +57,9 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   private boolean mayOfferOldEdits;
 
   /// It does nothing until it is told to load its story.
-  public NodeSubscriber(
-      Request.Open open, Caller session, VoteBits voteBits, Stories stories, NodeContext context) {
+  public NodeSubscriber(Request.Open open, Caller session, Stories stories, NodeContext context) {
     super(open, session, stories, context);
     this.session = session;
-    this.voteBits = voteBits;
     this.clock = context.clock();
   }
 
@@ -167,8 +163,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   @Override
   void handle(ServedStory story, Request.OnSubscription request) {
     switch (request) {
-      case ReplicationRequest.Forward forward ->
-          onForward(story, forward, Batch.decode(forward.batch(), Protocol.MAX_BATCH_WEIGHT));
+      case ReplicationRequest.Forward forward -> onForward(story, forward);
       case ReplicationRequest.AskForPledges second -> onAskForPledges(story, second);
       case ReplicationRequest.TellSaved notice -> story.saver().onSavedNotice(this, notice.saved());
       case ReplicationRequest.TellDated dated -> {
@@ -207,11 +202,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   @Override
   public void tellVotes(long placement, List<Vote> votes, boolean pledged, boolean provisional) {
     List<Vote> wanted = isFromHome() ? votes : takeAwaited(votes, pledged);
-    boolean isBit =
-        wanted.size() == 1
-            && !provisional
-            && voteBits.tryTell(id(), placement, pledged, wanted.getFirst());
-    if (!wanted.isEmpty() && !isBit) {
+    if (!wanted.isEmpty()) {
       send(new ReplicationReply.Votes(id(), placement, pledged, provisional, wanted), urgent);
     }
   }
@@ -254,21 +245,8 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
     return awaited;
   }
 
-  public void onRecord(long number, ClusterRequest.ToVote record) {
-    ServedStory story = story();
-    ReplicationRequest.Forward forward = record.forward();
-    if (story == null) {
-      onRequest(forward, forward.batch().length);
-      return;
-    }
+  private void onForward(ServedStory story, ReplicationRequest.Forward forward) {
     List<Edit> edits = Batch.decode(forward.batch(), Protocol.MAX_BATCH_WEIGHT);
-    var last =
-        new Vote(edits.getLast().author(), edits.getLast().end(), forward.checksums().getLast());
-    voteBits.expect(number, id(), record.placement(), false, last);
-    onForward(story, forward, edits);
-  }
-
-  private void onForward(ServedStory story, ReplicationRequest.Forward forward, List<Edit> edits) {
     var checksums = new SenderChecksums(edits, forward.checksums());
     if (!isFromHome()) {
       edits.forEach(edit -> awaitedVotes.merge(edit.author(), edit.end(), Math::max));
