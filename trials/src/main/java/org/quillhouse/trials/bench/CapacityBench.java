@@ -112,6 +112,13 @@ public final class CapacityBench extends ClusterBenchmark {
       description = "Hocuspocus's laptops for each busy core, if this run does not measure it.")
   @Nullable Double rivalLaptops;
 
+  @Option(
+      names = "--only",
+      paramLabel = "LAPTOPS",
+      description =
+          "Searches for nothing, and reports the latencies and a key's cost at this size.")
+  int only;
+
   public CapacityBench() {
     options.laptops = BenchOptions.Laptops.LIGHT;
     options.coresPerNode = 1;
@@ -125,6 +132,9 @@ public final class CapacityBench extends ClusterBenchmark {
 
   @Override
   public List<Measurements> runAll(Barrier barrier) throws IOException {
+    if (only > 0) {
+      return super.runAll(barrier);
+    }
     List<Measurements> runs = Stream.generate(Measurements::new).limit(options.runs()).toList();
     boolean compares = options.dir == null && load == Load.YARDSTICK;
     for (Measurements run : runs) {
@@ -157,18 +167,20 @@ public final class CapacityBench extends ClusterBenchmark {
 
   @Override
   public void run(Testbed testbed, Measurements run) {
+    if (only > 0) {
+      RunLatencies latencies = LoadRun.run(testbed, load.of(only));
+      latencies.addLatencies(run, "", false, null);
+      latencies.addCosts(run, "", null);
+      return;
+    }
     int nodes = testbed.cluster().nodes().size();
     String server = nodes + " nodes";
     // The first try only compiles the nodes' code. Later ones serve every limit.
     attempt(testbed, Math.max(load.step, from / load.step * load.step));
-    var tried = new HashMap<Integer, CapacitySearch.Attempt>();
+    var tried = new HashMap<Integer, List<CapacitySearch.Attempt>>();
     for (int millis : limitsMillis) {
       CapacitySearch.Result result =
-          search(testbed.barrier())
-              .run(
-                  from,
-                  millis,
-                  laptops -> tried.computeIfAbsent(laptops, _ -> attempt(testbed, laptops)));
+          search(testbed.barrier()).run(from, millis, laptops -> attempt(testbed, laptops), tried);
       Optional<Double> ofRelay =
           valueOf(run, label("relay", millis) + "held")
               .filter(_ -> nodes == RELAY_HOMES)

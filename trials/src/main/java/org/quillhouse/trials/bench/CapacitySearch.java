@@ -1,13 +1,18 @@
 package org.quillhouse.trials.bench;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.bench.load.RunLatencies;
 
 /// Finds the most laptops that a server holds within a seen p99. It adds half as many again until a
-/// try misses, and then bisects.
+/// size is missed, and then bisects.
+///
+/// A size that fails its first try is still held if it passes the next two, so one hiccup does not
+/// end the search. Every server gets the same rule, and every try is reported.
 ///
 /// @param step every try is a multiple of this
 record CapacitySearch(int step, int most, int halvings) {
@@ -48,12 +53,30 @@ record CapacitySearch(int step, int most, int halvings) {
   }
 
   Result run(int from, double seenP99Millis, IntFunction<Attempt> attempt) {
+    return run(from, seenP99Millis, attempt, new HashMap<>());
+  }
+
+  /// @param tried each size's earlier tries, which count in their order before any new one is made
+  Result run(
+      int from,
+      double seenP99Millis,
+      IntFunction<Attempt> attempt,
+      Map<Integer, List<Attempt>> tried) {
     var attempts = new ArrayList<Attempt>();
     Attempt best = Attempt.NONE;
     Attempt missed = null;
     int laptops = Math.clamp(roundDown(from), step, Math.max(step, roundDown(most)));
     for (int halved = 0; laptops > best.laptops() && halved <= halvings; ) {
-      attempts.add(attempt.apply(laptops));
+      List<Attempt> tries = tried.computeIfAbsent(laptops, _ -> new ArrayList<>());
+      for (int i = 0; i < 3; i++) {
+        if (i == tries.size()) {
+          tries.add(attempt.apply(laptops));
+        }
+        attempts.add(tries.get(i));
+        if (tries.get(i).isHeldWithin(seenP99Millis) == (i == 0)) {
+          break;
+        }
+      }
       if (attempts.getLast().isHeldWithin(seenP99Millis)) {
         best = attempts.getLast();
       } else {

@@ -153,14 +153,14 @@ final class BenchmarksTest {
     var first = cluster.nodes().getFirst();
     var late = cluster.nodes().getLast();
     long tenSeconds = 10_000_000_000L;
-    var before = new ResourceUsage(List.of(new ResourceUsage.OfNode(first, 0, 30, 200)));
+    var before = new ResourceUsage(List.of(new ResourceUsage.OfNode(first, 0, 30, 200, 1_000)));
     var after =
         new ResourceUsage(
             List.of(
-                new ResourceUsage.OfNode(first, tenSeconds, 35, 200),
-                new ResourceUsage.OfNode(late, tenSeconds, 38, 200)));
+                new ResourceUsage.OfNode(first, tenSeconds, 35, 200, 4_000),
+                new ResourceUsage.OfNode(late, tenSeconds, 38, 200, 9_000)));
 
-    assertThat(after.since(before)).containsExactly(new ResourceUsage.Load(first.name(), 0.5, 200));
+    assertThat(after.since(before)).containsExactly(new ResourceUsage.Load(first.name(), 0.5, 200, 300));
   }
 
   @Test

@@ -12,10 +12,16 @@ import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 /// What the nodes say that they have used so far. One that does not answer is left out.
 public record ResourceUsage(List<OfNode> nodes) {
   /// @param atNanos when the answer came, which from an overloaded node may be seconds late
-  public record OfNode(Node node, long atNanos, double cpuSeconds, double residentMegabytes) {}
+  public record OfNode(
+      Node node,
+      long atNanos,
+      double cpuSeconds,
+      double residentMegabytes,
+      double allocatedBytes) {}
 
   /// What a node used between two readings.
-  public record Load(String node, double cores, double residentMegabytes) {}
+  public record Load(
+      String node, double cores, double residentMegabytes, double allocatedBytesASecond) {}
 
   public static ResourceUsage read(ClusterDirectory cluster) {
     List<OfNode> nodes =
@@ -30,7 +36,8 @@ public record ResourceUsage(List<OfNode> nodes) {
                             node,
                             System.nanoTime(),
                             sumOf(answer.body(), "process_cpu_time_ns_total") / 1e9,
-                            sumOf(answer.body(), "process_resident_memory_bytes") / 1e6)));
+                            sumOf(answer.body(), "process_resident_memory_bytes") / 1e6,
+                            sumOf(answer.body(), "process_allocated_bytes_total"))));
     return new ResourceUsage(nodes.stream().filter(node -> node.cpuSeconds() > 0).toList());
   }
 
@@ -50,7 +57,10 @@ public record ResourceUsage(List<OfNode> nodes) {
           boolean restarted = now.cpuSeconds() < then.cpuSeconds();
           double used = now.cpuSeconds() - (restarted ? 0 : then.cpuSeconds());
           double seconds = (now.atNanos() - then.atNanos()) / 1e9;
-          loads.add(new Load(now.node().name(), used / seconds, now.residentMegabytes()));
+          double allocated = now.allocatedBytes() - (restarted ? 0 : then.allocatedBytes());
+          loads.add(
+              new Load(
+                  now.node().name(), used / seconds, now.residentMegabytes(), allocated / seconds));
         }
       }
     }
