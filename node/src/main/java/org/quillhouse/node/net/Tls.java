@@ -33,6 +33,10 @@ import org.quillhouse.node.config.TlsFiles;
 /// behind a storm of laptops. A caller who hangs up leaves its work in the queue, so each queue has
 /// a bound of its own, beyond which a handshake fails.
 public final class Tls {
+  /// A client can read nothing of a record until all of it has come. At 128 kbit/s the usual 16 KB
+  /// take a second, which a laptop could not tell from silence.
+  public static final int CLIENT_RECORD_BYTES = 4 << 10;
+
   private static final ByteBufAllocator BUFFERS = ByteBufAllocator.DEFAULT;
 
   private final SslContext clients;
@@ -113,9 +117,7 @@ public final class Tls {
 
   public SslHandler forClient() {
     SslHandler handler = clients.newHandler(BUFFERS, clientHandshakes);
-    // A client can read nothing of a record until all of it has come. At 128 kbit/s the usual 16 KB
-    // take a second, which a laptop could not tell from silence.
-    handler.setWrapDataSize(4 << 10);
+    handler.setWrapDataSize(CLIENT_RECORD_BYTES);
     return handler;
   }
 

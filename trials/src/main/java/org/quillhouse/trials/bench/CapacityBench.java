@@ -121,6 +121,7 @@ public final class CapacityBench extends ClusterBenchmark {
 
   public CapacityBench() {
     options.laptops = BenchOptions.Laptops.LIGHT;
+    options.nodes = 3;
     options.coresPerNode = 1;
     options.processes = 3;
   }

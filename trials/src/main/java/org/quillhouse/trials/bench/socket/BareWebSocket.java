@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.codec.DecoderException;
@@ -19,6 +20,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.net.DirectWriter;
 
 /// One end of a WebSocket that carries whole binary messages. It trusts the other end, and lives on
 /// its channel's event loop.
@@ -36,6 +38,7 @@ public abstract class BareWebSocket extends ByteToMessageDecoder {
   private final @Nullable String path;
 
   private @Nullable DirectWriter writer;
+  private @Nullable Channel channel;
   private ByteBuffer unsent = ByteBuffer.allocate(64);
   private boolean isOpen;
 
@@ -78,15 +81,16 @@ public abstract class BareWebSocket extends ByteToMessageDecoder {
 
   /// Sends what was added in one write, or keeps it until the socket is open.
   public final void flush() {
-    if (isOpen && writer != null && unsent.position() > 0) {
-      writer.write(unsent.array(), unsent.position());
+    if (isOpen && unsent.position() > 0) {
+      write(unsent.array(), unsent.position());
       unsent.clear();
     }
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    writer = new DirectWriter(context);
+    channel = context.channel();
+    writer = new DirectWriter(channel);
     if (path != null) {
       say(
           "GET %s HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
@@ -178,6 +182,17 @@ public abstract class BareWebSocket extends ByteToMessageDecoder {
 
   private void say(String http) {
     byte[] bytes = http.getBytes(UTF_8);
-    Objects.requireNonNull(writer).writeThroughPipeline(bytes, bytes.length);
+    write(bytes, bytes.length);
+  }
+
+  private void write(byte[] bytes, int length) {
+    ByteBuf direct = Objects.requireNonNull(writer).begin(length);
+    if (direct == null) {
+      Objects.requireNonNull(channel)
+          .writeAndFlush(channel.alloc().ioBuffer(length).writeBytes(bytes, 0, length));
+    } else {
+      direct.writeBytes(bytes, 0, length);
+      writer.send();
+    }
   }
 }
