@@ -160,7 +160,8 @@ final class BenchmarksTest {
                 new ResourceUsage.OfNode(first, tenSeconds, 35, 200, 4_000),
                 new ResourceUsage.OfNode(late, tenSeconds, 38, 200, 9_000)));
 
-    assertThat(after.since(before)).containsExactly(new ResourceUsage.Load(first.name(), 0.5, 200, 300));
+    assertThat(after.since(before))
+        .containsExactly(new ResourceUsage.Load(first.name(), 0.5, 200, 300));
   }
 
   @Test
