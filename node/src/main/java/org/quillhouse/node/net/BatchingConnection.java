@@ -14,6 +14,7 @@ public abstract class BatchingConnection implements Connection {
   private List<byte[]> waiting = new ArrayList<>();
   private long sentBytes;
   private long flushedBytes;
+  private boolean isOnlyBroadcasts = true;
   private boolean urgent;
   private boolean deferred;
   private boolean ended;
@@ -25,6 +26,11 @@ public abstract class BatchingConnection implements Connection {
   /// Passes on a turn's messages. [#onTaken] must follow, once the network has them.
   public abstract void write(List<byte[]> messages, long bytes);
 
+  /// Like [#write], but other connections' writes may go first.
+  public void writeBroadcasts(List<byte[]> messages, long bytes) {
+    write(messages, bytes);
+  }
+
   /// Ends the socket, after a brief try at sending what was written.
   public abstract void hangUp();
 
@@ -35,6 +41,12 @@ public abstract class BatchingConnection implements Connection {
 
   @Override
   public final void send(byte[] message) {
+    isOnlyBroadcasts = false;
+    broadcast(message);
+  }
+
+  @Override
+  public final void broadcast(byte[] message) {
     if (enqueue(message)) {
       markUrgent();
     }
@@ -96,7 +108,13 @@ public abstract class BatchingConnection implements Connection {
       long bytes = sentBytes - flushedBytes;
       waiting = new ArrayList<>(4);
       flushedBytes = sentBytes;
-      write(messages, bytes);
+      boolean mayYield = isOnlyBroadcasts;
+      isOnlyBroadcasts = true;
+      if (mayYield) {
+        writeBroadcasts(messages, bytes);
+      } else {
+        write(messages, bytes);
+      }
     }
   }
 

@@ -20,6 +20,10 @@ public final class FanOutTimer {
     /// How many laptops there are, or how many nodes if those are more.
     int count();
 
+    default int countOnAllNodes() {
+      return count();
+    }
+
     boolean hasUnsent();
 
     /// Sends one round of what is unsent.
@@ -75,7 +79,7 @@ public final class FanOutTimer {
   private void send() {
     sentAtMillis = clock.nowMillis();
     countedInRound = fanOutDelay.count(readers.count(), countedInRound);
-    delayMillis = fanOutDelay.delayMillis(readers.count());
+    delayMillis = fanOutDelay.delayMillis(readers.count(), readers.countOnAllNodes());
     readers.send();
     if (delayMillis > 0 && sentAtMillis >= followUntilMillis) {
       readers.lead(delayMillis);

@@ -7,6 +7,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.Meters;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -20,12 +21,16 @@ import org.quillhouse.sync.node.saving.EditSenders;
 import org.quillhouse.sync.node.saving.NodeSender;
 import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 
 /// All the subscribers of one story on this node. When an edit is saved, its author gets an
 /// acknowledgement at once, and every subscriber gets the edit through a [FanOut].
 public final class Audience implements FanOutTimer.Readers, EditSenders {
+  /// Writing to so many laptops takes long enough to hold up a save.
+  private static final int CROWD = 32;
+
   private final Standbys standbys;
   private final LoadedStory story;
   private final Meters meters;
@@ -38,6 +43,12 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   private final FanOut toNodes;
   private final FanOut toLaptops;
   private final FanOutTimer timer;
+
+  /// The batch that is being delivered, as the reply for each subscription id. Most laptops use the
+  /// same few.
+  private final Map<Integer, byte[]> replies = new HashMap<>(2);
+
+  private byte @Nullable [] repliesBatch;
   private boolean nodesHaveIt;
 
   public Audience(LoadedStory story, Upstreams upstreams, NodeContext context, Pacing pacing) {
@@ -170,6 +181,12 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     return Math.max(toNodes.readers(), toLaptops.readers());
   }
 
+  /// An estimate, since a large audience is spread evenly over the nodes that follow it.
+  @Override
+  public int countOnAllNodes() {
+    return toLaptops.readers() * (1 + toNodes.readers());
+  }
+
   @Override
   public boolean hasUnsent() {
     return toNodes.hasUnsent() || toLaptops.hasUnsent();
@@ -179,6 +196,25 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   public void send() {
     toNodes.send();
     toLaptops.send();
+    replies.clear();
+    repliesBatch = null;
+  }
+
+  boolean isCrowd() {
+    return toLaptops.readers() >= CROWD;
+  }
+
+  byte[] encodeEdits(int subscriptionId, byte[] batch, List<Long> tags) {
+    if (batch != repliesBatch) {
+      repliesBatch = batch;
+      replies.clear();
+    }
+    byte[] reply = replies.get(subscriptionId);
+    if (reply == null) {
+      reply = ReplyCodec.encode(new Reply.Edits(subscriptionId, batch, tags));
+      replies.put(subscriptionId, reply);
+    }
+    return reply;
   }
 
   @Override
@@ -201,6 +237,9 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   }
 
   public void acknowledge() {
+    if (toAcknowledge.isEmpty()) {
+      return;
+    }
     for (Author author : toAcknowledge) {
       for (LaptopSubscriber subscriber : laptopsByUser.getOrDefault(author.user(), List.of())) {
         acknowledge(subscriber, List.of(author));

@@ -248,10 +248,16 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   @Override
   public boolean deliver(byte[] batch, List<Long> tags) {
-    if (session.isBehind() || !session.hasRoomFor(batch.length)) {
+    ServedStory story = story();
+    if (story == null || session.isBehind() || !session.hasRoomFor(batch.length)) {
       return false;
     }
-    send(new Reply.Edits(id(), batch, tags));
+    byte[] reply = story.audience().encodeEdits(id(), batch, tags);
+    if (story.audience().isCrowd()) {
+      session.broadcast(reply);
+    } else {
+      session.send(reply, true);
+    }
     return true;
   }
 

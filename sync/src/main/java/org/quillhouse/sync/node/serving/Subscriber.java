@@ -61,6 +61,9 @@ public abstract sealed class Subscriber implements FanOut.Reader
 
     void send(byte[] reply, boolean urgent);
 
+    /// Sends what a whole crowd is sent, which other callers' replies may overtake.
+    void broadcast(byte[] reply);
+
     /// Whether so much is queued that no more edits should be sent.
     boolean isBehind();
 

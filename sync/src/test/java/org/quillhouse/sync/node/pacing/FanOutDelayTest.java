@@ -24,7 +24,7 @@ class FanOutDelayTest {
   @Test
   void aFewReadersNeverWait() {
     saveEachMillisecond(20);
-    assertThat(fanOutDelay.delayMillis(3)).isZero();
+    assertThat(fanOutDelay.delayMillis(3, 3)).isZero();
   }
 
   @Test
