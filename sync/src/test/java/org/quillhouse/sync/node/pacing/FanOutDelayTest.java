@@ -10,15 +10,22 @@ class FanOutDelayTest {
 
   private final SaveLatency saveLatency = new SaveLatency();
   private final FanOutDelay fanOutDelay = new FanOutDelay(10, saveLatency);
-  private final long quickDelay = fanOutDelay.delayMillis(CROWD);
+  private final long quickDelay = fanOutDelay.delayMillis(CROWD, CROWD);
+
+  @Test
+  void spreadingACrowdOverMoreNodesMakesItsBatchesNoSmaller() {
+    assertThat(fanOutDelay.delayMillis(CROWD, 30 * CROWD))
+        .isEqualTo(15)
+        .isEqualTo(fanOutDelay.delayMillis(10 * CROWD, 30 * CROWD));
+  }
 
   @Test
   void aCrowdIsServedLessOftenWhileSavesAreSlow() {
     saveEachMillisecond(20);
-    assertThat(fanOutDelay.delayMillis(CROWD)).isEqualTo(30);
+    assertThat(fanOutDelay.delayMillis(CROWD, CROWD)).isEqualTo(30);
 
     saveEachMillisecond(1);
-    assertThat(fanOutDelay.delayMillis(CROWD)).isEqualTo(quickDelay);
+    assertThat(fanOutDelay.delayMillis(CROWD, CROWD)).isEqualTo(quickDelay);
   }
 
   @Test
@@ -32,7 +39,7 @@ class FanOutDelayTest {
     for (int edit = 0; edit < 40_000; edit++) {
       saveLatency.onSaved(1_000, 130);
     }
-    assertThat(fanOutDelay.delayMillis(CROWD)).isEqualTo(quickDelay);
+    assertThat(fanOutDelay.delayMillis(CROWD, CROWD)).isEqualTo(quickDelay);
   }
 
   @Test
@@ -41,7 +48,7 @@ class FanOutDelayTest {
     for (int tick = 0; tick < 30_000 / NodeContext.TICK_MILLIS; tick++) {
       saveLatency.tick();
     }
-    assertThat(fanOutDelay.delayMillis(CROWD)).isEqualTo(quickDelay);
+    assertThat(fanOutDelay.delayMillis(CROWD, CROWD)).isEqualTo(quickDelay);
   }
 
   private void saveEachMillisecond(int waitedMillis) {
