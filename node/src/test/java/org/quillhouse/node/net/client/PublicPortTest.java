@@ -138,6 +138,32 @@ final class PublicPortTest {
   }
 
   @Test
+  void broadcastsKeepTheirPlaceAmongAConnectionsOtherMessagesUpToItsClose() throws Exception {
+    Socket laptop = connect();
+    laptop.getOutputStream().write(frame(0));
+    Connection connection = accepted.take();
+
+    core.execute(() -> sendOneInEachTurn(connection, 0));
+
+    for (int i = 0; i < 99; i++) {
+      assertThat(laptop.getInputStream().readNBytes(3)).containsExactly(0x82, 1, i);
+    }
+  }
+
+  private void sendOneInEachTurn(Connection connection, int number) {
+    if (number % 3 == 0) {
+      connection.send(new byte[] {(byte) number});
+    } else {
+      connection.broadcast(new byte[] {(byte) number});
+    }
+    if (number == 98) {
+      connection.close();
+    } else {
+      core.schedule(0, () -> sendOneInEachTurn(connection, number + 1));
+    }
+  }
+
+  @Test
   void aFloodWaitsInItsOwnSocketAndOthersPassIt() throws Exception {
     var handled = new AtomicLong();
     var mostWaiting = new AtomicLong();
