@@ -69,6 +69,13 @@ export interface Story {
   transact(make: () => void): void;
   /** The same story, with the text and positions of its headline or its note to editors. */
   section(name: "headline" | "note"): Story;
+  /**
+   * Gives words of the body a style, or the paragraphs that they are in. A link's `value` is its http,
+   * https, mailto or tel address. A `value` of null takes any style off.
+   */
+  format(from: number, to: number, style: Style, value?: string | null): void;
+  /** The body with its formatting, as a fragment. */
+  html(): string;
   field(name: Field): string;
   setField(name: Field, value: string): void;
   /**
@@ -83,7 +90,10 @@ export interface Story {
   close(): void;
 }
 
-export type Field = "slug" | "byline" | "dateline" | "urgency" | "embargo";
+export type Field = "slug" | "byline" | "dateline" | "urgency" | "embargo" | "state";
+
+export type Style =
+  "bold" | "italic" | "superscript" | "link" | "subhead" | "bullet" | "number" | "row";
 
 export interface Change {
   at: number;

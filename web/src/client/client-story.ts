@@ -1,4 +1,5 @@
 import { isSection, type Story } from "../laptop/story";
+import { htmlOf, ON } from "../text";
 import type * as api from "./api";
 import type { Opening } from "./opening";
 
@@ -86,8 +87,19 @@ export class ClientStory implements api.Story {
     return new ClientStory(this.story.section(name), this.#opening);
   }
 
+  format(from: number, to: number, style: api.Style, value: string | null = ON): void {
+    const story = this.#editable;
+    if (story.sectionName !== "body") throw new RangeError("only the body can be formatted");
+    const reverse = story.format({ from, to, style, value: value ?? undefined });
+    this.#opening.reversals?.push(reverse);
+  }
+
+  html(): string {
+    return htmlOf(this.story.formatted());
+  }
+
   field(name: api.Field): string {
-    return this.story.field(name);
+    return name === "state" ? this.story.state : this.story.field(name);
   }
 
   setField(name: api.Field, value: string): void {

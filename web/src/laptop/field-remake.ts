@@ -1,4 +1,4 @@
-import type { Author, Field, History, Id, Replica } from "../text";
+import { type Author, type Field, type History, type Id, MARK_FIELD, type Replica } from "../text";
 import { isHandIn, STATE_FIELD, standingHandIns, takeBack } from "./story-state";
 
 /**
@@ -18,6 +18,7 @@ export class FieldRemake {
     const arrivals = new Map(history.nonTextEdits.map((edit, index) => [edit, index]));
     const arrivalOf = (change: Field) => arrivals.get(change) as number;
     for (const changes of history.changesByField()) {
+      if (changes[0]?.name === MARK_FIELD) continue;
       if (changes[0]?.name === STATE_FIELD) {
         // Each takes back only the hand-in that it names, so none replaces another.
         for (const it of changes) if (isWithdrawn(it) && !isHandIn(it)) this.replacing.push(it);

@@ -2,6 +2,7 @@ import type { Transaction } from "@codemirror/state";
 import type { EditorView } from "@codemirror/view";
 import { SECTIONS, type Section, type Story } from "../../laptop";
 import type { SectionViews } from "./editor";
+import { isEdit } from "./undo";
 
 /**
  * Changes the body, the headline and the note as one edit, which colleagues see whole.
@@ -16,7 +17,7 @@ export function editTogether(
   const parts = SECTIONS.map((section) => ({
     section,
     transaction: edit(views[section], section),
-  })).filter(({ transaction }) => transaction.docChanged);
+  })).filter(({ transaction }) => isEdit(transaction));
   const sizes: { section: Section; from: number; to: number; inserted: number }[] = [];
   for (const { section, transaction } of parts)
     transaction.changes.iterChangedRanges((from, to, start, end) =>

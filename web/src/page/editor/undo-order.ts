@@ -3,7 +3,7 @@ import { type Extension, StateEffect, type Transaction } from "@codemirror/state
 import { type EditorView, keymap, runScopeHandlers } from "@codemirror/view";
 import type { Story } from "../../laptop";
 import type { SectionViews } from "./editor";
-import { redoMine, undoMine } from "./undo";
+import { isEdit, redoMine, undoMine } from "./undo";
 
 export type Direction = "undo" | "redo";
 
@@ -28,7 +28,7 @@ const partOf = StateEffect.define<number>();
 export class UndoOrder {
   /** For each of the story's editors. */
   readonly extension: Extension = [
-    invertedEffects.of(({ docChanged }) => (docChanged ? [partOf.of(this.action)] : [])),
+    invertedEffects.of((transaction) => (isEdit(transaction) ? [partOf.of(this.action)] : [])),
     keymap.of([
       { key: "Mod-z", run: () => this.reverse("undo"), scope: "editor page" },
       { key: "Mod-Shift-z", run: () => this.reverse("redo"), scope: "editor page" },

@@ -17,6 +17,7 @@ import {
   type TransactionSpec,
 } from "@codemirror/state";
 import { ViewPlugin } from "@codemirror/view";
+import { patch } from "../formatting/patches";
 import { redraw } from "./unreported-selection";
 
 /** About half a minute of the busiest story. */
@@ -48,15 +49,22 @@ export function dividerIfDue(state: EditorState): TransactionSpec | undefined {
   return { effects: divider.of(null), annotations: isolateHistory.of("full") };
 }
 
-/** Repeats a command until it has changed the text, or has nothing left to do. */
+/** Whether it changes the text or its formatting. */
+export function isEdit({ docChanged, effects }: Transaction): boolean {
+  return docChanged || effects.some((effect) => effect.is(patch));
+}
+
+/** Repeats a command until it has made an edit, or has nothing left to do. */
 function pastDividers(command: StateCommand): StateCommand {
   return ({ state, dispatch }) => {
     let current = state;
+    let hasEdited = false;
     const follow = (transaction: Transaction) => {
+      hasEdited = isEdit(transaction);
       current = transaction.state;
       dispatch(transaction);
     };
-    while (current.doc === state.doc) {
+    while (!hasEdited) {
       if (!command({ state: current, dispatch: follow })) break;
     }
     return true;

@@ -2,12 +2,16 @@ import {
   type AttributedText,
   type Deed,
   type FieldName,
+  firstWhere,
   isSection,
+  MARK_FIELD,
+  type PastBody,
   SECTIONS,
   type Section,
   type Story,
 } from "../../laptop";
 import { FIELD_LABELS } from "../fields";
+import { groupBy } from "../review/steps";
 
 /** An author's bursts are one revision until a pause this long, or for this long in all. */
 const PAUSE_MILLIS = 30_000;
@@ -27,6 +31,7 @@ export interface Revision {
   /** In UTF-16 units of the body. */
   added: number;
   cut: number;
+  isFormatting: boolean;
   /** The fields that it set, and their values. */
   readonly fields: Map<FieldName, string>;
   /** Which of the headline and the note it changed. */
@@ -49,6 +54,11 @@ interface Lifetime {
   readonly died: number;
 }
 
+/** Text that was typed and deleted within one revision is never shown. */
+function isShown({ born, died }: Lifetime, index: number, withCuts: boolean): boolean {
+  return born < died && born <= index && (withCuts ? index <= died : index < died);
+}
+
 /**
  * A story's past as a list of revisions, worked out from its characters and tombstones, so it works
  * offline. Revisions are in the order in which this laptop received them, since clocks cannot be
@@ -60,6 +70,7 @@ interface Lifetime {
 export class Timeline {
   readonly revisions: Revision[] = [];
   readonly #lifetimes: Lifetime[];
+  readonly #revisionOfBurst = new Map<number, number>();
 
   constructor(story: Source) {
     const stretches = SECTIONS.flatMap((section) => {
@@ -70,7 +81,10 @@ export class Timeline {
     });
     const fieldChanges = story
       .fieldChanges()
-      .filter(({ name }) => Object.hasOwn(FIELD_LABELS, name) && !isSection(name));
+      .filter(
+        ({ name }) =>
+          name === MARK_FIELD || (Object.hasOwn(FIELD_LABELS, name) && !isSection(name)),
+      );
     const bursts = new Map<number, { deed: Deed; cut: number }>();
     const note = (deed: Deed, cut: number) =>
       bursts.set(deed.leadingBurst, { deed, cut: cut + (bursts.get(deed.leadingBurst)?.cut ?? 0) });
@@ -81,19 +95,22 @@ export class Timeline {
     for (const { set } of fieldChanges) note(set, 0);
 
     const indexes = this.#group([...bursts.values()].sort((a, b) => a.deed.burst - b.deed.burst));
-    const indexOf = ({ leadingBurst }: Deed) => indexes.get(leadingBurst) as number;
+    const indexOf = ({ burst, leadingBurst }: Deed) => {
+      const index = indexes.get(leadingBurst) as number;
+      this.#revisionOfBurst.set(burst, index);
+      return index;
+    };
     const revision = (index: number) => this.revisions[index] as Revision;
     for (const { name, value, set } of fieldChanges) {
-      revision(indexOf(set)).fields.set(name as FieldName, value);
+      if (name === MARK_FIELD) revision(indexOf(set)).isFormatting = true;
+      else revision(indexOf(set)).fields.set(name as FieldName, value);
     }
-    this.#lifetimes = stretches
-      .map(({ section, stretch, text }) => {
-        const died = Math.min(...stretch.deleted.map(indexOf));
-        return { section, stretch, text, born: indexOf(stretch.typed), died };
-      })
-      // Text that was typed and deleted within one revision is never shown.
-      .filter(({ born, died }) => born < died);
+    this.#lifetimes = stretches.map(({ section, stretch, text }) => {
+      const died = Math.min(...stretch.deleted.map(indexOf));
+      return { section, stretch, text, born: indexOf(stretch.typed), died };
+    });
     for (const { section, text, born, died } of this.#lifetimes) {
+      if (born === died) continue;
       const [came, went] = [revision(born), this.revisions[died]];
       if (section === "body") {
         came.added += text.length;
@@ -108,15 +125,36 @@ export class Timeline {
   /** The text after a revision, together with what that revision cut. */
   runsAt(index: number, section: Section = "body"): Run[] {
     return this.#lifetimes
-      .filter(
-        (lifetime) =>
-          lifetime.section === section && lifetime.born <= index && index <= lifetime.died,
-      )
+      .filter((lifetime) => lifetime.section === section && isShown(lifetime, index, true))
       .map(({ stretch, text, born, died }) => ({
         first: stretch.typed,
         text,
         change: born === index ? "added" : died === index ? "cut" : undefined,
       }));
+  }
+
+  /** The body after a revision, with or without what that revision cut. */
+  bodyAt(index: number, withCuts: boolean): PastBody {
+    let end = 0;
+    const places = this.#lifetimes
+      .filter(({ section }) => section === "body")
+      .map((lifetime) => {
+        const text = isShown(lifetime, index, withCuts) ? lifetime.text : "";
+        end += text.length;
+        return { stretch: lifetime.stretch, at: end - text.length, isThere: text !== "" };
+      })
+      .sort((a, b) => a.stretch.typed.step - b.stretch.typed.step);
+    const byAuthor = groupBy(places, ({ stretch }) => stretch.typed.author);
+    return {
+      has: ({ burst }) => (this.#revisionOfBurst.get(burst) ?? Infinity) <= index,
+      rangeOf({ author, number }) {
+        const own = byAuthor.get(author) ?? [];
+        const place = own[firstWhere(own, ({ stretch }) => stretch.typed.step > number) - 1];
+        const before = (step: number) =>
+          (place?.at ?? 0) + (place?.isThere ? place.stretch.unitsBefore(step) : 0);
+        return { from: before(number), to: before(number + 1) };
+      },
+    };
   }
 
   /** Makes the revisions, and says which one each burst is in. */
@@ -138,6 +176,7 @@ export class Timeline {
           timeMillis,
           added: 0,
           cut: 0,
+          isFormatting: false,
           fields: new Map(),
           sections: new Set(),
         });

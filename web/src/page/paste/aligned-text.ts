@@ -54,6 +54,33 @@ export class AlignedText {
     for (let at = from; at < to; at++) this.#gaps[at] = change(this.#gaps[at] ?? "");
   }
 
+  /** The letters before these on their line, if the HTML has none of them but the last `marked`. */
+  labelBefore({ from }: Letters, marked: number): Letters | undefined {
+    let start = from;
+    while (start > 0 && !/[\r\n]/.test(this.#gaps[start] ?? "")) {
+      start--;
+      if (this.#isShared[start] && from - start > marked) return undefined;
+    }
+    return { from: start, to: from };
+  }
+
+  isOneLine({ from, to }: Letters): boolean {
+    return !this.#gaps.slice(from + 1, to).some((gap) => /[\r\n]/.test(gap));
+  }
+
+  /** Returns what finds letters in `toString`, with whatever they are wrapped in. */
+  locator(): (letters: Letters) => Letters {
+    let at = 0;
+    const ends = this.#letters.map((letter, index) => {
+      at += (this.#gaps[index] ?? "").length + letter.length;
+      return at;
+    });
+    return ({ from, to }) => ({
+      from: (ends[from] ?? 0) - (this.#letters[from] ?? "").length,
+      to: ends[to - 1] ?? 0,
+    });
+  }
+
   toString(): string {
     return this.#gaps.map((gap, at) => gap + (this.#letters[at] ?? "")).join("");
   }

@@ -1,5 +1,8 @@
-import type { EditorState, Extension } from "@codemirror/state";
+import type { Extension } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
+import type { FormattedText } from "../../laptop";
+import { ownCopyIn } from "../formatting/formatted-copy";
+import { filtered, insertion } from "./insertion";
 import { spellOut } from "./spell-out";
 import { readTextFiles } from "./text-files";
 
@@ -12,14 +15,20 @@ export interface PasteListener {
 }
 
 /**
- * Turns what is pasted or dropped into plain text that states the same facts, or refuses it and
+ * Turns what is pasted or dropped into text that states the same facts, or refuses it and
  * changes nothing.
  */
-export function plainPaste({ onRefused, onDoubt }: PasteListener): Extension {
-  const textOf = (data: DataTransfer) => {
-    const { text, doubt } = spellOut(plainTextOf(data), data.getData("text/html"), true);
+export function truthfulPaste({ onRefused, onDoubt }: PasteListener, isBody: boolean): Extension {
+  const textOf = (data: DataTransfer): FormattedText => {
+    const own = isBody && ownCopyIn(data);
+    if (own) return own;
+    const { text, spans, doubt } = spellOut(
+      plainTextOf(data),
+      data.getData("text/html"),
+      isBody ? "body" : "lines",
+    );
     if (doubt) onDoubt(doubt);
-    return text;
+    return { text, spans: isBody ? spans : [] };
   };
   return [
     EditorView.clipboardInputFilter.of(withoutControls),
@@ -31,11 +40,12 @@ export function plainPaste({ onRefused, onDoubt }: PasteListener): Extension {
       paste({ clipboardData }, view) {
         const { state } = view;
         if (!clipboardData || state.readOnly) return false;
-        const text = filtered(textOf(clipboardData), state);
+        const pasted = filtered(textOf(clipboardData), state);
+        const { text } = pasted;
         // Some programs put a space or a line break beside a picture.
         if ((clipboardData.files.length > 0 ? text.trim() : text) === "") onRefused(NO_TEXT);
         else
-          view.dispatch(state.replaceSelection(text), {
+          view.dispatch(insertion(state, state.selection.main, pasted, false), {
             userEvent: "input.paste",
             scrollIntoView: true,
           });
@@ -46,15 +56,16 @@ export function plainPaste({ onRefused, onDoubt }: PasteListener): Extension {
         if (!dataTransfer || view.state.readOnly) return false;
         if (dataTransfer.files.length > 0) {
           readTextFiles([...dataTransfer.files]).then(
-            (text) => dropText(text, event, view),
+            (text) => dropText({ text, spans: [] }, event, view),
             (refusal: Error) => onRefused(refusal.message),
           );
           return true;
         }
-        const text = textOf(dataTransfer);
+        const dropped = textOf(dataTransfer);
         // CodeMirror knows whether it is a passage of this text, which is to be moved.
-        if (text === dataTransfer.getData("text/plain")) return false;
-        dropText(text, event, view);
+        if (dropped.spans.length === 0 && dropped.text === dataTransfer.getData("text/plain"))
+          return false;
+        dropText(dropped, event, view);
         return true;
       },
     }),
@@ -68,7 +79,11 @@ export function spellOutPastesInBoxes(onDoubt: (doubt: string) => void): void {
     const hasLines = box instanceof HTMLTextAreaElement;
     if (!event.clipboardData || !(hasLines || box instanceof HTMLInputElement)) return;
     const plain = plainTextOf(event.clipboardData);
-    const { text, doubt } = spellOut(plain, event.clipboardData.getData("text/html"), hasLines);
+    const { text, doubt } = spellOut(
+      plain,
+      event.clipboardData.getData("text/html"),
+      hasLines ? "lines" : "line",
+    );
     if (doubt) onDoubt(doubt);
     if (text === plain && text !== "") return;
     event.preventDefault();
@@ -92,19 +107,10 @@ function withoutControls(text: string): string {
     .toWellFormed();
 }
 
-function filtered(text: string, state: EditorState): string {
-  return state
-    .facet(EditorView.clipboardInputFilter)
-    .reduce((each, filter) => filter(each, state), text);
-}
-
-function dropText(text: string, { clientX, clientY }: DragEvent, view: EditorView): void {
-  const insert = filtered(text, view.state);
+function dropText(text: FormattedText, { clientX, clientY }: DragEvent, view: EditorView): void {
   const from = view.posAtCoords({ x: clientX, y: clientY }, false);
   view.focus();
-  view.dispatch({
-    changes: { from, insert },
-    selection: { anchor: from, head: from + insert.length },
+  view.dispatch(insertion(view.state, { from, to: from }, filtered(text, view.state), true), {
     userEvent: "input.drop",
   });
 }

@@ -1,10 +1,14 @@
 /**
  * A paste has the words of the clipboard's plain text, since only the program that was copied from
- * knows what it showed. What its HTML says by formatting alone is then spelled out in those words.
+ * knows what it showed. What its HTML says by formatting alone is then spelled out in those words, so that
+ * they are true as plain text too. In the body, the rest of its formatting becomes styles.
  */
+import { type FormattedText, ON, type Span } from "../../laptop";
 import { AlignedText } from "./aligned-text";
 import { CopiedPage, type Letters } from "./copied-page";
 import { listNumbers } from "./list-numbers";
+import { styleLists } from "./pasted-lists";
+import { linkOf, stylesOf } from "./pasted-styles";
 import { type CellStart, cellStarts, hasShortFirstRow } from "./table-columns";
 
 const ON_THE_LINE = "0123456789+-−–=()";
@@ -22,21 +26,36 @@ const UNNUMBERED =
 
 type Spelling = (text: AlignedText, letters: Letters) => void;
 
-export interface SpelledOut {
-  text: string;
+/** A box of one line gets no links' addresses, and only the body has styles. */
+export type Destination = "line" | "lines" | "body";
+
+export interface SpelledOut extends FormattedText {
   /** For the user: why the text may not state what its source did. */
   doubt: string | undefined;
 }
 
 /** Either `plain` or `html` may be empty. */
-export function spellOut(plain: string, html: string, withAddresses: boolean): SpelledOut {
-  if (html === "") return { text: plain, doubt: undefined };
+export function spellOut(plain: string, html: string, into: Destination): SpelledOut {
+  if (html === "") return { text: plain, spans: [], doubt: undefined };
   const page = new CopiedPage(html);
   const text = new AlignedText(plain || page.text, page.text);
   const [numbers, cells] = [listNumbers(page), cellStarts(page)];
   const starts = [...page.elements].filter(([, { from }]) => from === 0).map(([it]) => it);
   let doubt = starts.some(hasShortFirstRow) ? CUT_SHORT : undefined;
-  if ([...numbers.values()].includes(undefined)) doubt = UNNUMBERED;
+  const items = into === "body" ? styleLists(page, text, numbers) : new Map<Element, Span>();
+  if ([...numbers].some(([item, number]) => !number && items.get(item)?.style !== "number"))
+    doubt = UNNUMBERED;
+  const spans = (into === "body" ? stylesOf(page) : [])
+    .flatMap((span) => {
+      const found = text.find(span);
+      if (!found && span.style === "link" && span.from < span.to) doubt = NOT_FOUND;
+      return found ? { ...span, ...found } : [];
+    })
+    .concat([...items.values()]);
+  const styled =
+    (style: Span["style"]): Spelling =>
+    (_, letters) =>
+      spans.push({ ...letters, style, value: ON });
   // Inner elements first, so that an outer one's brackets go around theirs.
   for (const [element, letters] of [...page.elements].reverse()) {
     if (letters.from === letters.to) continue;
@@ -48,28 +67,35 @@ export function spellOut(plain: string, html: string, withAddresses: boolean): S
     const is = (selector: string, alignment: string) =>
       element.matches(selector) || page.style(element, "vertical-align") === alignment;
     const [address, number, cell] = [addressOf(element), numbers.get(element), cells.get(element)];
-    if (is("sup, msup > :nth-child(2)", "super")) spell(offTheLine(RAISED));
+    if (is("sup, msup > :nth-child(2)", "super")) spell(offTheLine(RAISED, styled("superscript")));
     if (is("sub, msub > :nth-child(2)", "sub")) spell(offTheLine(LOWERED));
-    if (address && withAddresses) spell(between("", ` (${address})`));
+    if (address && (into === "body" ? !linkOf(element) : into === "lines"))
+      spell(between("", ` (${address})`));
     if (beginsStrike(element, page)) spell(between("[struck out: ", "]"));
-    if (number) spell(numbered(number), letters.from + 1);
+    if (number && !items.has(element)) spell(numbered(number), letters.from + 1);
     if (cell) spell(inColumn(cell));
+    if (cell) spell(styled("row"));
   }
-  return { text: text.toString(), doubt };
+  const locate = text.locator();
+  return {
+    text: text.toString(),
+    spans: spans.map((span) => ({ ...span, ...locate(span) })),
+    doubt,
+  };
 }
 
 function between(before: string, after: string): Spelling {
   return (text, letters) => text.wrap(letters, before, after);
 }
 
-function offTheLine({ forms, sign }: typeof RAISED): Spelling {
+function offTheLine({ forms, sign }: typeof RAISED, ifTrueOnTheLine?: Spelling): Spelling {
   return (text, letters) => {
     const words = text.read(letters);
     if ([...words].every((letter) => ON_THE_LINE.includes(letter)))
       text.changeLetters(letters, (letter) => forms.charAt(ON_THE_LINE.indexOf(letter)));
+    else if (NEEDS_NO_RAISING.test(words)) ifTrueOnTheLine?.(text, letters);
     // Word processors nest two elements that say the same.
-    else if (!NEEDS_NO_RAISING.test(words) && !words.startsWith(sign))
-      text.wrap(letters, `${sign}(`, ")");
+    else if (!words.startsWith(sign)) text.wrap(letters, `${sign}(`, ")");
   };
 }
 

@@ -59,6 +59,13 @@ export class ChangesSinceSent {
     return inText;
   }
 
+  /** For words that are the same, and would otherwise seem to have no change. */
+  addFormatting(): void {
+    const heading = this.element.querySelector("h3");
+    if (heading) heading.textContent = heading.textContent.replace("No change", "The same words");
+    this.element.append(element("p", { class: "remark" }, "The formatting or a link has changed."));
+  }
+
   #row(text: string, { from, to, removed }: Difference): HTMLElement {
     const before = text.slice(Math.max(0, from - CONTEXT_LENGTH), from);
     const after = text.slice(to, to + CONTEXT_LENGTH);

@@ -11,6 +11,8 @@ export interface Words {
   from: number;
   to: number;
   sha256: string;
+  /** Only if they are formatted. */
+  htmlSha256?: string | undefined;
 }
 
 export interface Approval {

@@ -1,5 +1,5 @@
 import { Decoration, EditorView } from "@codemirror/view";
-import type { Story } from "../../laptop";
+import { htmlOf, type Story } from "../../laptop";
 import { ReadOnlyView } from "../editor/read-only-view";
 import { button, element, fill } from "../element";
 import { readEmbargo } from "../embargo";
@@ -11,6 +11,7 @@ import { CardWarning } from "./card-warning";
 import { ChangesSinceSent } from "./changes-since-sent";
 import type { Range } from "./excerpt";
 import { fieldList } from "./field-list";
+import { raisedFigures, styledExcerpt } from "./formatting-to-approve";
 import { invisibleBadges } from "./invisible-badges";
 import { findInvisible } from "./invisible-characters";
 import type { SignOffHistory } from "./sign-off-history";
@@ -127,7 +128,10 @@ export class TextToApprove {
     const { story } = this.#options;
     const { fields } = this.#versionedText;
     return (
-      !!this.#choice && this.#textOf(this.#choice) === story.text() && hasFields(story, fields)
+      !!this.#choice &&
+      this.#textOf(this.#choice) === story.text() &&
+      hasFields(story, fields) &&
+      htmlOf(this.#versionedText) === htmlOf(story.formatted())
     );
   }
 
@@ -177,6 +181,7 @@ export class TextToApprove {
         this.#warnings,
         this.#widening(choice),
         this.#stillAFlash(choice),
+        raisedFigures(this.#versionedText, choice),
         this.#invisibleCharacters(choice, rangeNow),
       );
       this.#cardWarning = cardWarning;
@@ -206,11 +211,14 @@ export class TextToApprove {
         ? (this.#changes?.show(this.#earlierText, text, this.#versionedText.fields) ?? [])
         : [];
     if (!this.#choice) this.#changes?.say("");
+    else if (text === this.#earlierText && isSecureContext)
+      void this.#compareFormatting(this.#choice);
     const added = changed
       .filter(({ from, to }) => to > from)
       .map(({ from, to }) => ADDED.range(from, to));
     this.#readOnlyView.show(
       text,
+      styledExcerpt(this.#versionedText, this.#choice ?? { from: 0, to: 0 }),
       invisibleBadges(text, findInvisible(text)),
       EditorView.decorations.of(Decoration.set(added)),
     );
@@ -218,6 +226,12 @@ export class TextToApprove {
       ? "No text: only the fields above will go."
       : "Choose which words to send.";
     this.#readOnlyView.element.dataset.empty = text === "" ? emptiness : "";
+  }
+
+  async #compareFormatting(choice: Choice): Promise<void> {
+    const { htmlSha256 } = await this.words();
+    if (choice === this.#choice && htmlSha256 !== this.#options.earlier?.words?.htmlSha256)
+      this.#changes?.addFormatting();
   }
 
   #widening(choice: Choice): HTMLElement | undefined {

@@ -23,9 +23,9 @@ export function watchUnsentChanges(
     // A page on plain HTTP cannot hash.
     if (!sent || !isSecureContext) return;
     const mine = setTimeout(async () => {
-      const { sha256 } = await new VersionedText(story).words(0, story.length);
+      const { sha256, htmlSha256 } = await new VersionedText(story).words(0, story.length);
       if (pause !== mine) return;
-      isBodySame = sha256 === sent?.words?.sha256;
+      isBodySame = sha256 === sent?.words?.sha256 && htmlSha256 === sent.words.htmlSha256;
       show();
     }, millis);
     pause = mine;
@@ -37,8 +37,10 @@ export function watchUnsentChanges(
     sent = whole;
     compareAfter(0, true);
   });
+  let marks = story.formatting.count;
   const onEdit = EditorView.updateListener.of(({ docChanged }) => {
-    if (docChanged) compareAfter(PAUSE_MILLIS, false);
+    if (docChanged || story.formatting.count !== marks) compareAfter(PAUSE_MILLIS, false);
+    marks = story.formatting.count;
   });
   views.body.dispatch({ effects: StateEffect.appendConfig.of(onEdit) });
   story.onFields(show);

@@ -1,15 +1,17 @@
-import type { Story } from "../../laptop";
+import { htmlOf, type Span, type Story, spansBetween } from "../../laptop";
 import { FIELD_NAMES } from "../fields";
 import type { Words } from "./sign-offs";
 
-/** A story's text, fields and version, all taken in one moment. Later edits do not change it. */
+/** A story's text, formatting, fields and version, all taken in one moment. Later edits do not change it. */
 export class VersionedText {
   readonly text: string;
+  readonly spans: readonly Span[];
   readonly fields: Record<string, string>;
   readonly #version: Uint8Array;
 
   constructor(story: Story) {
     this.text = story.text();
+    this.spans = story.formatting.spansOf(this.text);
     this.fields = Object.fromEntries(FIELD_NAMES.map((name) => [name, story.field(name)]));
     this.#version = story.versionBytes();
   }
@@ -17,7 +19,7 @@ export class VersionedText {
   /** Names the words between two positions of the editor. The hash is of the text as it is shown. */
   async words(from: number, to: number): Promise<Words> {
     const part = this.text.slice(from, to);
-    const hash = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(part));
+    const isFormatted = spansBetween(this.spans, from, to).length > 0;
     const start = codePoints(this.text.slice(0, from));
     return {
       version: btoa(Array.from(this.#version, (byte) => String.fromCharCode(byte)).join(""))
@@ -25,11 +27,15 @@ export class VersionedText {
         .replaceAll("/", "_"),
       from: start,
       to: start + codePoints(part),
-      sha256: Array.from(new Uint8Array(hash), (byte) => byte.toString(16).padStart(2, "0")).join(
-        "",
-      ),
+      sha256: await sha256Of(part),
+      htmlSha256: isFormatted ? await sha256Of(htmlOf(this, from, to)) : undefined,
     };
   }
+}
+
+async function sha256Of(text: string): Promise<string> {
+  const hash = await crypto.subtle.digest("SHA-256", new TextEncoder().encode(text));
+  return Array.from(new Uint8Array(hash), (byte) => byte.toString(16).padStart(2, "0")).join("");
 }
 
 export function codePoints(text: string): number {

@@ -1,4 +1,4 @@
-import type { Story } from "../../laptop";
+import { htmlOf, type Story } from "../../laptop";
 import { element } from "../element";
 import { FIELD_LABELS, inWords } from "../fields";
 
@@ -25,8 +25,8 @@ function printCopy(story: Story): HTMLElement {
     element("h1", { dir: "auto" }, story.field("headline")),
     details.length > 0 && element("dl", {}, ...details),
   );
-  for (const paragraph of story.text().split("\n"))
-    copy.append(element("p", { dir: "auto" }, paragraph));
+  copy.insertAdjacentHTML("beforeend", htmlOf(story.formatted()).replaceAll("\n", ""));
+  for (const block of copy.querySelectorAll("p, h2, li, td")) block.setAttribute("dir", "auto");
   const printed = new Date().toLocaleString([], { dateStyle: "long", timeStyle: "long" });
   copy.append(element("footer", {}, `Ends. Printed ${printed}, from this laptop’s copy.`));
   return copy;

@@ -1,4 +1,5 @@
 import type { Extension } from "@codemirror/state";
+import type { EditorView } from "@codemirror/view";
 import type { Laptop, Story } from "../../laptop";
 import { CommentsPane } from "../comments/comments-pane";
 import { authorship } from "../editor/authorship";
@@ -9,6 +10,7 @@ import { UndoOrder } from "../editor/undo-order";
 import { button, element, fill, say } from "../element";
 import { Find } from "../find/find";
 import { sentence } from "../format";
+import { FormatBar } from "../formatting/format-bar";
 import { showHistory } from "../history/history-dialog";
 import { iconButton } from "../icons";
 import { reportLaptopTrouble, whereEditsWait } from "../laptop-notices";
@@ -90,7 +92,8 @@ export async function showStory(laptop: Laptop, story: Story): Promise<SectionVi
   warnUntilFetched(story, notices);
   warnIfNew(story, readOnly, notices);
   printWhole(story);
-  fill(sheet, header);
+  const formatBar = new FormatBar(story, readOnly, () => view);
+  fill(sheet, header, formatBar.element);
   const optionsFor = (text: Story, ...extensions: Extension[]): EditorOptions => ({
     readOnly,
     extensions: [
@@ -112,7 +115,11 @@ export async function showStory(laptop: Laptop, story: Story): Promise<SectionVi
       }),
   });
   const [headline, note] = [story.section("headline"), story.section("note")];
-  const view = mountEditor(sheet, story, optionsFor(story, comments.extension, status.extension));
+  const view: EditorView = mountEditor(
+    sheet,
+    story,
+    optionsFor(story, formatBar.extension, comments.extension, status.extension),
+  );
   const views: SectionViews = {
     body: view,
     headline: mountHeadline(hosts.headline, headline, optionsFor(headline), () => view.focus()),

@@ -79,6 +79,11 @@ export class AttributedText {
     return { ...this.typed, step: this.#log.characters.stepAt(this.typed.step, offset) };
   }
 
+  /** The length of its text before the character that `step` typed, even if that is deleted. */
+  unitsBefore(step: number): number {
+    return step > this.typed.step ? this.#log.characters.unitsIn(this.typed.step, step) : 0;
+  }
+
   /** The characters, even if they are deleted. */
   get text(): string {
     return this.#log.characters.text(this.typed.step, this.#to);

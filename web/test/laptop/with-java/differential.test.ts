@@ -7,13 +7,26 @@ import {
   ByteWriter,
   decodeBatch,
   type Edit,
+  Formatting,
+  htmlOf,
+  MARK_FIELD,
+  markFor,
   packBatch,
   Replica,
   SECTIONS,
+  spellMark,
   writeVersion,
 } from "../../../src/text";
 import { LAUNCHER } from "../../browser/support/cluster";
 import { fromHex, toHex } from "../../text/support/golden";
+import {
+  forged,
+  formattingMoves,
+  isMarking,
+  type Marking,
+  naiveSpans,
+  restyleOf,
+} from "../../text/support/random-formatting";
 import {
   AUTHORS,
   Carets,
@@ -33,7 +46,7 @@ class JavaReplicas {
   async ask(
     { user, nonce }: Author,
     request: object,
-  ): Promise<{ batch: string; texts: string[]; slug: string }> {
+  ): Promise<{ batch: string; texts: string[]; slug: string; html: string[] }> {
     this.#process.stdin.write(`${JSON.stringify({ user, nonce, ...request })}\n`);
     const line = await this.#lines.next();
     if (line.done) throw new Error("The Java replicas stopped");
@@ -53,7 +66,8 @@ class TwinDesk {
 
   constructor(readonly java: JavaReplicas) {}
 
-  async play(move: Move): Promise<void> {
+  async play(move: Move | Marking): Promise<void> {
+    if (isMarking(move)) return this.#mark(move);
     if (move.does === "wait") {
       this.#seconds += move.seconds;
       return;
@@ -84,6 +98,22 @@ class TwinDesk {
       expect(replica.apply(edit).kind).toBe("applied");
     }
     await this.#same(to, { does: "take", bytes: toHex(packBatch(edits)) }, []);
+  }
+
+  async #mark(move: Marking): Promise<void> {
+    const [replica, author] = [this.replicas[move.who] as Replica, AUTHORS[move.who] as Author];
+    const change = restyleOf(move, replica);
+    if (!change) return;
+    const inUnits = {
+      ...change,
+      from: unitsIn(replica, change.from),
+      to: unitsIn(replica, change.to),
+    };
+    const spelled =
+      move.does === "forge" ? forged(move, AUTHORS) : spellMark(markFor(replica, inUnits));
+    const text = move.does === "forge" ? spelled : change.value;
+    const edit = replica.setField(author, MARK_FIELD, spelled, this.#seconds);
+    await this.#same(move.who, { does: move.does, ...change, text }, [edit]);
   }
 
   /** A paste over a selection, as one transaction. */
@@ -118,16 +148,28 @@ class TwinDesk {
       SECTIONS.map((section) => replica.textOf(section)),
       replica.history.field("slug")?.value ?? "",
     ]);
+    const body = { text: replica.text(), spans: Formatting.of(replica).spansOf(replica.text()) };
+    const [from, to] = [1, 2].map((thirds) =>
+      unitsIn(replica, (thirds * codePointsIn(replica, "body")) / 3),
+    );
+    expect(reply.html).toEqual([htmlOf(body), htmlOf(body, from, to)]);
     return javaEdits;
   }
 }
 
-test("Java and TypeScript make the same edits, and get the same story from each other's", async () => {
+function unitsIn(replica: Replica, codePoints: number): number {
+  return [...replica.text()].slice(0, codePoints).join("").length;
+}
+
+test.each<[string, typeof formattingMoves]>([
+  ["edits, and get the same story", moves],
+  ["marks, and get the same HTML", formattingMoves],
+])("Java and TypeScript make the same %s from each other's", async (_, scripts) => {
   const java = new JavaReplicas();
   onTestFinished(() => java.stop());
 
   await fc.assert(
-    fc.asyncProperty(moves, async (script) => {
+    fc.asyncProperty(scripts, async (script) => {
       await java.ask(AUTHORS[0] as Author, { does: "forget" });
       const desk = new TwinDesk(java);
 
@@ -138,6 +180,9 @@ test("Java and TypeScript make the same edits, and get the same story from each 
       for (const section of SECTIONS) {
         expect(new Set(desk.replicas.map((replica) => replica.textOf(section))).size).toBe(1);
       }
+      const spans = naiveSpans(desk.replicas[0] as Replica);
+      for (const replica of desk.replicas)
+        expect(Formatting.of(replica).spansOf(replica.text())).toEqual(spans);
     }),
     { numRuns: Number(process.env.RUNS ?? 150) },
   );

@@ -12,8 +12,14 @@ import org.quillhouse.sync.laptop.LaptopException;
 import org.quillhouse.sync.laptop.MovingCaret;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.format.FormattedText;
+import org.quillhouse.text.format.Html;
+import org.quillhouse.text.format.Mark;
+import org.quillhouse.text.format.Restyle;
+import org.quillhouse.text.format.Style;
 import org.quillhouse.text.history.Version;
 
 /// A laptop's open replica of a story, with a caret. Positions count code points of the body, and
@@ -89,6 +95,7 @@ public final class Story implements AutoCloseable {
   public SortedMap<String, String> fields() {
     return laptop.call(() -> {
       var fields = new TreeMap<>(story.replica().history().fields());
+      fields.remove(Mark.FIELD);
       for (Section section : List.of(Section.HEADLINE, Section.NOTE)) {
         String text = story.replica().text(section);
         fields.compute(section.fieldName(), (_, _) -> text.isEmpty() ? null : text);
@@ -103,6 +110,31 @@ public final class Story implements AutoCloseable {
   /// last one's number.
   public long setField(String name, String value) {
     return laptop.call(() -> story.setField(name, value));
+  }
+
+  /// Gives the characters from `from` up to `to` a style, or the paragraphs that they are in.
+  public long format(int from, int to, Style style) {
+    return laptop.call(() -> story.format(new Restyle(from, to, style, Style.ON)));
+  }
+
+  /// Links them to an http, https, mailto or tel address.
+  public long link(int from, int to, String address) {
+    return laptop.call(() -> story.format(new Restyle(from, to, Style.LINK, address)));
+  }
+
+  /// Takes a style off.
+  public long unformat(int from, int to, Style style) {
+    return laptop.call(() -> story.format(new Restyle(from, to, style, null)));
+  }
+
+  /// The body with its formatting. O(story), on the caller's thread.
+  public FormattedText formatted() {
+    return FormattedText.of(read(replica -> TextSnapshot.of(replica.history())));
+  }
+
+  /// The same as an HTML fragment.
+  public String html() {
+    return Html.of(formatted());
   }
 
   /// Looks at the replica, which `reader` must neither change nor keep.

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.edit.Preconditions;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.AuthorLog;
@@ -22,6 +23,7 @@ import org.quillhouse.text.history.AuthorLog.Kind;
 import org.quillhouse.text.history.AuthorLogs;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Piece;
+import org.quillhouse.text.history.TextBuilder;
 import org.quillhouse.text.history.TextPieces;
 import org.quillhouse.text.history.Version;
 import org.quillhouse.text.order.Tombstones;
@@ -86,6 +88,12 @@ public final class TextSnapshot {
   /// @param loan is told how many bytes are needed in all, and throws if there is no such room
   public TextSnapshot borrowingFrom(LongConsumer loan) {
     return new TextSnapshot(logs, version, fieldChanges, nonTextBytes, transactionSteps, loan);
+  }
+
+  /// The same story, for a reader that keeps `bytes` of its own. It asks for those at once.
+  public TextSnapshot reserving(long bytes) {
+    loan.accept(bytes);
+    return borrowingFrom(more -> loan.accept(bytes + more));
   }
 
   public Version version() {
@@ -166,31 +174,18 @@ public final class TextSnapshot {
   public List<Optional<Id>> charactersAt(int... positions) {
     var found =
         new ArrayList<Optional<Id>>(Collections.nCopies(positions.length, Optional.empty()));
-    TreeWalk.visit(
-        logs,
-        tombstonesKeeping(AuthorLog::count),
-        new TreeWalk.Visitor() {
-          private boolean inBody;
-          private int passed;
-
-          @Override
-          public void begin(Section section) {
-            inBody = section == Section.BODY;
-          }
-
-          @Override
-          public void visit(long piece, int rightDepth, int leftDepth) {
-            int visible = inBody ? Piece.visible(piece) : 0;
-            for (int i = 0; i < positions.length; i++) {
-              int offset = positions[i] - passed;
-              if (0 <= offset && offset < visible) {
-                long key = Piece.first(piece) + offset;
-                AuthorLog log = logs.get(Piece.author(key));
-                found.set(i, Optional.of(new Id(log.author, log.step(key))));
-              }
+    int[] passed = {0};
+    visitBody(
+        version::count,
+        (characters, areVisible, _) -> {
+          int visible = areVisible ? characters.length() : 0;
+          for (int i = 0; i < positions.length; i++) {
+            int offset = positions[i] - passed[0];
+            if (0 <= offset && offset < visible) {
+              found.set(i, Optional.of(new Id(characters.author(), characters.from() + offset)));
             }
-            passed += visible;
           }
+          passed[0] += visible;
         });
     return found;
   }
@@ -211,6 +206,43 @@ public final class TextSnapshot {
   /// the words that are left out stays where it is.
   public String textKeeping(Section section, ToIntFunction<Author> keptSteps) {
     return piecesKeeping(section, keptSteps).text();
+  }
+
+  public interface CharactersVisitor {
+    /// @param text copies the characters, even if they are deleted
+    void visit(IdRange characters, boolean areVisible, Supplier<String> text);
+  }
+
+  /// Visits the body in order, with its tombstones, as in [#textKeeping]. O(story).
+  public void visitBody(ToIntFunction<Author> keptSteps, CharactersVisitor visitor) {
+    TreeWalk.visit(
+        logs,
+        tombstonesKeeping(log -> keptSteps.applyAsInt(log.author)),
+        new TreeWalk.Visitor() {
+          private boolean inBody;
+
+          @Override
+          public void begin(Section section) {
+            inBody = section == Section.BODY;
+          }
+
+          @Override
+          public void visit(long piece, int rightDepth, int leftDepth) {
+            if (inBody) {
+              AuthorLog log = logs.get(Piece.author(Piece.first(piece)));
+              int step = log.step(Piece.first(piece));
+              var characters = new IdRange(log.author, step, step + Piece.length(piece));
+              visitor.visit(characters, !Piece.isDeleted(piece), () -> textOf(log, piece));
+            }
+          }
+        });
+  }
+
+  private static String textOf(AuthorLog log, long piece) {
+    var text = new TextBuilder(Piece.length(piece));
+    int slot = Piece.slot(Piece.first(piece));
+    text.append(log.characters, slot, slot + Piece.length(piece));
+    return text.toString();
   }
 
   private TextPieces piecesKeeping(Section section, ToIntFunction<Author> keptSteps) {

@@ -13,11 +13,18 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.format.FormattedText;
+import org.quillhouse.text.format.Formatter;
+import org.quillhouse.text.format.Html;
+import org.quillhouse.text.format.Mark;
+import org.quillhouse.text.format.Restyle;
+import org.quillhouse.text.format.Style;
 import org.quillhouse.text.history.Version;
 import picocli.CommandLine.Command;
 import tools.jackson.databind.JsonNode;
@@ -26,7 +33,8 @@ import tools.jackson.databind.json.JsonMapper;
 /// Java replicas for the editor's differential fuzzer to drive, one for each author.
 ///
 /// Each line of stdin is a JSON request, and gets a line with the `batch` of edits that it made or
-/// asked for, in hex, and the replica's `texts` and `slug` afterwards.
+/// asked for, in hex, and the replica's `texts`, `slug` and `html` afterwards. The last is of the
+/// whole body, and of its middle third.
 @Command(name = "twin", hidden = true)
 public final class DifferentialCommand implements Callable<Integer> {
   private static final HexFormat HEX = HexFormat.of();
@@ -44,7 +52,13 @@ public final class DifferentialCommand implements Callable<Integer> {
       String batch = HEX.formatHex(perform(request, author, replica));
       String slug = replica.history().fields().getOrDefault("slug", "");
       List<String> texts = Stream.of(Section.values()).map(replica::text).toList();
-      Map<String, Object> reply = Map.of("batch", batch, "texts", texts, "slug", slug);
+      FormattedText body = FormattedText.of(TextSnapshot.of(replica.history()));
+      List<String> html =
+          List.of(
+              Html.of(body),
+              Html.of(body, replica.length() / 3, 2 * replica.length() / 3, _ -> {}));
+      Map<String, Object> reply =
+          Map.of("batch", batch, "texts", texts, "slug", slug, "html", html);
       System.out.writeBytes((JsonMapper.shared().writeValueAsString(reply) + "\n").getBytes(UTF_8));
       System.out.flush();
     }
@@ -74,6 +88,17 @@ public final class DifferentialCommand implements Callable<Integer> {
             yield replica.history().lacking(before, Integer.MAX_VALUE);
           }
           case "set" -> List.of(replica.setField(author, "slug", text, seconds));
+          case "format" -> {
+            Style style = Style.named(request.get("style").stringValue()).orElseThrow();
+            var change =
+                new Restyle(
+                    number(request, "from"),
+                    number(request, "to"),
+                    style,
+                    text.isEmpty() ? null : text);
+            yield List.of(new Formatter(replica, author, seconds).mark(change));
+          }
+          case "forge" -> List.of(replica.setField(author, Mark.FIELD, text, seconds));
           case "give" -> {
             Version have = Version.read(new ByteReader(bytes));
             yield replica.history().lacking(have, number(request, "maxWeight"));

@@ -34,6 +34,7 @@ class ModulesTest {
   /// Every package. Within a module, one may use only those that come after it.
   private static final List<String> ORDER =
       List.of(
+          "text.format",
           "text",
           "text.order",
           "text.history",

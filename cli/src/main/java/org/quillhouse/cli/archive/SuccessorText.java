@@ -19,15 +19,23 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.format.FormattedText;
+import org.quillhouse.text.format.Formatter;
+import org.quillhouse.text.format.Restyle;
+import org.quillhouse.text.format.Span;
 import org.quillhouse.text.history.History;
 
-/// What an archived story hands to its successor: the words that show and the editor's fields, with
-/// none of the history.
+/// What an archived story hands to its successor: the words that show, their formatting and the
+/// editor's fields, with none of the history.
 ///
 /// @param story the archived story
 /// @param epochSeconds the time of the successor's first edits
 record SuccessorText(
-    String story, long epochSeconds, Map<Section, String> texts, Map<String, String> fields) {
+    String story,
+    long epochSeconds,
+    Map<Section, String> texts,
+    Map<String, String> fields,
+    List<Span> spans) {
   private static final Set<String> FIELDS =
       Set.of("slug", "byline", "dateline", "urgency", "embargo");
   private static final int EDIT_CHARACTERS = 500_000;
@@ -57,7 +65,12 @@ record SuccessorText(
     if (endOf(embargo).isAfter(endOf(fields.getOrDefault("embargo", "")))) {
       fields.put("embargo", embargo);
     }
-    return new SuccessorText(id, dateOf(history, frozenEpochSeconds), texts, fields);
+    return new SuccessorText(
+        id,
+        dateOf(history, frozenEpochSeconds),
+        texts,
+        fields,
+        FormattedText.keeping(story, keptSteps).spans());
   }
 
   /// An embargo that is not a time still stops a sign-off, so it counts for more than none.
@@ -90,6 +103,9 @@ record SuccessorText(
     var spelled = new StringBuilder(story).append(' ').append(epochSeconds);
     texts.values().forEach(text -> spelled.append(' ').append(Shards.hash(text)));
     fields.forEach((name, value) -> spelled.append(name).append(Shards.hash(value)));
+    spans.forEach(it ->
+        spelled.append(
+            " %s %s %s %s".formatted(it.from(), it.to(), it.style(), Shards.hash(it.value()))));
     return new Author(UserShareLimits.ARCHIVE_USER, Shards.hash(spelled.toString()));
   }
 
@@ -126,6 +142,8 @@ record SuccessorText(
         edits.add(draft.insert(author, section, draft.length(section), part, epochSeconds));
       }
     }
+    var formatter = new Formatter(draft, author, epochSeconds);
+    spans.forEach(span -> edits.add(formatter.mark(Restyle.giving(span))));
     return edits;
   }
 }

@@ -20,7 +20,7 @@ import tools.jackson.databind.node.ObjectNode;
 /// One named laptop, through all its starts and stops: what each request does to it, and the events
 /// that it prints. Its [RequestQueue] calls it, one request at a time.
 final class HostedLaptop implements LaptopListener {
-  private static final Set<String> EDITS = Set.of("type", "delete", "backspace", "field");
+  private static final Set<String> EDITS = Set.of("type", "delete", "backspace", "field", "format");
 
   private final String name;
   private final Path folder;
@@ -60,6 +60,8 @@ final class HostedLaptop implements LaptopListener {
       case "delete" -> completedFuture(StoryRequests.delete(story(request), request));
       case "backspace" -> completedFuture(StoryRequests.backspace(story(request), request));
       case "field" -> completedFuture(StoryRequests.field(story(request), request));
+      case "format" -> completedFuture(StoryRequests.format(story(request), request));
+      case "html" -> completedFuture(request.reply().put("html", story(request).html()));
       case "caret" -> completedFuture(StoryRequests.caret(story(request), request));
       case "text" -> completedFuture(StoryRequests.text(story(request), request));
       case "digest" -> completedFuture(digest(story(request), request));
@@ -69,8 +71,8 @@ final class HostedLaptop implements LaptopListener {
       case "renew" -> replyAfter(request, () -> running().renew(request.string("token")));
       default ->
           throw new IllegalArgumentException(
-              "\"do\" must be start, open, close, type, delete, backspace, field, caret, text,"
-                  + " digest, offline, online, renew or stop");
+              "\"do\" must be start, open, close, type, delete, backspace, field, format, caret,"
+                  + " text, html, digest, offline, online, renew or stop");
     };
   }
 

@@ -1,6 +1,7 @@
 package org.quillhouse.cli.laptops;
 
 import org.quillhouse.laptop.Story;
+import org.quillhouse.text.format.Style;
 import tools.jackson.databind.node.ObjectNode;
 
 /// The requests that read or edit an open story. Each runs in one task on the laptop's thread, and
@@ -36,6 +37,27 @@ final class StoryRequests {
         .reply()
         .put("edit", story.setField(name, request.string("value")))
         .put("was", was);
+  }
+
+  static ObjectNode format(Story story, JsonRequest request) {
+    int from = request.number("from");
+    int to = request.number("to");
+    Style style =
+        Style.named(request.string("style"))
+            .orElseThrow(() ->
+                new IllegalArgumentException(
+                    "\"style\" must be bold, italic, superscript, link, subhead, bullet, number or row"));
+    long edit;
+    if (request.json().path("value").isNull()) {
+      edit = story.unformat(from, to, style);
+    } else if (style == Style.LINK) {
+      edit = story.link(from, to, request.text("value"));
+    } else if (!request.has("value") || request.flag("value")) {
+      edit = story.format(from, to, style);
+    } else {
+      edit = story.unformat(from, to, style);
+    }
+    return request.reply().put("edit", edit);
   }
 
   static ObjectNode caret(Story story, JsonRequest request) {

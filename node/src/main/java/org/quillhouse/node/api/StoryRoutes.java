@@ -20,7 +20,7 @@ import org.quillhouse.sync.node.feature.StoryReads;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Section;
 
-/// The HTTP routes that give a story's text, its headline and its homes.
+/// The HTTP routes that give a story's text, its HTML, its headline and its homes.
 public final class StoryRoutes implements Feature {
   private static final int MAX_READS = 32;
 
@@ -43,6 +43,7 @@ public final class StoryRoutes implements Feature {
   public List<Route> routes() {
     return List.of(
         Route.get("/api/stories/{story}/text", UserAction.READ, reads.serving(this::text)),
+        Route.get("/api/stories/{story}/html", UserAction.READ, reads.serving(this::html)),
         Route.get("/api/stories/{story}/headline", UserAction.READ, reads.serving(this::headline)),
         Route.get("/api/stories/{story}/homes", UserAction.BROWSE, this::homes));
   }
@@ -74,6 +75,10 @@ public final class StoryRoutes implements Feature {
     // Asked second, so that it is never older than the text.
     long sinceMillis = core.ask(() -> stories.unchangedSinceMillis(story));
     return copy.with("Unchanged-Since", Instant.ofEpochMilli(sinceMillis).toString());
+  }
+
+  private ApiResponse html(ApiRequest request) throws InterruptedException, CoreBusyException {
+    return saved(request, renderer.answers()::html);
   }
 
   private ApiResponse headline(ApiRequest request) throws InterruptedException, CoreBusyException {

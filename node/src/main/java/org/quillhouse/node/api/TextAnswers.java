@@ -42,6 +42,10 @@ public final class TextAnswers {
     return answer.with("ETag", TextTag.of(TextHash.sha256(utf8), section, story.fieldChanges()));
   }
 
+  ApiResponse html(TextSnapshot story) {
+    return ApiResponse.html(StoryHtml.whole(story, heapBudget.mostTextBytes()));
+  }
+
   /// The JSON object `others`, which must have a member, with one more that is named `text`.
   public ApiResponse json(String user, Object others, TextPieces text) {
     String closed = Json.MAPPER.writeValueAsString(others);

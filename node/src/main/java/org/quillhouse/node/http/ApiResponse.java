@@ -43,6 +43,12 @@ public record ApiResponse(
     return of(TEXT, utf8);
   }
 
+  /// A fragment. If a browser opens it by itself, nothing in it may run or load.
+  public static ApiResponse html(String html) {
+    return of("text/html; charset=utf-8", html.getBytes(UTF_8))
+        .with("Content-Security-Policy", "default-src 'none'; sandbox");
+  }
+
   public static ApiResponse json(Object value) {
     return of(JSON, Json.MAPPER.writeValueAsBytes(value));
   }

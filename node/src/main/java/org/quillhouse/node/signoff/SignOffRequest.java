@@ -138,7 +138,7 @@ record SignOffRequest(
             follows,
             followed.map(SignOffRecord::origin).orElse(new SignOffRecord.Origin(key, signedAt)),
             followed.map(it -> WireRules.revisionAfter(signOffs, it)).orElse(1),
-            shortenedWords(),
+            words == null || proof == null ? null : words.shortened().withHtml(proof.html()),
             proof == null ? new TreeMap<>() : proof.fields(),
             reasonOrEmpty(),
             proof == null ? null : proof.excerpt(),

@@ -5,7 +5,6 @@ import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiFunction;
 import java.util.stream.Stream;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.archive.ArchivedStories;
@@ -22,7 +21,6 @@ import org.quillhouse.node.signoff.feed.Feed;
 import org.quillhouse.node.signoff.feed.FeedCursor;
 import org.quillhouse.node.signoff.feed.Publisher;
 import org.quillhouse.node.signoff.feed.SignedTextStore;
-import org.quillhouse.node.signoff.item.Ninjs;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
@@ -31,6 +29,7 @@ import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.cluster.ClusterTime;
 import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.sync.node.replica.HeapLoan;
 
 /// The requests of editors and wire systems. Only a proof, a first attempt to sign words off, and a
 /// request for words that were lost read the story's text. Each kind of request has its own
@@ -39,14 +38,8 @@ import org.quillhouse.sync.node.replica.HeapBudget;
 public final class SignOffRoutes implements Feature {
   private static final String SIGN_OFFS = "/api/stories/{story}/sign-offs";
 
-  /// Words up to this many characters are short: several times what a wire sends in one take.
-  private static final int SHORT_CHARACTERS = 64 << 10;
-
   /// A list of more characters than this is made one at a time.
   private static final long LONG_LIST_CHARACTERS = Runtime.getRuntime().maxMemory() / 2_048;
-
-  /// For the words joined, as a string, and as the bytes of the answer.
-  private static final int BYTES_A_CHARACTER = 8;
 
   private final ArchivedStories archived;
   private final FeedAfterRebuilds feeds;
@@ -92,14 +85,9 @@ public final class SignOffRoutes implements Feature {
         Route.post(SIGN_OFFS, UserAction.SIGN_OFF, this::sign),
         Route.get(SIGN_OFFS, UserAction.BROWSE, this::list),
         Route.get("/api/stories/{story}/proof", UserAction.READ, proofs.serving(this::proof)),
-        Route.get(
-            SIGN_OFFS + "/{id}/text",
-            UserAction.READ_WIRE,
-            item((_, text) -> ApiResponse.text(text))),
-        Route.get(
-            SIGN_OFFS + "/{id}/ninjs",
-            UserAction.READ_WIRE,
-            item((signOff, text) -> ApiResponse.json(Ninjs.of(signOff, text)))),
+        Route.get(SIGN_OFFS + "/{id}/text", UserAction.READ_WIRE, item(SignedBodies::asText)),
+        Route.get(SIGN_OFFS + "/{id}/html", UserAction.READ_WIRE, item(SignedBodies::asHtml)),
+        Route.get(SIGN_OFFS + "/{id}/ninjs", UserAction.READ_WIRE, item(SignedBodies::asNinjs)),
         Route.get("/api/wire", UserAction.READ_WIRE, polls.serving(this::poll)));
   }
 
@@ -215,40 +203,36 @@ public final class SignOffRoutes implements Feature {
             page.delayed()));
   }
 
+  private interface Form {
+    ApiResponse of(SignedBodies bodies) throws InterruptedException, CoreBusyException;
+  }
+
   /// Answers with one sign-off and its words, in the given `form`.
-  private Route.Handler item(BiFunction<SignOffRecord, String, ApiResponse> form) {
+  private Route.Handler item(Form form) {
     return request -> {
       SignOffRecord signOff = lookUps.serve(request, () -> signOffFor(request));
-      SignedText words = signOff.words();
-      if (words == null || words.length() == 0) {
-        return form.apply(signOff, "");
+      try (var bodies =
+          new SignedBodies(
+              signOff,
+              new SignedTextStore(feeds.current().store()),
+              words -> inDrafts(request.user(), signOff.story(), words),
+              new HeapLoan(heapBudget))) {
+        return bodies.areEmpty()
+            ? form.of(bodies)
+            : (bodies.areShort() ? shortWords : longWords).serve(request, () -> form.of(bodies));
       }
-      ConcurrencyLimit.Work<ApiResponse> answer =
-          () ->
-              form.apply(
-                  signOff,
-                  new SignedTextStore(feeds.current().store())
-                      .get(
-                          signOff.story(),
-                          words,
-                          () -> inDrafts(request.user(), signOff.story(), words)));
-      return words.length() <= SHORT_CHARACTERS
-          ? shortWords.serve(request, answer)
-          : longWords.serve(
-              request, () -> borrowing((long) BYTES_A_CHARACTER * words.length(), answer));
     };
   }
 
   /// Looks for lost words in `origin` and in the stories that have carried it on.
-  private Optional<String> inDrafts(String user, String origin, SignedText words)
+  private Optional<VersionedText.Range> inDrafts(String user, String origin, SignedText words)
       throws InterruptedException, CoreBusyException {
     var passed = new HashSet<String>();
     for (String draft = origin; passed.add(draft); ) {
       Optional<ArchivedStories.Succession> succession = archived.find(draft);
       try {
-        Optional<String> text =
-            renderer.saved(
-                user, draft, saved -> VersionedText.of(words, saved, Long.MAX_VALUE).text());
+        Optional<VersionedText.Range> text =
+            renderer.saved(user, draft, saved -> VersionedText.of(words, saved, Long.MAX_VALUE));
         if (text.isPresent()) {
           return text;
         }
@@ -265,18 +249,6 @@ public final class SignOffRoutes implements Feature {
 
   private Publisher publisher() {
     return feeds.current().feed().publisher();
-  }
-
-  private ApiResponse borrowing(long bytes, ConcurrencyLimit.Work<ApiResponse> work)
-      throws InterruptedException, CoreBusyException {
-    if (!heapBudget.tryBorrow(bytes)) {
-      throw HttpProblem.notNow("This node is short of memory.");
-    }
-    try {
-      return work.run();
-    } finally {
-      heapBudget.giveBack(bytes);
-    }
   }
 
   private SignOffRecord signOffFor(ApiRequest request)

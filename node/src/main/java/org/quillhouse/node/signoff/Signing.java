@@ -4,6 +4,7 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.signoff.feed.Publisher;
@@ -97,8 +98,13 @@ record Signing(
     VersionedText.Range proof = attempt.source.prove(words);
     SignOffRecord signOff = request.toRecord(attempt.user, known, proof, clock.instant(), rebuild);
     // The record is kept in its ledger, and twice in the feed log.
-    store.chargeStory(attempt.user, proof.text().length() + 3 * signOff.encode().length());
-    new SignedTextStore(store).put(known.story(), words, proof.text());
+    List<String> bodies = Stream.of(proof.text(), proof.html()).filter(Objects::nonNull).toList();
+    store.chargeStory(
+        attempt.user,
+        bodies.stream().mapToInt(String::length).sum() + 3 * signOff.encode().length());
+    for (String body : bodies) {
+      new SignedTextStore(store).put(known.story(), body);
+    }
     attempt.checkToken.run();
     return signOff;
   }

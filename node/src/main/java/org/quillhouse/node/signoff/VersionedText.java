@@ -2,6 +2,7 @@ package org.quillhouse.node.signoff;
 
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.api.StoryHtml;
 import org.quillhouse.node.api.TextAnswers;
 import org.quillhouse.node.api.VersionName;
 import org.quillhouse.node.http.ApiResponse;
@@ -21,10 +22,12 @@ import org.quillhouse.text.history.Version;
 public record VersionedText(String version, SortedMap<String, String> fields) {
   /// The words of a sign-off, with the fields as they stood.
   ///
+  /// @param html null if the words have no formatting
   /// @param presentFields the story's, as they are saved now
   public record Range(
       SortedMap<String, String> fields,
       String text,
+      @Nullable String html,
       @Nullable ExcerptAnchors excerpt,
       SortedMap<String, String> presentFields) {}
 
@@ -63,8 +66,21 @@ public record VersionedText(String version, SortedMap<String, String> fields) {
     if (!SignedText.sha256Of(text).equals(words.sha256())) {
       throw new HttpProblem(422, "The saved text of that version and range has another SHA-256.");
     }
+    String html =
+        StoryHtml.ifFormatted(
+                story.reserving(2L * text.length()),
+                words.from(),
+                words.to(),
+                maxBytes - text.length())
+            .orElse(null);
+    if (words.htmlSha256() != null
+        && !words.htmlSha256().equals(words.withHtml(html).htmlSha256())) {
+      throw new HttpProblem(
+          422,
+          "The saved formatting of that version and range has another SHA-256, or there is none.");
+    }
     return new Range(
-        fields, text, ExcerptAnchors.of(story, words.from(), words.to()), fieldsOf(saved));
+        fields, text, html, ExcerptAnchors.of(story, words.from(), words.to()), fieldsOf(saved));
   }
 
   private static String textOf(TextPieces words, long maxBytes) {

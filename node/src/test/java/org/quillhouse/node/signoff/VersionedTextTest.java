@@ -73,7 +73,7 @@ class VersionedTextTest {
     var out = new ByteWriter();
     Version.of(Map.of(ANA, anasSteps, BEN, bensSteps)).write(out);
     String version = Base64.getUrlEncoder().encodeToString(out.toBytes());
-    var words = new SignedText(version, 0, text.length(), SignedText.sha256Of(text));
+    var words = SignedText.plain(version, 0, text.length(), SignedText.sha256Of(text));
     return VersionedText.of(words, TextSnapshot.of(story.history()), 1_000);
   }
 }

@@ -8,6 +8,8 @@ import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.format.Formatter;
+import org.quillhouse.text.format.Restyle;
 
 /// A story that a laptop has open. Called only on the laptop's thread.
 ///
@@ -71,6 +73,11 @@ public final class OpenStory {
     }
     return localStory.edit(
         author -> List.of(replica.setField(author, name, value, epochSeconds())));
+  }
+
+  public long format(Restyle change) {
+    Replica replica = replica();
+    return localStory.edit(author -> new Formatter(replica, author, epochSeconds()).format(change));
   }
 
   /// Applies, keeps and sends edits that this laptop did not make. They must be all the steps of

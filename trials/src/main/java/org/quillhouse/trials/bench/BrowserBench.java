@@ -3,6 +3,10 @@ package org.quillhouse.trials.bench;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.laptop.Laptop;
+import org.quillhouse.laptop.Story;
+import org.quillhouse.sync.laptop.LaptopListener;
+import org.quillhouse.text.format.Style;
 import org.quillhouse.trials.bench.fixture.Chromium;
 import org.quillhouse.trials.bench.harness.BenchFailure;
 import org.quillhouse.trials.bench.harness.ClusterBenchmark;
@@ -14,6 +18,7 @@ import org.quillhouse.trials.bench.load.LoadShape;
 import org.quillhouse.trials.bench.load.OfflineReporter;
 import org.quillhouse.trials.bench.text.BigStory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 
 /// `quillhouse bench browser`. The editor, in a real Chromium, joins `hot` as one more typist.
@@ -29,6 +34,9 @@ public final class BrowserBench extends ClusterBenchmark {
   /// How long the browser may take over a request, beyond the time that it is asked to type for.
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  @Option(names = "--marks", description = "How often the story has been formatted (20,000).")
+  private int marks = 20_000;
+
   public BrowserBench() {
     options.tls = false;
   }
@@ -43,6 +51,7 @@ public final class BrowserBench extends ClusterBenchmark {
       String story = run.hotStory(0);
       String address = testbed.cluster().urls().getFirst() + "/stories/" + story;
       String signInUrl = address + "#token=" + testbed.cluster().token(USER, "reporter");
+      format(testbed, story);
       var reporter = new OfflineReporter(0);
       int offlineKeys = options.scaled(BigStory.OFFLINE_KEYS);
       reporter.typeOffline(testbed, run, offlineKeys);
@@ -79,6 +88,24 @@ public final class BrowserBench extends ClusterBenchmark {
       add(measurements, "typing: ", steady, 32.0);
       add(measurements, "during a merge: ", merging, null);
     }
+  }
+
+  /// Each mark has a random style, on up to 40 characters or on their paragraphs.
+  private void format(Testbed testbed, String id) {
+    Laptop laptop = testbed.start("sub-editor", 0, new LaptopListener() {}).join();
+    Story story = laptop.open(id).join();
+    var random = testbed.random("marks");
+    for (int i = 0; i < marks * options.scale(); i++) {
+      int from = random.nextInt(story.length() - 40);
+      int to = from + 1 + random.nextInt(40);
+      Style style = Style.values()[random.nextInt(Style.values().length)];
+      var _ =
+          style == Style.LINK
+              ? story.link(from, to, "https://wire.example/" + i)
+              : story.format(from, to, style);
+    }
+    story.saved().join();
+    laptop.stop().join();
   }
 
   private JsonNode type(Chromium browser, int seconds) {

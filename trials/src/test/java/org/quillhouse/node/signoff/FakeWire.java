@@ -48,7 +48,7 @@ public final class FakeWire {
   public static final Instant EMBARGO = NOON.plusSeconds(60);
 
   /// A flash, so that a sign-off writes no words.
-  static final SignedText WORDS = new SignedText("AA", 0, 0, "00");
+  static final SignedText WORDS = SignedText.plain("AA", 0, 0, "00");
 
   /// Runs on the writing thread.
   public interface Interlude {
@@ -113,7 +113,7 @@ public final class FakeWire {
     }
 
     public SignOffSummary sign(Ask ask) {
-      var proof = new VersionedText.Range(ask.fields, "", null, ask.presentFields);
+      var proof = new VersionedText.Range(ask.fields, "", null, null, ask.presentFields);
       var attempt = new Signing.Attempt(ask.request, ask.user, ask.story, _ -> proof, () -> {});
       var signing = new Signing(this, feed.publisher(), limit, () -> now, rebuild);
       return run(() -> signing.sign(feed.publisher().signOffsOf(ask.story), attempt));

@@ -126,6 +126,7 @@ class OpenApiTest {
         .containsExactlyInAnyOrder(
             "get /api/wire",
             "get /api/stories/{story}/sign-offs/{id}/text",
+            "get /api/stories/{story}/sign-offs/{id}/html",
             "get /api/stories/{story}/sign-offs/{id}/ninjs");
   }
 

@@ -7,8 +7,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import org.quillhouse.node.disk.RocksDisk;
-import org.quillhouse.node.signoff.item.SignedText;
-import org.quillhouse.node.signoff.item.WireFingerprint;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.replica.HeapBudget;
@@ -29,6 +27,7 @@ record IndexInput(
     Map<String, String> fields,
     StoryState state,
     String text,
+    String fingerprint,
     Set<String> writers,
     long datedMillis,
     long buildBytes,
@@ -138,7 +137,7 @@ record IndexInput(
         List.of(),
         0,
         List.of(),
-        WireFingerprint.of(SignedText.sha256Of(text), fields),
+        fingerprint,
         false);
   }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.quillhouse.node.signoff.item.WireFingerprint;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.StoryState;
@@ -109,6 +110,7 @@ final class StoryScan {
         fields,
         states.state(),
         text,
+        WireFingerprint.of(story, text, fields),
         writers,
         changeTime.map(it -> it.given(typedAtMillis)).orElse(typedAtMillis),
         allBytes,

@@ -37,9 +37,8 @@ public final class SignedTextStore {
 
   /// Must return before a statement that names these words is written anywhere. A retry writes only
   /// the parts that are missing.
-  public void put(String story, SignedText words, String text)
-      throws InterruptedException, CoreBusyException {
-    String id = idOf(story, words);
+  public void put(String story, String text) throws InterruptedException, CoreBusyException {
+    String id = idOf(story, SignedText.sha256Of(text));
     SortedMap<Integer, String> saved = partsOf(id);
     var missing = new ArrayList<String>();
     for (int part = 0, from = 0; from < text.length(); part++) {
@@ -70,23 +69,23 @@ public final class SignedTextStore {
   ///
   /// @throws HttpProblem 410 if the draft has lost them too. They were saved before the statement,
   ///   so waiting would not bring them.
-  public String get(String story, SignedText words, Draft draft)
+  public String get(String story, String sha256, Draft draft)
       throws InterruptedException, CoreBusyException {
     var text = new StringBuilder();
-    partsOf(idOf(story, words))
+    partsOf(idOf(story, sha256))
         .values()
         .forEach(part -> text.append(part, NUMBER_DIGITS, part.length()));
     String whole = text.toString();
-    if (SignedText.sha256Of(whole).equals(words.sha256())) {
+    if (SignedText.sha256Of(whole).equals(sha256)) {
       return whole;
     }
     String found =
         draft
             .find()
-            .filter(it -> SignedText.sha256Of(it).equals(words.sha256()))
+            .filter(it -> SignedText.sha256Of(it).equals(sha256))
             .orElseThrow(
                 () -> new HttpProblem(410, "The words of this sign-off were lost with two disks."));
-    put(story, words, found);
+    put(story, found);
     return found;
   }
 
@@ -100,7 +99,7 @@ public final class SignedTextStore {
     return parts;
   }
 
-  private static String idOf(String story, SignedText words) {
-    return Names.attachedTo(story, NAME + words.sha256());
+  private static String idOf(String story, String sha256) {
+    return Names.attachedTo(story, NAME + sha256);
   }
 }

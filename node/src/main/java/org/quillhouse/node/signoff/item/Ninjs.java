@@ -10,6 +10,9 @@ import tools.jackson.databind.node.ObjectNode;
 public final class Ninjs {
   private static final String UPDATE_GENRE = "http://cv.iptc.org/newscodes/genre/Update";
 
+  /// A longer text is not repeated as HTML, so that the longest still fits in a node's memory.
+  public static final int MAX_CHARACTERS_WITH_HTML = 3_000_000;
+
   private Ninjs() {}
 
   /// The same for a release and for all that follows it.
@@ -18,7 +21,9 @@ public final class Ninjs {
   }
 
   /// Renders `signOff`, whose words are `text`.
-  public static ObjectNode of(SignOffRecord signOff, String text) {
+  ///
+  /// @param html the same words, or empty to leave that body out
+  public static ObjectNode of(SignOffRecord signOff, String text, String html) {
     ObjectNode item = Json.MAPPER.createObjectNode();
     item.putObject("standard")
         .put("name", "ninjs")
@@ -66,6 +71,12 @@ public final class Ninjs {
           .put("contentType", "text/plain")
           .put("charCount", text.codePointCount(0, text.length()))
           .put("value", text);
+    }
+    if (!html.isEmpty()) {
+      item.withArrayProperty("bodies")
+          .addObject()
+          .put("contentType", "text/html")
+          .put("value", html);
     }
     return item;
   }

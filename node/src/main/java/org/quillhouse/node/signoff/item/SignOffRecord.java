@@ -9,6 +9,8 @@ import java.util.Optional;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
 
 /// A sign-off, as it is filed in the feed and kept in its story's ledger. The ledger decides where
 /// a hold or a kill goes, so the `follows`, `revision` and `fields` that it was filed with may
@@ -44,6 +46,12 @@ public record SignOffRecord(
   private static final int ID_DIGITS = 32;
   private static final Instant YEAR_10000 = Instant.parse("+10000-01-01T00:00:00Z");
 
+  /// Words with no formatting are stored without the members for it.
+  private static final ObjectReader READER =
+      Json.MAPPER
+          .readerFor(SignOffRecord.class)
+          .without(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
+
   public record Origin(String id, Instant signedAt) {}
 
   /// The hash of all that a request means, however it was spelled.
@@ -68,7 +76,7 @@ public record SignOffRecord(
     if (EarlierRecord.isSpelledBy(json)) {
       return EarlierRecord.decode(json).inTodaysForm();
     }
-    SignOffRecord signOff = Json.MAPPER.readValue(json, SignOffRecord.class);
+    SignOffRecord signOff = READER.readValue(json);
     if (signOff.format != FORMAT) {
       throw new IllegalStateException("a sign-off has the unknown format " + signOff.format);
     }

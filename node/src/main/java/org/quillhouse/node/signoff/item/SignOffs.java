@@ -179,7 +179,7 @@ public final class SignOffs {
             item.all().stream().filter(it -> it.kind().hasWords()).reduce((_, last) -> last))
         .map(Taken::signOff)
         .filter(it -> it.excerpt() == null)
-        .map(it -> WireFingerprint.of(Objects.requireNonNull(it.words()).sha256(), it.fields()));
+        .map(it -> WireFingerprint.of(Objects.requireNonNull(it.words()), it.fields()));
   }
 
   /// The words that were kept in after a loss, in items that no editor has seen to since.

@@ -106,7 +106,7 @@ final class ManyWordsTest {
   private static void put(StoryIndex index, String id, String headline, String text)
       throws IOException {
     var fields = Map.of("headline", headline);
-    var story = new IndexInput(id, fields, StoryState.DRAFT, text, Set.of(), 0, 0, false, true);
+    var story = new IndexInput(id, fields, StoryState.DRAFT, text, "", Set.of(), 0, 0, false, true);
     index.put(story, story.summary(0), 1);
     index.refresh();
   }

@@ -135,7 +135,16 @@ final class StoryIndexTest {
       throws IOException {
     var story =
         new IndexInput(
-            id, Map.of("headline", headline), StoryState.DRAFT, text, Set.of(), 0, 0, false, true);
+            id,
+            Map.of("headline", headline),
+            StoryState.DRAFT,
+            text,
+            "",
+            Set.of(),
+            0,
+            0,
+            false,
+            true);
     index.put(story, story.summary(0), 1);
     index.refresh();
   }

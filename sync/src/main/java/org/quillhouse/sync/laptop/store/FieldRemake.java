@@ -13,6 +13,7 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.format.Mark;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
 
@@ -42,6 +43,7 @@ final class FieldRemake {
     List<Edit.Field> all = history.fieldChanges();
     var byName =
         all.stream()
+            .filter(it -> !it.name().equals(Mark.FIELD))
             .collect(Collectors.groupingBy(Edit.Field::name, TreeMap::new, Collectors.toList()));
     for (List<Edit.Field> changes : byName.values()) {
       if (changes.getFirst().name().equals(StoryState.FIELD)) {

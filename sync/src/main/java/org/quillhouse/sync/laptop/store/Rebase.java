@@ -6,10 +6,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.format.FormattedText;
+import org.quillhouse.text.format.Formatter;
+import org.quillhouse.text.format.MarkPlacement;
+import org.quillhouse.text.format.Restyle;
 import org.quillhouse.text.history.Version;
 
 /// Takes a laptop's unsaved steps out of its replica and makes their effect again under a new
@@ -40,7 +45,8 @@ final class Rebase {
     return after;
   }
 
-  /// Makes the edits that give the new replica the old one's text and fields, and returns them.
+  /// Makes the edits that give the new replica the old one's text, formatting and fields, and
+  /// returns them.
   List<Edit> redoAs(Author author, long epochSeconds) {
     var splices = new ArrayList<TextSplice>();
     for (Section section : Section.values()) {
@@ -55,7 +61,18 @@ final class Rebase {
         .ifPresent(after::apply);
     TextSplice.makeAll(after, splices, author, epochSeconds);
     fields.replacing.forEach(it -> after.setField(author, it.name(), it.value(), epochSeconds));
+    withdrawnMarks().forEach(new Formatter(after, author, epochSeconds)::mark);
     return after.history().editsOf(author, 0, Integer.MAX_VALUE);
+  }
+
+  /// By their positions, which are the same in the new text.
+  private List<Restyle> withdrawnMarks() {
+    TextSnapshot story = TextSnapshot.of(before.history());
+    List<Edit.Field> marks =
+        FormattedText.marksIn(story).stream()
+            .filter(it -> isWithdrawn(new Id(it.author(), it.number())))
+            .toList();
+    return MarkPlacement.of(marks, story, story.version()::count);
   }
 
   /// The characters that both texts have are in the same order in both.

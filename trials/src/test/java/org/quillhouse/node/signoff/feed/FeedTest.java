@@ -278,17 +278,16 @@ class FeedTest {
   void wordsOfAnyLengthComeBackWholeThoughTheirFirstWriterDied() throws Exception {
     String text = "x" + "😀".repeat(2 * SignedTextStore.PART_LENGTH);
     var words =
-        new SignedText("AA", 0, text.codePointCount(0, text.length()), SignedText.sha256Of(text));
-    assertThatThrownBy(
-            () -> new SignedTextStore(wire.node().dyingAtWrite(2)).put("long", words, text))
+        SignedText.plain("AA", 0, text.codePointCount(0, text.length()), SignedText.sha256Of(text));
+    assertThatThrownBy(() -> new SignedTextStore(wire.node().dyingAtWrite(2)).put("long", text))
         .isInstanceOf(HttpProblem.class);
     var store = new SignedTextStore(node);
-    assertThatThrownBy(() -> store.get("long", words, Optional::empty))
+    assertThatThrownBy(() -> store.get("long", words.sha256(), Optional::empty))
         .isInstanceOf(HttpProblem.class);
 
-    store.put("long", words, text);
+    store.put("long", text);
 
-    assertThat(store.get("long", words, Optional::empty).equals(text)).isTrue();
+    assertThat(store.get("long", words.sha256(), Optional::empty).equals(text)).isTrue();
     assertThat(wire.stories.values().iterator().next()).hasSize(5);
   }
 

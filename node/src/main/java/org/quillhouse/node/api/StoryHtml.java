@@ -1,0 +1,49 @@
+package org.quillhouse.node.api;
+
+import java.util.Optional;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.format.FormattedText;
+import org.quillhouse.text.format.Html;
+
+/// Makes a story's HTML, and first asks its snapshot for the memory. Any thread may call this.
+public final class StoryHtml {
+  /// For the builder, the string and its UTF-8.
+  private static final int BYTES_A_UNIT = 7;
+
+  private StoryHtml() {}
+
+  /// The HTML of a range, unless it has no formatting, and so follows from its text alone.
+  ///
+  /// @throws HttpProblem 422 if it is longer than `maxLength`
+  public static Optional<String> ifFormatted(TextSnapshot story, int from, int to, long maxLength) {
+    if (FormattedText.marksIn(story).isEmpty()) {
+      return Optional.empty();
+    }
+    return Optional.of(FormattedText.of(story))
+        .filter(it -> it.isFormatted(from, to))
+        .map(it -> write(story, it, from, to, maxLength));
+  }
+
+  static String whole(TextSnapshot story, long maxLength) {
+    return write(story, FormattedText.of(story), 0, Integer.MAX_VALUE, maxLength);
+  }
+
+  private static String write(
+      TextSnapshot story, FormattedText text, int from, int to, long maxLength) {
+    return Html.of(
+        text,
+        from,
+        to,
+        length -> {
+          if (length > maxLength) {
+            throw new HttpProblem(
+                422,
+                "The HTML would be longer than the "
+                    + maxLength
+                    + " characters that this node can make.");
+          }
+          var _ = story.reserving(text.sizeBytes() + BYTES_A_UNIT * length);
+        });
+  }
+}

@@ -1,0 +1,91 @@
+import { isolateHistory } from "@codemirror/commands";
+import type { EditorState } from "@codemirror/state";
+import type { EditorView, KeyBinding } from "@codemirror/view";
+import { type Layer, layerOf, ON, type Story, type Style } from "../../laptop";
+import type { Range } from "../review/sentences";
+import { type Looks, looksAt } from "./edit-plan";
+import { choose, pendingLooks } from "./kept-formatting";
+import { type Look, patch, patchesGiving } from "./patches";
+
+/** The toolbar judges a longer selection by this much of it, since it looks after every change. */
+const JUDGED_LENGTH = 2_000;
+
+/** The styles at the caret, or of the selection's first paragraph. */
+export function selectedLooks({ formatting }: Story, state: EditorState): Looks {
+  const { from, to } = state.selection.main;
+  const start =
+    from + Math.max(0, state.sliceDoc(from, Math.min(to, from + JUDGED_LENGTH)).search(/[^\r\n]/));
+  const line = state.doc.lineAt(start);
+  return {
+    ...looksAt(formatting, state.doc, {
+      from: start,
+      to: Math.min(to, line.to, start + JUDGED_LENGTH),
+    }),
+    paragraph: formatting.paragraphStyle(line.from, line.to),
+    ...state.field(pendingLooks),
+  };
+}
+
+/** Gives a range a look. If there are no characters to take it, it waits for the next key. */
+export function setLook(
+  story: Story,
+  view: EditorView,
+  { from, to }: Range,
+  layer: Layer,
+  look: Look,
+): boolean {
+  const { doc, readOnly } = view.state;
+  if (readOnly) return false;
+  // A selection that ends where a paragraph starts has nothing of that one.
+  const range = { from, to: from < to && doc.lineAt(to).from === to ? to - 1 : to };
+  if (range.to === from && (layer !== "paragraph" || doc.lineAt(from).length === 0))
+    view.dispatch({ effects: choose.of({ [layer]: look }) });
+  else
+    view.dispatch({
+      effects: patchesGiving(story.formatting, doc, range, layer, look).map((each) =>
+        patch.of(each),
+      ),
+      annotations: isolateHistory.of("full"),
+    });
+  return true;
+}
+
+export function toggle(story: Story, view: EditorView, style: Style): boolean {
+  const layer = layerOf(style);
+  const look = layer === "paragraph" ? style : ON;
+  const isOn = selectedLooks(story, view.state)[layer] === look;
+  return setLook(story, view, view.state.selection.main, layer, isOn ? undefined : look);
+}
+
+/** Backspace at a paragraph's start takes its style off, and so does Enter in an empty one. */
+export function paragraphKeys(story: Story): KeyBinding[] {
+  const makePlain = (mustBeEmpty: boolean) => (view: EditorView) => {
+    const { main } = view.state.selection;
+    const line = view.state.doc.lineAt(main.from);
+    if (main.to > line.from || (mustBeEmpty && line.length > 0)) return false;
+    return (
+      !!selectedLooks(story, view.state).paragraph &&
+      setLook(story, view, main, "paragraph", undefined)
+    );
+  };
+  const nextCell = (view: EditorView) => {
+    const { state } = view;
+    if (state.readOnly || selectedLooks(story, state).paragraph !== "row") return false;
+    const line = state.doc.lineAt(state.selection.main.to);
+    const tab = line.text.indexOf("\t", state.selection.main.to - line.from);
+    if (tab >= 0)
+      view.dispatch({ selection: { anchor: line.from + tab + 1 }, userEvent: "select" });
+    else
+      view.dispatch({
+        changes: { from: line.to, insert: "\t" },
+        selection: { anchor: line.to + 1 },
+        userEvent: "input",
+      });
+    return true;
+  };
+  return [
+    { key: "Backspace", run: makePlain(false) },
+    { key: "Enter", run: makePlain(true) },
+    { key: "Tab", run: nextCell },
+  ];
+}

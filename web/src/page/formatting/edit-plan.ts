@@ -1,0 +1,147 @@
+/**
+ * What the user expects the formatting to be after an edit. Marks mostly give that by themselves, but
+ * they cannot know that Enter continues a list, or that pasted or restored words had a style.
+ *
+ * - Words that are pasted, moved or brought back have their own formatting.
+ * - Other words have the styles that were chosen for them, or those of what they replace or follow.
+ * - A paragraph keeps the style of its first old words. Enter continues a list or a table, and nothing else.
+ */
+import { Annotation, type Line, type Text, type Transaction } from "@codemirror/state";
+import {
+  type Formatting,
+  INLINE_STYLES,
+  type Layer,
+  layerOf,
+  ON,
+  type Span,
+  type Story,
+  type Style,
+  spansBetween,
+} from "../../laptop";
+import type { Range } from "../review/sentences";
+import { type Cut, cutFinder, cutOf, returns } from "./cuts";
+import { type Look, patchesIn, wholeLines } from "./patches";
+
+/** Styles for what is typed next. A layer that is there with no look is to be plain. */
+export type Looks = Readonly<Partial<Record<Layer, Look>>>;
+
+/**
+ * The formatting of all that a transaction inserts, by positions in its result. If it `isRestored`, it
+ * also decides the paragraphs that those words join.
+ */
+export const formattedAs = Annotation.define<{ spans: readonly Span[]; isRestored?: true }>();
+
+/** In these layers, the range is to have just these spans. */
+export interface Wish extends Range {
+  readonly layers: readonly Layer[];
+  readonly spans: readonly Span[];
+}
+
+export interface EditPlan {
+  readonly wishes: Wish[];
+  readonly cuts: Cut[];
+  pending: Looks;
+}
+
+/** The inline styles that words get if they are typed in place of a range. */
+export function looksAt(formatting: Formatting, doc: Text, { from, to }: Range): Looks {
+  const throughout = (start: number, end: number): Looks =>
+    Object.fromEntries(
+      formatting
+        .inlineSpans(start, end)
+        .filter((span) => span.from === start && span.to === end)
+        .map(({ style, value }) => [style, value]),
+    );
+  if (from < to) return throughout(from, to);
+  const line = doc.lineAt(from);
+  const left = from > line.from ? throughout(from - 1, from) : undefined;
+  const right = from < line.to ? throughout(from, from + 1) : {};
+  const ifInside = (layer: Layer) => (left?.[layer] === right[layer] ? right[layer] : undefined);
+  return { ...(left ?? right), link: ifInside("link"), superscript: ifInside("superscript") };
+}
+
+/** The story must not have the edit yet. */
+export function planEdit(story: Story, transaction: Transaction, pending: Looks): EditPlan {
+  const { formatting } = story;
+  const { changes, newDoc, effects } = transaction;
+  const { doc } = transaction.startState;
+  const plan: EditPlan = { wishes: [], cuts: [], pending: {} };
+  changes.iterChangedRanges(
+    (from, to) => from < to && plan.cuts.push(cutOf(story, doc, { from, to })),
+  );
+  const given = transaction.annotation(formattedAs);
+  const findCut = cutFinder(
+    story,
+    effects.flatMap((effect) => (effect.is(returns) ? effect.value : [])),
+  );
+  const moved = transaction.isUserEvent("move") ? plan.cuts[0] : undefined;
+  const restyled = patchesIn(transaction).filter(({ layer }) => layer === "paragraph");
+  const styleOf = ({ from, to }: Line): Look => {
+    if (from === to) return pending.paragraph;
+    const patched = restyled.find((each) => each.from < to && from < each.to);
+    return patched ? patched.is : formatting.paragraphStyle(from, to);
+  };
+
+  changes.iterChanges((oldFrom, oldTo, from, to, inserted) => {
+    const old = { from: oldFrom, to: oldTo };
+    const [head, tail] = [doc.lineAt(oldFrom), doc.lineAt(oldTo)];
+    const back = findCut(old, inserted.toString());
+    const cut = back ?? moved;
+    const own = cut
+      ? spansBetween(cut.spans, 0, to - from, from)
+      : given && spansBetween(given.spans, from, to);
+    const hasLines = inserted.lines > 1;
+
+    const looks = { ...looksAt(formatting, doc, old), ...pending };
+    const typed = INLINE_STYLES.flatMap((style) => {
+      const value = looks[style];
+      return value ? { from, to: from + inserted.line(1).length, style, value } : [];
+    });
+    // A line break ends a mark's growth, so the words after it may need marks of their own.
+    const end = hasLines ? changes.mapPos(tail.to, 1) : to;
+    const rest = hasLines ? formatting.inlineSpans(oldTo, tail.to) : [];
+    const kept = rest.map((span) => ({
+      ...span,
+      from: changes.mapPos(span.from, 1),
+      to: changes.mapPos(span.to),
+    }));
+    plan.wishes.push({ from, to: end, layers: INLINE_STYLES, spans: (own ?? typed).concat(kept) });
+
+    const lines = wholeLines(newDoc, { from, to });
+    const ownStyles = new Map(
+      (given?.isRestored ? spansBetween(given.spans, lines.from, lines.to) : (own ?? []))
+        .filter(({ style }) => layerOf(style) === "paragraph")
+        .map((span) => [newDoc.lineAt(span.from).from, span.style]),
+    );
+    const first = styleOf(head);
+    const continued = first !== "subhead" && head.from === tail.from ? first : undefined;
+    const wishedFor = (line: Line): Look => {
+      if (given?.isRestored) return ownStyles.get(line.from);
+      if (line.from < from) return first;
+      if (line.to > to) return back && hasLines ? back.styleAfter : styleOf(tail);
+      if (back || (own && hasLines)) return ownStyles.get(line.from);
+      return (
+        ownStyles.get(line.from) ??
+        (line.from === from && head.from === tail.from ? first : continued)
+      );
+    };
+    const spans: Span[] = [];
+    let paragraph: Look;
+    for (let at = lines.from; at <= lines.to; ) {
+      const line = newDoc.lineAt(at);
+      const style = wishedFor(line) as Style | undefined;
+      if (style && line.length > 0) spans.push({ from: at, to: line.to, style, value: ON });
+      paragraph = line.length === 0 ? style : undefined;
+      at = line.to + 1;
+    }
+    plan.wishes.push({ ...lines, layers: ["paragraph"], spans });
+
+    if (to !== transaction.newSelection.main.head) return;
+    if (paragraph) plan.pending = { paragraph };
+    else if (transaction.isUserEvent("input.type") && !hasLines) {
+      const { paragraph: _, ...inline } = oldFrom < oldTo ? looks : pending;
+      plan.pending = inline;
+    }
+  });
+  return plan;
+}

@@ -1,0 +1,105 @@
+import type { Extension } from "@codemirror/state";
+import { EditorView, keymap } from "@codemirror/view";
+import { layerOf, type Story, type Style } from "../../laptop";
+import { redraw } from "../editor/unreported-selection";
+import { element, say } from "../element";
+import { iconButton } from "../icons";
+import { paragraphKeys, selectedLooks, toggle } from "./commands";
+import { formattedCopy } from "./formatted-copy";
+import { keptFormatting, pendingLooks } from "./kept-formatting";
+import { askForLink, selectedLink } from "./link-dialog";
+import { styledText } from "./styled-text";
+
+const TOOLS: { style: Style; label: string; key: string }[] = [
+  { style: "bold", label: "Bold", key: "Mod-b" },
+  { style: "italic", label: "Italic", key: "Mod-i" },
+  { style: "superscript", label: "Superscript", key: "Mod-." },
+  { style: "link", label: "Link", key: "Mod-k" },
+  { style: "subhead", label: "Subhead", key: "Mod-Alt-2" },
+  { style: "bullet", label: "Bulleted list", key: "Mod-Shift-8" },
+  { style: "number", label: "Numbered list", key: "Mod-Shift-7" },
+  { style: "row", label: "Table", key: "Mod-Shift-9" },
+];
+
+/** The row of formatting buttons above the body, and all that formatting adds to the body's editor. */
+export class FormatBar {
+  readonly element = element("div", {
+    class: "format-bar",
+    role: "toolbar",
+    "aria-label": "Formatting",
+  });
+  readonly extension: Extension;
+  readonly #buttons = new Map<Style, HTMLElement>();
+  readonly #address = element("a", {
+    class: "remark",
+    target: "_blank",
+    rel: "noreferrer",
+    hidden: "",
+  });
+
+  /** @param editor is not called before the editor is mounted */
+  constructor(story: Story, readOnly: boolean, editor: () => EditorView) {
+    const apply = (style: Style) =>
+      style === "link" ? askForLink(story, editor()) : toggle(story, editor(), style);
+    for (const { style, label, key } of readOnly ? [] : TOOLS) {
+      const tool = iconButton(style, label, () => {
+        editor().focus();
+        apply(style);
+      });
+      const keys = key
+        .replace("Mod", /Mac|iP/.test(navigator.platform) ? "⌘" : "Ctrl")
+        .replace(/-(.)/g, (_, first) => `+${first.toUpperCase()}`);
+      tool.title = `${label} (${keys})`;
+      tool.ariaPressed = "false";
+      this.#buttons.set(style, tool);
+    }
+    this.element.append(...this.#buttons.values(), this.#address);
+    // The selection stays in sight, and a phone keeps its keyboard up.
+    this.element.addEventListener("mousedown", (event) => event.preventDefault());
+    moveByArrows([...this.#buttons.values()]);
+
+    let drawn = story.formatting.count;
+    story.onArrival(() => story.formatting.count !== drawn && redraw(editor()));
+    this.extension = [
+      keptFormatting(story),
+      formattedCopy(story),
+      styledText(
+        () => story.formatting,
+        (state) => state.field(pendingLooks).paragraph,
+      ),
+      keymap.of([
+        ...TOOLS.map(({ style, key }) => ({ key, run: () => apply(style) })),
+        ...paragraphKeys(story),
+      ]),
+      EditorView.updateListener.of(({ view, transactions }) => {
+        if (transactions.length === 0) return;
+        drawn = story.formatting.count;
+        this.#refresh(story, view);
+      }),
+    ];
+  }
+
+  #refresh(story: Story, view: EditorView): void {
+    const looks = selectedLooks(story, view.state);
+    for (const [style, tool] of this.#buttons) {
+      const layer = layerOf(style);
+      const pressed = String(layer === "paragraph" ? looks.paragraph === style : !!looks[layer]);
+      if (tool.ariaPressed !== pressed) tool.ariaPressed = pressed;
+    }
+    const address = selectedLink(story, view)?.value ?? "";
+    if (address === this.#address.textContent) return;
+    say(this.#address, address);
+    Object.assign(this.#address, { href: address, hidden: address === "" });
+  }
+}
+
+/** The buttons are one stop for Tab, as in any toolbar. */
+function moveByArrows(buttons: HTMLElement[]): void {
+  buttons.forEach((each, index) => {
+    if (index > 0) each.tabIndex = -1;
+    each.addEventListener("keydown", ({ key }) => {
+      const by = Number(key === "ArrowRight") - Number(key === "ArrowLeft");
+      if (by !== 0) buttons.at((index + by) % buttons.length)?.focus();
+    });
+  });
+}

@@ -1,0 +1,72 @@
+import type { EditorState, Extension } from "@codemirror/state";
+import { ViewPlugin } from "@codemirror/view";
+import {
+  type FormattedText,
+  htmlOf,
+  layerOf,
+  type Span,
+  STYLES,
+  type Story,
+  spansBetween,
+  takes,
+} from "../../laptop";
+import { spansIn } from "./patches";
+
+/** HTML would lose blank lines and exact spaces, so a copy also has the text and its spans. */
+const OWN_TYPE = "application/x-quillhouse+json";
+
+/** Adds the formatting to the plain text that the editor has put on the clipboard. */
+export function formattedCopy(story: Story): Extension {
+  return ViewPlugin.define((view) => {
+    for (const type of ["copy", "cut"] as const) {
+      let copied: FormattedText;
+      // A cut has deleted the words by the time that it bubbles.
+      view.dom.addEventListener(
+        type,
+        () => {
+          copied = selected(story, view.state);
+        },
+        true,
+      );
+      view.dom.addEventListener(type, ({ clipboardData }) => {
+        if (copied.spans.length === 0 || clipboardData?.getData("text/plain") !== copied.text)
+          return;
+        clipboardData.setData("text/html", htmlOf(copied));
+        clipboardData.setData(OWN_TYPE, JSON.stringify(copied));
+      });
+    }
+    return {};
+  });
+}
+
+/** What an editor copied. Any page can write this type, so it counts only if it has the plain text's words. */
+export function ownCopyIn(data: DataTransfer): FormattedText | undefined {
+  try {
+    const { text, spans }: FormattedText = JSON.parse(data.getData(OWN_TYPE));
+    const isSound = ({ from, to, style, value }: Span) =>
+      Number.isInteger(from) &&
+      Number.isInteger(to) &&
+      0 <= from &&
+      to <= text.length &&
+      STYLES.includes(style) &&
+      takes(style, value) &&
+      (value + text.slice(from, to)).isWellFormed();
+    const isSame = text.replaceAll("\r", "") === data.getData("text/plain").replaceAll("\r", "");
+    return isSame && spans.every(isSound) ? { text, spans } : undefined;
+  } catch {
+    return undefined;
+  }
+}
+
+/** Some words from within one paragraph do not take its style along. */
+function selected({ formatting }: Story, { doc, selection }: EditorState): FormattedText {
+  const { from, to } = selection.main;
+  const text = doc.sliceString(from, to);
+  const spans = spansIn(formatting, doc, { from, to }).filter(
+    (span) =>
+      layerOf(span.style) !== "paragraph" ||
+      span.to - span.from <= text.length ||
+      text.includes("\n"),
+  );
+  return { text, spans: spansBetween(spans, from, to, 0).sort((a, b) => a.from - b.from) };
+}

@@ -1,0 +1,91 @@
+import { invertedEffects } from "@codemirror/commands";
+import { type Extension, Facet, StateEffect, StateField, Transaction } from "@codemirror/state";
+import type { Story } from "../../laptop";
+import { aroundEdit } from "../editor/story-binding";
+import { returns } from "./cuts";
+import { type EditPlan, formattedAs, type Looks, planEdit } from "./edit-plan";
+import {
+  differences,
+  type Patch,
+  patch,
+  patchesGiving,
+  patchesIn,
+  restyleOf,
+  spansIn,
+} from "./patches";
+
+const boundStory = Facet.define<Story, Story>({ combine: ([story]) => story as Story });
+const plans = new WeakMap<Transaction, EditPlan | undefined>();
+
+export const choose = StateEffect.define<Looks>();
+
+/** The styles that wait at the caret. A mark needs characters, so it is made with the next key. */
+export const pendingLooks: StateField<Looks> = StateField.define<Looks>({
+  create: () => ({}),
+  update(looks, transaction) {
+    const { effects, docChanged, newSelection, startState } = transaction;
+    const chosen = effects.find((effect) => effect.is(choose));
+    if (chosen) return { ...looks, ...chosen.value };
+    if (transaction.annotation(Transaction.remote)) return looks;
+    if (docChanged) return planOf(transaction)?.pending ?? {};
+    return newSelection.eq(startState.selection) ? looks : {};
+  },
+});
+
+/** It is first asked for before the story has the edit, and so is kept. An unformatted story needs none. */
+function planOf(transaction: Transaction): EditPlan | undefined {
+  if (!plans.has(transaction)) {
+    const { startState, docChanged } = transaction;
+    const [story, pending] = [startState.facet(boundStory), startState.field(pendingLooks)];
+    const hasStyles =
+      story.formatting.count > 0 ||
+      Object.values(pending).some(Boolean) ||
+      transaction.annotation(formattedAs);
+    plans.set(
+      transaction,
+      docChanged && hasStyles ? planEdit(story, transaction, pending) : undefined,
+    );
+  }
+  return plans.get(transaction);
+}
+
+/** Makes the marks for each of the user's patches and edits, and lets them be undone. */
+export function keptFormatting(story: Story): Extension {
+  const mark = (each: Patch) => story.hasRoomForMark && story.mark(restyleOf(each));
+  return [
+    boundStory.of(story),
+    pendingLooks,
+    aroundEdit.of((transaction) => {
+      const wishes = planOf(transaction)?.wishes ?? [];
+      return {
+        before() {
+          // Whatever a colleague has formatted otherwise meanwhile is not the user's to undo.
+          for (const wanted of patchesIn(transaction))
+            for (const each of patchesGiving(
+              story.formatting,
+              transaction.startState.doc,
+              wanted,
+              wanted.layer,
+              wanted.is,
+            ))
+              if (each.was === wanted.was) mark(each);
+        },
+        after() {
+          const { newDoc } = transaction;
+          for (const wish of wishes) {
+            const actual = spansIn(story.formatting, newDoc, wish);
+            for (const layer of wish.layers)
+              differences(newDoc, wish, layer, actual, wish.spans).forEach(mark);
+          }
+        },
+      };
+    }),
+    invertedEffects.of((transaction) => [
+      ...(planOf(transaction)?.cuts ?? []).map((cut) => returns.of(cut)),
+      ...StateEffect.mapEffects(
+        patchesIn(transaction).map((each) => patch.of({ ...each, was: each.is, is: each.was })),
+        transaction.changes,
+      ),
+    ]),
+  ];
+}
