@@ -731,3 +731,14 @@ In "Copy quiet stories in ranges":
 - `BigStoriesTest.aStoryThatNoNodeCanLoad…` began to pass, because its text repeats and so packs into one range. That case is now an ordinary test,
   and the expected failure has random letters.
 - `ListOrderTest` also reads the stored time of a story that came in a range, as the indexer does.
+
+## Sealed pages
+
+With "Move backlogs as sealed pages, and merge them in bulk":
+
+- `SimProcess` runs background work up to 2 ms late, and in any order. `MessageTap` refuses `SavedPage` to a laptop.
+- `ClonedLaptopTest.aCloneDoesNotTakeUpAnUpload…` cuts the twin's line by the offers that have arrived, since parts now wait on the node
+  after they arrive, and the twin's whole paste was being saved. Its checks are unchanged.
+- `SlowProcessorsTest.aCrowdsKeysGetInBetween…` scales a page down as it scales an edit's cost up. A page of full size would cost 120 ms there.
+  Its limits are unchanged. It failed at 1,450 ms even so, and `UnsavedPages` is the fix.
+- `LaptopKeepsEditsTest.aWatchedDownload…` expects none of a long chunk before the merge, where it expected a slice. `OfflineEditThrottleTest` went with its class.

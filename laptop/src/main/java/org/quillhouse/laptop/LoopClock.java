@@ -1,12 +1,20 @@
 package org.quillhouse.laptop;
 
 import io.netty.channel.EventLoop;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.quillhouse.sync.Clock;
 
 /// Real time, for a state machine that lives on `loop`.
 record LoopClock(EventLoop loop) implements Clock {
   private static final long ORIGIN_NANOS = System.nanoTime();
+
+  /// Shared by a process's laptops. Its threads are daemons, and end when they are idle.
+  private static final Executor BACKGROUND = Executors.newWorkStealingPool();
 
   @Override
   public long nowMillis() {
@@ -16,6 +24,13 @@ record LoopClock(EventLoop loop) implements Clock {
   @Override
   public long epochMillis() {
     return System.currentTimeMillis();
+  }
+
+  @Override
+  public <T> void inBackground(Supplier<T> work, Consumer<T> then) {
+    var result = CompletableFuture.supplyAsync(work, BACKGROUND);
+    // `join` throws on the loop whatever the work threw.
+    var _ = result.whenComplete((_, _) -> loop.execute(() -> then.accept(result.join())));
   }
 
   @Override

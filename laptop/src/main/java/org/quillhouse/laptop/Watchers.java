@@ -6,6 +6,8 @@ import java.util.function.Consumer;
 import org.quillhouse.sync.laptop.StoryWatcher;
 import org.quillhouse.sync.protocol.Presence;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Version;
 
 /// The watchers of all who have opened one story. Called on the laptop's thread.
 final class Watchers implements StoryWatcher {
@@ -31,6 +33,11 @@ final class Watchers implements StoryWatcher {
   @Override
   public void onApplied(Edit edit) {
     tell(watcher -> watcher.onApplied(edit));
+  }
+
+  @Override
+  public void onMerged(History history, Version before) {
+    tell(watcher -> watcher.onMerged(history, before));
   }
 
   @Override

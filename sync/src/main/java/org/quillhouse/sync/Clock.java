@@ -1,5 +1,8 @@
 package org.quillhouse.sync;
 
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
 /// Time, as a state machine is allowed to know it. Called only on the machine's own thread, except
 /// that any thread may read the time from a real node's clock.
 public interface Clock {
@@ -27,4 +30,11 @@ public interface Clock {
   /// once the events that are already waiting have been handled, which is how work is batched
   /// without waiting. There is no cancelling: a task checks whether it is still wanted.
   void schedule(long delayMillis, Runnable task);
+
+  /// Runs `work` on another thread, and then gives its result to `then` on the machine's, never
+  /// before this call returns. `work` may read only what the machine will not change meanwhile.
+  /// Results may come in any order. A machine with no other thread does the work itself, later.
+  default <T> void inBackground(Supplier<T> work, Consumer<T> then) {
+    schedule(0, () -> then.accept(work.get()));
+  }
 }

@@ -25,6 +25,7 @@ import org.quillhouse.text.history.TextBuilder;
 import org.quillhouse.text.history.Version;
 import org.quillhouse.text.order.ChangeListener;
 import org.quillhouse.text.order.PieceTree;
+import org.quillhouse.text.order.TextDifference;
 import org.quillhouse.text.order.TextOrder;
 
 /// One replica of a story that can be read and edited: a [History], and the order of its text.
@@ -42,10 +43,9 @@ public final class Replica {
 
   private static final int MAX_PIECES_NEAR = 256;
 
-  private final History history = new History();
-  private final TextOrder order = new TextOrder(history);
-
-  private final RunAtCaret run = new RunAtCaret(history);
+  private final History history;
+  private final TextOrder order;
+  private final RunAtCaret run;
 
   /// The size of the transaction that has been begun, and how many of its steps are yet to be made.
   private int transactionSteps;
@@ -59,7 +59,16 @@ public final class Replica {
 
   private record Span(int from, int to) {}
 
-  public Replica() {}
+  public Replica() {
+    this(new History());
+  }
+
+  /// Takes over `history`, which no other replica may have.
+  public Replica(History history) {
+    this.history = history;
+    order = new TextOrder(history);
+    run = new RunAtCaret(history);
+  }
 
   /// A replica of standalone `batches`, which must apply in the order given.
   ///
@@ -98,6 +107,12 @@ public final class Replica {
   /// processor's cache.
   public void prefetch(List<Edit> edits) {
     order.prefetch(edits);
+  }
+
+  /// Tells `listener` the changes that make this body of `earlier`'s, from left to right and with
+  /// unchanged text between any two. This replica must have all of `earlier`'s edits. O(story).
+  public void tellDifferenceFrom(History earlier, ChangeListener listener) {
+    TextDifference.tell(earlier.logs, history.logs, order.pieces(), listener);
   }
 
   /// Puts the edits applied so far in order now, so that the next read does not pay for it.

@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 import org.quillhouse.sync.laptop.StoryWatcher;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Version;
 import tools.jackson.core.io.JsonStringEncoder;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
@@ -28,6 +30,9 @@ final class ChangePrinter implements StoryWatcher {
   public void changed(int at, int deleted, String inserted) {
     print(at, deleted, inserted, "\"}\n");
   }
+
+  @Override
+  public void onMerged(History history, Version before) {}
 
   @Override
   public void changedInPart(int at, int deleted, String inserted) {

@@ -13,6 +13,8 @@ import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.laptop.LaptopListener;
 import org.quillhouse.sync.laptop.StoryWatcher;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Version;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
@@ -78,6 +80,9 @@ public final class TailCommand implements Callable<Integer> {
     public void changed(int at, int deleted, String inserted) {
       print(new Change(at, deleted, inserted));
     }
+
+    @Override
+    public void onMerged(History history, Version before) {}
 
     @Override
     public void changedInPart(int at, int deleted, String inserted) {

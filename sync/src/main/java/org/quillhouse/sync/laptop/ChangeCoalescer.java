@@ -10,7 +10,10 @@ final class ChangeCoalescer implements ChangeListener {
   // The change that has not been told yet, if `at` is not negative.
   private int at = -1;
   private int deleted;
-  private final StringBuilder inserted = new StringBuilder();
+
+  /// A builder only once two are joined, since a bulk merge has a million changes that are not.
+  private CharSequence inserted = "";
+
   private int insertedCharacters;
 
   ChangeCoalescer(StoryWatcher watcher) {
@@ -30,10 +33,16 @@ final class ChangeCoalescer implements ChangeListener {
       }
       at = nextAt;
       deleted = nextDeleted;
-      inserted.setLength(0);
+      inserted = "";
       insertedCharacters = 0;
     }
-    inserted.append(nextInserted);
+    if (inserted.isEmpty()) {
+      inserted = nextInserted;
+    } else {
+      inserted =
+          (inserted instanceof StringBuilder joined ? joined : new StringBuilder(inserted))
+              .append(nextInserted);
+    }
     insertedCharacters += nextInserted.codePointCount(0, nextInserted.length());
   }
 

@@ -2,127 +2,239 @@ package org.quillhouse.sync.laptop;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.laptop.connection.NodeConnection;
-import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.laptop.store.BulkMerge;
+import org.quillhouse.sync.laptop.store.Delivery;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.text.codec.AuthorTable;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
 
-/// The chunks by which one [Subscription] catches up.
+/// The saved edits that come on one [Subscription], on their way into the replica.
 ///
-/// With nobody watching, a chunk goes straight into the history, and the text is put in order once,
-/// at the end. A [StoryWatcher] must be told where each edit went, which costs ten times as much.
-/// So then a chunk is applied in slices, between which the thread serves the user and other
-/// laptops.
+/// Typing is applied at once. Chunks and the pages of a backlog wait here, as bytes, until they
+/// stop coming or somebody needs them, and typing that does not build on them passes them. Many are
+/// then merged on another thread, as a [BulkMerge]. A few are applied in slices, between which the
+/// thread serves the user. Nothing is in the history before it is in the text, so no stamp names
+/// words that its author was not shown.
+///
+/// What waits is dropped with the subscription, and the next one asks for it again.
 final class Download {
+  /// Pages that have paused for this long have stopped coming.
+  private static final int QUIET_MILLIS = 100;
+
+  private static final int LONGEST_WAIT_MILLIS = 1_500;
+  private static final int MAX_WAITING_BYTES = 32 << 20;
   private static final int SLICE_EDITS = 1024;
-  private static final int MAX_WAITING_CHUNKS = 3;
-  private static final int LONG_TURN_MILLIS = 20;
+
+  /// Placing one edit costs about as much as putting so many spans in order afresh.
+  private static final int SPANS_PER_EDIT = 8;
+
+  /// A backlog's page has an edit for each 13 units of an offer's weight, and a paste has hardly
+  /// any.
+  private static final int OFFER_WEIGHT_PER_EDIT = 128;
+
+  private record Waiting(Delivery delivery, int edits, long sinceMillis) {}
 
   private final Clock clock;
   private final NodeConnection connection;
   private final int subscriptionId;
   private final LocalStory localStory;
-  private final ArrayDeque<Reply.Chunk> waiting = new ArrayDeque<>(0);
+  private final int backlogEdits;
+  private final CoalescingTimer timer;
+  private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
+  private long waitingEdits;
+  private long waitingBytes;
 
-  /// What is left of the first waiting chunk, once that has been begun.
-  private List<Edit> unapplied = List.of();
+  /// How many of the first that wait are holding up some typing, and how many the end of the
+  /// catch-up.
+  private int beforeTyping;
+
+  private int beforeLive;
+  private @Nullable Runnable whenCaughtUp;
+  private boolean isCaughtUp;
+
+  /// The first that wait, while another thread is merging them.
+  private @Nullable List<Delivery> merging;
 
   private long bytes;
 
-  Download(Clock clock, NodeConnection connection, int subscriptionId, LocalStory localStory) {
-    this.clock = clock;
+  Download(
+      LaptopContext context, NodeConnection connection, int subscriptionId, LocalStory localStory) {
     this.connection = connection;
     this.subscriptionId = subscriptionId;
     this.localStory = localStory;
+    clock = context.clock();
+    backlogEdits = context.settings().offerWeight() / OFFER_WEIGHT_PER_EDIT;
+    timer = new CoalescingTimer(clock, () -> connection.guard(this::review));
   }
 
+  /// The size of the catch-up so far.
   long bytes() {
     return bytes;
   }
 
+  /// Whether edits have come that are not yet in the replica.
+  boolean hasWaiting() {
+    return !waiting.isEmpty();
+  }
+
   void onChunk(Reply.Chunk chunk) {
     bytes += chunk.batch().length;
-    if (waiting.isEmpty() && !localStory.isWatched()) {
-      askForMore();
-      localStory.applyPage(chunk.batch(), chunk.tags());
-      localStory.stored().replica().history().expect(chunk.remainingWeight());
-      return;
-    }
-    waiting.add(chunk);
-    if (waiting.size() == 1) {
-      applyNextSlice();
-    } else if (waiting.size() > MAX_WAITING_CHUNKS) {
-      finish();
-    }
-  }
-
-  /// Applies all that has come.
-  void finish() {
-    while (!waiting.isEmpty()) {
-      applySlice();
-    }
-  }
-
-  /// The next subscription will ask for the chunks that have not been begun. One that has is
-  /// finished, since its receipts are good only for all of it.
-  void abandon() {
-    List<Edit> rest = unapplied;
-    waiting.clear();
-    unapplied = List.of();
-    if (!rest.isEmpty() && localStory.stored().findFork(rest) == null) {
-      connection.guard(() -> localStory.apply(rest));
-    }
-  }
-
-  private void applyNextSlice() {
-    if (!waiting.isEmpty()) {
-      applySlice();
-    }
-    if (!waiting.isEmpty()) {
-      long pausedAtMillis = clock.nowMillis();
-      clock.schedule(
-          1, () -> connection.guard(() -> resumeAfter(clock.nowMillis() - pausedAtMillis)));
-    }
-  }
-
-  /// If the thread is so busy that a 1 ms pause took over 20 ms, one slice for each pause would
-  /// starve the download, so the rest is applied at once.
-  private void resumeAfter(long delayMillis) {
-    if (delayMillis > LONG_TURN_MILLIS) {
-      finish();
+    // Before the chunk is applied, so that the next one travels meanwhile.
+    connection.askToCatchUp(new Request.More(subscriptionId));
+    boolean isRead = localStory.isWatched() || localStory.stored().isWhole();
+    if (hasWaiting() || (isRead && Batch.countOf(chunk.batch()) >= backlogEdits)) {
+      add(new Delivery(chunk.batch(), chunk.tags()));
+    } else if (isRead) {
+      localStory.onDelivery(new Delivery(chunk.batch(), chunk.tags()));
     } else {
-      applyNextSlice();
+      // Nobody has the text yet, so it is put in order only once, at the end.
+      localStory.applyPage(chunk.batch(), chunk.tags());
+      history().expect(chunk.remainingWeight());
     }
+  }
+
+  /// Runs `then` once every chunk is in the replica, which may be at once.
+  void onLive(Runnable then) {
+    whenCaughtUp = then;
+    beforeLive = waiting.size();
+    review();
+  }
+
+  void onEdits(byte[] batch, List<Long> tags, AuthorTable table) {
+    boolean isPage = Batch.isPacked(batch);
+    if (!isPage && !hasWaiting()) {
+      localStory.onEdits(batch, tags, table);
+    } else if (isPage && Batch.countOf(batch) >= backlogEdits) {
+      add(new Delivery(batch, tags));
+    } else {
+      List<Edit> edits = localStory.stored().decodeOutOfTurn(batch, table);
+      var typing = new Delivery(isPage ? batch : Batch.encode(edits), tags);
+      if (isCaughtUp && beforeTyping == 0 && history().hasAllNeededBy(edits)) {
+        localStory.onDelivery(typing);
+        localStory.stored().recordCaughtUp(0);
+      } else {
+        beforeTyping = waiting.size() + 1;
+        add(typing);
+      }
+    }
+  }
+
+  /// Applies all that has come, now.
+  void finish() {
+    merging = null;
+    while (hasWaiting()) {
+      applySlice();
+    }
+  }
+
+  void abandon() {
+    waiting.clear();
+    merging = null;
+    whenCaughtUp = null;
+  }
+
+  private void add(Delivery delivery) {
+    var last = new Waiting(delivery, Batch.countOf(delivery.batch()), clock.nowMillis());
+    waiting.add(last);
+    waitingEdits += last.edits();
+    waitingBytes += delivery.batch().length;
+    if (waitingBytes > MAX_WAITING_BYTES) {
+      finish();
+    } else if (merging == null) {
+      timer.runWithin(Math.max(1, millisUntilDue()));
+    }
+  }
+
+  private void review() {
+    if (merging == null && hasWaiting() && millisUntilDue() <= 0) {
+      if (waitingEdits * SPANS_PER_EDIT > history().spanCount()
+          && waitingEdits >= backlogEdits
+          && !localStory.awaitsLostEdits()) {
+        startMerge();
+      } else {
+        applySlice();
+      }
+    }
+    tellIfCaughtUp();
+    if (merging == null && hasWaiting()) {
+      timer.runWithin(Math.max(1, millisUntilDue()));
+    }
+  }
+
+  private long millisUntilDue() {
+    if (beforeTyping > 0 || beforeLive > 0) {
+      return 0;
+    }
+    return Math.min(
+            waiting.getLast().sinceMillis() + QUIET_MILLIS,
+            waiting.getFirst().sinceMillis() + LONGEST_WAIT_MILLIS)
+        - clock.nowMillis();
   }
 
   private void applySlice() {
-    Reply.Chunk chunk = waiting.element();
-    byte[] batch = chunk.batch();
-    if (unapplied.isEmpty()) {
-      askForMore();
-      unapplied = Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT);
-      localStory.stored().expectReceipts(connection.cluster().issuer(), unapplied, chunk.tags());
+    for (int edits = 0; edits < SLICE_EDITS && hasWaiting(); ) {
+      Waiting first = removeFirst();
+      edits += first.edits();
+      localStory.onDelivery(first.delivery());
+      onApplied();
     }
-    if (localStory.rebaseIfForked(unapplied)) {
-      return;
-    }
-    List<Edit> slice = unapplied.subList(0, Math.min(unapplied.size(), SLICE_EDITS));
-    unapplied =
-        slice.size() == unapplied.size()
-            ? List.of()
-            : unapplied.subList(slice.size(), unapplied.size());
-    if (unapplied.isEmpty()) {
-      waiting.remove();
-    }
-    localStory.stored().recordPage(batch);
-    localStory.apply(slice);
   }
 
-  /// Before a chunk is applied, so that the next one travels meanwhile.
-  private void askForMore() {
-    connection.askToCatchUp(new Request.More(subscriptionId));
+  private void startMerge() {
+    List<Delivery> deliveries = waiting.stream().map(Waiting::delivery).toList();
+    merging = deliveries;
+    clock.inBackground(
+        localStory.stored().prepareMerge(deliveries),
+        merge -> {
+          if (merging == deliveries) {
+            // One that is malformed is found again, once those before it have been applied.
+            connection.guard(() -> merge.ifPresentOrElse(this::onMerged, this::finish));
+          }
+        });
+  }
+
+  private void onMerged(BulkMerge merge) {
+    merging = null;
+    merge.deliveries().forEach(_ -> removeFirst());
+    localStory.onMerged(merge);
+    onApplied();
+    review();
+  }
+
+  private Waiting removeFirst() {
+    Waiting first = waiting.remove();
+    waitingEdits -= first.edits();
+    waitingBytes -= first.delivery().batch().length;
+    beforeTyping = Math.max(0, beforeTyping - 1);
+    beforeLive = Math.max(0, beforeLive - 1);
+    return first;
+  }
+
+  private void onApplied() {
+    if (isCaughtUp) {
+      // These may be the first edits of a story that was empty when it caught up.
+      localStory.stored().recordCaughtUp(0);
+    }
+    tellIfCaughtUp();
+  }
+
+  private void tellIfCaughtUp() {
+    Runnable then = whenCaughtUp;
+    if (then != null && beforeLive == 0) {
+      whenCaughtUp = null;
+      isCaughtUp = true;
+      then.run();
+    }
+  }
+
+  private History history() {
+    return localStory.stored().replica().history();
   }
 }

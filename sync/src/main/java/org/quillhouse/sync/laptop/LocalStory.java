@@ -8,6 +8,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.laptop.connection.NodeConnection;
+import org.quillhouse.sync.laptop.store.BulkMerge;
+import org.quillhouse.sync.laptop.store.Delivery;
 import org.quillhouse.sync.laptop.store.PersistentReplica;
 import org.quillhouse.sync.laptop.store.UnsavedEdits;
 import org.quillhouse.sync.protocol.Presence;
@@ -129,6 +131,11 @@ final class LocalStory {
   /// Whether the node is still checking receipts or fetching lost edits.
   boolean isReturning() {
     return subscription != null && subscription.isLive() && subscription.lostEdits().isReturning();
+  }
+
+  /// Whether the cluster lacks saved edits that this laptop has, so that each that comes matters.
+  boolean awaitsLostEdits() {
+    return subscription != null && subscription.lostEdits().areLacked();
   }
 
   /// Whether it has caught up, and has lost edits that this laptop can do no more about.
@@ -255,10 +262,42 @@ final class LocalStory {
     if (!rebaseIfForked(edits)) {
       stored.expectReceipts(cluster().issuer(), edits, tags);
       stored.recordStreamed(batch);
-      apply(edits);
-      if (subscription != null) {
-        subscription.onStreamed(edits);
-      }
+      applySaved(edits);
+    }
+  }
+
+  /// The same for a standalone batch.
+  void onDelivery(Delivery delivery) {
+    List<Edit> edits = Batch.decode(delivery.batch(), Protocol.MAX_BATCH_WEIGHT);
+    if (!rebaseIfForked(edits)) {
+      stored.expectReceipts(cluster().issuer(), edits, delivery.tags());
+      stored.recordPage(delivery.batch());
+      applySaved(edits);
+    }
+  }
+
+  /// The same for many, which the watcher hears of as one edit.
+  void onMerged(BulkMerge merge) {
+    Id fork = stored.findFork(merge);
+    if (fork != null && rebase(fork)) {
+      return;
+    }
+    History before = stored.replica().history();
+    stored.adopt(merge, cluster().issuer());
+    noteChangeSince(before.steps());
+    StoryWatcher listener = watcher;
+    if (listener != null) {
+      var changes = new ChangeCoalescer(listener);
+      merge.replica().tellDifferenceFrom(before, changes);
+      changes.finish();
+      listener.onMerged(merge.replica().history(), before.version());
+    }
+  }
+
+  private void applySaved(List<Edit> edits) {
+    apply(edits);
+    if (subscription != null) {
+      subscription.onStreamed(edits);
     }
   }
 
@@ -340,6 +379,10 @@ final class LocalStory {
     }
     long steps = stored.replica().history().steps();
     stored.applyPage(batch, cluster().issuer(), tags);
+    noteChangeSince(steps);
+  }
+
+  private void noteChangeSince(long steps) {
     assignTo(cluster());
     if (stored.replica().history().steps() != steps) {
       noteChange();

@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Receipt;
 import org.quillhouse.sync.protocol.Request;
@@ -22,7 +23,7 @@ import org.quillhouse.text.history.History;
 /// them.
 final class LostEdits {
   private final String user;
-  private final History history;
+  private final Supplier<History> history;
   private final int subscriptionId;
   private final Consumer<Request> send;
 
@@ -35,7 +36,7 @@ final class LostEdits {
   private boolean isReturning;
   private boolean differs;
 
-  LostEdits(String user, History history, int subscriptionId, Consumer<Request> send) {
+  LostEdits(String user, Supplier<History> history, int subscriptionId, Consumer<Request> send) {
     this.user = user;
     this.history = history;
     this.subscriptionId = subscriptionId;
@@ -70,7 +71,8 @@ final class LostEdits {
     var lacked = new HashMap<Author, Integer>();
     for (Id step : lackedSteps) {
       lacked.put(step.author(), step.number());
-      if (!step.author().user().equals(user) && step.number() < history.count(step.author())) {
+      if (!step.author().user().equals(user)
+          && step.number() < history.get().count(step.author())) {
         firstLacked.put(step.author(), step.number());
       }
     }
@@ -94,7 +96,7 @@ final class LostEdits {
       next.clear();
       from.forEach(step -> next.put(step.author(), step.number()));
     }
-    List<Edit> edits = history.lackingOf(next, Protocol.OFFER_WEIGHT);
+    List<Edit> edits = history.get().lackingOf(next, Protocol.OFFER_WEIGHT);
     edits.forEach(edit -> next.put(edit.author(), edit.end()));
     send.accept(new Request.Return(subscriptionId, Batch.pack(edits)));
   }
@@ -109,7 +111,7 @@ final class LostEdits {
   /// The cluster has saved `count` steps of `author`, whoever brought them.
   void onSaved(Author author, int count) {
     firstLacked.computeIfPresent(
-        author, (_, first) -> count < history.count(author) ? Math.max(first, count) : null);
+        author, (_, first) -> count < history.get().count(author) ? Math.max(first, count) : null);
   }
 
   /// Whether `edit` refers to a step that is lacked. A node could only hold it, and seem slow.

@@ -86,7 +86,7 @@ final class Subscription implements NodeConnection.Stream {
   private final Clock clock;
   private final NodeConnection connection;
   private final LocalStory localStory;
-  private final History history;
+
   private final int number;
   private final Download download;
   private final LostEdits lostEdits;
@@ -126,6 +126,7 @@ final class Subscription implements NodeConnection.Stream {
   private long offeredAtMillis = Long.MIN_VALUE / 2;
   private long toldBusyAtMillis = Long.MIN_VALUE / 2;
   private int refusals;
+  private boolean caughtUp;
   private boolean refused;
   private boolean offerScheduled;
   private boolean ended;
@@ -135,22 +136,22 @@ final class Subscription implements NodeConnection.Stream {
     this.connection = connection;
     this.localStory = localStory;
     clock = context.clock();
-    history = localStory.stored().replica().history();
+
     number = connection.add(this);
-    download = new Download(clock, connection, number, localStory);
-    lostEdits = new LostEdits(context.settings().user(), history, number, connection::send);
+    download = new Download(context, connection, number, localStory);
+    lostEdits = new LostEdits(context.settings().user(), this::history, number, connection::send);
     afterGap = new CoalescingTimer(clock, this::offer);
     stalls = new StallMeter(clock, this::remindIfBusy);
     progressAtMillis = clock.nowMillis();
     catchUpAtMillis = progressAtMillis;
-    history
+    history()
         .authorsOf(context.settings().user())
-        .forEach(a -> believedSaved.put(a, history.count(a)));
+        .forEach(a -> believedSaved.put(a, history().count(a)));
     offered.putAll(localStory.stored().unsavedEdits().firstUnacknowledged());
     believedSaved.putAll(offered);
     // A download that broke off inside a transaction goes on from there.
     var has =
-        new HashMap<>(history.version().union(localStory.stored().assembler().reach()).counts());
+        new HashMap<>(history().version().union(localStory.stored().assembler().reach()).counts());
     // The cluster may have other content for what it has not acknowledged, and then must say so.
     has.putAll(offered);
     Version told =
@@ -174,12 +175,12 @@ final class Subscription implements NodeConnection.Stream {
 
   @Override
   public boolean isLive() {
-    return editsTable != null && whyClosed() == null;
+    return caughtUp && whyClosed() == null;
   }
 
   @Override
   public boolean isCatchingUp() {
-    return editsTable == null && whyClosed() == null;
+    return !caughtUp && whyClosed() == null;
   }
 
   /// Why the node will send nothing of this story, or null if it will.
@@ -218,7 +219,7 @@ final class Subscription implements NodeConnection.Stream {
     if (clock.nowMillis() < elsewhereUntilMillis || refusals >= MAX_REFUSALS) {
       return connection.welcomedAtMillis();
     }
-    long since = isLive() ? NodeConnection.NEVER : catchUpAtMillis;
+    long since = editsTable != null ? NodeConnection.NEVER : catchUpAtMillis;
     return inFlight.isEmpty()
         ? since
         : Math.min(since, Math.max(inFlight.getFirst().dueAtMillis(), progressAtMillis));
@@ -260,6 +261,10 @@ final class Subscription implements NodeConnection.Stream {
   /// A node that has refused an edit is answering, and is not left for being behind.
   @Override
   public long behindSinceMillis(NodeConnection standby) {
+    if (download.hasWaiting()) {
+      // The standby's steps may be among those that wait.
+      return NodeConnection.NEVER;
+    }
     return watch != null && watch.isGoodFor(standby) && refusals == 0 && whyClosed() == null
         ? watch.aheadSinceMillis()
         : NodeConnection.NEVER;
@@ -320,13 +325,13 @@ final class Subscription implements NodeConnection.Stream {
       ready
           .entrySet()
           .removeIf(it ->
-              it.getValue() >= history.count(it.getKey())
+              it.getValue() >= history().count(it.getKey())
                   || !localStory.stored().mayOffer(it.getKey()));
       if (ready.isEmpty()) {
         return;
       }
       int weight = context.settings().offerWeight();
-      List<Edit> edits = history.lackingOf(ready, weight);
+      List<Edit> edits = history().lackingOf(ready, weight);
       if (lostEdits.areLacked()) {
         edits = edits.stream().takeWhile(edit -> !lostEdits.holdsUp(edit)).toList();
       }
@@ -344,7 +349,7 @@ final class Subscription implements NodeConnection.Stream {
         if (editsTable == null) {
           throw new MalformedException("edits came before the catch-up ended");
         }
-        localStory.onEdits(batch, tags, editsTable);
+        download.onEdits(batch, tags, editsTable);
       }
       case Reply.Saved(_, var acks) -> onSaved(acks);
       case Reply.Uploaded uploaded -> onUploaded(uploaded);
@@ -377,6 +382,7 @@ final class Subscription implements NodeConnection.Stream {
           ReplicationReply.Votes _,
           ReplicationReply.Flush _,
           ReplicationReply.Dated _,
+          ReplicationReply.SavedPage _,
           ReplicationReply.Differs _,
           ReplicationReply.Quarantined _,
           ReplicationReply.OverLimit _ ->
@@ -385,14 +391,14 @@ final class Subscription implements NodeConnection.Stream {
   }
 
   private long savedSteps() {
-    return history.steps() - localStory.stored().unsavedEdits().unacknowledgedSteps();
+    return history().steps() - localStory.stored().unsavedEdits().unacknowledgedSteps();
   }
 
   /// Whole transactions, and no more than one offer.
   private List<Edit> oldestUnacknowledged() {
     var from = localStory.stored().unsavedEdits().firstUnacknowledged();
     from.keySet().removeIf(author -> !localStory.stored().mayOffer(author));
-    List<Edit> edits = history.lackingOf(from, BULK_WEIGHT);
+    List<Edit> edits = history().lackingOf(from, BULK_WEIGHT);
     int end = 0;
     while (end < edits.size()
         && Transactions.isWhole(edits.subList(end, Transactions.endIndex(edits, end)))) {
@@ -470,11 +476,16 @@ final class Subscription implements NodeConnection.Stream {
         transactionEnds.put(edit.author(), edit.number() + edit.transactionSteps());
       }
     }
-    boolean standalone = weight >= BULK_WEIGHT || offerTable.size() >= MAX_TABLE_AUTHORS;
-    byte[] batch = standalone ? Batch.pack(edits) : Batch.encode(edits, offerTable);
     Edit first = edits.getFirst();
     Edit last = edits.getLast();
     boolean isPart = last.end() < transactionEnds.getOrDefault(last.author(), 0);
+    boolean standalone = !isSmall(edits) || offerTable.size() >= MAX_TABLE_AUTHORS;
+    byte[] batch;
+    if (standalone) {
+      batch = isPart || isSmall(edits) ? Batch.pack(edits) : Batch.seal(edits);
+    } else {
+      batch = Batch.encode(edits, offerTable);
+    }
     boolean opens = isPart && first.needsSequel();
     if (opens) {
       connection.send(new Request.Upload(number, fingerprintOfTransaction(first)));
@@ -502,7 +513,7 @@ final class Subscription implements NodeConnection.Stream {
 
   private long fingerprintOfTransaction(Edit first) {
     int end = first.number() + first.transactionSteps();
-    return history.editsOf(first.author(), first.number(), end).stream()
+    return history().editsOf(first.author(), first.number(), end).stream()
         .mapToLong(new Checksum(0)::of)
         .sum();
   }
@@ -511,7 +522,7 @@ final class Subscription implements NodeConnection.Stream {
     long now = clock.nowMillis();
     for (Reply.Ack ack : acks) {
       var author = new Author(context.settings().user(), ack.nonce());
-      if (isSliceOfBacklog(author, ack.count())) {
+      if (isPageOfBacklog(author, ack.count())) {
         progressAtMillis = now + Protocol.SLICE_MILLIS;
       }
       acknowledged.merge(author, ack.count(), Math::max);
@@ -576,7 +587,22 @@ final class Subscription implements NodeConnection.Stream {
   }
 
   private void onLive(List<Author> authors) {
-    download.finish();
+    try {
+      editsTable = new AuthorTable(authors);
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException("a bad table of authors", e);
+    }
+    elsewhereUntilMillis = Long.MIN_VALUE;
+    if (!firstLacked.isEmpty()) {
+      // What the node lacks is true only now.
+      download.finish();
+    }
+    if (!ended) {
+      download.onLive(this::onCaughtUp);
+    }
+  }
+
+  private void onCaughtUp() {
     // An archived story takes no edits, so what its laptops have is left as it is.
     if (!ended && archived == null) {
       returnLostEdits();
@@ -584,12 +610,7 @@ final class Subscription implements NodeConnection.Stream {
     if (ended) {
       return;
     }
-    try {
-      editsTable = new AuthorTable(authors);
-    } catch (IllegalArgumentException e) {
-      throw new MalformedException("a bad table of authors", e);
-    }
-    elsewhereUntilMillis = Long.MIN_VALUE;
+    caughtUp = true;
     // R8: whatever of this user's the cluster lacks is sent, even if it was once acknowledged.
     believedSaved.entrySet().removeIf(entry -> entry.getValue() <= acknowledged(entry.getKey()));
     if (!believedSaved.isEmpty() || lostEdits.areLacked()) {
@@ -678,8 +699,8 @@ final class Subscription implements NodeConnection.Stream {
     inFlightBytes = 0;
   }
 
-  /// A node may take a large offer a little at a time, to spare those who are typing.
-  private boolean isSliceOfBacklog(Author author, int count) {
+  /// A node takes pages from each user in turn, so the next may be a while.
+  private boolean isPageOfBacklog(Author author, int count) {
     return inFlightWeight >= BULK_WEIGHT
         && offered.containsKey(author)
         && count > acknowledged(author);
@@ -687,6 +708,11 @@ final class Subscription implements NodeConnection.Stream {
 
   private boolean isAcknowledged(Offer offer) {
     return offer.ends().stream().allMatch(end -> acknowledged(end.getKey()) >= end.getValue());
+  }
+
+  /// A bulk merge replaces it.
+  private History history() {
+    return localStory.stored().replica().history();
   }
 
   private int acknowledged(Author author) {

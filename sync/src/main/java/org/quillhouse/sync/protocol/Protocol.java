@@ -31,7 +31,8 @@ public final class Protocol {
   /// How much a laptop may have offered on one subscription and not yet seen acknowledged.
   public static final int WINDOW_WEIGHT = 256 << 10;
 
-  /// A node that takes an offer in slices is not late with the next until this much has passed.
+  /// A node that has saved one page of a backlog is not late with the next until this much has
+  /// passed.
   public static final int SLICE_MILLIS = 300;
 
   /// One transaction may insert this many characters, and delete this many separate ranges.

@@ -67,6 +67,11 @@ public sealed interface ReplicationReply extends Reply.ToNodeOnSubscription {
   /// now. While the typing goes on, another follows in about `periodMillis`. It is only advice.
   record Flush(int subscriptionId, int periodMillis) implements ReplicationReply {}
 
+  /// In place of [Reply.Edits], for a sealed page that has just been saved.
+  ///
+  /// @param end how far it takes its author, by which a node that has it need not decode it
+  record SavedPage(int subscriptionId, Vote end, byte[] batch) implements ReplicationReply {}
+
   /// When this home's replica last changed. It comes ahead of the edits that the asker lacks.
   record Dated(int subscriptionId, DatedReplica replica) implements ReplicationReply {}
 

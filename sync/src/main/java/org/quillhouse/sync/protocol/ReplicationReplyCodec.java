@@ -11,6 +11,7 @@ import org.quillhouse.sync.protocol.ReplicationReply.Flush;
 import org.quillhouse.sync.protocol.ReplicationReply.OverLimit;
 import org.quillhouse.sync.protocol.ReplicationReply.Quarantined;
 import org.quillhouse.sync.protocol.ReplicationReply.Report;
+import org.quillhouse.sync.protocol.ReplicationReply.SavedPage;
 import org.quillhouse.sync.protocol.ReplicationReply.Votes;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
@@ -26,6 +27,7 @@ final class ReplicationReplyCodec {
   private static final int REPORT = 84;
   private static final int DATED = 85;
   private static final int FLUSH = 86;
+  private static final int SAVED_PAGE = 100;
 
   private ReplicationReplyCodec() {}
 
@@ -58,6 +60,11 @@ final class ReplicationReplyCodec {
       case Flush(int subscriptionId, int periodMillis) -> {
         begin(out, FLUSH, subscriptionId);
         out.writeVarint(periodMillis);
+      }
+      case SavedPage(int subscriptionId, Vote end, byte[] batch) -> {
+        begin(out, SAVED_PAGE, subscriptionId);
+        ValueCodecs.writeVote(out, end);
+        out.writeBytes(batch);
       }
       case Dated(int subscriptionId, var replica) -> {
         begin(out, DATED, subscriptionId);
@@ -102,6 +109,7 @@ final class ReplicationReplyCodec {
               readList(in, ValueCodecs::readVote),
               readList(in, ValueCodecs::readVote),
               readList(in, ByteReader::readAuthor));
+      case SAVED_PAGE -> new SavedPage(in.readInt(), ValueCodecs.readVote(in), in.readBytes());
       case DATED -> new Dated(in.readInt(), ValueCodecs.readDated(in));
       case FLUSH -> new Flush(in.readInt(), in.readInt());
       default -> throw new MalformedException("unknown kind of reply: " + tag);

@@ -13,6 +13,12 @@ public sealed interface ReplicationRequest extends Request.FromNodeOnSubscriptio
   record Forward(int subscriptionId, byte[] batch, List<Long> checksums)
       implements ReplicationRequest {}
 
+  /// The same for a page that a laptop has sealed, in the laptop's own bytes.
+  ///
+  /// @param checksum the sender's, of the author's steps up to the page's end
+  record ForwardPage(int subscriptionId, byte[] batch, long checksum)
+      implements ReplicationRequest {}
+
   /// Says that two homes have voted for these steps, and asks the receiver to pledge them (R5).
   ///
   /// @param batch standalone: the steps themselves, if the receiver may have others, and then there

@@ -8,6 +8,7 @@ import org.quillhouse.sync.protocol.ReplicationRequest.Announce;
 import org.quillhouse.sync.protocol.ReplicationRequest.AskForPledges;
 import org.quillhouse.sync.protocol.ReplicationRequest.Editor;
 import org.quillhouse.sync.protocol.ReplicationRequest.Forward;
+import org.quillhouse.sync.protocol.ReplicationRequest.ForwardPage;
 import org.quillhouse.sync.protocol.ReplicationRequest.Needed;
 import org.quillhouse.sync.protocol.ReplicationRequest.Pace;
 import org.quillhouse.sync.protocol.ReplicationRequest.Probe;
@@ -30,6 +31,7 @@ final class ReplicationRequestCodec {
   private static final int PACE = 87;
   private static final int NEEDED = 88;
   private static final int ANNOUNCE = 89;
+  private static final int FORWARD_PAGE = 100;
 
   private ReplicationRequestCodec() {}
 
@@ -45,6 +47,11 @@ final class ReplicationRequestCodec {
         begin(out, FORWARD, subscriptionId);
         out.writeBytes(batch);
         writeList(out, checksums, ByteWriter::writeLong);
+      }
+      case ForwardPage(int subscriptionId, byte[] batch, long checksum) -> {
+        begin(out, FORWARD_PAGE, subscriptionId);
+        out.writeBytes(batch);
+        out.writeLong(checksum);
       }
       case TellSaved(int subscriptionId, var saved) -> {
         begin(out, TELL_SAVED, subscriptionId);
@@ -89,6 +96,7 @@ final class ReplicationRequestCodec {
           new AskForPledges(
               in.readInt(), in.readLong(), readList(in, ValueCodecs::readVote), in.readBytes());
       case TELL_SAVED -> new TellSaved(in.readInt(), readList(in, ValueCodecs::readVote));
+      case FORWARD_PAGE -> new ForwardPage(in.readInt(), in.readBytes(), in.readLong());
       case QUARANTINE -> new Quarantine(in.readInt(), in.readAuthor());
       case EDITOR -> new Editor(in.readInt(), in.readString());
       case PROBE -> new Probe(in.readInt(), in.readVarint(), in.readBoolean());

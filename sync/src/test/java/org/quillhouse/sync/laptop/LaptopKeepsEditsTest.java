@@ -255,7 +255,7 @@ class LaptopKeepsEditsTest {
       story.insert(0, "a");
     }
     node.say(new Reply.Chunk(1, 0, false, Batch.pack(edits), List.of()));
-    assertThat(story.replica().length()).isBetween(101, 5_000);
+    assertThat(story.replica().length()).isEqualTo(100);
     fixture.pass(100);
     story.insert(100 + 30_000 - 1, "!");
     String text = story.replica().text();

@@ -47,14 +47,15 @@ public final class Batch {
 
   /// The smallest form that stands alone.
   public static byte[] pack(List<? extends Edit> edits) {
-    long weight = edits.stream().mapToLong(Edit::weight).sum();
-    if (weight < LEAST_PACKED_WEIGHT) {
-      return encode(edits);
-    }
+    return weightOf(edits) < LEAST_PACKED_WEIGHT ? encode(edits) : seal(edits);
+  }
+
+  /// The packed form however few the edits are, unless a reader would refuse it.
+  public static byte[] seal(List<? extends Edit> edits) {
     var columns = Columns.from(ByteWriter::new);
     edits.forEach(new EditWriter(columns, new AuthorTable())::write);
     long inflatedBytes = columns.inOrder().stream().mapToLong(ByteWriter::size).sum();
-    if (inflatedBytes > INFLATED_BYTES_PER_WEIGHT * weight) {
+    if (inflatedBytes > INFLATED_BYTES_PER_WEIGHT * weightOf(edits)) {
       // The batch is mostly long user names. A reader would refuse it as a decompression bomb.
       return encode(edits);
     }
@@ -123,6 +124,18 @@ public final class Batch {
     }
   }
 
+  /// Whether `batch` is in the packed form, which always stands alone.
+  public static boolean isPacked(byte[] batch) {
+    return batch.length > 0 && batch[0] == PACKED;
+  }
+
+  /// How many edits `batch` says that it has.
+  public static int countOf(byte[] batch) {
+    var in = new ByteReader(batch);
+    in.readByte();
+    return in.readInt();
+  }
+
   /// About the memory that it takes to make a batch's edits into a text, from its first bytes.
   public static long bytesToBuild(byte[] batch) {
     var in = new ByteReader(batch);
@@ -133,6 +146,10 @@ public final class Batch {
             ? Columns.from(in::readInt).inOrder().stream().mapToLong(size -> size).sum()
             : batch.length;
     return 4 * plainBytes + 60 * edits;
+  }
+
+  private static long weightOf(List<? extends Edit> edits) {
+    return edits.stream().mapToLong(Edit::weight).sum();
   }
 
   private static void read(EditReader reader, int count, int maxWeight, Taker each) {

@@ -1,7 +1,9 @@
 package org.quillhouse.text.edit;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /// Rule R3: an edit applies after its author's earlier steps and all that it refers to, and it is
@@ -47,6 +49,33 @@ public final class Prerequisites {
           case Edit.Field _, Edit.SignOff _, Edit.Annotation _ -> null;
         };
     return obstacle != null ? obstacle : new ApplyResult.Applied(edit);
+  }
+
+  /// How many steps of each author must be there before `edits`, which are in an order in which
+  /// they apply.
+  public static Map<Author, Integer> needsOf(List<Edit> edits) {
+    var needs = new HashMap<Author, Integer>();
+    var counts = new HashMap<Author, Integer>();
+    var known =
+        new KnownSteps() {
+          @Override
+          public int count(Author author) {
+            return counts.getOrDefault(author, 0);
+          }
+
+          @Override
+          public boolean areCharacters(Author author, int from, int to) {
+            return true;
+          }
+        };
+    for (Edit edit : edits) {
+      while (check(edit, known) instanceof ApplyResult.Missing(Id step)) {
+        needs.put(step.author(), step.number() + 1);
+        counts.put(step.author(), step.number() + 1);
+      }
+      counts.merge(edit.author(), edit.end(), Math::max);
+    }
+    return needs;
   }
 
   /// The latest steps that `edit` needs, apart from the one before it.

@@ -55,6 +55,38 @@ public final class Transactions {
     return null;
   }
 
+  /// Whether `edits` are one author's consecutive steps, in whole transactions of which none begins
+  /// inside another.
+  public static boolean areWholeAndConsecutive(List<Edit> edits) {
+    Author author = edits.getFirst().author();
+    int next = edits.getFirst().number();
+    int transactionEnd = 0;
+    for (Edit edit : edits) {
+      boolean begins = edit.transactionSteps() > 0;
+      if (edit.number() != next
+          || !edit.author().equals(author)
+          || (begins && next < transactionEnd)) {
+        return false;
+      }
+      transactionEnd = begins ? next + edit.transactionSteps() : transactionEnd;
+      next = edit.end();
+    }
+    return next >= transactionEnd;
+  }
+
+  /// Whether `edits`, which [#areWholeAndConsecutive], are their author's next steps and all apply.
+  public static boolean allApply(List<Edit> edits, KnownSteps known) {
+    var soFar = new WithParts(known, edits);
+    for (Edit edit : edits) {
+      if (edit.number() != soFar.count
+          || !(Prerequisites.check(edit, soFar) instanceof ApplyResult.Applied)) {
+        return false;
+      }
+      soFar.include(edit);
+    }
+    return true;
+  }
+
   /// What is known, as it would be after the first of the parts.
   private static final class WithParts implements KnownSteps {
     private final KnownSteps known;

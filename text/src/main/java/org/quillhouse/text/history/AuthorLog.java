@@ -65,6 +65,18 @@ public final class AuthorLog {
     spanCount = count == 0 ? 0 : log.spanOf(count - 1) + 1;
   }
 
+  /// See [History#thaw].
+  void thaw() {
+    spans = spans.clone();
+    slots.thaw();
+    characters.thaw();
+    int last = spanCount - 1;
+    if (last >= 0 && isDelete(last) && start(last) == count - 1) {
+      // The original may have turned it since.
+      setLastKind(Kind.DELETE_FORWARD);
+    }
+  }
+
   public int count() {
     return count;
   }
@@ -134,9 +146,13 @@ public final class AuthorLog {
 
   /// A delete of one character has no direction until a second follows it.
   void turnLastSpanBackward() {
+    setLastKind(Kind.DELETE_BACKWARD);
+  }
+
+  private void setLastKind(Kind kind) {
     int span = spanCount - 1;
     spans[span * STRIDE + TARGET_AUTHOR_AND_KIND] =
-        (targetAuthor(span) << KIND_BITS) | Kind.DELETE_BACKWARD.ordinal();
+        (targetAuthor(span) << KIND_BITS) | kind.ordinal();
   }
 
   public boolean isCharacter(int step) {

@@ -75,6 +75,13 @@ public final class AuthorLogs {
     return frozen;
   }
 
+  /// See [History#thaw].
+  void thaw() {
+    origin = new Object();
+    byIndex = Arrays.copyOf(byIndex, byNonce.length / 2);
+    stream().forEach(AuthorLog::thaw);
+  }
+
   public @Nullable AuthorLog find(Author author) {
     int hash = hash(author);
     for (int probe = 0; probe < PROBES; probe++) {

@@ -72,6 +72,11 @@ public final class CausalIndex {
     newest = other.newest;
   }
 
+  /// See [History#thaw].
+  void thaw() {
+    stamps.resize(stamps.capacity());
+  }
+
   /// Opens a burst at `log`'s next step, and returns its name.
   int open(AuthorLog log, CausalStamp stamp) {
     var saw = new int[2 * stamp.saw().size()];

@@ -56,6 +56,15 @@ public final class CharacterSlots {
     longRunCount = other.longRunCount;
   }
 
+  /// See [History#thaw].
+  void thaw() {
+    // Without the holes that the original has got since.
+    holes = Arrays.copyOf(holes, count() / Long.SIZE + 1);
+    holes[holes.length - 1] &= ~(-1L << count());
+    gaps = gaps.clone();
+    longRuns = longRuns.clone();
+  }
+
   /// The slot after the last character's.
   public int count() {
     return runTo - skipped;

@@ -42,6 +42,11 @@ public final class Characters {
     isAnyWide = other.isAnyWide;
   }
 
+  /// See [History#thaw]. Full chunks never change, so they stay shared.
+  void thaw() {
+    setLast(last.clone());
+  }
+
   /// Stores the `length` characters of `text` from `slot` on.
   void put(int slot, String text, int length) {
     for (int at = slot, unit = 0, part; at < slot + length; at += part) {

@@ -65,6 +65,13 @@ public final class History implements KnownSteps {
     return new History(this);
   }
 
+  /// Gives a [#frozen] history arrays of its own, after which it may grow. O(story), on the thread
+  /// that reads it.
+  public void thaw() {
+    logs.thaw();
+    causalIndex.thaw();
+  }
+
   /// The history of standalone `batches`, which must apply in the order given.
   ///
   /// @throws MalformedException if one is bad or refers to something that none before it holds
@@ -148,6 +155,12 @@ public final class History implements KnownSteps {
   public boolean areCharacters(Author author, int from, int to) {
     AuthorLog log = logs.find(author);
     return log != null && log.areCharacters(from, to);
+  }
+
+  /// Whether none of `edits` would have to wait, if they were applied in this order.
+  public boolean hasAllNeededBy(List<Edit> edits) {
+    return Prerequisites.needsOf(edits).entrySet().stream()
+        .allMatch(need -> count(need.getKey()) >= need.getValue());
   }
 
   /// How many steps there are, of all authors. It grows with every edit, as the weight may not.

@@ -133,6 +133,13 @@ public final class PieceTree {
     return before == NONE ? NOWHERE : lastIn(before);
   }
 
+  /// Visits the body's pieces in order, tombstones too.
+  void forEachInBody(LongConsumer visitor) {
+    for (int place = next(0); !Piece.isRoot(Piece.first(piece(place))); place = next(place)) {
+      visitor.accept(piece(place));
+    }
+  }
+
   /// Visits the body's pieces on both sides of `position`, tombstones too, nearest first. Each way
   /// it stops after `reach` visible characters or `mostPieces`.
   public void forEachNear(int position, int reach, int mostPieces, LongConsumer visitor) {

@@ -68,6 +68,7 @@ public final class TextOrder {
     this.history = history;
     logs = history.logs;
     backlog = new ArrivalOrderMerge(logs);
+    logs.stream().forEach(log -> fallBehind(log, 0));
     history.onGrowth(this::fallBehind);
   }
 

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.simulator.actors.ClonedLaptop;
@@ -105,13 +107,13 @@ class ClonedLaptopTest {
     String after = "y".repeat(20_000);
     twin.story().insert(0, before + "guilty" + after);
     clone.story().insert(0, before + "exempt" + after);
+    Node node = ScriptedCluster.nodeOf(scene.a);
+    long offers = node.meter(Meter.OFFERS_TOTAL) + 2L * before.length() / twin.offerWeight();
     twin.online();
-    for (int micros = 0;
-        ScriptedCluster.nodeOf(scene.a).meter(Meter.UPLOADS_BYTES) < 4L * before.length();
-        micros++) {
-      assertThat(micros).isLessThan(5_000_000);
-      scene.world.time.runFor(1);
-    }
+    runUntil(() -> node.meter(Meter.OFFERS_TOTAL) > offers);
+    // The node goes on with the parts that it has, so the rest must not reach it.
+    scene.world.network.cut(new SimNetwork.Cut(List.of(twin.host), List.of(scene.a.host)));
+    runUntil(() -> node.meter(Meter.UPLOADS_BYTES) >= 4L * before.length());
     List.copyOf(twin.host.sockets).forEach(SimSocket::reset);
     twin.crash(true);
 
@@ -179,6 +181,13 @@ class ClonedLaptopTest {
       }
     }
     laptop.online();
+  }
+
+  private void runUntil(BooleanSupplier isDone) {
+    for (int micros = 0; !isDone.getAsBoolean(); micros++) {
+      assertThat(micros).isLessThan(5_000_000);
+      scene.world.time.runFor(1);
+    }
   }
 
   private ClonedLaptop startOffline() {

@@ -45,6 +45,8 @@ class SlowProcessorsTest {
 
   @Test
   void aCrowdsKeysGetInBetweenBacklogsThatTheNodesCannotKeepUpWith() {
+    // Each edit stands for a hundred, so a page has a hundredth as many.
+    cluster.offerWeight /= 100;
     writeOffline(10, 4_000, 100);
 
     int millis = returnWhileTyping(10);

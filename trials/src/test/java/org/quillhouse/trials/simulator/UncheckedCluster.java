@@ -67,6 +67,12 @@ final class UncheckedCluster {
   /// The same.
   Map<Limit, Long> limits = Map.of();
 
+  /// For each laptop that starts from now on: its way to the nodes, and the most that an offer
+  /// weighs.
+  int laptopLatencyMillis = 1;
+
+  int offerWeight = Protocol.OFFER_WEIGHT;
+
   final Set<String> revoked = new HashSet<>();
 
   /// Whoever is not named here is an editor.
@@ -202,11 +208,10 @@ final class UncheckedCluster {
     final List<String> delays = new ArrayList<>();
 
     private Laptop(String user, Server server, boolean only) {
-      host = new SimHost(user, true, 1_000, 50_000);
+      host = new SimHost(user, true, 1_000 * laptopLatencyMillis, 50_000);
       var process = new SimProcess(host, time, random);
       var urls = List.of(server.member.url());
-      var settings =
-          new LaptopSettings(user, user, urls, only, false, 1 << 30, Protocol.OFFER_WEIGHT);
+      var settings = new LaptopSettings(user, user, urls, only, false, 1 << 30, offerWeight);
       machine =
           new LaptopMachine(
               settings, process, random.fork(), network.networkOf(process), new NoStorage(), this);

@@ -1,11 +1,16 @@
 package org.quillhouse.sync.laptop.store;
 
+import static org.quillhouse.text.edit.Preconditions.checkState;
+
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
@@ -23,6 +28,7 @@ import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.TransactionAssembler;
 import org.quillhouse.text.history.Version;
 
@@ -66,9 +72,8 @@ public final class PersistentReplica {
   private int rebases;
   private int durableRebases;
 
-  // What the present file holds of these is not written again.
+  /// The table that the present file has, which is not written again.
   private @Nullable AuthorTable recordedTable;
-  private byte @Nullable [] recordedPage;
 
   private long packedBytes;
   private boolean whole;
@@ -217,13 +222,10 @@ public final class PersistentReplica {
     return true;
   }
 
-  /// Records a chunk, of which the caller then applies some or all. It may be called for each part.
+  /// Records a standalone batch from a node, which the caller applies.
   public void recordPage(byte[] batch) {
-    if (recordedPage != batch) {
-      recordedPage = batch;
-      notePage(batch);
-      record(new StoryFileEntry.Page(batch), SOON_MILLIS);
-    }
+    notePage(batch);
+    record(new StoryFileEntry.Page(batch), SOON_MILLIS);
   }
 
   public void applyPage(byte[] batch, long issuer, List<Long> tags) {
@@ -234,6 +236,57 @@ public final class PersistentReplica {
       // Even a bad page may have applied in part.
       recordPage(batch);
     }
+  }
+
+  /// Returns work for another thread.
+  public Supplier<Optional<BulkMerge>> prepareMerge(List<Delivery> deliveries) {
+    History frozen = replica.history().frozen();
+    List<Edit> parts = assembler.parts();
+    return () -> BulkMerge.of(frozen, parts, deliveries);
+  }
+
+  /// As [#findFork(List)], for all that went into `merge`.
+  public @Nullable Id findFork(BulkMerge merge) {
+    Id fork = null;
+    for (int i = 0; fork == null && i < merge.ends().size(); i++) {
+      if (merge.ends().get(i).entrySet().stream()
+          .anyMatch(end -> unsavedEdits.isUnacknowledged(end.getKey(), 0, end.getValue()))) {
+        fork = findFork(Batch.decode(merge.deliveries().get(i).batch(), Protocol.MAX_BATCH_WEIGHT));
+      }
+    }
+    return fork;
+  }
+
+  /// Gives `merge` what the replica has got since it was prepared, and makes it the replica. It
+  /// must have no fork, and no rebase may have come between.
+  public void adopt(BulkMerge merge, long issuer) {
+    var issued = new ArrayList<Receipt>();
+    for (int i = 0; i < merge.ends().size(); i++) {
+      issued.addAll(Receipt.allOf(issuer, merge.ends().get(i), merge.deliveries().get(i).tags()));
+    }
+    Replica merged = merge.replica();
+    var since =
+        new ArrayList<>(replica.history().lacking(merged.history().version(), Integer.MAX_VALUE));
+    since.addAll(assembler.parts());
+    for (Edit edit : since) {
+      for (Edit part : merge.assembler().add(edit)) {
+        checkState(fits(merged.apply(part)), "a replica's own edit does not apply to its copy");
+      }
+    }
+    replica = merged;
+    assembler = merge.assembler();
+
+    merge.deliveries().forEach(delivery -> notePage(delivery.batch()));
+    receipts.expect(issued);
+    storyFile.addTogether(
+        merge.deliveries().stream().map(it -> new StoryFileEntry.Page(it.batch())).toList(),
+        SOON_MILLIS);
+  }
+
+  /// Decodes live edits that will be recorded as a standalone batch, and perhaps only later.
+  public List<Edit> decodeOutOfTurn(byte[] batch, AuthorTable table) {
+    recordedTable = null;
+    return Batch.decode(batch, table, Protocol.MAX_BATCH_WEIGHT);
   }
 
   /// Decodes live edits, which the caller then records and applies.
@@ -345,7 +398,7 @@ public final class PersistentReplica {
     }
     draft.append(frame.toBytes(), false);
     recordedTable = null;
-    recordedPage = null;
+
     packedBytes = draft.usedBytes();
     storyFile.replaceWith(
         draft,

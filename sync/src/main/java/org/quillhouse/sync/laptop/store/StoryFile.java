@@ -76,11 +76,18 @@ final class StoryFile {
   }
 
   void add(StoryFileEntry entry, long withinMillis) {
+    addTogether(List.of(entry), withinMillis);
+  }
+
+  /// A crash keeps all of `entries`, with their receipts, or none.
+  void addTogether(List<? extends StoryFileEntry> entries, long withinMillis) {
     if (sizeBytes() == 0) {
       folderIndex.claim();
       StoryFileEntry.write(waiting, StoryFileEntry.Format.CURRENT);
     }
-    StoryFileEntry.write(waiting, entry);
+    for (StoryFileEntry entry : entries) {
+      StoryFileEntry.write(waiting, entry);
+    }
     if (waiting.size() >= MAX_WAITING_BYTES) {
       write();
     } else {

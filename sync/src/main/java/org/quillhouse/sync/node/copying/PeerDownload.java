@@ -8,6 +8,7 @@ import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.replica.SnapshotPages;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.codec.AuthorTable;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.codec.MalformedException;
@@ -104,11 +105,22 @@ public final class PeerDownload {
   }
 
   public void onEdits(byte[] batch) {
-    if (story.isDiskBehind() || !story.reservation().hasRoomForArriving(story.replica())) {
-      park();
-    } else if (!isParked()) {
+    if (takesLiveEdits()) {
       afterStream(story.addSaved(Batch.decode(batch, authors, Protocol.MAX_BATCH_WEIGHT)));
     }
+  }
+
+  public void onPage(Vote end, byte[] batch) {
+    if (takesLiveEdits()) {
+      afterStream(story.replica().addSavedPage(end, batch));
+    }
+  }
+
+  private boolean takesLiveEdits() {
+    if (story.isDiskBehind() || !story.reservation().hasRoomForArriving(story.replica())) {
+      park();
+    }
+    return !isParked();
   }
 
   public boolean isParked() {

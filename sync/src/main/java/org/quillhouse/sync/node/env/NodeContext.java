@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.ChangeTime;
@@ -238,6 +239,11 @@ public final class NodeContext {
     @Override
     public void schedule(long delayMillis, Runnable task) {
       realClock.schedule(delayMillis, unlessFailed(task));
+    }
+
+    @Override
+    public <T> void inBackground(Supplier<T> work, Consumer<T> then) {
+      realClock.inBackground(work, result -> unlessFailed(() -> then.accept(result)).run());
     }
   }
 }

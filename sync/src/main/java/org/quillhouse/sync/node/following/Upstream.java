@@ -166,6 +166,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
         }
       }
       case ReplicationReply.Dated dated -> story.dating().hear(peer.name(), dated.replica());
+      case ReplicationReply.SavedPage page -> download.onPage(page.end(), page.batch());
       case Reply.Chunk chunk -> download.onChunk(chunk);
       case Reply.Live live -> download.onLive(live.authors());
       case Report report -> onReport(report);
@@ -214,6 +215,12 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
   void offer(byte[] batch, List<Long> checksums) {
     if (isHome() && state != State.CLOSED) {
       peer.send(new ReplicationRequest.Forward(subscriptionId, batch, checksums));
+    }
+  }
+
+  void offerPage(byte[] batch, long checksum) {
+    if (isHome() && state != State.CLOSED) {
+      peer.send(new ReplicationRequest.ForwardPage(subscriptionId, batch, checksum));
     }
   }
 

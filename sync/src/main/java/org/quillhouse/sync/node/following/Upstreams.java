@@ -13,6 +13,7 @@ import org.quillhouse.sync.node.copying.PeerDownloads;
 import org.quillhouse.sync.node.copying.StorySync;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.quorum.ReadQuorum;
+import org.quillhouse.sync.node.replica.SealedPage;
 import org.quillhouse.sync.node.storage.GroupCommit;
 import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.sync.protocol.Presence;
@@ -142,6 +143,11 @@ public final class Upstreams {
       List<Long> checksums = story.replica().checksumsAfter(part);
       upstreams.forEach(upstream -> upstream.offer(batch, checksums));
     }
+  }
+
+  public void offer(SealedPage page) {
+    long checksum = story.replica().get(page.author()).sumAt(page.end());
+    upstreams.forEach(upstream -> upstream.offerPage(page.batch(), checksum));
   }
 
   /// Tells the homes that do not follow this node that these steps are saved.

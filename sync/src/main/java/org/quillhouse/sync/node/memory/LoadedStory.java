@@ -14,6 +14,7 @@ import org.quillhouse.sync.node.replica.ChangeDating;
 import org.quillhouse.sync.node.replica.HeapReservation;
 import org.quillhouse.sync.node.replica.LoadedReplica;
 import org.quillhouse.sync.node.replica.MeasuredParts;
+import org.quillhouse.sync.node.replica.SealedPage;
 import org.quillhouse.sync.node.replica.SnapshotPages;
 import org.quillhouse.sync.node.replica.StoryLog;
 import org.quillhouse.sync.node.replica.StoryReplica;
@@ -37,6 +38,8 @@ public final class LoadedStory {
     void onUse();
   }
 
+  private static final int PAGES_PER_SNAPSHOT = 8;
+
   private final String id;
   private final Shard shard;
   private final StoryReplica replica;
@@ -51,6 +54,7 @@ public final class LoadedStory {
   private final Owner owner;
   private final CoalescingTimer sealing;
   private long meteredUnsavedBytes;
+  private int adoptedPages;
   private boolean sealedAny;
   private boolean dropped;
 
@@ -150,6 +154,17 @@ public final class LoadedStory {
       if (log != null) {
         log.snapshot();
       }
+    }
+  }
+
+  /// Keeps a page that has just been saved as part of the snapshot. A log comes back from disk as
+  /// unsaved edits, which take ten times the memory, so the snapshot is written every few pages.
+  public void adopt(SealedPage page) {
+    if (pages.adopt(page)
+        && ++adoptedPages % PAGES_PER_SNAPSHOT == 0
+        && log != null
+        && !pages.maySeal()) {
+      log.snapshot();
     }
   }
 

@@ -2,6 +2,6 @@
 /// decide what counts as saved or as current, so a mistake here costs time and never an answer.
 /// Start at [FanOutTimer].
 ///
-/// Tested by `FanOutTimerTest`, `FanOutDelayTest`, `ThirdVoteTimeoutTest`,
-/// `OfflineEditThrottleTest` and `UserLimitsTest`.
+/// Tested by `FanOutTimerTest`, `FanOutDelayTest`, `ThirdVoteTimeoutTest`, `SealedPagesTest` and
+/// `UserLimitsTest`.
 package org.quillhouse.sync.node.pacing;

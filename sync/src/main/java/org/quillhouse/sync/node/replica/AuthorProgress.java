@@ -23,6 +23,7 @@ public final class AuthorProgress {
   /// @param fromLaptop whether it entered the cluster at this node
   /// @param sumAfter the author's checksum, up to the end of this edit
   /// @param graceMillis how much longer than usual its transaction may take, because of its size
+  /// @param isLarge whether it is part of a large transaction, which typing need not wait for (R17)
   /// @param insertsFrom the step after the last edit up to this one that is no insert
   public record Unsaved(
       Edit edit,
@@ -31,6 +32,7 @@ public final class AuthorProgress {
       boolean fromLaptop,
       long sumAfter,
       int graceMillis,
+      boolean isLarge,
       int insertsFrom) {
     /// Whether the time that it takes says how long saving takes at this node.
     public boolean isTimed() {
@@ -40,13 +42,20 @@ public final class AuthorProgress {
     Unsaved from(int number) {
       Edit rest = edit.slice(number, edit.end());
       return new Unsaved(
-          rest, order, arrivedMillis, fromLaptop, sumAfter, graceMillis, insertsFrom);
+          rest, order, arrivedMillis, fromLaptop, sumAfter, graceMillis, isLarge, insertsFrom);
     }
 
     Unsaved upTo(int count, long sumAt) {
       Edit kept = edit.slice(edit.number(), count);
       return new Unsaved(
-          kept, order, arrivedMillis, fromLaptop, sumAt, graceMillis, Math.min(insertsFrom, count));
+          kept,
+          order,
+          arrivedMillis,
+          fromLaptop,
+          sumAt,
+          graceMillis,
+          isLarge,
+          Math.min(insertsFrom, count));
     }
   }
 
@@ -80,6 +89,9 @@ public final class AuthorProgress {
   private int progressedPlace;
   private int decidedPlace;
   private int untoldPlace;
+
+  /// The pages among the unsaved edits, in order. One that is cut is forgotten, and its edits stay.
+  private final List<SealedPage> pages = new ArrayList<>(0);
 
   private int saved;
   private long savedSum;
@@ -275,8 +287,52 @@ public final class AuthorProgress {
       }
       insertsFrom = edit instanceof Edit.Insert ? insertsFrom : applied;
       entries.add(
-          new Unsaved(edit, order, nowMillis, fromLaptop, appliedSum, graceMillis, insertsFrom));
+          new Unsaved(
+              edit,
+              order,
+              nowMillis,
+              fromLaptop,
+              appliedSum,
+              graceMillis,
+              parts.isLarge(graceMillis),
+              insertsFrom));
     }
+  }
+
+  /// The edits that were added last are those of `page`.
+  void markPage(SealedPage page) {
+    pages.add(page);
+  }
+
+  /// The page that begins at the first unsaved step, if any does.
+  @Nullable SealedPage nextPage() {
+    return !pages.isEmpty() && pages.getFirst().from() == saved ? pages.getFirst() : null;
+  }
+
+  /// Counts all of [#nextPage] as saved.
+  void saveNextPage() {
+    SealedPage page = pages.removeFirst();
+    saved = page.end();
+    savedSum += page.parts().sum();
+    if (transactions != null) {
+      transactions.headMap(saved).clear();
+      transactions = transactions.isEmpty() ? null : transactions;
+    }
+    head += page.edits().size();
+    dropSavedEntries();
+  }
+
+  /// Adds the unsaved edits to `unlogged`, in order.
+  void addUnsavedTo(UnloggedEdits unlogged) {
+    int index = head;
+    for (SealedPage page : pages) {
+      for (int first = indexOf(page.from()); index < first; index++) {
+        unlogged.add(entries.get(index).edit());
+      }
+      unlogged.add(page.parts());
+      index += page.edits().size();
+    }
+    entries.subList(index, entries.size()).forEach(entry -> unlogged.add(entry.edit()));
   }
 
   /// Adds edits that are already saved, when no step is unsaved.
@@ -291,6 +347,9 @@ public final class AuthorProgress {
 
   /// Counts the steps of [#next] as saved, stopping at `count` if that comes first.
   void saveNext(int count) {
+    if (nextPage() != null) {
+      pages.removeFirst();
+    }
     Unsaved first = next();
     int end = Math.min(count, first.edit().end());
     savedSum = end == first.edit().end() ? first.sumAfter() : sumAt(end);
@@ -327,6 +386,14 @@ public final class AuthorProgress {
     }
     checkState(end == applied && sum == appliedSum, "the edits do not add up to what is applied");
     checkState(durable <= applied && pledged <= applied, "a vote is past the last step");
+    for (SealedPage page : pages) {
+      checkState(
+          between(page.from(), page.end()).stream()
+              .map(Unsaved::edit)
+              .toList()
+              .equals(page.edits()),
+          "a page has other edits than are unsaved");
+    }
     checkState(pledgedOnDisk <= pledged, "a pledge is durable before it is made");
     checkState(isBoundary(saved) && isBoundary(applied), "a transaction is cut");
   }
@@ -344,6 +411,7 @@ public final class AuthorProgress {
     forgetVotes();
     charactersFrom = 0;
     charactersTo = 0;
+    pages.removeIf(page -> page.end() > number);
     durable = Math.min(durable, number);
     pledged = Math.min(pledged, number);
     pledgedOnDisk = Math.min(pledgedOnDisk, number);
@@ -370,8 +438,9 @@ public final class AuthorProgress {
   }
 
   private int indexOf(int step) {
-    int low = head;
-    for (int high = entries.size(); high - low > 1; ) {
+    // Each edit has a step or more, so among single keys these bounds meet.
+    int low = Math.max(head, entries.size() - Math.max(1, applied - step));
+    for (int high = Math.min(entries.size(), head + step - saved + 1); high - low > 1; ) {
       int middle = (low + high) >>> 1;
       if (entries.get(middle).edit().number() <= step) {
         low = middle;

@@ -65,6 +65,12 @@ final class LogRecords {
     }
   }
 
+  void addBatch(byte[] batch, List<Disk.Change> changes) {
+    changes.add(new Disk.Put(DiskLayout.batch(story, Section.LOG, editRecords++), batch));
+    additions++;
+    lastEdits = null;
+  }
+
   void addPledges(Collection<AuthorProgress> pledgers, List<Disk.Change> changes) {
     if (pledgers.isEmpty()) {
       return;

@@ -2,6 +2,7 @@ package org.quillhouse.sync.node.replica;
 
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.text.Checksum;
@@ -18,6 +19,7 @@ import org.quillhouse.text.history.PartialTransaction;
 public final class MeasuredParts {
   private final List<Edit> edits;
   private final Checksum checksum;
+  private final byte @Nullable [] batch;
 
   /// For each edit, the sum of the checksums up to its end.
   private long[] sumsAfter;
@@ -32,6 +34,11 @@ public final class MeasuredParts {
 
   /// @param edits which may still grow, if [#catchUp] is called each time
   public MeasuredParts(List<Edit> edits, Checksum checksum) {
+    this(edits, checksum, null);
+  }
+
+  MeasuredParts(List<Edit> edits, Checksum checksum, byte @Nullable [] batch) {
+    this.batch = batch;
     this.edits = edits;
     this.checksum = checksum;
     sumsAfter = new long[edits.size()];
@@ -56,6 +63,16 @@ public final class MeasuredParts {
 
   public List<Edit> edits() {
     return edits;
+  }
+
+  /// Exactly these edits as bytes, if they are a [SealedPage].
+  byte @Nullable [] batch() {
+    return batch;
+  }
+
+  /// Whether they are a large transaction, if they were given this grace. A page has one too.
+  boolean isLarge(int graceMillis) {
+    return graceMillis > 0 && batch == null;
   }
 
   public long weight() {

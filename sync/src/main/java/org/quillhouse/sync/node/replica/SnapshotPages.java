@@ -9,11 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.EditLists;
 import org.quillhouse.text.codec.Batch;
-import org.quillhouse.text.edit.ApplyResult;
-import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.text.edit.Id;
-import org.quillhouse.text.edit.KnownSteps;
 import org.quillhouse.text.edit.Prerequisites;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
@@ -51,7 +47,7 @@ public final class SnapshotPages {
       return new Page(
           batch,
           Version.EMPTY.with(edits),
-          needsOf(edits),
+          Version.of(Prerequisites.needsOf(edits)),
           EditLists.weight(edits),
           weights,
           new long[0]);
@@ -59,31 +55,6 @@ public final class SnapshotPages {
 
     static Page pack(List<Edit> edits) {
       return of(Batch.pack(edits), edits);
-    }
-
-    private static Version needsOf(List<Edit> edits) {
-      var needs = new HashMap<Author, Integer>();
-      var counts = new HashMap<Author, Integer>();
-      var known =
-          new KnownSteps() {
-            @Override
-            public int count(Author author) {
-              return counts.getOrDefault(author, 0);
-            }
-
-            @Override
-            public boolean areCharacters(Author author, int from, int to) {
-              return true;
-            }
-          };
-      for (Edit edit : edits) {
-        while (Prerequisites.check(edit, known) instanceof ApplyResult.Missing(Id step)) {
-          needs.put(step.author(), step.number() + 1);
-          counts.put(step.author(), step.number() + 1);
-        }
-        counts.merge(edit.author(), edit.end(), Math::max);
-      }
-      return Version.of(needs);
     }
   }
 
@@ -134,6 +105,25 @@ public final class SnapshotPages {
     page.weights().forEach((user, weight) -> usage.addPacked(user, bytes * weight / page.weight()));
     sealed = sealed.union(reach);
     recentTail = null;
+  }
+
+  /// Takes a laptop's page, which has just been saved, for the next one here. If it builds on the
+  /// tail, the two are packed together, so that the pages behind it need not be. Says whether a
+  /// page was added: a small one stays in the tail, and so does any behind a long tail.
+  public boolean adopt(SealedPage sealedPage) {
+    Page page = sealedPage.forSnapshot();
+    if (page.weight() < PAGE_WEIGHT / 8) {
+      return false;
+    } else if (mayBeFollowedBy(page)) {
+      add(page);
+      sealAtWeight += page.weight();
+    } else if (saved.weight() - page.weight() < sealAtWeight) {
+      add(Page.pack(saved.lacking(sealed, 2 * PAGE_WEIGHT)));
+      sealAtWeight = endsAtPage() ? saved.weight() + PAGE_WEIGHT : sealAtWeight;
+    } else {
+      return false;
+    }
+    return true;
   }
 
   /// Cheap enough to ask after every edit.

@@ -43,7 +43,7 @@ public final class StoryLog implements GroupCommit.Writer {
   private final NodeContext context;
   private final GroupCommit commit;
   private final Listener listener;
-  private final List<Edit> unwritten = new ArrayList<>();
+  private final UnloggedEdits unwritten = new UnloggedEdits();
   private final Set<Author> authors = new LinkedHashSet<>();
   private final Set<AuthorProgress> pledging = new LinkedHashSet<>();
   private final List<Edit> aside = new ArrayList<>();
@@ -84,7 +84,7 @@ public final class StoryLog implements GroupCommit.Writer {
   }
 
   public void append(MeasuredParts parts) {
-    unwritten.addAll(parts.edits());
+    unwritten.add(parts);
     unwrittenChangesState |= parts.mayChangeState();
     authors.add(parts.edits().getFirst().author());
     unwrittenBytes += parts.weight();
@@ -146,7 +146,7 @@ public final class StoryLog implements GroupCommit.Writer {
     if (snapshotWanted || records.additions() >= MAX_ADDITIONS) {
       gatherSnapshot(changes);
     } else {
-      records.addEdits(unwritten, changes);
+      unwritten.addTo(records, changes);
       records.addPledges(pledging, changes);
     }
     long digest = replica.digest();
@@ -208,7 +208,10 @@ public final class StoryLog implements GroupCommit.Writer {
     changes.add(put(Section.TAIL, 0, isLeaving ? Batch.pack(tail) : Batch.encode(tail)));
     isLeaving = false;
     records.deleteAll(changes);
-    records.addEdits(replica.unsaved(_ -> true), changes);
+    // An unsaved edit needs only saved steps and its own author's (R6), so authors go in any order.
+    var unsaved = new UnloggedEdits();
+    replica.unsettled().forEach(progress -> progress.addUnsavedTo(unsaved));
+    unsaved.addTo(records, changes);
     records.addPledges(
         replica.unsettled().stream().filter(it -> it.pledged() > it.saved()).toList(), changes);
     if (!replica.quarantined().isEmpty()) {

@@ -17,8 +17,10 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.node.replica.AuthorProgress.Unsaved;
+import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.Checksum;
+import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -50,6 +52,11 @@ public final class StoryReplica implements KnownSteps {
     /// @param was what the first of the parts had been here, if it had been here unsaved
     void onSaved(List<Edit> parts, @Nullable Unsaved was);
 
+    /// In place of [#onSaved] for each of its transactions.
+    default void onSaved(SealedPage page) {
+      onSaved(page.edits(), null);
+    }
+
     void onSetAside(List<Edit> edits);
 
     void onQuarantined();
@@ -59,7 +66,7 @@ public final class StoryReplica implements KnownSteps {
   private static final long LARGE_BYTES = 64 << 10;
 
   private static final long BYTES_PER_GRACE_MILLI = 4 << 10;
-  private static final int MAX_GRACE_MILLIS = 2_000;
+  static final int MAX_GRACE_MILLIS = 2_000;
 
   private static final int RECENT_AUTHORS = 8;
 
@@ -231,6 +238,38 @@ public final class StoryReplica implements KnownSteps {
     return result;
   }
 
+  /// Whether `page` is its author's very next steps, and all that it refers to is [#openTo] them.
+  public boolean isReadyFor(SealedPage page) {
+    return Transactions.allApply(page.edits(), openTo(page.author()));
+  }
+
+  /// Applies a page that this replica [#isReadyFor], and that nobody has said is saved.
+  public void addUnsaved(SealedPage page, long nowMillis) {
+    append(page.parts(), nowMillis, false, page.graceMillis());
+    get(page.author()).markPage(page);
+  }
+
+  /// Applies a page that a home says is saved, as [#addSaved(Edit)] does. It is not even decoded if
+  /// this replica has the very same steps.
+  ///
+  /// @param end how far the page takes its author, with that home's checksum
+  public boolean addSavedPage(Vote end, byte[] batch) {
+    if (saveIfHere(end)) {
+      return true;
+    }
+    List<Edit> edits = Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT);
+    SealedPage page = SealedPage.of(batch, edits, checksum);
+    if (page != null && page.from() == saved.count(page.author()) && isReadyFor(page)) {
+      addUnsaved(page, 0);
+      return save(get(page.author()), page.end());
+    }
+    return edits.stream().allMatch(this::addSaved);
+  }
+
+  private boolean saveIfHere(Vote end) {
+    return has(end) && save(get(end.author()), end.count()) && hasSaved(end);
+  }
+
   /// Applies an edit from this node's own log. It was taken when all that it needs of other authors
   /// was saved, so it is proof of that.
   ///
@@ -314,20 +353,41 @@ public final class StoryReplica implements KnownSteps {
 
   private boolean saveExactly(AuthorProgress progress, int count) {
     while (progress.saved() < count) {
+      SealedPage page = progress.nextPage();
+      if (page != null && page.end() <= count) {
+        savePage(progress, page);
+        continue;
+      }
       Unsaved first = progress.next();
       List<Edit> parts = saveTransaction(progress, count);
       if (parts.isEmpty()) {
         return false;
       }
-      usage.recount(progress);
-      if (progress.saved() == progress.applied()) {
-        unsettled.exclude(progress);
-      }
+      recount(progress);
       if (listener != null) {
         listener.onSaved(parts, first);
       }
     }
     return true;
+  }
+
+  /// All that it needs of other authors was saved before it was applied, so nothing is checked
+  /// again.
+  private void savePage(AuthorProgress progress, SealedPage page) {
+    page.edits().forEach(saved::append);
+    progress.saveNextPage();
+    usage.countUnsaved(progress, page.parts(), page.graceMillis(), -1);
+    recount(progress);
+    if (listener != null) {
+      listener.onSaved(page);
+    }
+  }
+
+  private void recount(AuthorProgress progress) {
+    usage.recount(progress);
+    if (progress.saved() == progress.applied()) {
+      unsettled.exclude(progress);
+    }
   }
 
   /// Moves the next transaction into the history, as far as `count`, and returns what it moved.
@@ -447,10 +507,7 @@ public final class StoryReplica implements KnownSteps {
     List<Edit> taken = progress.removeFrom(number);
     digest += progress.appliedSum();
     progress.unsaved().forEach(entry -> usage.countUnsaved(progress, entry, 1));
-    usage.recount(progress);
-    if (progress.saved() == progress.applied()) {
-      unsettled.exclude(progress);
-    }
+    recount(progress);
     return taken;
   }
 
@@ -592,7 +649,7 @@ public final class StoryReplica implements KnownSteps {
       MeasuredParts parts, long arrivedMillis, boolean fromLaptop, int graceMillis) {
     AuthorProgress progress = progressOf(parts.edits().getFirst().author());
     progress.addUnsaved(parts, arrivals++, arrivedMillis, fromLaptop, graceMillis);
-    usage.countUnsaved(progress, parts, graceMillis);
+    usage.countUnsaved(progress, parts, graceMillis, 1);
     if (progress.saved() == 0) {
       usage.recount(progress);
     }

@@ -50,9 +50,9 @@ public final class StoryUsageByUser {
       return quarantinedAuthors;
     }
 
-    private void addUnsaved(long bytes, long mostBytes, int graceMillis) {
+    private void addUnsaved(long bytes, long mostBytes, boolean isLarge) {
       unsavedBytes += bytes;
-      if (graceMillis > 0) {
+      if (isLarge) {
         largePendingBytes += mostBytes;
       } else {
         smallPendingBytes += mostBytes;
@@ -104,15 +104,15 @@ public final class StoryUsageByUser {
   void countUnsaved(AuthorProgress progress, AuthorProgress.Unsaved entry, int sign) {
     long bytes = sign * (entry.edit().weight() + UNSAVED_OBJECTS_BYTES);
     long mostBytes = (long) sign * History.mostBytesFor(entry.edit());
-    progress.userUsage.addUnsaved(bytes, mostBytes, entry.graceMillis());
-    total.addUnsaved(bytes, mostBytes, entry.graceMillis());
+    progress.userUsage.addUnsaved(bytes, mostBytes, entry.isLarge());
+    total.addUnsaved(bytes, mostBytes, entry.isLarge());
   }
 
-  /// The same for edits that have all become unsaved.
-  void countUnsaved(AuthorProgress progress, MeasuredParts parts, int graceMillis) {
-    long bytes = unsavedBytesOf(parts);
-    progress.userUsage.addUnsaved(bytes, parts.mostBytes(), graceMillis);
-    total.addUnsaved(bytes, parts.mostBytes(), graceMillis);
+  /// The same for all of `parts`.
+  void countUnsaved(AuthorProgress progress, MeasuredParts parts, int graceMillis, int sign) {
+    long bytes = sign * unsavedBytesOf(parts);
+    progress.userUsage.addUnsaved(bytes, sign * parts.mostBytes(), parts.isLarge(graceMillis));
+    total.addUnsaved(bytes, sign * parts.mostBytes(), parts.isLarge(graceMillis));
   }
 
   static long unsavedBytesOf(MeasuredParts parts) {

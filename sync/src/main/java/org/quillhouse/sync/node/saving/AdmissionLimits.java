@@ -72,6 +72,12 @@ final class AdmissionLimits {
     return story.isDiskBehind() && !isTyping(edits);
   }
 
+  boolean hasRoomFor(EditSender sender, MeasuredParts page) {
+    return judge(sender, page) == null
+        && !mustPause(sender, page.edits().getLast())
+        && !wouldNotLoadAgain(sender, page);
+  }
+
   /// Refuses the transaction if it passes a limit, and otherwise returns null.
   @Nullable OfferOutcome refuseIfOver(EditSender sender, MeasuredParts whole) {
     Edit first = whole.edits().getFirst();

@@ -13,6 +13,7 @@ import org.quillhouse.sync.node.following.FollowedStory;
 import org.quillhouse.sync.node.following.Upstreams;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.replica.MeasuredParts;
+import org.quillhouse.sync.node.replica.SealedPage;
 import org.quillhouse.sync.node.replica.SenderChecksums;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.node.replica.UserShareLimits;
@@ -78,6 +79,75 @@ final class EditAdmission {
   }
 
   void offer(EditSender sender, List<Edit> edits, SenderChecksums checksums) {
+    if (hears(sender, edits)) {
+      admitAll(sender, edits, checksums);
+      story.settle();
+    }
+  }
+
+  /// Takes a page in one go if nothing at all stands in its way. Otherwise its transactions are
+  /// admitted one by one, so that only those rules ever hold, dispute or refuse an edit.
+  void offer(EditSender sender, SealedPage page, @Nullable Long sendersChecksum) {
+    if (!hears(sender, page.edits())) {
+      return;
+    }
+    if (isPlain(sender, page, sendersChecksum)) {
+      take(sender, page);
+    } else {
+      admitAll(
+          sender,
+          page.edits(),
+          sendersChecksum == null
+              ? new SenderChecksums()
+              : page.checksumsLeadingTo(sendersChecksum));
+    }
+    story.settle();
+  }
+
+  private boolean isPlain(EditSender sender, SealedPage page, @Nullable Long sendersChecksum) {
+    Edit first = page.edits().getFirst();
+    boolean followsSameSteps =
+        sender instanceof LaptopSender laptop
+            ? laptop.tryKeepAuthor(page.author()) && !laptop.verified().followsUnverified(first)
+            : sendersChecksum != null
+                && replica.leadsTo(
+                    new Vote(page.author(), page.end(), sendersChecksum), page.parts());
+    return followsSameSteps
+        && !(sender instanceof NodeSender node && node.isAfterFork(page.edits().getLast()))
+        && !copyRules.refuses(page.author())
+        && uploads.continuedBy(sender, first) == null
+        && limits.hasRoomFor(sender, page.parts())
+        && replica.isReadyFor(page);
+  }
+
+  private void take(EditSender sender, SealedPage page) {
+    replica.addUnsaved(page, clock.nowMillis());
+    onNewSteps(sender, page.parts().weight());
+    if (sender instanceof LaptopSender laptop) {
+      introduceIfEditor(laptop, page.author());
+      laptop.verified().onCompared(page.edits().getLast());
+      forwarder.forwardPage(page);
+      pledgeRound.markAwaited(replica.get(page.author()));
+    }
+  }
+
+  private void introduceIfEditor(LaptopSender laptop, Author author) {
+    if (laptop.hasEditorsShare(author) && spaceLimits.addEditor(author.user())) {
+      upstreams.introduceEditor(author.user());
+    }
+  }
+
+  private void onNewSteps(EditSender sender, long weight) {
+    if (sender instanceof LaptopSender laptop) {
+      laptop.chargeWritten(weight);
+    }
+    if (!(sender instanceof NodeSender peer && peer.mayOfferOldEdits())) {
+      story.onNewEdit();
+    }
+  }
+
+  /// Says whether the story takes an offer from `sender` now, and if not refuses it.
+  private boolean hears(EditSender sender, List<Edit> edits) {
     passiveHome.onAsked(sender);
     if (limits.isFullFor(sender)) {
       sender.refuse(true, "too many edits are waiting to be saved");
@@ -92,9 +162,9 @@ final class EditAdmission {
     } else if (limits.isDiskBehindFor(edits)) {
       sender.refuse(true, "this node's disk is behind");
     } else {
-      admitAll(sender, edits, checksums);
-      story.settle();
+      return true;
     }
+    return false;
   }
 
   /// The replica has applied or saved more of `author`.
@@ -238,10 +308,8 @@ final class EditAdmission {
       // The sender is told where the two differ when its earlier steps are verified.
       return OfferOutcome.REFUSED;
     }
-    if (sender instanceof LaptopSender laptop
-        && laptop.hasEditorsShare(author)
-        && spaceLimits.addEditor(author.user())) {
-      upstreams.introduceEditor(author.user());
+    if (sender instanceof LaptopSender laptop) {
+      introduceIfEditor(laptop, author);
     }
     OfferOutcome refusal = limits.refuseIfOver(sender, whole);
     if (refusal != null) {
@@ -249,13 +317,8 @@ final class EditAdmission {
     }
     ApplyResult result = replica.addUnsaved(whole, clock.nowMillis(), sender.isLaptop());
     if (result instanceof ApplyResult.Applied(Edit fresh)) {
-      if (sender instanceof LaptopSender laptop) {
-        // The last part may have been here in part.
-        laptop.chargeWritten(whole.weight() - parts.getLast().weight() + fresh.weight());
-      }
-      if (!(sender instanceof NodeSender node && node.mayOfferOldEdits())) {
-        story.onNewEdit();
-      }
+      // The last part may have been here in part.
+      onNewSteps(sender, whole.weight() - parts.getLast().weight() + fresh.weight());
     }
     return switch (result) {
       case ApplyResult.Applied _, ApplyResult.Duplicate _ -> {

@@ -8,6 +8,7 @@ import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.following.Upstreams;
 import org.quillhouse.sync.node.replica.AuthorProgress;
+import org.quillhouse.sync.node.replica.SealedPage;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.text.edit.Edit;
 
@@ -39,6 +40,16 @@ final class EditForwarder {
   void forwardSoon(List<Edit> parts) {
     outbox.addAll(parts);
     forwarding.runSoon();
+  }
+
+  /// Forwards a page at once and as it came, unless that would pass earlier edits of its author.
+  void forwardPage(SealedPage page) {
+    if (outbox.stream().anyMatch(edit -> edit.author().equals(page.author()))) {
+      forwardSoon(page.edits());
+    } else {
+      savedNotices.send();
+      upstreams.offer(page);
+    }
   }
 
   void forwardNow(List<Edit> edits) {

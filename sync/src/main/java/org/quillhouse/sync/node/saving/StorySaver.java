@@ -1,6 +1,7 @@
 package org.quillhouse.sync.node.saving;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.node.copying.CopyRules;
 import org.quillhouse.sync.node.copying.StorySync;
@@ -12,6 +13,7 @@ import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.quorum.WriteQuorum;
 import org.quillhouse.sync.node.replica.AuthorProgress;
 import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.sync.node.replica.SealedPage;
 import org.quillhouse.sync.node.replica.SenderChecksums;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.node.replica.UserShareLimits;
@@ -109,6 +111,12 @@ public final class StorySaver {
 
   public void offer(EditSender sender, List<Edit> edits, SenderChecksums checksums) {
     admission.offer(sender, edits, checksums);
+  }
+
+  /// @param sendersChecksum another node's, of the author's steps up to the page's end. Null for a
+  ///   laptop.
+  public void offer(EditSender sender, SealedPage page, @Nullable Long sendersChecksum) {
+    admission.offer(sender, page, sendersChecksum);
   }
 
   /// Takes an edit that this node has made itself, and offers it to the homes.

@@ -16,12 +16,15 @@ import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.pacing.FanOut;
 import org.quillhouse.sync.node.pacing.FanOutTimer;
 import org.quillhouse.sync.node.pacing.Pacing;
+import org.quillhouse.sync.node.pacing.PageChecks;
 import org.quillhouse.sync.node.replica.ReceiptIssuer;
+import org.quillhouse.sync.node.replica.SealedPage;
 import org.quillhouse.sync.node.saving.EditSenders;
 import org.quillhouse.sync.node.saving.NodeSender;
 import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
+import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 
@@ -34,6 +37,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   private final Standbys standbys;
   private final LoadedStory story;
   private final Meters meters;
+  private final PageChecks pageChecks;
   private final Set<NodeSubscriber> nodes = new LinkedHashSet<>();
   private final Set<LaptopSubscriber> laptops = new LinkedHashSet<>();
   private final Map<String, List<LaptopSubscriber>> laptopsByUser = new HashMap<>();
@@ -54,6 +58,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   public Audience(LoadedStory story, Upstreams upstreams, NodeContext context, Pacing pacing) {
     this.story = story;
     this.meters = context.meters();
+    this.pageChecks = pacing.pageChecks();
     this.standbys = new Standbys(story, upstreams, context.clock());
     this.toNodes = new FanOut(meters, _ -> List.of());
     this.toLaptops =
@@ -108,6 +113,10 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     return laptops.stream().anyMatch(laptop -> laptop.need() == Need.LAPTOP);
   }
 
+  PageChecks pageChecks() {
+    return pageChecks;
+  }
+
   Standbys standbys() {
     return standbys;
   }
@@ -151,13 +160,29 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     nodesHaveIt = false;
   }
 
-  void publish(List<Edit> parts) {
-    Author author = parts.getFirst().author();
+  /// These parts of one transaction have just been saved.
+  public void publish(List<Edit> parts) {
     boolean hadUnsent = hasUnsent();
     if (!nodesHaveIt) {
       toNodes.publish(parts);
     }
     toLaptops.publish(parts);
+    onPublished(parts, hadUnsent);
+  }
+
+  /// The same for a page.
+  public void publish(SealedPage page) {
+    boolean hadUnsent = hasUnsent();
+    Vote end = story.replica().get(page.author()).voteAt(page.end());
+    if (!nodesHaveIt) {
+      toNodes.publish(page, end);
+    }
+    toLaptops.publish(page, end);
+    onPublished(page.edits(), hadUnsent);
+  }
+
+  private void onPublished(List<Edit> parts, boolean hadUnsent) {
+    Author author = parts.getFirst().author();
     if (!hadUnsent && hasUnsent()) {
       timer.onUnsent();
     }

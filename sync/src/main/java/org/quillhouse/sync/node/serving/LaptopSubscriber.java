@@ -8,9 +8,11 @@ import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.memory.StoryNeeds;
 import org.quillhouse.sync.node.memory.StorySubscription;
 import org.quillhouse.sync.node.pacing.HomeAffinity;
-import org.quillhouse.sync.node.pacing.OfflineEditThrottle;
+import org.quillhouse.sync.node.pacing.OfferQueue;
+import org.quillhouse.sync.node.pacing.UnsavedPages;
 import org.quillhouse.sync.node.replica.CatchUp;
 import org.quillhouse.sync.node.replica.ReceiptIssuer;
+import org.quillhouse.sync.node.replica.SealedPage;
 import org.quillhouse.sync.node.replica.SenderChecksums;
 import org.quillhouse.sync.node.returns.EditReturn;
 import org.quillhouse.sync.node.saving.LaptopSender;
@@ -96,10 +98,15 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   private long versionBytes;
   private long tableBytes;
   private long verifiedBytes;
+
+  /// What the laptop last said of a large transaction, and what it had said before the offer that
+  /// is being taken.
+  private long toldFingerprint;
+
   private long uploadFingerprint;
   private Runnable whenCurrent = () -> {};
   private Runnable cancelWait = () -> {};
-  private @Nullable OfflineEditThrottle offlineEditThrottle;
+  private @Nullable UnsavedPages unsavedPages;
   private @Nullable ReturningLaptop returning;
 
   /// It does nothing until it is told to load its story.
@@ -273,7 +280,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
       case Request.Offer offer -> onOffer(story, offer);
       case Request.ShowReceipts shown -> editReturn(story).onReceipts(shown);
       case Request.Return returned -> editReturn(story).onReturn(returned);
-      case Request.Upload upload -> uploadFingerprint = upload.fingerprint();
+      case Request.Upload upload -> toldFingerprint = upload.fingerprint();
       case Request.More _ when isStandby -> story.audience().standbys().tell(this);
       case Request.More _ -> onMore();
       case Request.Here here -> story.presenceTable().onHere(this, here.presenceBytes());
@@ -284,9 +291,19 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   private void onOffer(ServedStory story, Request.Offer offer) {
     // An offer that adds to the subscription's table must be decoded even to be refused.
-    Limit exceededLimit = offer.standalone() ? session.exceededLimit() : null;
-    if (exceededLimit != null) {
-      refuse(exceededLimit);
+    if (offer.standalone() && refuseIfTooFast()) {
+      return;
+    }
+    long fingerprint = toldFingerprint;
+    if (offer.standalone() && OfferQueue.isPage(offer.batch())) {
+      offers(story)
+          .addPage(
+              offer.batch(),
+              checked -> {
+                if (!refuseIfTooFast()) {
+                  take(story, checked.edits(), checked.page(), fingerprint);
+                }
+              });
       return;
     }
     List<Edit> edits =
@@ -296,27 +313,48 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     if (offerAuthors.size() > MAX_TABLE_AUTHORS) {
       throw new MalformedException("too many authors on one subscription");
     }
-    if (!tryKeepTable() || !session.mayOffer(this, edits)) {
+    if (!tryKeepTable()) {
+      return;
+    }
+    if (hasWaitingOffers()) {
+      offers(story).addEdits(edits, _ -> take(story, edits, null, fingerprint));
+    } else {
+      take(story, edits, null, fingerprint);
+    }
+  }
+
+  private boolean refuseIfTooFast() {
+    Limit exceededLimit = session.exceededLimit();
+    if (exceededLimit != null) {
+      refuse(exceededLimit);
+    }
+    return exceededLimit != null;
+  }
+
+  private void take(
+      ServedStory story, List<Edit> edits, @Nullable SealedPage page, long fingerprint) {
+    uploadFingerprint = fingerprint;
+    if (!session.mayOffer(this, edits)) {
       return;
     }
     if (isStandby) {
       story.audience().standbys().onTrouble();
     }
-    if (offlineEditThrottle == null && edits.size() >= OfflineEditThrottle.LEAST_EDITS) {
-      offlineEditThrottle =
-          new OfflineEditThrottle(
-              context.clock(),
-              context.random(),
-              story.typingActivity(),
-              session.holdBudget(),
-              slice -> story.saver().offer(this, slice, new SenderChecksums()),
-              story.replica()::awaitsSave);
-    }
-    if (offlineEditThrottle == null) {
+    if (page == null) {
       story.saver().offer(this, edits, new SenderChecksums());
     } else {
-      offlineEditThrottle.offer(edits);
+      unsavedPages = unsavedPages == null ? new UnsavedPages() : unsavedPages;
+      unsavedPages.add(page, context.clock().nowMillis());
+      story.saver().offer(this, page, null);
     }
+  }
+
+  @Override
+  boolean mustPausePages() {
+    ServedStory story = story();
+    return story != null
+        && unsavedPages != null
+        && unsavedPages.isFull(story.replica(), context.clock().nowMillis());
   }
 
   /// The weight of those of `edits` whose steps the story has already.
@@ -346,7 +384,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   @Override
   public void refuse(boolean retryable, String reason) {
     verified.onSkipped();
-    dropBacklog();
+    dropWaitingOffers();
     super.refuse(retryable, reason);
   }
 
@@ -396,8 +434,6 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
       returning = null;
     }
     verified.clear();
-    dropBacklog();
-    offlineEditThrottle = null;
   }
 
   @Override
@@ -437,12 +473,6 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
       verifiedBytes += more;
     }
     return true;
-  }
-
-  private void dropBacklog() {
-    if (offlineEditThrottle != null) {
-      offlineEditThrottle.clear();
-    }
   }
 
   /// A laptop names only steps that were once saved, and the read quorum has brought all that still

@@ -8,6 +8,7 @@ import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.node.cluster.Shard;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.replica.CatchUp;
+import org.quillhouse.sync.node.replica.SealedPage;
 import org.quillhouse.sync.node.replica.SenderChecksums;
 import org.quillhouse.sync.node.saving.NodeSender;
 import org.quillhouse.sync.protocol.DatedReplica;
@@ -19,6 +20,7 @@ import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 
@@ -149,6 +151,15 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
     return true;
   }
 
+  @Override
+  public boolean deliverPage(byte[] batch, List<Long> tags, Vote end) {
+    if (session.isBehind()) {
+      return false;
+    }
+    send(new ReplicationReply.SavedPage(id(), end, batch), isAwaited());
+    return true;
+  }
+
   /// A need must not wait for the story to load, since it is what makes room for that.
   @Override
   public void onRequest(Request.OnSubscription request, int bytes) {
@@ -164,6 +175,8 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   void handle(ServedStory story, Request.OnSubscription request) {
     switch (request) {
       case ReplicationRequest.Forward forward -> onForward(story, forward);
+      case ReplicationRequest.ForwardPage(_, byte[] batch, long checksum) ->
+          offers(story).addPage(batch, checked -> onPage(story, checked.page(), checksum));
       case ReplicationRequest.AskForPledges second -> onAskForPledges(story, second);
       case ReplicationRequest.TellSaved notice -> story.saver().onSavedNotice(this, notice.saved());
       case ReplicationRequest.TellDated dated -> {
@@ -252,6 +265,19 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
       edits.forEach(edit -> awaitedVotes.merge(edit.author(), edit.end(), Math::max));
     }
     story.saver().offer(this, edits, checksums);
+  }
+
+  private void onPage(ServedStory story, @Nullable SealedPage page, long checksum) {
+    if (page == null) {
+      throw new MalformedException("a forwarded page is not a sealed one");
+    }
+    // The other two homes may have saved it while it waited.
+    if (page.end() > story.replica().saved().count(page.author())) {
+      if (!isFromHome()) {
+        awaitedVotes.merge(page.author(), page.end(), Math::max);
+      }
+      story.saver().offer(this, page, checksum);
+    }
   }
 
   private void onAskForPledges(ServedStory story, ReplicationRequest.AskForPledges second) {

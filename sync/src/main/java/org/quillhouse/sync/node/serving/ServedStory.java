@@ -10,11 +10,9 @@ import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.following.Upstreams;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.pacing.HomeAffinity;
-import org.quillhouse.sync.node.pacing.TypingActivity;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.node.saving.StorySaver;
 import org.quillhouse.sync.quota.Quotas;
-import org.quillhouse.text.edit.Edit;
 
 /// A story in memory as its [Subscriber]s see it: the parts that their requests go to, who is
 /// present, and which node would serve a laptop best.
@@ -27,7 +25,7 @@ public final class ServedStory {
   private final QuorumReads reads;
   private final NodeContext context;
   private final Quotas quotas;
-  private final TypingActivity typingActivity = new TypingActivity();
+
   private @Nullable PresenceTable presenceTable;
 
   public ServedStory(
@@ -47,16 +45,6 @@ public final class ServedStory {
     this.reads = reads;
     this.context = context;
     this.quotas = quotas;
-  }
-
-  /// These parts of one transaction have just been saved.
-  public void publish(List<Edit> parts) {
-    audience.publish(parts);
-    long now = context.clock().nowMillis();
-    // No more are needed to tell a streak from a keystroke.
-    for (int i = 0; i < Math.min(parts.size(), TypingActivity.STREAK_EDITS); i++) {
-      typingActivity.onSaved(parts.getFirst().author(), now);
-    }
   }
 
   /// Who has the story open, or nothing if nobody has ever said so.
@@ -100,10 +88,6 @@ public final class ServedStory {
 
   QuorumReads reads() {
     return reads;
-  }
-
-  TypingActivity typingActivity() {
-    return typingActivity;
   }
 
   StoryReplica replica() {

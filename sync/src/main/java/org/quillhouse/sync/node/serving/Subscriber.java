@@ -10,14 +10,15 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.pacing.DelayWindow;
 import org.quillhouse.sync.node.pacing.FanOut;
+import org.quillhouse.sync.node.pacing.OfferQueue;
 import org.quillhouse.sync.node.replica.CatchUp;
 import org.quillhouse.sync.node.replica.ReceiptIssuer;
 import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.sync.protocol.Request;
-import org.quillhouse.text.ByteBudget;
 import org.quillhouse.text.HoldBack;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.history.Version;
@@ -27,7 +28,7 @@ import org.quillhouse.text.history.Version;
 /// the edits that the subscriber offers, wait only for the story to load.
 public abstract sealed class Subscriber implements FanOut.Reader
     permits LaptopSubscriber, NodeSubscriber {
-  private static final int CHUNKS_IN_FLIGHT = 2;
+
   private static final int RETRY_MILLIS = 20;
 
   /// A subscription only moves on, and may close in any state.
@@ -52,13 +53,7 @@ public abstract sealed class Subscriber implements FanOut.Reader
   }
 
   /// The connection that carries a subscription.
-  public interface Caller {
-    /// The laptop's user, or the node's name.
-    String caller();
-
-    /// Runs work on the caller's input, and ends the connection if that proves malformed.
-    void guard(Runnable work);
-
+  public interface Caller extends OfferQueue.Owner {
     void send(byte[] reply, boolean urgent);
 
     /// Sends what a whole crowd is sent, which other callers' replies may overtake.
@@ -66,9 +61,6 @@ public abstract sealed class Subscriber implements FanOut.Reader
 
     /// Whether so much is queued that no more edits should be sent.
     boolean isBehind();
-
-    /// The bound on edits that wait for others (R7), which the connection's subscriptions share.
-    ByteBudget holdBudget();
 
     void remove(Subscriber subscriber);
   }
@@ -92,7 +84,8 @@ public abstract sealed class Subscriber implements FanOut.Reader
   private Version versionAtOpening;
   private @Nullable ServedStory story;
   private @Nullable CatchUp catchUp;
-  private int credit = CHUNKS_IN_FLIGHT;
+  private @Nullable OfferQueue offers;
+  private @Nullable DelayWindow window;
   private boolean retrying;
   private long loadingSinceMillis;
 
@@ -200,6 +193,7 @@ public abstract sealed class Subscriber implements FanOut.Reader
     versionAtOpening = Version.EMPTY;
     early.clear();
     held.clear();
+    dropWaitingOffers();
     catchUp = null;
     onClosed();
     if (story != null) {
@@ -242,14 +236,43 @@ public abstract sealed class Subscriber implements FanOut.Reader
   /// @param receipts null for a node, which is sent none
   void startCatchUp(ServedStory story, @Nullable ReceiptIssuer receipts) {
     become(State.CATCHING_UP);
+    // A node is sent the story by several homes at once, and keeps the chunks of only one.
+    window = new DelayWindow(receipts == null ? DelayWindow.LEAST_PAGES : DelayWindow.MOST_PAGES);
     catchUp =
         new CatchUp(story.replica().saved(), story.loaded().pages(), versionAtOpening, receipts);
     versionAtOpening = Version.EMPTY;
     continueCatchUp();
   }
 
+  /// Made at the first page, since most subscriptions never have one.
+  OfferQueue offers(ServedStory story) {
+    if (offers == null) {
+      offers =
+          new OfferQueue(
+              story.audience().pageChecks(), context.clock(), session, this::mustPausePages);
+    }
+    return offers;
+  }
+
+  boolean hasWaitingOffers() {
+    return offers != null && !offers.isEmpty();
+  }
+
+  void dropWaitingOffers() {
+    if (offers != null) {
+      offers.clear();
+    }
+  }
+
+  /// Whether the next page should wait until more of the story is saved.
+  boolean mustPausePages() {
+    return false;
+  }
+
   void onMore() {
-    credit = Math.min(credit + 1, CHUNKS_IN_FLIGHT);
+    if (window != null) {
+      window.onAnswered(context.clock().nowMillis());
+    }
     continueCatchUp();
   }
 
@@ -278,15 +301,16 @@ public abstract sealed class Subscriber implements FanOut.Reader
   }
 
   private void continueCatchUp() {
-    while (catchUp != null && story != null) {
+    while (catchUp != null && window != null && story != null) {
       if (catchUp.isDone()) {
+        window = null;
         catchUp = null;
         become(State.LIVE);
         onCaughtUp(story);
-      } else if (credit == 0) {
+      } else if (window.isFull()) {
         return;
       } else if (maySendChunk()) {
-        credit--;
+        window.onSent(context.clock().nowMillis());
         sendChunk(story, catchUp);
       } else {
         retryLater();

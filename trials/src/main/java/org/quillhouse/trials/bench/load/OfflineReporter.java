@@ -8,6 +8,8 @@ import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.sync.laptop.LaptopListener;
 import org.quillhouse.sync.laptop.StoryWatcher;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Version;
 import org.quillhouse.trials.bench.harness.Testbed;
 import org.quillhouse.trials.bench.text.BigStory;
 import org.quillhouse.trials.bench.text.ProseGenerator;
@@ -82,6 +84,9 @@ public final class OfflineReporter implements LaptopListener, StoryWatcher {
 
   @Override
   public void changed(int at, int deleted, String inserted) {}
+
+  @Override
+  public void onMerged(History history, Version before) {}
 
   @Override
   public void onLive() {

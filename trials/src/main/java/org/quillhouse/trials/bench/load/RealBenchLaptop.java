@@ -10,6 +10,7 @@ import org.quillhouse.laptop.Story;
 import org.quillhouse.sync.laptop.StoryWatcher;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
 import org.quillhouse.trials.bench.harness.AnswerCheck;
 import org.quillhouse.trials.bench.light.ArrivalLog;
@@ -112,6 +113,18 @@ public final class RealBenchLaptop extends BenchLaptop {
       if (live) {
         arrivals.apply(edit.author()).onArrival(edit.number(), edit.end(), System.nanoTime());
       }
+    }
+
+    @Override
+    public void onMerged(History history, Version before) {
+      history
+          .version()
+          .counts()
+          .forEach((author, count) -> {
+            if (live && count > before.count(author)) {
+              arrivals.apply(author).onArrival(before.count(author), count, System.nanoTime());
+            }
+          });
     }
 
     @Override

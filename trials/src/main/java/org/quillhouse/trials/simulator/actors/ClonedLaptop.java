@@ -52,6 +52,7 @@ public final class ClonedLaptop {
   /// Its own characters that it has had on screen since it last started.
   private final Set<String> shown = new HashSet<>();
 
+  private int offerWeight;
   private @Nullable SimProcess process;
   private @Nullable LaptopMachine machine;
   private @Nullable OpenStory open;
@@ -88,7 +89,8 @@ public final class ClonedLaptop {
     var urls =
         new ArrayList<>(world.cluster.servers().stream().map(it -> it.member.url()).toList());
     Collections.shuffle(urls, random);
-    int offerWeight = new SeededRandom(seed).fork().scaled(40, 4_000);
+
+    offerWeight = new SeededRandom(seed).fork().scaled(40, 4_000);
     var settings =
         new LaptopSettings(
             user, user, urls, false, offline, random.scaled(100, 100_000), offerWeight);
@@ -127,6 +129,10 @@ public final class ClonedLaptop {
     if (open != null && typed + 3 <= CHARACTERS_EACH) {
       type(open);
     }
+  }
+
+  public int offerWeight() {
+    return offerWeight;
   }
 
   public void online() {

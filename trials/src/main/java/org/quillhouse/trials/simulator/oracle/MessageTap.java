@@ -157,6 +157,7 @@ public final class MessageTap implements SimSocket.Observer {
           ReplicationReply.Votes _,
           ReplicationReply.Flush _,
           ReplicationReply.Dated _,
+          ReplicationReply.SavedPage _,
           ReplicationReply.Differs _,
           ReplicationReply.Quarantined _,
           ReplicationReply.OverLimit _ ->

@@ -2,6 +2,9 @@ package org.quillhouse.trials.simulator.world;
 
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.quillhouse.sync.Clock;
 
 /// One process, from its start to its death, and the clock that it sees.
@@ -15,6 +18,7 @@ public final class SimProcess implements Clock {
   private final EventQueue time;
   private long originMillis;
   private final Queue<Runnable> backlog = new ArrayDeque<>();
+  private final SplittableRandom backgroundDelays;
   private boolean paused;
   private boolean dead;
 
@@ -22,6 +26,7 @@ public final class SimProcess implements Clock {
     this.host = host;
     this.time = time;
     originMillis = random.scaled(1, 1_000_000_000) - 1 - time.nowMicros() / EventQueue.MILLI;
+    backgroundDelays = new SplittableRandom(originMillis);
   }
 
   @Override
@@ -47,6 +52,12 @@ public final class SimProcess implements Clock {
   @Override
   public void schedule(long delayMillis, Runnable task) {
     after(Math.max(0, delayMillis) * EventQueue.MILLI, task);
+  }
+
+  /// The work is done at the last moment, so that it sees whatever the process has changed since.
+  @Override
+  public <T> void inBackground(Supplier<T> work, Consumer<T> then) {
+    after(1L << backgroundDelays.nextInt(12), () -> then.accept(work.get()));
   }
 
   public void after(long delayMicros, Runnable task) {

@@ -1,0 +1,80 @@
+package org.quillhouse.sync.node.pacing;
+
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.node.replica.SealedPage;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.text.Checksum;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.Edit;
+
+/// Has a node's packed offers decoded and measured off its thread, a few at a time, and each
+/// caller's in turn. So the node's thread never has more than a few pages ahead of a keystroke, and
+/// a flood delays only its own user. For the node's thread.
+public final class PageChecks {
+  /// Enough that the node's thread need not wait for the next.
+  private static final int MAX_UNDER_WAY = 4;
+
+  /// @param page null unless the edits can be kept as the bytes that they came in
+  public record Checked(List<Edit> edits, @Nullable SealedPage page) {}
+
+  private final Clock clock;
+  private final Checksum checksum;
+  private final SequencedMap<String, ArrayDeque<OfferQueue>> waitingByCaller =
+      new LinkedHashMap<>();
+  private int underWay;
+
+  public PageChecks(Clock clock, Checksum checksum) {
+    this.clock = clock;
+    this.checksum = checksum;
+  }
+
+  /// Has [OfferQueue#onTurn] called once, perhaps at once.
+  void awaitTurn(String caller, OfferQueue queue) {
+    waitingByCaller.computeIfAbsent(caller, _ -> new ArrayDeque<>(2)).add(queue);
+    giveTurns();
+  }
+
+  /// `then` gets what gives the result, or throws if the batch is malformed.
+  void checkInBackground(byte[] batch, Consumer<Supplier<Checked>> then) {
+    underWay++;
+    clock.inBackground(
+        () -> check(batch),
+        result -> {
+          underWay--;
+          giveTurns();
+          then.accept(result);
+        });
+  }
+
+  /// Any thread may call this.
+  Supplier<Checked> check(byte[] batch) {
+    try {
+      List<Edit> edits = Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT);
+      var checked = new Checked(edits, SealedPage.of(batch, edits, checksum));
+      return () -> checked;
+    } catch (MalformedException e) {
+      return () -> {
+        throw e;
+      };
+    }
+  }
+
+  private void giveTurns() {
+    while (underWay < MAX_UNDER_WAY && !waitingByCaller.isEmpty()) {
+      var first = waitingByCaller.pollFirstEntry();
+      OfferQueue queue = first.getValue().remove();
+      if (!first.getValue().isEmpty()) {
+        waitingByCaller.put(first.getKey(), first.getValue());
+      }
+      queue.onTurn();
+    }
+  }
+}

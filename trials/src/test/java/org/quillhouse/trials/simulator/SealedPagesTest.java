@@ -1,0 +1,132 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.sync.laptop.OpenStory;
+import org.quillhouse.sync.laptop.StoryWatcher;
+import org.quillhouse.text.Replica;
+import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
+import org.quillhouse.trials.simulator.UncheckedCluster.Server;
+
+/// Backlogs in pages of full size, which the seeded runs are too small to have.
+class SealedPagesTest {
+  private static final String START = "The jury is out. ".repeat(200);
+
+  private final List<Laptop> reporters = new ArrayList<>();
+  private final List<OpenStory> backlogs = new ArrayList<>();
+  private UncheckedCluster cluster = new UncheckedCluster(3, 512 << 20);
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9})
+  void backlogsAreWholeOnEveryScreenAndDiskThoughAHomeFailsAmongThem(int seed) {
+    cluster = new UncheckedCluster(6, 512 << 20, seed);
+    OpenStory desk = startStory();
+    var screen = new StringBuilder(START);
+    desk.watch((at, deleted, inserted) -> screen.replace(at, at + deleted, inserted));
+    writeOffline(4, 6_000);
+
+    reporters.forEach(reporter -> reporter.machine.online());
+    while (backlogs.stream().mapToInt(OpenStory::unsaved).sum() > 24_000 - 500 * seed) {
+      cluster.time.runFor(50);
+    }
+    Server home = homes().get(seed / 3 % 3);
+    Runnable mend = () -> {};
+    switch (seed % 3) {
+      case 0 -> cluster.restart(home);
+      case 1 -> cluster.wipe(home);
+      default -> mend = cluster.cutOff(home);
+    }
+    for (int key = 0; key < 300; key++) {
+      desk.insert(key, "k");
+      screen.insert(key, "k");
+      cluster.pass(1);
+    }
+    mend.run();
+    cluster.pass(5_000);
+
+    String text = screen.toString();
+    assertThat(text.replaceAll("[0-9k]", "")).isEqualTo(START);
+    assertThat(text).hasSize(START.length() + 24_000 + 300);
+    assertThat(backlogs).allMatch(it -> it.unsaved() == 0 && it.replica().text().equals(text));
+    List.copyOf(cluster.servers).forEach(cluster::restart);
+    assertThat(Replica.load(cluster.savedBatches("hot")).text()).isEqualTo(text);
+  }
+
+  @Test
+  void aWatcherHearsOfSeveralBacklogsAsOneEdit() {
+    var edits = new ArrayList<Integer>();
+    startStory()
+        .watch(
+            new StoryWatcher() {
+              @Override
+              public void changedInPart(int at, int deleted, String inserted) {}
+
+              @Override
+              public void changed(int at, int deleted, String inserted) {
+                edits.add(at);
+              }
+            });
+    writeOffline(3, 3_000);
+
+    reporters.forEach(reporter -> reporter.machine.online());
+    cluster.pass(1_000);
+
+    assertThat(edits).hasSize(1);
+  }
+
+  @Test
+  void aBacklogCrossesSitesThatAreEightyMillisecondsApartInAFewRoundTrips() {
+    cluster.delayBetweenServers(40);
+    startStory();
+    writeOffline(1, 40_000);
+
+    reporters.getFirst().machine.online();
+
+    assertThat(cluster.millisUntil(() -> backlogs.getFirst().unsaved() == 0)).isLessThan(8 * 80);
+  }
+
+  /// Two chunks at a time would take forty.
+  @Test
+  void eightyPagesComeDownALongLineInAFewRoundTrips() {
+    startStory();
+    writeOffline(1, 100_000);
+    reporters.getFirst().machine.online();
+    cluster.pass(2_000);
+    cluster.laptopLatencyMillis = 40;
+    long beganMicros = cluster.time.nowMicros();
+
+    OpenStory far = cluster.laptop("far", homes().getFirst(), true).open("hot");
+
+    assertThat(far.replica().length()).isEqualTo(START.length() + 100_000);
+    assertThat((cluster.time.nowMicros() - beganMicros) / 1_000).isLessThan(12 * 80);
+  }
+
+  private List<Server> homes() {
+    return cluster.servers.stream().filter(server -> server.isHomeOf("hot")).toList();
+  }
+
+  private OpenStory startStory() {
+    OpenStory desk = cluster.laptop("desk", cluster.servers.getLast(), false).open("hot");
+    desk.insert(0, START);
+    cluster.pass(2_000);
+    return desk;
+  }
+
+  private void writeOffline(int count, int edits) {
+    for (int i = 0; i < count; i++) {
+      Laptop reporter = cluster.laptop("reporter" + i, cluster.servers.get(i), false);
+      OpenStory backlog = reporter.open("hot");
+      reporter.machine.offline();
+      for (int edit = 0; edit < edits; edit++) {
+        backlog.insert(cluster.random.nextInt(backlog.replica().length()), "" + i);
+      }
+      reporters.add(reporter);
+      backlogs.add(backlog);
+    }
+  }
+}
