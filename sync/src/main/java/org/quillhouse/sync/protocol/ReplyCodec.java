@@ -87,7 +87,11 @@ public final class ReplyCodec {
   }
 
   public static byte[] encode(Reply reply) {
-    var out = new ByteWriter();
+    return write(new ByteWriter(), reply).toBytes();
+  }
+
+  /// Returns `out`.
+  public static ByteWriter write(ByteWriter out, Reply reply) {
     switch (reply) {
       case ReplicationReply replication -> ReplicationReplyCodec.write(out, replication);
       case ClusterReply cluster -> ClusterReplyCodec.write(out, cluster);
@@ -202,7 +206,7 @@ public final class ReplyCodec {
         writeList(out, presences, ValueCodecs::writePresence);
       }
     }
-    return out.toBytes();
+    return out;
   }
 
   /// Reads a whole message.

@@ -37,7 +37,11 @@ public final class RequestCodec {
   private RequestCodec() {}
 
   public static byte[] encode(Request request) {
-    var out = new ByteWriter();
+    return write(new ByteWriter(), request).toBytes();
+  }
+
+  /// Returns `out`.
+  public static ByteWriter write(ByteWriter out, Request request) {
     switch (request) {
       case ReplicationRequest replication -> ReplicationRequestCodec.write(out, replication);
       case ClusterRequest cluster -> ClusterRequestCodec.write(out, cluster);
@@ -80,7 +84,7 @@ public final class RequestCodec {
         out.writeBytes(presenceBytes);
       }
     }
-    return out.toBytes();
+    return out;
   }
 
   /// Reads a whole message.

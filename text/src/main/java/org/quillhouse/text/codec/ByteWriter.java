@@ -8,6 +8,9 @@ import org.quillhouse.text.edit.Author;
 
 /// Writes the primitives of `docs/encoding.md` into a growing array. For one thread.
 public final class ByteWriter {
+  /// The most that [#take] keeps for the next use.
+  private static final int KEPT_BYTES = 256;
+
   private byte[] bytes;
   private int size;
 
@@ -75,6 +78,16 @@ public final class ByteWriter {
   public byte[] toBytes() {
     // A full array is never written to again.
     return size == bytes.length ? bytes : Arrays.copyOf(bytes, size);
+  }
+
+  /// Gives what has been written, and starts again. No reader of this writer may be in use.
+  public byte[] take() {
+    byte[] written = toBytes();
+    if (written == bytes || bytes.length > KEPT_BYTES) {
+      bytes = new byte[KEPT_BYTES];
+    }
+    size = 0;
+    return written;
   }
 
   void writeRaw(byte[] value, int length) {

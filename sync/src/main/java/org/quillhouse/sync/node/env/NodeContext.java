@@ -15,7 +15,12 @@ import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.ReplyCodec;
+import org.quillhouse.sync.protocol.Request;
+import org.quillhouse.sync.protocol.RequestCodec;
 import org.quillhouse.text.Checksum;
+import org.quillhouse.text.codec.ByteWriter;
 import org.quillhouse.text.edit.Edit;
 
 /// What every part of a node shares: its identity, clock, randomness, meters and disk.
@@ -43,6 +48,7 @@ public final class NodeContext {
   private final Freshness freshness;
   private final RandomGenerator random;
   private final Disk disk;
+  private final ByteWriter encoding = new ByteWriter();
   private final Meters meters = new Meters();
   private final PendingReads pendingReads = new PendingReads();
   private State state = State.STARTING;
@@ -130,6 +136,15 @@ public final class NodeContext {
   /// again for what is only queued would add to the load.
   public long slackMillis() {
     return Math.max(meters.get(Meter.OFFER_GAP_MILLIS), meters.get(Meter.BATCH_DELAY_MILLIS));
+  }
+
+  /// Encodes with the node's one buffer, so that a message costs one array.
+  public byte[] encode(Request request) {
+    return RequestCodec.write(encoding, request).take();
+  }
+
+  public byte[] encode(Reply reply) {
+    return ReplyCodec.write(encoding, reply).take();
   }
 
   public boolean isReady() {

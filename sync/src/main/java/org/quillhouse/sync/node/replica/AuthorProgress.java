@@ -89,6 +89,8 @@ public final class AuthorProgress {
   private int progressedPlace;
   private int decidedPlace;
   private int untoldPlace;
+  private int unwrittenPlace;
+  private int pledgingPlace;
 
   /// The pages among the unsaved edits, in order. One that is cut is forgotten, and its edits stay.
   private final List<SealedPage> pages = new ArrayList<>(0);
@@ -187,6 +189,8 @@ public final class AuthorProgress {
       case PROGRESSED -> progressedPlace;
       case DECIDED -> decidedPlace;
       case UNTOLD -> untoldPlace;
+      case UNWRITTEN -> unwrittenPlace;
+      case PLEDGING -> pledgingPlace;
     };
   }
 
@@ -196,6 +200,8 @@ public final class AuthorProgress {
       case PROGRESSED -> progressedPlace = place;
       case DECIDED -> decidedPlace = place;
       case UNTOLD -> untoldPlace = place;
+      case UNWRITTEN -> unwrittenPlace = place;
+      case PLEDGING -> pledgingPlace = place;
     }
   }
 

@@ -16,7 +16,11 @@ public final class AuthorSet extends AbstractList<AuthorProgress> {
     /// They have the votes for more than is saved.
     DECIDED,
     /// More of them is saved than the passive homes have been told.
-    UNTOLD
+    UNTOLD,
+    /// They have steps that are not yet on their way to the disk.
+    UNWRITTEN,
+    /// They have such a pledge.
+    PLEDGING
   }
 
   private static final AuthorProgress[] NONE = {};

@@ -1,9 +1,7 @@
 package org.quillhouse.sync.node.replica;
 
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
@@ -16,7 +14,6 @@ import org.quillhouse.sync.protocol.ValueCodecs;
 import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.codec.ByteWriter;
-import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 
 /// Keeps a home's disk up to date with its [StoryReplica] of one story (R4).
@@ -44,8 +41,8 @@ public final class StoryLog implements GroupCommit.Writer {
   private final GroupCommit commit;
   private final Listener listener;
   private final UnloggedEdits unwritten = new UnloggedEdits();
-  private final Set<Author> authors = new LinkedHashSet<>();
-  private final Set<AuthorProgress> pledging = new LinkedHashSet<>();
+  private final AuthorSet authors = new AuthorSet(AuthorSet.Kind.UNWRITTEN);
+  private final AuthorSet pledging = new AuthorSet(AuthorSet.Kind.PLEDGING);
   private final List<Edit> aside = new ArrayList<>();
   private int disputes;
   private int disputesOnDisk;
@@ -55,6 +52,7 @@ public final class StoryLog implements GroupCommit.Writer {
   private boolean unwrittenChangesState;
   private boolean snapshotWanted;
   private boolean isLeaving;
+  private boolean isListedAsUnsettled;
   private boolean queued;
   private boolean writing;
   private boolean abandoned;
@@ -86,7 +84,7 @@ public final class StoryLog implements GroupCommit.Writer {
   public void append(MeasuredParts parts) {
     unwritten.add(parts);
     unwrittenChangesState |= parts.mayChangeState();
-    authors.add(parts.edits().getFirst().author());
+    authors.include(replica.get(parts.edits().getFirst().author()));
     unwrittenBytes += parts.weight();
     context.meters().add(Meter.UNWRITTEN_BYTES, parts.weight());
     enqueue();
@@ -98,7 +96,7 @@ public final class StoryLog implements GroupCommit.Writer {
   }
 
   public void pledge(AuthorProgress progress) {
-    pledging.add(progress);
+    pledging.include(progress);
     enqueue();
   }
 
@@ -151,16 +149,15 @@ public final class StoryLog implements GroupCommit.Writer {
     }
     long digest = replica.digest();
     boolean isUnsettled = records.hasEdits() || !replica.quarantined().isEmpty();
-    if (isUnsettled) {
+    if (isUnsettled && !isListedAsUnsettled) {
       // Already now, since anti-entropy may read the new digest before this write is confirmed.
       digests.setUnsettled(story, true);
     }
     changes.add(new Disk.Put(digestKey, DiskLayout.digestValue(digest, isUnsettled)));
 
     var reached = new ArrayList<Vote>(authors.size());
-    for (Author author : authors) {
-      AuthorProgress progress = replica.get(author);
-      reached.add(new Vote(author, progress.applied(), progress.appliedSum()));
+    for (AuthorProgress progress : authors) {
+      reached.add(progress.voteAt(progress.applied()));
     }
     List<AuthorProgress> pledgers = pledging.isEmpty() ? List.of() : List.copyOf(pledging);
     // Steps that have been saved meanwhile are as good as pledged, and the asker may not know yet.
@@ -184,15 +181,18 @@ public final class StoryLog implements GroupCommit.Writer {
       writing = false;
       disputesOnDisk = disputesWritten;
       digests.change(story, durableDigest, digest);
-      digests.setUnsettled(story, isUnsettled);
+      if (!isUnsettled) {
+        digests.setUnsettled(story, false);
+      }
+      isListedAsUnsettled = isUnsettled;
       durableDigest = digest;
       if (!abandoned) {
         // What was set aside during the write is not what the replica has now.
         if (aside.isEmpty()) {
           listener.onDurable(reached, pledged);
         } else {
-          reached.forEach(vote -> authors.add(vote.author()));
-          pledging.addAll(pledgers);
+          reached.forEach(vote -> authors.include(replica.get(vote.author())));
+          pledgers.forEach(pledging::include);
         }
       }
     });

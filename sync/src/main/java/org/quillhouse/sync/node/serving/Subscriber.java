@@ -225,7 +225,7 @@ public abstract sealed class Subscriber implements FanOut.Reader
   }
 
   void send(Reply reply, boolean urgent) {
-    session.send(ReplyCodec.encode(reply), urgent);
+    session.send(context.encode(reply), urgent);
   }
 
   /// Sends a reply that was encoded once for many subscriptions.
