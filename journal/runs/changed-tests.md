@@ -742,3 +742,8 @@ With "Move backlogs as sealed pages, and merge them in bulk":
 - `SlowProcessorsTest.aCrowdsKeysGetInBetween…` scales a page down as it scales an edit's cost up. A page of full size would cost 120 ms there.
   Its limits are unchanged. It failed at 1,450 ms even so, and `UnsavedPages` is the fix.
 - `LaptopKeepsEditsTest.aWatchedDownload…` expects none of a long chunk before the merge, where it expected a slice. `OfflineEditThrottleTest` went with its class.
+
+## Votes kept with each author
+
+Not yet read: the planted bugs `save-on-two-votes` and `acknowledge-one-copy` quote code that moved to `Ballot`, and make the same changes
+("Keep each author's votes with its steps, and out of hash tables"). `PassiveHomeTest`'s new case of keys in flight got slower disks, without which it could not fail.

@@ -35,6 +35,7 @@ class PassiveHomeTest {
   void keysInFlightAreNotRepairedAndWakeNobody() {
     var cluster = new UncheckedCluster(3, 512L << 20);
     cluster.delayBetweenServers(10);
+    cluster.diskMillis = 15;
     OpenStory story = cluster.laptop("ana", cluster.servers.getFirst(), true).open("verdict");
     LongSupplier repairsAndWakes =
         () ->
