@@ -22,6 +22,7 @@ import org.quillhouse.sync.protocol.ClusterReply;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
@@ -93,6 +94,38 @@ class RangeCopyTest {
     scene.awaitInSync();
 
     assertThat(textOn(emptied, story)).isEqualTo(textOf(story, 1_500));
+    scene.assertDisksMatch();
+  }
+
+  @Test
+  void aStoryThatTheDiskAlreadyHasIsNotWrittenAgain() {
+    var scene = new Scene(1);
+    String story = STORIES.get(7);
+
+    Server emptied = scene.wipe();
+    emptied.disk.apply(entriesOf(story, textOf(story, 1_500)));
+    scene.awaitInSync();
+
+    assertThat(scene.storiesSent).contains(story);
+    assertThat(emptied.node.meter(Meter.RANGE_STORIES_TOTAL)).isEqualTo(STORIES.size() - 1);
+    scene.assertDisksMatch();
+  }
+
+  @Test
+  void aStoryWithALogComesByItself() {
+    String story = STORIES.get(7);
+    Replica typed = replicaOf(textOf(story, 1_500));
+    byte[] log = Batch.encode(List.of(typed.insert(new Author("ana", 1), 0, "Not ", 1)));
+    var scene =
+        new Scene(
+            1,
+            List.of(
+                new Disk.Put(DiskLayout.batch(story, Section.LOG, 0), log),
+                entriesOf(story, typed).getLast()));
+
+    scene.refill();
+
+    assertThat(scene.storiesSent).hasSize(STORIES.size() - 1).doesNotContain(story);
     scene.assertDisksMatch();
   }
 
@@ -174,12 +207,20 @@ class RangeCopyTest {
     return new String(letters, 0, length);
   }
 
-  private static List<Disk.Change> entriesOf(String story, String text) {
+  private static Replica replicaOf(String text) {
     var replica = new Replica();
     for (int at = 0; at < text.length(); at += 2_000) {
       replica.insert(
           new Author("ben", 1), at, text.substring(at, Math.min(at + 2_000, text.length())), 0);
     }
+    return replica;
+  }
+
+  private static List<Disk.Change> entriesOf(String story, String text) {
+    return entriesOf(story, replicaOf(text));
+  }
+
+  private static List<Disk.Change> entriesOf(String story, Replica replica) {
     return Backups.entriesOf(
         SHARDS, story, List.of(replica.snapshot()), ReceiptKey.seeded(1, 1).checksumKey());
   }
