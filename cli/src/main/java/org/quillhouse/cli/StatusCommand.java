@@ -4,17 +4,21 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
 import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.node.api.ClusterStatus;
 import org.quillhouse.node.api.NodeStatus;
+import org.quillhouse.node.backup.FollowRoutes;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.sync.Member;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import tools.jackson.databind.node.ObjectNode;
 
 @Command(
     name = "status",
@@ -32,6 +36,7 @@ final class StatusCommand implements Callable<Integer> {
     var members = new LinkedHashMap<String, Member>();
     folder.clusterFile().nodes().forEach(node -> members.put(node.name(), node.member()));
     var views = new HashMap<String, NodeStatus>();
+    OptionalLong lagMillis;
     try (var admin = new AdminClient(folder)) {
       ask(admin, members.values(), views);
       // This copy of cluster.json may not know of nodes that were added from another.
@@ -41,10 +46,35 @@ final class StatusCommand implements Callable<Integer> {
               .filter(member -> members.putIfAbsent(member.name(), member) == null)
               .toList();
       ask(admin, others, views);
+      lagMillis =
+          backupLag(
+              admin, members.values().stream().filter(it -> views.containsKey(it.name())).toList());
     }
     ClusterStatus status = ClusterStatus.of(members.values(), views);
-    System.out.print(json ? Json.MAPPER.writeValueAsString(status) + "\n" : status.table());
+    if (json) {
+      ObjectNode all = Json.MAPPER.valueToTree(status);
+      lagMillis.ifPresent(it -> all.put("backupLagMillis", it));
+      System.out.println(all);
+    } else {
+      System.out.print(status.table());
+      lagMillis.ifPresent(it ->
+          System.out.printf(Locale.ROOT, "The lag of backup --follow is %.1f s.%n", it / 1000.0));
+    }
     return status.isHealthy() ? 0 : 1;
+  }
+
+  /// The least that any node has heard, since the follower may not reach them all.
+  private static OptionalLong backupLag(AdminClient admin, List<Member> running) {
+    var answers =
+        running.stream()
+            .map(it ->
+                admin.ask(
+                    admin.request(it.url() + FollowRoutes.LAG).build(), FollowRoutes.Lag.class))
+            .toList();
+    return answers.stream()
+        .flatMap(it -> it.join().map(FollowRoutes.Lag::millis).stream())
+        .mapToLong(it -> it)
+        .min();
   }
 
   private static void ask(

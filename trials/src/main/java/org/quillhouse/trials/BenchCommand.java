@@ -1,6 +1,7 @@
 package org.quillhouse.trials;
 
 import org.quillhouse.trials.bench.AgedClusterBench;
+import org.quillhouse.trials.bench.BackupBench;
 import org.quillhouse.trials.bench.BrowserBench;
 import org.quillhouse.trials.bench.CapacityBench;
 import org.quillhouse.trials.bench.DeskBench;
@@ -38,6 +39,7 @@ import picocli.CommandLine.Command;
       SaturationBench.class,
       AgedClusterBench.class,
       RefillBench.class,
+      BackupBench.class,
       SearchBench.class,
       InterferenceBench.class,
       OverloadBench.class,

@@ -3,6 +3,7 @@ package org.quillhouse.cli.backup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -10,6 +11,7 @@ import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.config.DurableFiles;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Edit;
 
@@ -46,9 +48,9 @@ public record ArchivingRecords(BackupOrigin cluster) {
 
   private void save(List<Succession> orders, BackupEntry successor) throws IOException {
     DurableFiles.createPrivateFolder(folder());
-    try (var file = new BackupFile(folder().resolve(successor.story() + SUFFIX), orders)) {
-      file.add(successor);
-      file.finish(List.of(), cluster);
+    try (var file = new BackupFile(folder().resolve(successor.story() + SUFFIX))) {
+      file.writer().add(successor);
+      file.finish(orders, cluster, new BackupMoment(Instant.now(), Rebuilds.NONE));
     }
   }
 

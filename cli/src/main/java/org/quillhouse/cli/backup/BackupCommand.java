@@ -10,7 +10,9 @@ import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.cli.common.DurationConverter;
 import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.cli.common.Plurals;
+import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.text.Checksum;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,6 +23,8 @@ import picocli.CommandLine.Parameters;
 /// down, and fails rather than leave a story out.
 @Command(name = "backup", description = "Copies a running cluster's stories and history to a file.")
 public final class BackupCommand implements Callable<Integer> {
+  private static final int LEAST_BYTES_TO_MERGE = 256 << 10;
+
   @Mixin FolderOption dir;
 
   @Option(
@@ -30,6 +34,11 @@ public final class BackupCommand implements Callable<Integer> {
       description = "How long to wait for a shard that cannot be read (2m).")
   Duration timeout = Duration.ofMinutes(2);
 
+  /// Cuts what a lost site loses from hours to about a second. It is off because the command then
+  /// never ends. Use it on a machine at another site. See journal/decisions/following-backup.md.
+  @Option(names = "--follow", description = "Keeps the folder FILE up to date until it is stopped.")
+  boolean follows;
+
   @Parameters(paramLabel = "FILE", description = "Replaced only by a complete backup.")
   Path path;
 
@@ -38,10 +47,13 @@ public final class BackupCommand implements Callable<Integer> {
     var folder = dir.folder();
     Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     try (var admin = new AdminClient(folder)) {
+      if (follows) {
+        follow(folder, admin);
+        return 0;
+      }
       var run = new BackupRun(new ShardSources(admin, folder.clusterFile()), timeout);
       long stories = run.writeTo(path, BackupOrigin.of(folder));
-      RestoreTrail.beside(path).clear();
-      RestoreTrail.in(folder.path()).clear();
+      RestoreTrail.clear(path, BackupOrigin.of(folder));
       ReceiptKeysFile.write(ReceiptKeysFile.beside(path), folder.secret().receiptKeys());
       System.out.printf(
           "%s has %s, with all that was saved before %s.%n", path, Plurals.stories(stories), began);
@@ -50,6 +62,17 @@ public final class BackupCommand implements Callable<Integer> {
       throw new SetupException("cannot write " + path, e);
     } catch (SetupException e) {
       throw new SetupException("no backup was made", e);
+    }
+  }
+
+  private void follow(ClusterFolder cluster, AdminClient admin)
+      throws IOException, InterruptedException {
+    try (var folder =
+        new FollowedFolder(
+            path, new Checksum(cluster.secret().checksumKey()), LEAST_BYTES_TO_MERGE)) {
+      var follower = new BackupFollower(path, folder, cluster, admin, timeout);
+      ReceiptKeysFile.write(ReceiptKeysFile.beside(path), cluster.secret().receiptKeys());
+      follower.run();
     }
   }
 }

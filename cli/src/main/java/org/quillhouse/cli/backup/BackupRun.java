@@ -14,9 +14,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.quillhouse.cli.common.Plurals;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
@@ -31,7 +32,6 @@ final class BackupRun {
   /// So many failures in a row, and the story may be too large for any node.
   private static final int TRIES_BEFORE_DISKS = 3;
 
-  private static final int GROUPS_AT_ONCE = 4;
   private static final int STORIES_A_REQUEST = 256;
 
   /// Stories are copied at different moments, one id prefix after another. This is the reverse of
@@ -39,6 +39,13 @@ final class BackupRun {
   /// copied feed, and every one in the feed has its text and its embargo entry. A story is copied
   /// with the longest prefix that matches it.
   private static final List<String> PREFIXES = List.of("_signoffs", FEED, "_", "");
+
+  /// What a backup ends with.
+  record Outcome(List<Succession> archived, BackupMoment moment) {}
+
+  private interface Question<T> {
+    Optional<T> ask() throws InterruptedException;
+  }
 
   private interface Task {
     void run(int shard, BackupSource.Contents contents) throws IOException, InterruptedException;
@@ -50,33 +57,59 @@ final class BackupRun {
 
   private final BackupSource source;
   private final Duration timeout;
-  private final ExecutorService workers = Executors.newFixedThreadPool(GROUPS_AT_ONCE);
+  private final ExecutorService workers;
+  private final AtomicInteger shardsCopied = new AtomicInteger();
   private final Set<Long> rebuilds = ConcurrentHashMap.newKeySet();
+
+  private volatile boolean hasEnded;
 
   BackupRun(BackupSource source, Duration timeout) {
     this.source = source;
     this.timeout = timeout;
+    workers =
+        Executors.newFixedThreadPool(
+            source.requestsAtOnce(), Thread.ofPlatform().daemon().factory());
   }
 
   /// Returns how many stories the file has.
   long writeTo(Path path, BackupOrigin origin) throws IOException, InterruptedException {
+    try (var file = new BackupFile(path)) {
+      Outcome outcome = copyTo(file.writer());
+      file.finish(outcome.archived(), origin, outcome.moment());
+      return file.writer().stories();
+    }
+  }
+
+  /// Adds the stories, and leaves it to the caller to finish `file`.
+  Outcome copyTo(BackupWriter file) throws IOException, InterruptedException {
+    Instant began = Instant.now();
     source.locate();
-    await(() -> Optional.of(source.groups()).filter(it -> !it.isEmpty()), "no node answers");
-    List<Succession> archived = awaitArchived();
-    try (var file = new BackupFile(path, archived)) {
+    int shards =
+        await(() -> Optional.of(source.groups("")).filter(it -> !it.isEmpty()), "no node answers")
+            .stream()
+            .mapToInt(List::size)
+            .sum();
+    var archived = new ArrayList<>(awaitArchived());
+    try (var _ =
+        new ProgressLines(() ->
+            "Copied %s, and %d%% of the shards."
+                .formatted(Plurals.stories(file.stories()), 100 * shardsCopied.get() / shards))) {
       for (String prefix : PREFIXES) {
         Predicate<String> isWanted = prefix.equals(FEED) ? volumesSoFar() : it -> isFor(prefix, it);
         forEachGroup(prefix, (shard, contents) -> copy(shard, contents, isWanted, file::add));
       }
-      return file.finish(copyArchivedSince(archived, file), origin);
+      archived.addAll(copyArchivedSince(archived, file));
+      return new Outcome(archived, new BackupMoment(began, rebuilds.iterator().next()));
     } finally {
-      workers.shutdownNow();
+      // An interrupt would close a file that a worker is writing.
+      hasEnded = true;
+      workers.shutdown();
     }
   }
 
   /// Copies both stories of each new archiving again, until none is new, and returns those. So the
   /// file has every archiving that was known at its end, and each such story's last edits.
-  private List<Succession> copyArchivedSince(List<Succession> first, BackupFile file)
+  private List<Succession> copyArchivedSince(List<Succession> first, BackupWriter file)
       throws IOException, InterruptedException {
     var known = new HashSet<>(first);
     var later = new ArrayList<Succession>();
@@ -127,10 +160,13 @@ final class BackupRun {
 
   private void forEachGroup(String prefix, Task task) throws InterruptedException {
     var runs = new ArrayList<Future<List<Integer>>>();
-    for (List<Integer> group : source.groups()) {
+    for (List<Integer> group : source.groups(prefix)) {
       runs.add(
           workers.submit(() -> {
-            forGroup(group, prefix, task);
+            if (!hasEnded) {
+              forGroup(group, prefix, task);
+            }
+            shardsCopied.addAndGet(prefix.isEmpty() ? group.size() : 0);
             return group;
           }));
     }
@@ -206,18 +242,18 @@ final class BackupRun {
     }
   }
 
-  private <T> T await(Supplier<Optional<T>> question, String trouble) throws InterruptedException {
+  private <T> T await(Question<T> question, String trouble) throws InterruptedException {
     Instant since = Instant.now();
-    Optional<T> answer = question.get();
+    Optional<T> answer = question.ask();
     while (answer.isEmpty()) {
       pause(since, trouble);
-      answer = question.get();
+      answer = question.ask();
     }
     return answer.get();
   }
 
   private void pause(Instant progressAt, String trouble) throws InterruptedException {
-    if (Instant.now().isAfter(progressAt.plus(timeout))) {
+    if (hasEnded || Instant.now().isAfter(progressAt.plus(timeout))) {
       throw new SetupException(trouble);
     }
     Thread.sleep(500);

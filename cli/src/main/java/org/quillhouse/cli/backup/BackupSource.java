@@ -17,15 +17,18 @@ interface BackupSource {
   /// Asks every node where the shards are now.
   void locate();
 
+  /// How many groups to copy side by side.
+  int requestsAtOnce();
+
   /// Every shard, in groups that have the same homes. Empty until a node has answered.
-  List<List<Integer>> groups();
+  List<List<Integer>> groups(String prefix);
 
   /// Empty unless nodes in two racks answer.
   Optional<List<Succession>> archivedStories();
 
   /// Every story that was in these shards at this call. Empty unless two homes answer under the
   /// same placement number.
-  Optional<Contents> contentsOf(List<Integer> group, String prefix);
+  Optional<Contents> contentsOf(List<Integer> group, String prefix) throws InterruptedException;
 
   /// The first few of `wanted`, in order, or none if the node does not give them.
   List<BackupEntry> fetch(String url, List<Wanted> wanted) throws IOException;

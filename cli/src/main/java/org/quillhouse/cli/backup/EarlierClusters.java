@@ -27,7 +27,7 @@ final class EarlierClusters {
 
   EarlierClusters(
       Path backup,
-      BackupFile.Summary summary,
+      BackupReader.Summary summary,
       Optional<ClusterFolder> named,
       ClusterFolder fresh,
       Consumer<String> warn)

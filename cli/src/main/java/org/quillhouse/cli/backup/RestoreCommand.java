@@ -8,17 +8,13 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.cli.common.Plurals;
-import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.ClusterSecret;
@@ -28,9 +24,6 @@ import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.disk.BulkLoader;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.signoff.WireInBackup;
-import org.quillhouse.sync.Placement;
-import org.quillhouse.sync.node.Backups;
-import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.ReceiptKey;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.codec.MalformedException;
@@ -63,7 +56,7 @@ public final class RestoreCommand implements Runnable {
           "The last cluster's folder, if it has moved, for its archivings and receipt keys.")
   @Nullable Path oldDir;
 
-  @Parameters(paramLabel = "FILE", description = "From backup.")
+  @Parameters(paramLabel = "FILE", description = "From backup, or its folder with --follow.")
   Path path;
 
   @Option(
@@ -81,7 +74,8 @@ public final class RestoreCommand implements Runnable {
     var folder = new ClusterFolder(dir);
     List<ClusterFile.Entry> nodes = folder.clusterFile().nodes();
     List<ReceiptKey> givenKeys = readKeys();
-    try (var lock = FileChannel.open(folder.path().resolve("restore.lock"), CREATE, WRITE)) {
+    try (var lock = FileChannel.open(folder.path().resolve("restore.lock"), CREATE, WRITE);
+        var backup = new OpenBackup(path)) {
       // A command that fails makes the nodes startable again, so no other may be writing.
       if (lock.tryLock() == null) {
         throw new SetupException("another restore is under way in " + folder.path());
@@ -92,18 +86,19 @@ public final class RestoreCommand implements Runnable {
           folder.isRestored() && nodes.stream().noneMatch(it -> Files.exists(hidden(it)));
       if (folder.hasRun() || isRestored) {
         // Its nodes may be needed at any moment, so they stay startable while this finds out more.
-        claimAll(folder, nodes);
+        claimAll(folder, nodes, backup);
         throw new SetupException(folder.path() + " has had its restore" + USE_A_FRESH_FOLDER);
       }
       for (ClusterFile.Entry node : startable) {
         DurableFiles.move(Path.of(node.config()), hidden(node));
       }
+      BackupReader.Summary found;
       EarlierClusters earlier;
       List<ReceiptKey> earlierKeys;
       try {
-        claimAll(folder, nodes);
+        claimAll(folder, nodes, backup);
         // Read through once, so that a damaged file leaves the cluster as it was.
-        BackupFile.Summary found = BackupFile.read(path, archivings::add, _ -> {});
+        found = backup.read(archivings::add, _ -> {});
         // Nodes usually run from copies of their folders, which leaves no sign of life in these.
         if (found.firstClusterId().equals(OptionalLong.of(folder.secret().issuer()))) {
           throw new SetupException(
@@ -132,7 +127,7 @@ public final class RestoreCommand implements Runnable {
       // The folder's own may have been used, by nodes that ran from copies. Only a new secret tells
       // laptops of the restore, and voids the tokens that had been revoked.
       ClusterSecret secret = ClusterSecret.generate().asRestored(earlierKeys);
-      BackupFile.Summary backup = load(configOf(nodes.getFirst()), secret.checksumKey());
+      load(backup, found.stories(), configOf(nodes.getFirst()), secret.checksumKey());
       folder.continueCluster(earlier.firstClusterId().orElse(folder.firstClusterId()), secret);
       for (ArchivingRecords records : earlier.archivings()) {
         new ArchivingRecords(BackupOrigin.of(folder)).copyFrom(records);
@@ -151,7 +146,11 @@ public final class RestoreCommand implements Runnable {
         DurableFiles.move(hidden(node), Path.of(node.config()));
       }
       System.out.printf(
-          "Restored %s onto %d nodes.%n", Plurals.stories(backup.stories()), nodes.size());
+          "Restored %s onto %d nodes.%n", Plurals.stories(found.stories()), nodes.size());
+      found
+          .moment()
+          .ifPresent(
+              it -> System.out.printf("They have all that was saved before %s.%n", it.began()));
       System.out.print(wire.report());
     } catch (IOException | MalformedException e) {
       throw new SetupException("cannot restore " + path, e);
@@ -165,7 +164,8 @@ public final class RestoreCommand implements Runnable {
     return keysPath == null && Files.notExists(file) ? List.of() : ReceiptKeysFile.read(file);
   }
 
-  private void claimAll(ClusterFolder folder, List<ClusterFile.Entry> nodes) throws IOException {
+  private void claimAll(ClusterFolder folder, List<ClusterFile.Entry> nodes, OpenBackup backup)
+      throws IOException {
     try {
       nodes.forEach(this::claim);
       if (folder.hasRun()) {
@@ -174,7 +174,7 @@ public final class RestoreCommand implements Runnable {
       }
     } catch (SetupException e) {
       // Nobody should set up a new cluster, only to hear then that the file will not do.
-      BackupFile.read(path, _ -> {}, _ -> {});
+      backup.read(_ -> {}, _ -> {});
       throw e;
     }
   }
@@ -187,31 +187,23 @@ public final class RestoreCommand implements Runnable {
     }
   }
 
-  private BackupFile.Summary load(NodeConfig anyNode, long checksumKey) throws IOException {
-    List<Placement> placements = Placement.first(anyNode.shards(), anyNode.founders());
-    disks.values().forEach(disk -> disk.add(DiskLayout.noStories()));
-    Consumer<BackupEntry> write =
-        entry -> {
-          var copy = new Backups.Copy(entry.batches(), entry.time());
-          var entries = new ArrayList<Disk.Change>();
-          if (archivings.names(entry.story())) {
-            entries.add(DiskLayout.noEditsOf(entry.story()));
-          }
-          entries.addAll(Backups.entriesOf(anyNode.shards(), entry.story(), copy, checksumKey));
-          for (String home : placements.get(anyNode.shards().of(entry.story())).names()) {
-            Objects.requireNonNull(disks.get(home), home).add(entries);
-          }
-        };
+  private void load(OpenBackup backup, long stories, NodeConfig anyNode, long checksumKey)
+      throws IOException {
     if (!keepsEmbargoes) {
-      wire.holdEmbargoesIn(each -> BackupFile.read(path, _ -> {}, each));
+      wire.holdEmbargoesIn(each -> backup.read(_ -> {}, each));
     }
-    BackupFile.Summary backup =
-        BackupFile.read(
-            path, _ -> {}, entry -> write.accept(wire.amend(archivings.complete(entry))));
-    archivings.newStories().forEach(write);
-    wire.newStories().forEach(write);
-    disks.values().forEach(BulkLoader::flush);
-    return backup;
+    var homes = new RestoredDisks(anyNode, disks, checksumKey, archivings::names);
+    try (var _ =
+        new ProgressLines(() ->
+            "Wrote %d%% of %s."
+                .formatted(
+                    Math.min(100, 100 * homes.storiesWritten() / Math.max(1, stories)),
+                    Plurals.stories(stories)))) {
+      backup.read(_ -> {}, entry -> homes.add(wire.amend(archivings.complete(entry))));
+      archivings.newStories().forEach(homes::add);
+      wire.newStories().forEach(homes::add);
+      homes.finish();
+    }
   }
 
   private static NodeConfig configOf(ClusterFile.Entry node) {

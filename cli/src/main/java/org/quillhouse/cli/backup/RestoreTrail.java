@@ -41,7 +41,12 @@ record RestoreTrail(Path file) {
 
   /// For a cluster that has just been backed up. It has outlived the restores so far, so they were
   /// rehearsals, and what was archived in them must not close its stories.
-  void clear() {
+  static void clear(Path backup, BackupOrigin origin) {
+    beside(backup).delete();
+    in(origin.folder()).delete();
+  }
+
+  private void delete() {
     try {
       Files.deleteIfExists(file);
     } catch (IOException _) {

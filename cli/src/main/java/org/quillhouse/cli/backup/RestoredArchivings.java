@@ -17,7 +17,6 @@ import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
-import org.quillhouse.text.edit.Edit;
 
 /// The archivings of a restored cluster: those of its backup, and those in the [ArchivingRecords]
 /// of the old cluster. It holds one successor's text at a time. For one thread.
@@ -55,13 +54,14 @@ final class RestoredArchivings {
     }
     completed.add(entry.story());
     var counts = new HashMap<Author, Integer>();
-    editsOf(entry).forEach(edit -> counts.merge(edit.author(), edit.end(), Math::max));
+    entry.edits().forEach(edit -> counts.merge(edit.author(), edit.end(), Math::max));
     var batches = new ArrayList<>(entry.batches());
     read(
         file,
         _ -> {},
         first ->
-            editsOf(first)
+            first
+                .edits()
                 .filter(edit -> edit.end() > counts.getOrDefault(edit.author(), 0))
                 .forEach(edit -> batches.add(Batch.encode(List.of(edit)))));
     return new BackupEntry(entry.story(), batches, entry.time());
@@ -72,10 +72,6 @@ final class RestoredArchivings {
     return recordsBySuccessor.keySet().stream()
         .filter(it -> !completed.contains(it))
         .map(it -> complete(new BackupEntry(it, List.of())));
-  }
-
-  private static Stream<Edit> editsOf(BackupEntry entry) {
-    return entry.batches().stream().flatMap(it -> Batch.decode(it, Integer.MAX_VALUE).stream());
   }
 
   private static void read(Path file, Consumer<Succession> archived, Consumer<BackupEntry> each) {

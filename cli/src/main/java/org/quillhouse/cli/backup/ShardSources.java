@@ -1,16 +1,14 @@
 package org.quillhouse.cli.backup;
 
-import static org.quillhouse.text.edit.Preconditions.checkState;
-
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -19,7 +17,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.cli.common.HistoryReader;
 import org.quillhouse.node.api.NodeStatus;
@@ -32,10 +29,7 @@ import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Member;
-import org.quillhouse.sync.protocol.ClusterReply.StoryDigest;
-import org.quillhouse.text.codec.Batch;
-import org.quillhouse.text.edit.Edit;
-import org.quillhouse.text.history.History;
+import org.quillhouse.sync.Shards;
 
 /// The homes of each shard, as a backup asks them. Where they are is only a hint: a node that is
 /// not a home gives no inventory. Those that have failed to answer are asked last. Any thread may
@@ -43,16 +37,25 @@ import org.quillhouse.text.history.History;
 final class ShardSources implements BackupSource {
   private static final Duration TIMEOUT = Duration.ofSeconds(15);
 
-  /// So that the numbers fit in a name in a URL.
-  private static final int MAX_GROUP = 16;
+  /// For so long, a node that has failed to answer is asked last.
+  private static final Duration SHUNNED = Duration.ofMinutes(1);
 
-  private static final int BATCH_WEIGHT = 256 << 10;
+  /// So that the numbers fit in a name in a URL.
+  private static final int MAX_GROUP = 25;
+
+  /// After a year, all the stories of so many shards make a listing of about two megabytes.
+  static final int SHARDS_A_LISTING = 6;
+
+  private static final int REQUESTS_A_NODE = 3;
+
+  /// Each holds two listings and an answer, which is some 10 MB.
+  private static final int MAX_REQUESTS = 32;
 
   private final AdminClient admin;
   private final HistoryReader reader;
   private final Map<String, String> urls = new ConcurrentHashMap<>();
   private final Map<Integer, NodeStatus.Shard> shards = new ConcurrentHashMap<>();
-  private final Map<String, Integer> failures = new ConcurrentHashMap<>();
+  private final Map<String, Instant> failures = new ConcurrentHashMap<>();
 
   ShardSources(AdminClient admin, ClusterFile cluster) {
     this.admin = admin;
@@ -67,21 +70,42 @@ final class ShardSources implements BackupSource {
         (url, answer) -> answer.join().ifPresentOrElse(this::learn, () -> countFailure(url)));
   }
 
-  /// A group has at most 1/64 of the shards.
   @Override
-  public List<List<Integer>> groups() {
-    return new TreeMap<>(shards)
-        .values().stream()
-            .collect(
-                Collectors.groupingBy(
-                    shard -> Set.copyOf(shard.homes()),
-                    Collectors.mapping(NodeStatus.Shard::shard, Collectors.toList())))
-            .values()
-            .stream()
-            .flatMap(same ->
-                same.stream()
-                    .gather(Gatherers.windowFixed(Math.clamp(shards.size() / 64, 1, MAX_GROUP))))
-            .toList();
+  public int requestsAtOnce() {
+    return Math.min(MAX_REQUESTS, REQUESTS_A_NODE * urls.size());
+  }
+
+  /// The triples take turns in the list, so that all are at work at once.
+  @Override
+  public List<List<Integer>> groups(String prefix) {
+    int size = prefix.isEmpty() ? Math.clamp(shards.size() / 128, 1, SHARDS_A_LISTING) : MAX_GROUP;
+    List<List<Integer>> triples = byHomes();
+    var groups = new ArrayList<List<Integer>>();
+    for (int from = 0; from < shards.size(); from += size) {
+      for (List<Integer> same : triples) {
+        if (from < same.size()) {
+          groups.add(same.subList(from, Math.min(from + size, same.size())));
+        }
+      }
+    }
+    return groups;
+  }
+
+  /// Every shard, with all others that have the same homes.
+  List<List<Integer>> byHomes() {
+    return List.copyOf(
+        new TreeMap<>(shards)
+            .values().stream()
+                .collect(
+                    Collectors.groupingBy(
+                        shard -> Set.copyOf(shard.homes()),
+                        Collectors.mapping(NodeStatus.Shard::shard, Collectors.toList())))
+                .values());
+  }
+
+  /// Ask once a node has answered.
+  Shards sharding() {
+    return new Shards(shards.size());
   }
 
   @Override
@@ -91,23 +115,24 @@ final class ShardSources implements BackupSource {
 
   @Override
   public Optional<Contents> contentsOf(List<Integer> group, String prefix) {
-    String numbers = group.stream().map(String::valueOf).collect(Collectors.joining("-"));
-    var inventories = new ArrayList<Listing>();
+    var quorum = new ListingQuorum();
     for (String url : bestFirst(group.getFirst())) {
-      var request = admin.request(url + BackupRoutes.SHARDS + numbers + "?prefix=" + prefix);
-      Listing inventory = admin.ask(request.build(), Listing.class).join().orElse(null);
-      if (inventory == null) {
-        countFailure(url);
-        continue;
+      Optional<Contents> contents = listing(url, group, prefix).flatMap(it -> quorum.add(url, it));
+      if (contents.isPresent()) {
+        return contents;
       }
-      for (Listing other : inventories) {
-        if (other.placement() == inventory.placement() && other.rebuild() == inventory.rebuild()) {
-          return Optional.of(new Contents(url, union(inventory, other), inventory.rebuild()));
-        }
-      }
-      inventories.add(inventory);
     }
     return Optional.empty();
+  }
+
+  Optional<Listing> listing(String url, List<Integer> group, String prefix) {
+    String numbers = group.stream().map(String::valueOf).collect(Collectors.joining("-"));
+    var request = admin.request(url + BackupRoutes.SHARDS + numbers + "?prefix=" + prefix);
+    Optional<Listing> listing = admin.ask(request.build(), Listing.class).join();
+    if (listing.isEmpty()) {
+      countFailure(url);
+    }
+    return listing;
   }
 
   @Override
@@ -139,19 +164,9 @@ final class ShardSources implements BackupSource {
   /// One at a time, since each is large.
   @Override
   public synchronized Optional<BackupEntry> fetchFromDisks(String story) {
-    return reader.savedOnDisks(story).map(history -> new BackupEntry(story, batchesOf(history)));
-  }
-
-  private static List<byte[]> batchesOf(History history) {
-    var batches = new ArrayList<byte[]>();
-    var copied = new History();
-    while (!copied.version().equals(history.version())) {
-      List<Edit> page = history.lacking(copied.version(), BATCH_WEIGHT);
-      checkState(!page.isEmpty(), "a history gives none of the edits that it has");
-      page.forEach(copied::apply);
-      batches.add(Batch.pack(page));
-    }
-    return batches;
+    return reader
+        .savedOnDisks(story)
+        .map(history -> new BackupEntry(story, BackupEntry.batchesOf(history)));
   }
 
   @Override
@@ -160,11 +175,13 @@ final class ShardSources implements BackupSource {
     var homes = new ArrayList<>(known == null ? List.<String>of() : known.homes());
     // Each rack gets its share of the work.
     Collections.rotate(homes, shard);
-    Map<String, Integer> failed = Map.copyOf(failures);
+    Instant lately = Instant.now().minus(SHUNNED);
+    failures.values().removeIf(lately::isAfter);
+    Map<String, Instant> failed = Map.copyOf(failures);
     return homes.stream()
         .map(urls::get)
         .filter(Objects::nonNull)
-        .sorted(Comparator.comparing(url -> failed.getOrDefault(url, 0)))
+        .sorted(Comparator.comparing(url -> failed.getOrDefault(url, Instant.MIN)))
         .toList();
   }
 
@@ -186,16 +203,6 @@ final class ShardSources implements BackupSource {
   }
 
   private void countFailure(String url) {
-    failures.merge(url, 1, Integer::sum);
-  }
-
-  private static List<Wanted> union(Listing one, Listing other) {
-    var both = new TreeMap<String, Wanted>();
-    one.stories().forEach(it -> both.put(it.story(), new Wanted(it.story(), null)));
-    var agreed = new HashSet<>(one.stories());
-    for (StoryDigest it : other.stories()) {
-      both.put(it.story(), new Wanted(it.story(), agreed.contains(it) ? it.digest() : null));
-    }
-    return List.copyOf(both.values());
+    failures.put(url, Instant.now());
   }
 }

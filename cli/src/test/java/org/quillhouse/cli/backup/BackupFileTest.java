@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,15 +24,20 @@ import org.quillhouse.sync.ChangeTime;
 final class BackupFileTest {
   private static final Path FOLDER = Path.of("/old");
 
+  private static final BackupMoment MOMENT = new BackupMoment(Instant.ofEpochMilli(3), 2);
+
   private final Path path;
 
   BackupFileTest(@TempDir Path dir) throws IOException {
     path = dir.resolve("backup");
-    try (var file = new BackupFile(path, List.of(new Succession("old", "new", "first", 7)))) {
-      file.add(new BackupEntry("story", List.of("batch".getBytes(ISO_8859_1))));
-      file.add(new BackupEntry("dated", List.of(), Optional.of(new ChangeTime(5, 6))));
+    try (var file = new BackupFile(path)) {
+      file.writer().add(new BackupEntry("story", List.of("batch".getBytes(ISO_8859_1))));
+      file.writer()
+          .add(new BackupEntry("dated", List.of(), Optional.of(new ChangeTime(5, 6)), 4, true));
       file.finish(
-          List.of(new Succession("new", "next", "first", 8)), new BackupOrigin(7, 9, FOLDER));
+          List.of(new Succession("new", "next", "first", 8)),
+          new BackupOrigin(7, 9, FOLDER),
+          MOMENT);
     }
   }
 
@@ -42,12 +48,13 @@ final class BackupFileTest {
           .as("a change to a released format needs a new number: see docs/formats.md")
           .isEqualTo(
               "quillhouse backup 4\n"
-                  + "\0\0\0\1\0\3old\0\3new\0\5first\0\0\0\0\0\0\0\7"
-                  + "\1\0\5story\0\0\0\1\0\0\0\5batch\0"
-                  + "\1\0\5dated\0\0\0\0\1\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6"
+                  + "\0\0\0\0"
+                  + "\1\0\5story\0\0\0\1\0\0\0\5batch\0\0\0\0\0\0\0\0\0\0"
+                  + "\1\0\5dated\0\0\0\0\1\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\0\0\0\0\0\0\0\4\1"
                   + "\0"
                   + "\0\0\0\1\0\3new\0\4next\0\5first\0\0\0\0\0\0\0\10"
-                  + "\0\0\0\0\0\0\0\7\0\0\0\0\0\0\0\11\0\4/old");
+                  + "\0\0\0\0\0\0\0\7\0\0\0\0\0\0\0\11\0\4/old"
+                  + "\0\0\0\0\0\0\0\3\0\0\0\0\0\0\0\2");
     }
   }
 
@@ -86,13 +93,13 @@ final class BackupFileTest {
 
   @Test
   void ofTwoAtOnceTheOneThatBeganLaterIsKept() throws Exception {
-    try (var first = new BackupFile(path, List.of());
+    try (var first = new BackupFile(path);
         var second = later();
         var third = later()) {
-      second.finish(List.of(), new BackupOrigin(2, 9, FOLDER));
-      third.finish(List.of(), new BackupOrigin(3, 9, FOLDER));
+      second.finish(List.of(), new BackupOrigin(2, 9, FOLDER), MOMENT);
+      third.finish(List.of(), new BackupOrigin(3, 9, FOLDER), MOMENT);
 
-      assertThatThrownBy(() -> first.finish(List.of(), new BackupOrigin(1, 9, FOLDER)))
+      assertThatThrownBy(() -> first.finish(List.of(), new BackupOrigin(1, 9, FOLDER), MOMENT))
           .hasMessageContaining("began later");
     }
 
@@ -105,8 +112,8 @@ final class BackupFileTest {
         (draft, _) -> {
           throw new FileSystemException(draft.toString(), null, "Operation not permitted");
         };
-    try (var file = new BackupFile(path, List.of(), refuses)) {
-      file.finish(List.of(), new BackupOrigin(8, 9, FOLDER));
+    try (var file = new BackupFile(path, refuses)) {
+      file.finish(List.of(), new BackupOrigin(8, 9, FOLDER), MOMENT);
     }
 
     assertThat(BackupFile.read(path, _ -> {}, _ -> {}).firstClusterId()).hasValue(8);
@@ -114,7 +121,7 @@ final class BackupFileTest {
 
   private BackupFile later() throws IOException, InterruptedException {
     Thread.sleep(20);
-    return new BackupFile(path, List.of());
+    return new BackupFile(path);
   }
 
   @Test

@@ -38,7 +38,12 @@ final class BackupRunTest {
     public void locate() {}
 
     @Override
-    public List<List<Integer>> groups() {
+    public int requestsAtOnce() {
+      return 4;
+    }
+
+    @Override
+    public List<List<Integer>> groups(String prefix) {
       return List.of(List.of(0), List.of(1));
     }
 

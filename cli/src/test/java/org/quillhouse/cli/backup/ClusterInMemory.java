@@ -88,7 +88,12 @@ public final class ClusterInMemory implements BackupSource {
   public void locate() {}
 
   @Override
-  public List<List<Integer>> groups() {
+  public int requestsAtOnce() {
+    return 4;
+  }
+
+  @Override
+  public List<List<Integer>> groups(String prefix) {
     return List.of(List.of(0));
   }
 

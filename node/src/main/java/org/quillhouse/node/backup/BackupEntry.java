@@ -6,24 +6,89 @@ import java.io.DataOutput;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.quillhouse.sync.ChangeTime;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Preconditions;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Version;
 
-/// One story with its whole history, as a node sends it and a backup keeps it.
+/// One story, as a node sends it and a backup keeps it.
 ///
 /// @param batches none if there is no such story
 /// @param time when it last changed, for the order of the story list
-public record BackupEntry(String story, List<byte[]> batches, Optional<ChangeTime> time) {
+/// @param fingerprint is [#fingerprintOf] a disk that has just these edits, or 0 if that is not
+///   known
+/// @param continues whether it has only the edits that an earlier copy lacks, and not the whole
+///   history
+public record BackupEntry(
+    String story,
+    List<byte[]> batches,
+    Optional<ChangeTime> time,
+    long fingerprint,
+    boolean continues) {
   /// The backup format that has no times. Commands that want only the edits still use it, so that
   /// they work throughout an upgrade.
   public static final int UNDATED = 2;
 
+  /// The first format with `fingerprint` and `continues`.
+  private static final int FOLLOWED = 4;
+
+  private static final int BATCH_WEIGHT = 256 << 10;
   private static final int MAX_BATCH_BYTES = 256 << 20;
 
   public BackupEntry(String story, List<byte[]> batches) {
     this(story, batches, Optional.empty());
+  }
+
+  public BackupEntry(String story, List<byte[]> batches, Optional<ChangeTime> time) {
+    this(story, batches, time, 0, false);
+  }
+
+  /// Stands for a story's digest in a backup, whose readers must learn nothing of the checksums'
+  /// key.
+  public static long fingerprintOf(String story, long digest) {
+    if (digest == 0) {
+      return 0;
+    }
+    try {
+      MessageDigest hash = MessageDigest.getInstance("SHA-256");
+      hash.update(ByteBuffer.allocate(Long.BYTES).putLong(digest).array());
+      return ByteBuffer.wrap(hash.digest(story.getBytes(StandardCharsets.UTF_8))).getLong();
+    } catch (NoSuchAlgorithmException e) {
+      throw new IllegalStateException("every JDK has SHA-256", e);
+    }
+  }
+
+  public static List<byte[]> batchesOf(History history) {
+    var batches = new ArrayList<byte[]>();
+    for (Version copied = Version.EMPTY; !copied.equals(history.version()); ) {
+      List<Edit> page = history.lacking(copied, BATCH_WEIGHT);
+      Preconditions.checkState(!page.isEmpty(), "a history gives none of the edits that it has");
+      copied = copied.with(page);
+      batches.add(Batch.pack(page));
+    }
+    return batches;
+  }
+
+  public Stream<Edit> edits() {
+    return batches.stream().flatMap(it -> Batch.decode(it, Integer.MAX_VALUE).stream());
+  }
+
+  public long batchBytes() {
+    long bytes = 0;
+    for (byte[] batch : batches) {
+      bytes += batch.length;
+    }
+    return bytes;
   }
 
   public static BackupEntry read(DataInput in, int format) throws IOException {
@@ -38,9 +103,13 @@ public record BackupEntry(String story, List<byte[]> batches, Optional<ChangeTim
       in.readFully(batch);
       batches.add(batch);
     }
-    return format > UNDATED && in.readBoolean()
-        ? new BackupEntry(story, batches, Optional.of(new ChangeTime(in.readLong(), in.readLong())))
-        : new BackupEntry(story, batches);
+    Optional<ChangeTime> time =
+        format > UNDATED && in.readBoolean()
+            ? Optional.of(new ChangeTime(in.readLong(), in.readLong()))
+            : Optional.empty();
+    return format >= FOLLOWED
+        ? new BackupEntry(story, batches, time, in.readLong(), in.readBoolean())
+        : new BackupEntry(story, batches, time);
   }
 
   /// `heading` and then each entry, in one array that is never copied. Ids are ASCII.
@@ -68,7 +137,9 @@ public record BackupEntry(String story, List<byte[]> batches, Optional<ChangeTim
     return Short.BYTES
         + story.length()
         + Integer.BYTES
-        + batches.stream().mapToLong(batch -> Integer.BYTES + (long) batch.length).sum()
+        + (long) Integer.BYTES * batches.size()
+        + batchBytes()
+        + (format >= FOLLOWED ? Long.BYTES + 1 : 0)
         + (format > UNDATED ? 1 + (time.isPresent() ? 2 * Long.BYTES : 0) : 0);
   }
 
@@ -85,6 +156,10 @@ public record BackupEntry(String story, List<byte[]> batches, Optional<ChangeTim
         out.writeLong(time.get().earliestMillis());
         out.writeLong(time.get().latestMillis());
       }
+    }
+    if (format >= FOLLOWED) {
+      out.writeLong(fingerprint);
+      out.writeBoolean(continues);
     }
   }
 }

@@ -3,7 +3,9 @@ package org.quillhouse.node.backup;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -26,10 +28,11 @@ import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.sync.node.replica.HeldEdits;
 import org.quillhouse.sync.protocol.ClusterReply.StoryDigest;
+import org.quillhouse.text.codec.MalformedException;
 
-/// What `quillhouse backup` asks of a node. One request is served at a time, and one story at a
-/// time, so a backup never takes more than one of the threads that read the disk.
+/// What `quillhouse backup` asks of a node. Three of its requests are served at a time.
 public final class BackupRoutes implements Feature {
   /// With the numbers of some shards after it, as in `4-7-9`, gives one [Listing] of them all.
   /// After a rebuild it answers 503 until the feed is repaired, since no restored cluster would do
@@ -49,19 +52,31 @@ public final class BackupRoutes implements Feature {
   ///
   /// @param placement the sum of their placements' fingerprints
   /// @param rebuild the latest of the [Rebuilds]
-  public record Listing(long placement, List<StoryDigest> stories, long rebuild) {}
+  public record Listing(long placement, List<StoryDigest> stories, long rebuild) {
+    public Listing startingWith(String prefix) {
+      return new Listing(
+          placement,
+          stories.stream().filter(it -> it.story().startsWith(prefix)).toList(),
+          rebuild);
+    }
+  }
 
   /// A story to send.
   ///
   /// @param digest null unless two homes' inventories agree on it
-  public record Wanted(String story, @Nullable Long digest) {}
+  /// @param after the caller's [HeldEdits] in base64, if it wants only the later edits
+  public record Wanted(String story, @Nullable Long digest, @Nullable String after) {
+    public Wanted(String story, @Nullable Long digest) {
+      this(story, digest, null);
+    }
+  }
 
   private final CoreLoop core;
   private final Shards sharding;
   private final HeapBudget heap;
   private final Backups backups;
   private final Rebuilds rebuilds;
-  private final ConcurrencyLimit concurrencyLimit = new ConcurrencyLimit(1);
+  private final ConcurrencyLimit concurrencyLimit = new ConcurrencyLimit(6);
 
   public BackupRoutes(
       CoreLoop core, Backups backups, Shards sharding, HeapBudget heap, Rebuilds rebuilds) {
@@ -90,27 +105,31 @@ public final class BackupRoutes implements Feature {
     long rebuild = rebuilds.latest();
     if (request.query().getOrDefault("unrepaired", List.of()).contains("true")) {
       // The wire is closed until the repair has listed every shard.
-      return list(request, rebuild, Integer.MAX_VALUE);
+      return list(request, rebuild, /* isUrgent= */ true);
     }
-    rebuilds.checkRepairedAfter(rebuild);
-    if (!rebuilds.leftOut().isEmpty()) {
-      throw HttpProblem.notNow("A story's sign-offs are still to be checked against the feed.");
-    }
-    ApiResponse inventory = list(request, rebuild, 1);
+    requireRepaired(rebuilds, rebuild);
+    ApiResponse inventory = list(request, rebuild, /* isUrgent= */ false);
     rebuilds.checkRepairedAfter(rebuild);
     return inventory;
   }
 
-  private ApiResponse list(ApiRequest request, long rebuild, int shardsAtOnce)
+  static void requireRepaired(Rebuilds rebuilds, long rebuild) {
+    rebuilds.checkRepairedAfter(rebuild);
+    if (!rebuilds.leftOut().isEmpty()) {
+      throw HttpProblem.notNow("A story's sign-offs are still to be checked against the feed.");
+    }
+  }
+
+  private ApiResponse list(ApiRequest request, long rebuild, boolean isUrgent)
       throws InterruptedException, CoreBusyException {
     String prefix = request.query().getOrDefault("prefix", List.of("")).getFirst();
     long placements = 0;
     var stories = new ArrayList<StoryDigest>();
     List<Integer> shards = shardsIn(request.name("shards"));
-    int step = Math.min(shardsAtOnce, shards.size());
+    int step = isUrgent || !prefix.isEmpty() ? shards.size() : 1;
     for (int from = 0; from < shards.size(); from += step) {
       List<Integer> some = shards.subList(from, Math.min(from + step, shards.size()));
-      for (Optional<Backups.Inventory> answer : inventoriesOf(some)) {
+      for (Optional<Backups.Inventory> answer : inventoriesOf(some, isUrgent ? "" : prefix)) {
         Backups.Inventory one =
             answer.orElseThrow(() -> HttpProblem.notNow("This node is not in sync for the shard."));
         placements += one.placement();
@@ -120,13 +139,14 @@ public final class BackupRoutes implements Feature {
     return ApiResponse.json(new Listing(placements, stories, rebuild));
   }
 
-  private List<Optional<Backups.Inventory>> inventoriesOf(List<Integer> shards)
+  private List<Optional<Backups.Inventory>> inventoriesOf(List<Integer> shards, String prefix)
       throws InterruptedException, CoreBusyException {
     var answers = new ArrayList<Optional<Backups.Inventory>>();
     return core.await(asker -> {
       for (int shard : shards) {
         backups.list(
             shard,
+            prefix,
             answer -> {
               answers.add(answer);
               if (answers.size() == shards.size()) {
@@ -152,9 +172,14 @@ public final class BackupRoutes implements Feature {
     var entries = new ArrayList<BackupEntry>();
     long bytes = 0;
     long startNanos = System.nanoTime();
-    for (Wanted wanted : request.json(Wanted[].class)) {
+    List<Backups.Wish> wishes =
+        Arrays.stream(request.json(Wanted[].class)).map(BackupRoutes::wishOf).toList();
+    List<Optional<Backups.Copy>> agreed =
+        core.await(asker -> backups.readAgreed(wishes, FULL_BYTES, asker));
+    for (Optional<Backups.Copy> copy : agreed) {
+      Backups.Wish wish = wishes.get(entries.size());
       try {
-        entries.add(entryFor(wanted));
+        entries.add(copy.isPresent() ? entryOf(wish.story(), copy.get()) : savedEntry(wish));
       } catch (HttpProblem problem) {
         if (entries.isEmpty()) {
           throw problem;
@@ -196,22 +221,38 @@ public final class BackupRoutes implements Feature {
                 : Optional.empty());
   }
 
-  private BackupEntry entryFor(@Nullable Wanted wanted)
-      throws InterruptedException, CoreBusyException {
+  private static Backups.Wish wishOf(@Nullable Wanted wanted) {
     if (wanted == null
         || wanted.story() == null
         || !(Names.isValid(wanted.story()) || Names.isInternal(wanted.story()))) {
       throw HttpProblem.badRequest("An id is " + Names.RULE + ".");
     }
-    String story = wanted.story();
-    Long digest = wanted.digest();
-    ReadResult<Backups.Copy> result =
-        digest == null
-            ? core.await(asker -> backups.readSaved(story, asker))
-            : core.await(asker -> backups.read(new StoryDigest(story, digest), asker));
+    try {
+      return new Backups.Wish(
+          wanted.story(),
+          Objects.requireNonNullElse(wanted.digest(), 0L),
+          wanted.after() == null
+              ? HeldEdits.NONE
+              : HeldEdits.decode(Base64.getDecoder().decode(wanted.after())));
+    } catch (MalformedException | IllegalArgumentException _) {
+      throw HttpProblem.badRequest("`after` is not a version.");
+    }
+  }
+
+  private static BackupEntry entryOf(String story, Backups.Copy copy) {
+    return new BackupEntry(
+        story,
+        copy.batches(),
+        copy.time(),
+        BackupEntry.fingerprintOf(story, copy.digest()),
+        copy.continues());
+  }
+
+  private BackupEntry savedEntry(Backups.Wish wish) throws InterruptedException, CoreBusyException {
+    String story = wish.story();
+    ReadResult<Backups.Copy> result = core.await(asker -> backups.readSaved(wish, asker));
     return switch (result) {
-      case ReadResult.Found<Backups.Copy> found ->
-          new BackupEntry(story, found.content().batches(), found.content().time());
+      case ReadResult.Found<Backups.Copy> found -> entryOf(story, found.content());
       case ReadResult.NoSuchStory<Backups.Copy> _ -> new BackupEntry(story, List.of());
       case ReadResult.NotNow<Backups.Copy> _ ->
           throw HttpProblem.notNow("This node cannot be sure of " + story + ".");

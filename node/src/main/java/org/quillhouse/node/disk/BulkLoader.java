@@ -3,24 +3,38 @@ package org.quillhouse.node.disk;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.node.env.Disk;
+import org.rocksdb.Env;
+import org.rocksdb.Priority;
 
-/// Fills the store of a node that is not running, a few megabytes to an fsync. For one thread.
+/// Fills the store of a node that is not running, a few megabytes to an fsync. It gathers one write
+/// while the last is under way, so one thread can keep many disks busy. For one thread.
 public final class BulkLoader implements AutoCloseable {
-  private static final int FULL_BYTES = 4 << 20;
+  private static final int FULL_BYTES = 2 << 20;
 
   private final NodeConfig config;
   private final DataFolder folder;
   private final RocksStore store;
-  private final List<Disk.Change> unwritten = new ArrayList<>();
+  private final ExecutorService writer = Executors.newSingleThreadExecutor();
+  private CompletableFuture<?> lastWrite = CompletableFuture.completedFuture(null);
+  private List<Disk.Change> unwritten = new ArrayList<>();
   private long unwrittenBytes;
 
   public BulkLoader(NodeConfig config) {
     this.config = config;
     folder = DataFolder.claim(config);
     store = folder.openStore();
+    // All stores in a process share these threads, and RocksDB would start just one of each kind.
+    for (Priority kind : List.of(Priority.HIGH, Priority.LOW)) {
+      Env.getDefault()
+          .incBackgroundThreadsIfNeeded(Runtime.getRuntime().availableProcessors(), kind);
+    }
   }
 
   public boolean hasAny(byte[] prefix) {
@@ -33,23 +47,37 @@ public final class BulkLoader implements AutoCloseable {
       unwrittenBytes += change instanceof Disk.Put put ? put.key().length + put.value().length : 0;
     }
     if (unwrittenBytes >= FULL_BYTES) {
-      flush();
+      beginWrite();
     }
   }
 
   /// Returns once all that was added is durable.
   public void flush() {
-    try {
-      store.write(unwritten);
-    } catch (StoreException e) {
-      throw new SetupException("cannot write to " + config.data(), e);
-    }
-    unwritten.clear();
+    beginWrite();
+    awaitWrite();
+  }
+
+  private void beginWrite() {
+    awaitWrite();
+    List<Disk.Change> changes = unwritten;
+    lastWrite = CompletableFuture.runAsync(() -> store.write(changes), writer);
+    unwritten = new ArrayList<>();
     unwrittenBytes = 0;
+  }
+
+  private void awaitWrite() {
+    try {
+      lastWrite.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof StoreException cause
+          ? new SetupException("cannot write to " + config.data(), cause)
+          : e;
+    }
   }
 
   @Override
   public void close() {
+    writer.close();
     store.close();
     folder.close();
   }

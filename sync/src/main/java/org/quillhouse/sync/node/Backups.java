@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.quillhouse.sync.ChangeTime;
+import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.cluster.Shard;
 import org.quillhouse.sync.node.cluster.ShardTable;
@@ -15,15 +16,18 @@ import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.feature.StatementLog;
 import org.quillhouse.sync.node.replica.HeapBudget;
-import org.quillhouse.sync.node.replica.HeapReservation;
-import org.quillhouse.sync.node.replica.LoadedReplica;
+import org.quillhouse.sync.node.replica.HeapLoan;
+import org.quillhouse.sync.node.replica.HeldEdits;
 import org.quillhouse.sync.node.replica.SnapshotPages;
 import org.quillhouse.sync.node.replica.StoryReplica;
-import org.quillhouse.sync.node.replica.UnreadableStoryException;
 import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.node.storage.PackedStories;
 import org.quillhouse.sync.node.storage.ShardDigests;
+import org.quillhouse.sync.node.story.HostedStory;
+import org.quillhouse.sync.node.story.StoryCache;
 import org.quillhouse.sync.protocol.ClusterReply.StoryDigest;
 import org.quillhouse.sync.protocol.DatedReplica;
+import org.quillhouse.sync.protocol.PackedStory;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.codec.MalformedException;
@@ -41,54 +45,133 @@ public final class Backups {
   public record Inventory(long placement, List<StoryDigest> stories) {}
 
   /// A story's saved edits, and when they last changed if the node knows that.
-  public record Copy(List<byte[]> batches, Optional<ChangeTime> time) {}
+  ///
+  /// @param digest that of a disk with just these edits, or 0 if it is not known
+  /// @param continues whether it leaves out what the [Wish] has
+  public record Copy(
+      List<byte[]> batches, Optional<ChangeTime> time, long digest, boolean continues) {
+    public Copy(List<byte[]> batches, Optional<ChangeTime> time) {
+      this(batches, time, 0, false);
+    }
+
+    long bytes() {
+      return batches.stream().mapToLong(it -> it.length).sum();
+    }
+  }
+
+  /// A story that a backup asks for.
+  ///
+  /// @param digest the one that two homes agreed on, or 0
+  /// @param has the edits that need not be sent
+  public record Wish(String story, long digest, HeldEdits has) {}
 
   private final NodeContext context;
   private final ShardTable shards;
   private final HeapBudget heapBudget;
   private final OneOffReads reads;
+  private final StoryCache stories;
 
-  Backups(NodeContext context, ShardTable shards, HeapBudget heapBudget, OneOffReads reads) {
+  Backups(
+      NodeContext context,
+      ShardTable shards,
+      HeapBudget heapBudget,
+      OneOffReads reads,
+      StoryCache stories) {
+    this.stories = stories;
     this.context = context;
     this.shards = shards;
     this.heapBudget = heapBudget;
     this.reads = reads;
   }
 
-  public void list(int index, Consumer<Optional<Inventory>> asker) {
+  /// The sum of these shards' placements, if this node is in sync for them all.
+  public Optional<Long> placementOf(List<Integer> indexes) {
+    return context.isReady() && indexes.stream().allMatch(it -> shards.get(it).isInSync())
+        ? Optional.of(indexes.stream().mapToLong(it -> shards.get(it).fingerprint()).sum())
+        : Optional.empty();
+  }
+
+  /// Lists the stories whose ids start with `prefix`. Only with none is it sure not to wait for
+  /// bulk work.
+  public void list(int index, String prefix, Consumer<Optional<Inventory>> asker) {
     if (!context.isReady() || !shards.get(index).isInSync()) {
       asker.accept(Optional.empty());
       return;
     }
     Shard shard = shards.get(index);
     int generation = shard.generation();
-    context.read(
-        DiskLayout.digestsPrefix(index),
-        ShardDigests::list,
-        stories ->
+    Consumer<List<StoryDigest>> answer =
+        found ->
             asker.accept(
-                Optional.of(new Inventory(shard.fingerprint(), stories))
-                    .filter(_ -> shard.generation() == generation)));
-  }
-
-  /// Gives the content that two homes agreed on or, if it has changed since, the saved story.
-  public void read(StoryDigest agreed, Consumer<ReadResult<Copy>> asker) {
-    String story = agreed.story();
-    if (!context.isReady() || !shards.get(context.shards().of(story)).isStored()) {
-      readSaved(story, asker);
-      return;
+                Optional.of(new Inventory(shard.fingerprint(), found))
+                    .filter(_ -> shard.generation() == generation));
+    if (prefix.isEmpty()) {
+      context.read(DiskLayout.digestsPrefix(index), ShardDigests::list, answer);
+    } else {
+      context.readInBulk(disk -> ShardDigests.list(disk, context.shards(), index, prefix), answer);
     }
-    context.read(
-        DiskLayout.storyPrefix(story),
-        entries -> copyIf(agreed.digest(), entries),
-        copy ->
-            copy.ifPresentOrElse(
-                it -> asker.accept(new ReadResult.Found<>(it)), () -> readSaved(story, asker)));
   }
 
-  public void readSaved(String story, Consumer<ReadResult<Copy>> asker) {
+  /// For each of the first few stories, up to about `maxBytes`, gives the content that two homes
+  /// agreed on. It is empty where they did not, or the story has changed since.
+  public void readAgreed(List<Wish> wishes, int maxBytes, Consumer<List<Optional<Copy>>> asker) {
+    var fromMemory = new ArrayList<Optional<Copy>>();
+    for (long bytes = 0; bytes < maxBytes && fromMemory.size() < wishes.size(); ) {
+      fromMemory.add(laterEditsInMemory(wishes.get(fromMemory.size())));
+      bytes += fromMemory.getLast().map(Copy::bytes).orElse(0L);
+    }
+    context.readInBulk(
+        disk -> {
+          var copies = new ArrayList<Optional<Copy>>();
+          for (long bytes = 0; bytes < maxBytes && copies.size() < fromMemory.size(); ) {
+            Wish wish = wishes.get(copies.size());
+            copies.add(fromMemory.get(copies.size()).or(() -> copyOn(disk, wish)));
+            bytes += copies.getLast().map(Copy::bytes).orElse(0L);
+          }
+          return copies;
+        },
+        asker::accept);
+  }
+
+  public void readSaved(Wish wish, Consumer<ReadResult<Copy>> asker) {
     reads.saved(
-        story, it -> new Copy(it.savedBatches(), it.dated().map(DatedReplica::time)), asker);
+        wish.story(),
+        story -> {
+          boolean continues = wish.has().restOf(story.replica()).isPresent();
+          List<byte[]> batches =
+              continues
+                  ? encoded(story.saved().lacking(wish.has().version(), Integer.MAX_VALUE))
+                  : story.savedBatches();
+          return new Copy(
+              batches,
+              story.dated().map(DatedReplica::time),
+              story.hasUnsaved() ? 0 : story.replica().digest(),
+              continues);
+        },
+        asker);
+  }
+
+  /// Asks no other node, so following a story that people are typing into wakes no passive home.
+  private Optional<Copy> laterEditsInMemory(Wish wish) {
+    HostedStory story = context.isReady() ? stories.find(wish.story()) : null;
+    if (story == null || story.replica().digest() != wish.digest()) {
+      return Optional.empty();
+    }
+    return wish.has()
+        .restOf(story.replica())
+        .map(edits ->
+            new Copy(
+                encoded(edits),
+                story.dated().map(DatedReplica::time),
+                wish.digest(),
+                /* continues= */ true));
+  }
+
+  /// At least one batch, since none would mean that there is no such story.
+  private static List<byte[]> encoded(List<Edit> edits) {
+    return edits.isEmpty()
+        ? List.of(Batch.encode(edits))
+        : EditLists.cut(edits).stream().map(Batch::encode).toList();
   }
 
   /// The disk entries of a story whose time only its authors' stamps tell.
@@ -146,38 +229,41 @@ public final class Backups {
         .toList();
   }
 
-  private Optional<Copy> copyIf(long digest, Iterator<Disk.Entry> cursor) {
+  private Optional<Copy> copyOn(Disk.View disk, Wish wish) {
+    return wish.digest() == 0
+        ? Optional.empty()
+        : disk.read(
+            DiskLayout.storyPrefix(wish.story()),
+            DiskLayout.keyAfter(wish.story()),
+            entries -> copyIn(entries, wish));
+  }
+
+  /// A damaged story does not match its digest, and the read that follows has it copied again.
+  private Optional<Copy> copyIn(Iterator<Disk.Entry> cursor, Wish wish) {
     var entries = new ArrayList<Disk.Entry>();
-    long borrowedBytes = 0;
-    try {
-      while (cursor.hasNext()) {
-        Disk.Entry entry = cursor.next();
-        if (!heapBudget.tryBorrow(entry.value().length)) {
+    try (var loan = new HeapLoan(heapBudget)) {
+      for (long bytes = 0; cursor.hasNext(); ) {
+        entries.add(cursor.next());
+        bytes += entries.getLast().value().length;
+        if (!loan.tryGrowTo(bytes)) {
           return Optional.empty();
         }
-        borrowedBytes += entry.value().length;
-        entries.add(entry);
       }
-      return copyIf(digest, entries);
-    } finally {
-      heapBudget.giveBack(borrowedBytes);
+      return packed(wish, entries)
+          .filter(it -> PackedStories.matchesDigest(it, context.checksum()))
+          .map(it -> new Copy(it.batches(), it.time(), it.digest(), /* continues= */ false));
     }
   }
 
-  private Optional<Copy> copyIf(long digest, List<Disk.Entry> entries) {
-    var reservation = new HeapReservation(heapBudget);
-    Optional<LoadedReplica> loaded;
+  private static Optional<PackedStory> packed(Wish wish, List<Disk.Entry> entries) {
     try {
-      loaded = LoadedReplica.read(entries.iterator(), context.checksum(), reservation, 0);
-    } catch (UnreadableStoryException _) {
-      // The read that follows has the story copied again.
+      Optional<ChangeTime> time =
+          entries.stream().flatMap(it -> DiskLayout.changeTimeIn(it).stream()).findFirst();
+      return Optional.of(
+          new PackedStory(
+              wish.story(), wish.digest(), time, DiskLayout.batches(entries.iterator())));
+    } catch (RuntimeException _) {
       return Optional.empty();
-    } finally {
-      reservation.release();
     }
-    return loaded
-        .filter(it -> it.replica().digest() == digest)
-        .map(it -> new Copy(DiskLayout.batches(entries.iterator()), it.changeTime()))
-        .filter(it -> !it.batches().isEmpty());
   }
 }

@@ -65,14 +65,7 @@ public final class RefillBench extends ClusterBenchmark {
         barrier,
         options.nodes(),
         testbed -> {
-          var cluster = (LocalCluster) testbed.cluster();
-          testbed.say("filling the disks");
-          cluster.kill(cluster.nodes());
-          digests = stories.putOn(cluster.nodes());
-          cluster.nodes().forEach(cluster::start);
-          cluster.awaitReady();
-          testbed.say("waiting for the search indexes");
-          awaitIndexed(testbed, cluster.nodes());
+          digests = stories.fill(testbed);
           return repeat(testbed);
         });
   }
@@ -102,7 +95,7 @@ public final class RefillBench extends ClusterBenchmark {
       sourcesCpuSeconds += cpuSeconds(cluster, sources);
       double refillCpuSeconds = cpuSeconds(cluster, List.of(emptied));
       testbed.say("refilled");
-      awaitIndexed(testbed, List.of(emptied));
+      IndexCoverage.awaitWhole(cluster, List.of(emptied));
       double indexed = run.second();
       double indexCpuSeconds = cpuSeconds(cluster, List.of(emptied)) - refillCpuSeconds;
       RunLatencies latencies = run.end();
@@ -143,17 +136,11 @@ public final class RefillBench extends ClusterBenchmark {
     }
     cluster.start(node);
     cluster.awaitReady();
-    awaitIndexed(testbed, List.of(node));
+    IndexCoverage.awaitWhole(cluster, List.of(node));
   }
 
   private static boolean isInSync(LocalCluster cluster, Node node) {
     return cluster.metric(node, "quillhouse_shards_vouched") == Shards.DEFAULT.count();
-  }
-
-  private static void awaitIndexed(Testbed testbed, List<Node> nodes) {
-    await(
-        () -> IndexCoverage.shardsOn(nodes, testbed) == nodes.size() * Shards.DEFAULT.count(),
-        "an index is not whole");
   }
 
   private static void await(BooleanSupplier holds, String otherwise) {

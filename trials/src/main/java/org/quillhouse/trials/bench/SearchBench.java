@@ -159,7 +159,7 @@ public final class SearchBench extends ClusterBenchmark {
   private void awaitIndexed(Testbed testbed) {
     long deadline = System.nanoTime() + INDEXING_SECONDS * 1_000_000_000L;
     for (int copies, tries = 0;
-        (copies = IndexCoverage.shardsOn(testbed.cluster().nodes(), testbed))
+        (copies = IndexCoverage.shardsOn(testbed.cluster().nodes(), testbed.cluster()))
             < Placement.HOMES * Shards.DEFAULT.count(); ) {
       if (System.nanoTime() - deadline > 0) {
         throw new BenchFailure("the indexes did not catch up");

@@ -82,6 +82,11 @@ class OpenApiTest {
     call("post /api/cluster/stop-recovery", Map.of(), 200);
     call("post /api/cluster/trust-copy", Map.of(), 200);
     call("post /api/backup/stories", List.of(), 200);
+    call(
+        "post /api/backup/changes",
+        Map.of("after", Map.of("run", 0, "writes", 0), "shards", List.of(0), "lagMillis", 0),
+        200);
+    call("get /api/backup/lag", "", 200);
     call("post /api/desk/part", Map.of(), 400);
     String back = "https://desk.example/sign-in";
     call("post /sign-in/begin", Map.of("redirectUri", back), 404);

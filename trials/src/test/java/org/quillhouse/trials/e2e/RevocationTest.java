@@ -119,7 +119,7 @@ class RevocationTest {
       var asked =
           Map.of(
                   "/api/revocations", "{\"user\":\"ana\"}",
-                  "/api/backup/stories", "[{\"story\":\"verdict\",\"digest\":null}]",
+                  "/api/backup/stories", "[{\"story\":\"verdict\",\"digest\":null,\"after\":null}]",
                   "/api/cluster/recover", "[]")
               .entrySet()
               .stream()

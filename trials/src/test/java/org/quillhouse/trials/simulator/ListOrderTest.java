@@ -18,6 +18,7 @@ import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.replica.HeldEdits;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.DiskLayout.Section;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
@@ -106,7 +107,9 @@ class ListOrderTest {
     var backedUp = new ArrayList<Backups.Copy>();
     home.node
         .backups()
-        .readSaved("flash", it -> TextRenderer.contentOf(it).ifPresent(backedUp::add));
+        .readSaved(
+            new Backups.Wish("flash", 0, HeldEdits.NONE),
+            it -> TextRenderer.contentOf(it).ifPresent(backedUp::add));
     cluster.millisUntil(() -> !backedUp.isEmpty());
 
     assertThat(Backups.entriesOf(home.node.sharding(), "flash", backedUp.getFirst(), 1))

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Clock;
@@ -24,6 +25,7 @@ public final class WatchedDisk implements Disk, DiskLayout.Observer {
   private final Set<String> copied = new HashSet<>();
   private final Set<String> withNewState = new HashSet<>();
   private final Map<String, ChangeTime> times = new HashMap<>();
+  private ObjLongConsumer<String> listener = (_, _) -> {};
 
   public WatchedDisk(Shards shards, RocksDisk disk, Clock clock) {
     this.disk = disk;
@@ -32,6 +34,12 @@ public final class WatchedDisk implements Disk, DiskLayout.Observer {
 
   public RocksDisk disk() {
     return disk;
+  }
+
+  /// Has `listener` told of each story that is written, and its digest. Call it before the first
+  /// write.
+  public void listen(ObjLongConsumer<String> listener) {
+    this.listener = listener;
   }
 
   public PendingChanges changes() {
@@ -75,6 +83,7 @@ public final class WatchedDisk implements Disk, DiskLayout.Observer {
 
   @Override
   public void onStoryWritten(String story, long digest) {
+    listener.accept(story, digest);
     if (copied.remove(story)) {
       changes.onCopied(story);
       return;

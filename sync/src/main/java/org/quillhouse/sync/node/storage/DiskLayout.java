@@ -424,7 +424,7 @@ public final class DiskLayout {
         .put((byte) 0);
   }
 
-  private static byte[] join(byte[] prefix, String name) {
+  static byte[] join(byte[] prefix, String name) {
     byte[] suffix = name.getBytes(UTF_8);
     byte[] key = Arrays.copyOf(prefix, prefix.length + suffix.length);
     System.arraycopy(suffix, 0, key, prefix.length, suffix.length);

@@ -15,6 +15,9 @@ import org.quillhouse.sync.protocol.ClusterReply.StoryDigest;
 /// Sums can be kept up to date by adding each change, so comparing two shards costs one number when
 /// they are equal, however many stories they have.
 public final class ShardDigests {
+  /// So many are quicker to read than to seek past.
+  private static final int FEW_STORIES = 128;
+
   private final Shards shards;
   private final long[] buckets;
   private final Set<String> unsettled = new HashSet<>();
@@ -28,9 +31,39 @@ public final class ShardDigests {
   }
 
   public static List<StoryDigest> list(Iterator<Disk.Entry> entries) {
+    return listFirst(entries, Integer.MAX_VALUE);
+  }
+
+  private static List<StoryDigest> listFirst(Iterator<Disk.Entry> entries, int most) {
     var stories = new ArrayList<StoryDigest>();
-    entries.forEachRemaining(
-        e -> stories.add(new StoryDigest(DiskLayout.storyOf(e), DiskLayout.digestOf(e))));
+    while (stories.size() < most && entries.hasNext()) {
+      Disk.Entry entry = entries.next();
+      stories.add(new StoryDigest(DiskLayout.storyOf(entry), DiskLayout.digestOf(entry)));
+    }
+    return stories;
+  }
+
+  /// A shard's stories whose ids start with `prefix`, at one seek for each bucket unless it is
+  /// small.
+  public static List<StoryDigest> list(Disk.View disk, Shards shards, int shard, String prefix) {
+    List<StoryDigest> first =
+        disk.read(
+            DiskLayout.digestsPrefix(shard),
+            DiskLayout.digestsPrefix(shard + 1),
+            entries -> listFirst(entries, FEW_STORIES));
+    if (first.size() < FEW_STORIES) {
+      return first.stream().filter(it -> it.story().startsWith(prefix)).toList();
+    }
+    var stories = new ArrayList<StoryDigest>();
+    for (int bucket = 0; bucket < shards.buckets(); bucket++) {
+      byte[] start = DiskLayout.bucketPrefix(shard, bucket);
+      // Ids are ASCII, so each of their characters is below this one.
+      stories.addAll(
+          disk.read(
+              DiskLayout.join(start, prefix),
+              DiskLayout.join(start, prefix + (char) 0x7f),
+              ShardDigests::list));
+    }
     return stories;
   }
 

@@ -1,0 +1,92 @@
+package org.quillhouse.cli.backup;
+
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.backup.BackupEntry;
+
+/// A file of several backups, each after its length in eight bytes. The first is whole, and each
+/// later one has what changed since the one before.
+///
+/// The file only grows, and the first later part that is unfinished or damaged ends it. So a crash
+/// or a copy at any instant leaves a backup of some earlier moment.
+record BackupParts(FileChannel file) {
+  interface Content {
+    /// Adds the stories, and finishes the writer.
+    void writeTo(BackupWriter writer) throws IOException, InterruptedException;
+  }
+
+  /// A later part, whose checksum was right.
+  record Part(
+      List<BackupEntry> stories, List<Succession> archived, BackupMoment moment, long end) {}
+
+  /// Cuts the file at `at`, and returns its length once the new part is durable.
+  long write(long at, Content content) throws IOException, InterruptedException {
+    file.truncate(at).position(at + Long.BYTES);
+    var out = new DataOutputStream(Channels.newOutputStream(file));
+    try (var writer = new BackupWriter(out)) {
+      content.writeTo(writer);
+    }
+    long end = file.position();
+    file.position(at);
+    out.writeLong(end - at - Long.BYTES);
+    file.force(false);
+    return end;
+  }
+
+  long endOfFirst() throws IOException {
+    return endOf(0, file.size())
+        .orElseThrow(() -> new IOException("it ends too soon, so it is not a complete backup"));
+  }
+
+  BackupReader.Summary readFirst(Consumer<Succession> archived, Consumer<BackupEntry> each)
+      throws IOException {
+    return BackupReader.read(new FileRange(file, Long.BYTES, endOfFirst()), archived, each);
+  }
+
+  /// Hands over the sound parts in a range, and returns where the last of them ends.
+  long readLater(long from, long to, Consumer<Part> each) throws IOException {
+    long at = from;
+    for (Optional<Part> part = partAt(at, to); part.isPresent(); part = partAt(at, to)) {
+      each.accept(part.get());
+      at = part.get().end();
+    }
+    return at;
+  }
+
+  private Optional<Part> partAt(long at, long limit) throws IOException {
+    Long end = endOf(at, limit).orElse(null);
+    if (end == null) {
+      return Optional.empty();
+    }
+    var stories = new ArrayList<BackupEntry>();
+    var archived = new ArrayList<Succession>();
+    try {
+      return BackupReader.read(
+              new FileRange(file, at + Long.BYTES, end), archived::add, stories::add)
+          .moment()
+          .map(moment -> new Part(stories, archived, moment, end));
+    } catch (IOException e) {
+      System.err.printf(
+          "The backup cannot be read after byte %d (%s), so its later changes are left out.%n",
+          at, e.getMessage());
+      return Optional.empty();
+    }
+  }
+
+  private Optional<Long> endOf(long at, long limit) throws IOException {
+    long room = limit - at - Long.BYTES;
+    if (room <= 0) {
+      return Optional.empty();
+    }
+    long bytes = new DataInputStream(new FileRange(file, at, limit)).readLong();
+    return 0 < bytes && bytes <= room ? Optional.of(at + Long.BYTES + bytes) : Optional.empty();
+  }
+}

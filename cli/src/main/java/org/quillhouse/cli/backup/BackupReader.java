@@ -1,0 +1,112 @@
+package org.quillhouse.cli.backup;
+
+import java.io.BufferedInputStream;
+import java.io.DataInputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.file.InvalidPathException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.sync.Formats;
+
+/// Reads what a [BackupWriter] of this or an earlier release has written.
+final class BackupReader {
+  /// Older formats lack the optional parts.
+  record Summary(
+      long stories,
+      OptionalLong firstClusterId,
+      Optional<BackupOrigin> origin,
+      Optional<BackupMoment> moment) {}
+
+  private static final int MAX_HEADING_BYTES = 32;
+
+  /// The first format with an origin and a moment.
+  private static final int NAMES_ORIGIN = 4;
+
+  private BackupReader() {}
+
+  /// Hands over each story, and closes the stream. Damage may show only at the end.
+  static Summary read(InputStream source, Consumer<Succession> archived, Consumer<BackupEntry> each)
+      throws IOException {
+    try (source;
+        var in =
+            new DataInputStream(
+                new BufferedInputStream(
+                    new GZIPInputStream(source, BackupWriter.BUFFER_BYTES),
+                    BackupWriter.BUFFER_BYTES))) {
+      int format = formatIn(in);
+      readArchived(in, archived);
+      long stories = 0;
+      for (int kind; (kind = in.readByte()) != BackupWriter.END; ) {
+        stories += kind == BackupWriter.STORY ? 1 : 0;
+        each.accept(BackupEntry.read(in, format));
+      }
+      if (format > BackupEntry.UNDATED) {
+        readArchived(in, archived);
+      }
+      Summary summary = format >= NAMES_ORIGIN ? readEnd(in, stories) : readOlderEnd(in, stories);
+      if (in.read() >= 0) {
+        throw new IOException("it goes on after its end");
+      }
+      return summary;
+    } catch (EOFException e) {
+      throw new IOException("it ends too soon, so it is not a complete backup", e);
+    }
+  }
+
+  private static Summary readEnd(DataInputStream in, long stories) throws IOException {
+    try {
+      var origin = new BackupOrigin(in.readLong(), in.readLong(), Path.of(in.readUTF()));
+      var moment = new BackupMoment(Instant.ofEpochMilli(in.readLong()), in.readLong());
+      return new Summary(
+          stories,
+          OptionalLong.of(origin.firstClusterId()),
+          Optional.of(origin),
+          Optional.of(moment));
+    } catch (InvalidPathException e) {
+      throw new IOException("it is damaged", e);
+    }
+  }
+
+  private static Summary readOlderEnd(DataInputStream in, long stories) throws IOException {
+    byte[] id = in.readNBytes(Long.BYTES);
+    if (id.length % Long.BYTES != 0) {
+      throw new EOFException();
+    }
+    return new Summary(
+        stories,
+        id.length == 0 ? OptionalLong.empty() : OptionalLong.of(ByteBuffer.wrap(id).getLong()),
+        Optional.empty(),
+        Optional.empty());
+  }
+
+  private static void readArchived(DataInputStream in, Consumer<Succession> archived)
+      throws IOException {
+    for (int left = in.readInt(); left > 0; left--) {
+      archived.accept(new Succession(in.readUTF(), in.readUTF(), in.readUTF(), in.readLong()));
+    }
+  }
+
+  private static int formatIn(DataInputStream in) throws IOException {
+    var line = new StringBuilder();
+    for (int next; line.length() < MAX_HEADING_BYTES && (next = in.read()) != '\n'; ) {
+      line.append((char) next);
+    }
+    if (!line.toString().matches(BackupWriter.HEADING + "[0-9]{1,9}")) {
+      throw new IOException("it is not a backup");
+    }
+    int format = Integer.parseInt(line.substring(BackupWriter.HEADING.length()));
+    if (!Formats.BACKUP.contains(format)) {
+      throw new IOException(Formats.BACKUP.whyUnreadable("it", format));
+    }
+    return format;
+  }
+}

@@ -1,0 +1,100 @@
+package org.quillhouse.cli.backup;
+
+import java.io.BufferedOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.sync.Formats;
+
+/// Writes a backup as a stream, which [BackupReader] reads. Inside gzip, whose checksum covers it
+/// all, are:
+///
+/// - a line with the format, and archived stories (none from format 4);
+/// - each [BackupEntry] after a byte 1, or after a byte 2 if it may follow an earlier copy;
+/// - a byte 0, and the other archived stories (from format 3);
+/// - the first cluster's id, which older backups lack;
+/// - the rest of the [BackupOrigin], and the [BackupMoment] (from format 4).
+///
+/// Any thread may add to it.
+final class BackupWriter implements AutoCloseable {
+  static final String HEADING = "quillhouse backup ";
+  static final int BUFFER_BYTES = 64 << 10;
+  static final int END = 0;
+  static final int STORY = 1;
+  private static final int LATER_COPY = 2;
+
+  /// Stories are packed already, and deflating them again would take most of a backup's time.
+  private static final class ChecksumOnly extends GZIPOutputStream {
+    ChecksumOnly(OutputStream target) throws IOException {
+      super(target, BUFFER_BYTES);
+      def.setLevel(Deflater.NO_COMPRESSION);
+    }
+
+    /// Leaves the target open, and an unfinished stream unfinished.
+    @Override
+    public void close() {
+      def.end();
+    }
+  }
+
+  private final ChecksumOnly zip;
+  private final DataOutputStream out;
+  private long stories;
+
+  BackupWriter(OutputStream target) throws IOException {
+    zip = new ChecksumOnly(target);
+    out = new DataOutputStream(new BufferedOutputStream(zip, BUFFER_BYTES));
+    out.writeBytes(HEADING + Formats.BACKUP.newest() + "\n");
+    write(List.of());
+  }
+
+  synchronized void add(BackupEntry entry) throws IOException {
+    out.writeByte(STORY);
+    entry.write(out, Formats.BACKUP.newest());
+    stories++;
+  }
+
+  /// Adds a story that it may have already.
+  synchronized void addAgain(BackupEntry entry) throws IOException {
+    out.writeByte(LATER_COPY);
+    entry.write(out, Formats.BACKUP.newest());
+  }
+
+  synchronized long stories() {
+    return stories;
+  }
+
+  synchronized void finish(List<Succession> archived, BackupOrigin origin, BackupMoment moment)
+      throws IOException {
+    out.writeByte(END);
+    write(archived);
+    out.writeLong(origin.firstClusterId());
+    out.writeLong(origin.issuer());
+    out.writeUTF(origin.folder().toString());
+    out.writeLong(moment.began().toEpochMilli());
+    out.writeLong(moment.rebuild());
+    out.flush();
+    zip.finish();
+  }
+
+  /// Nothing reaches the target after this, even from a thread that is still adding.
+  @Override
+  public synchronized void close() {
+    zip.close();
+  }
+
+  private void write(List<Succession> archived) throws IOException {
+    out.writeInt(archived.size());
+    for (Succession succession : archived) {
+      out.writeUTF(succession.story());
+      out.writeUTF(succession.successor());
+      out.writeUTF(succession.origin());
+      out.writeLong(succession.epochSeconds());
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package org.quillhouse.cli.backup;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.sync.EditLists;
+import org.quillhouse.sync.node.replica.HeldEdits;
+import org.quillhouse.text.Checksum;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.Version;
+
+/// What a [FollowedFolder] has, so that only the difference is asked for. A story that has not
+/// changed since the first part takes eight bytes. Any thread may call it.
+final class HeldStories {
+  /// A smaller story in the first part is sent whole when it next changes.
+  private static final int LARGE_BYTES = 16 << 10;
+
+  /// How many of an author's steps are held, and their checksum.
+  private record Steps(int count, long sum) {
+    static final Steps NONE = new Steps(0, 0);
+  }
+
+  private final Checksum checksum;
+  private final BackupReader.Summary first;
+  private final long[] firstFingerprints;
+  private final Map<String, Long> laterFingerprints = new HashMap<>();
+  private final Map<String, Map<Author, Steps>> versions = new HashMap<>();
+  private final Set<Succession> archived = new HashSet<>();
+  private BackupMoment moment;
+
+  /// Reads the first part.
+  HeldStories(BackupParts parts, Checksum checksum) throws IOException {
+    this.checksum = checksum;
+    LongStream.Builder fingerprints = LongStream.builder();
+    first =
+        parts.readFirst(
+            archived::add,
+            entry -> {
+              fingerprints.add(entry.fingerprint());
+              versions.remove(entry.story());
+              if (entry.batchBytes() >= LARGE_BYTES) {
+                noteVersion(entry);
+              }
+            });
+    firstFingerprints = fingerprints.build().sorted().toArray();
+    moment = first.moment().orElseThrow();
+  }
+
+  synchronized void add(BackupParts.Part part) {
+    for (BackupEntry entry : part.stories()) {
+      laterFingerprints.put(entry.story(), entry.fingerprint());
+      noteVersion(entry);
+    }
+    archived.addAll(part.archived());
+    moment = part.moment();
+  }
+
+  BackupOrigin origin() {
+    return first.origin().orElseThrow();
+  }
+
+  synchronized BackupMoment moment() {
+    return moment;
+  }
+
+  synchronized boolean has(Succession archiving) {
+    return archived.contains(archiving);
+  }
+
+  /// Whether it has the very edits that a disk with this digest has.
+  synchronized boolean has(String story, long digest) {
+    long wanted = BackupEntry.fingerprintOf(story, digest);
+    Long later = laterFingerprints.get(story);
+    return digest == 0
+        || (later != null ? later == wanted : Arrays.binarySearch(firstFingerprints, wanted) >= 0);
+  }
+
+  /// None if they are not known. To fit in `maxBytes` it may leave out authors, whose edits then
+  /// come again.
+  synchronized HeldEdits editsOf(String story, int maxBytes) {
+    Map<Author, Steps> held = versions.getOrDefault(story, Map.of());
+    var counts = new HashMap<Author, Integer>();
+    held.forEach((author, steps) -> counts.put(author, steps.count()));
+    Version version = Version.of(counts).within(maxBytes, "");
+    return new HeldEdits(
+        version,
+        version.stream().mapToLong(it -> held.getOrDefault(it.getKey(), Steps.NONE).sum()).sum());
+  }
+
+  private void noteVersion(BackupEntry entry) {
+    Map<Author, Steps> held = entry.continues() ? versions.get(entry.story()) : new HashMap<>();
+    if (held == null) {
+      return;
+    }
+    versions.put(entry.story(), held);
+    entry
+        .edits()
+        .forEach(edit -> {
+          Steps before = held.getOrDefault(edit.author(), Steps.NONE);
+          if (edit.end() > before.count()) {
+            Edit fresh = EditLists.from(List.of(edit), before.count()).getFirst();
+            held.put(edit.author(), new Steps(edit.end(), before.sum() + checksum.of(fresh)));
+          }
+        });
+  }
+}

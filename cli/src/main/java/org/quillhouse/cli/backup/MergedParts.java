@@ -1,0 +1,88 @@
+package org.quillhouse.cli.backup;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.history.History;
+
+/// Reads [BackupParts] as one whole backup. It holds the later parts in memory, and streams the
+/// first.
+final class MergedParts {
+  private final BackupParts parts;
+
+  /// Each story's last whole copy, if the later parts have one, and the edits that followed.
+  private final Map<String, List<BackupEntry>> later = new HashMap<>();
+
+  private final List<Succession> laterArchived = new ArrayList<>();
+  private Optional<BackupMoment> laterMoment = Optional.empty();
+
+  /// @param bytes how much of the file to use
+  MergedParts(FileChannel file, long bytes) throws IOException {
+    parts = new BackupParts(file);
+    parts.readLater(parts.endOfFirst(), bytes, this::add);
+  }
+
+  BackupReader.Summary read(Consumer<Succession> archived, Consumer<BackupEntry> each)
+      throws IOException {
+    var added = new TreeSet<>(later.keySet());
+    BackupReader.Summary first =
+        parts.readFirst(
+            archived,
+            entry -> {
+              added.remove(entry.story());
+              each.accept(withLaterEdits(entry));
+            });
+    added.forEach(story -> each.accept(withLaterEdits(new BackupEntry(story, List.of()))));
+    laterArchived.forEach(archived);
+    return new BackupReader.Summary(
+        first.stories() + added.size(),
+        first.firstClusterId(),
+        first.origin(),
+        laterMoment.or(first::moment));
+  }
+
+  private void add(BackupParts.Part part) {
+    for (BackupEntry entry : part.stories()) {
+      List<BackupEntry> pieces = later.computeIfAbsent(entry.story(), _ -> new ArrayList<>(1));
+      if (!entry.continues()) {
+        pieces.clear();
+      }
+      pieces.add(entry);
+    }
+    laterArchived.addAll(part.archived());
+    laterMoment = Optional.of(part.moment());
+  }
+
+  private BackupEntry withLaterEdits(BackupEntry first) {
+    List<BackupEntry> pieces = later.getOrDefault(first.story(), List.of(first));
+    BackupEntry last = pieces.getLast();
+    if (!last.continues()) {
+      return last;
+    }
+    var history = new History();
+    Stream.concat(Stream.of(first).filter(_ -> pieces.getFirst().continues()), pieces.stream())
+        .flatMap(BackupEntry::edits)
+        .forEach(edit -> {
+          history.apply(edit);
+          if (history.count(edit.author()) < edit.end()) {
+            throw new MalformedException("an edit of " + first.story() + " does not apply");
+          }
+        });
+    return new BackupEntry(
+        first.story(),
+        BackupEntry.batchesOf(history),
+        last.time(),
+        last.fingerprint(),
+        /* continues= */ false);
+  }
+}

@@ -1,0 +1,46 @@
+package org.quillhouse.cli.backup;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
+import org.quillhouse.node.backup.BackupEntry;
+
+/// A backup of either kind, as `restore` reads it. A [FollowedFolder] gives the same stories each
+/// time, even if its follower is still running. Nothing is opened before the first read.
+final class OpenBackup implements AutoCloseable {
+  private final Path path;
+  private @Nullable FileChannel file;
+  private @Nullable MergedParts parts;
+
+  OpenBackup(Path path) {
+    this.path = path;
+  }
+
+  /// Hands over each story whole. Damage may show only at the end.
+  BackupReader.Summary read(Consumer<Succession> archived, Consumer<BackupEntry> each)
+      throws IOException {
+    if (!Files.isDirectory(path)) {
+      return BackupFile.read(path, archived, each);
+    }
+    if (parts == null) {
+      if (Files.notExists(path.resolve(FollowedFolder.FILE))) {
+        throw new IOException(
+            "it is a folder in which `backup --follow` has not finished a first copy");
+      }
+      file = FileChannel.open(path.resolve(FollowedFolder.FILE));
+      parts = new MergedParts(file, file.size());
+    }
+    return parts.read(archived, each);
+  }
+
+  @Override
+  public void close() throws IOException {
+    if (file != null) {
+      file.close();
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package org.quillhouse.cli.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.node.replica.HeldEdits;
+import org.quillhouse.sync.node.replica.StoryReplica;
+import org.quillhouse.text.Checksum;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+
+/// A story gets one word in each round, and the round's number is its moment.
+final class FollowedFolderTest {
+  private static final Author ANA = new Author("ana", 1);
+  private static final Checksum CHECKSUM = new Checksum(5);
+  private static final int NEVER_MERGED = 1 << 20;
+
+  private final Path dir;
+  private final Path file;
+  private final Replica story = new Replica();
+  private final List<String> texts = new ArrayList<>();
+  private final StoryReplica home = new StoryReplica(CHECKSUM);
+
+  FollowedFolderTest(@TempDir Path dir) {
+    this.dir = dir;
+    file = dir.resolve(FollowedFolder.FILE);
+  }
+
+  @Test
+  void cutAtAnyByteItHasTheTextOfTheMomentThatItNames() throws Exception {
+    long first;
+    try (var folder = new FollowedFolder(dir, CHECKSUM, NEVER_MERGED)) {
+      folder.replace(this::nextWord);
+      first = Files.size(file);
+      folder.append(this::nextWord);
+      folder.append(this::nextWord);
+    }
+    byte[] whole = Files.readAllBytes(file);
+    var rounds = new LinkedHashSet<Integer>();
+    for (int length = whole.length; length >= first; length--) {
+      Files.write(file, Arrays.copyOf(whole, length));
+      rounds.add(checkedRound(dir));
+    }
+    assertThat(rounds).containsExactly(2, 1, 0);
+  }
+
+  @Test
+  void aRoundThatFailsLeavesNothingAndARestartKnowsWhatIsHeld() throws Exception {
+    try (var folder = new FollowedFolder(dir, CHECKSUM, NEVER_MERGED)) {
+      folder.replace(writer -> finish(writer, 0));
+      folder.append(this::nextWord);
+      assertThatThrownBy(() ->
+              folder.append(writer -> {
+                writer.add(new BackupEntry("junk", List.of(new byte[200_000])));
+                throw new SetupException("no answer");
+              }))
+          .isInstanceOf(SetupException.class);
+    }
+    try (var folder = new FollowedFolder(dir, CHECKSUM, NEVER_MERGED)) {
+      HeldEdits held = folder.held().orElseThrow().editsOf("count", 1_000);
+      folder.append(this::nextWord);
+
+      assertThat(held.restOf(home).orElseThrow()).extracting(Edit::number).containsExactly(2);
+      var clone = new StoryReplica(CHECKSUM);
+      clone.addSaved(new Replica().insert(ANA, 0, "9 9 ", 0));
+      assertThat(held.restOf(clone)).as("other edits under the same ids").isEmpty();
+    }
+    assertThat(checkedRound(dir)).isEqualTo(1);
+  }
+
+  @Test
+  void mergingKeepsItSmallAndLosesNoRound() throws Exception {
+    try (var folder = new FollowedFolder(dir, CHECKSUM, 500)) {
+      folder.replace(this::nextWord);
+      for (int round = 1; round <= 60; round++) {
+        folder.append(this::nextWord);
+        if (round % 3 == 0) {
+          folder.finishMerge();
+        }
+        assertThat(checkedRound(dir)).isEqualTo(round);
+      }
+    }
+    assertThat(Files.size(file)).isLessThan(2_500);
+  }
+
+  @Test
+  void aNewWholeCopyKeepsTheOneBefore() throws Exception {
+    try (var folder = new FollowedFolder(dir, CHECKSUM, NEVER_MERGED)) {
+      folder.replace(this::nextWord);
+      folder.replace(writer -> finish(writer, 1));
+    }
+    assertThat(checkedRound(dir.resolve("until-0"))).isZero();
+  }
+
+  private void nextWord(BackupWriter writer) throws IOException {
+    int round = texts.size();
+    Edit edit = story.insert(ANA, story.length(), round + " ", round);
+    home.addSaved(edit);
+    texts.add(story.text());
+    writer.add(
+        new BackupEntry(
+            "count", List.of(Batch.encode(List.of(edit))), Optional.empty(), 0, round > 0));
+    finish(writer, round);
+  }
+
+  private static void finish(BackupWriter writer, int round) throws IOException {
+    writer.finish(
+        List.of(),
+        new BackupOrigin(1, 1, Path.of("/desk")),
+        new BackupMoment(Instant.ofEpochSecond(round), 0));
+  }
+
+  private int checkedRound(Path folder) throws IOException {
+    var restored = new Replica();
+    try (var backup = new OpenBackup(folder)) {
+      BackupReader.Summary summary =
+          backup.read(_ -> {}, it -> it.edits().forEach(restored::apply));
+      int round = (int) summary.moment().orElseThrow().began().getEpochSecond();
+      assertThat(restored.text()).isEqualTo(texts.get(round));
+      assertThat(summary.stories()).isOne();
+      return round;
+    }
+  }
+}

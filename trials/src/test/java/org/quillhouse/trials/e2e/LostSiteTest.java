@@ -1,0 +1,88 @@
+package org.quillhouse.trials.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.laptop.Story;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.LocalCluster;
+
+/// `backup --follow` is killed once, and a node dies. Then the site is lost with all its laptops.
+class LostSiteTest {
+  @TempDir Path dir;
+
+  @Test
+  void theFollowedFolderHasTheLastCorrectionAndTheKill() {
+    Path offSite = dir.resolve("off-site");
+    List<String> feed;
+    var followers = new ArrayList<Process>();
+    try (var site = small().start();
+        var desk = new SignOffFixture(site, dir.resolve("burned"))) {
+      Node node = site.node("n1");
+      Story crash = desk.write("crash", "Forty dead.", Map.of("headline", "Crash"));
+      followers.add(follow(site, offSite));
+      String release = desk.sign(node, "crash", SignOffFixture.release(crash));
+      awaitFollower(site);
+      Launcher.kill(followers.getFirst());
+
+      desk.write("budget", "Taxes rise.", Map.of());
+      followers.add(follow(site, offSite));
+      awaitFollower(site);
+      crash.delete(0, 5);
+      SignOffFixture.awaitSaved(crash);
+      awaitFollower(site);
+      site.kill(site.node("n3"));
+      crash.insert(0, "Four");
+      SignOffFixture.awaitSaved(crash);
+      desk.sign(node, "crash", SignOffFixture.request("kill").put("follows", release));
+      feed = SignOffFixture.ids(desk.poll(node));
+      awaitFollower(site);
+      assertThat(Launcher.run("status", "--dir=" + site.dir()).stdout())
+          .contains("The lag of backup --follow is");
+    } finally {
+      followers.forEach(Launcher::kill);
+    }
+
+    try (var restored = small().init()) {
+      assertThat(restored.restore(offSite).orThrow()).contains("all that was saved before");
+      restored.nodes().forEach(restored::start);
+      restored.awaitReady();
+      Node node = restored.node("n2");
+      assertThat(LaptopUsers.savedText(restored, node, "crash")).isEqualTo("Four dead.");
+      assertThat(LaptopUsers.savedText(restored, node, "budget")).isEqualTo("Taxes rise.");
+      try (var desk = new SignOffFixture(restored, dir.resolve("new"))) {
+        assertThat(SignOffFixture.ids(desk.poll(node))).isNotEmpty().isEqualTo(feed);
+        assertThat(desk.signOffs(node, "crash")).hasSize(2);
+      }
+    }
+  }
+
+  private static Process follow(LocalCluster site, Path folder) {
+    return Launcher.start(
+        Launcher.quillhouse(
+                List.of(Launcher.QUICK_START),
+                List.of("backup", folder.toString(), "--follow", "--dir=" + site.dir()))
+            .redirectError(ProcessBuilder.Redirect.INHERIT));
+  }
+
+  /// Waits until the lag that a node shows says that the folder has all that was saved before now.
+  private static void awaitFollower(LocalCluster site) {
+    long fromMillis = System.currentTimeMillis();
+    Eventually.eventually(() -> {
+      long waitedMillis = System.currentTimeMillis() - fromMillis;
+      assertThat(site.metric(site.node("n1"), "quillhouse_backup_lag_millis"))
+          .isPositive()
+          .isLessThan((double) waitedMillis);
+    });
+  }
+
+  private static LocalCluster.Options small() {
+    return LocalCluster.brief(3).initOptions("--shards", "16");
+  }
+}
