@@ -90,7 +90,17 @@ export interface Story {
   close(): void;
 }
 
-export type Field = "slug" | "byline" | "dateline" | "urgency" | "embargo" | "state";
+export type Field =
+  | "slug"
+  | "byline"
+  | "dateline"
+  | "urgency"
+  | "embargo"
+  | "state"
+  | "desk"
+  | "assignee"
+  | "language"
+  | `subject:${string}`;
 
 export type Style =
   "bold" | "italic" | "superscript" | "link" | "subhead" | "bullet" | "number" | "row";

@@ -53,3 +53,10 @@ function timeIn(value: string): Date | undefined {
   // Browsers read 30 February as a day in March.
   return new Date(day).toISOString().startsWith(day) ? new Date(millis) : undefined;
 }
+
+/** Whether `next` would let words out sooner than `present`, which only an editor may do. */
+export function isShortened(present: string, next: string): boolean {
+  const [was, wanted] = [readEmbargo(present), readEmbargo(next)];
+  if (was.kind !== "time" || was.date.getTime() <= Date.now()) return false;
+  return wanted.kind !== "time" || wanted.date < was.date;
+}

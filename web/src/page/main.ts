@@ -51,7 +51,8 @@ async function start(): Promise<void> {
 
   // While the story loads. Otherwise its text is first laid out in another font, and then again.
   if (id !== undefined) document.fonts.load('1em "Source Serif 4 Variable"').catch(console.warn);
-  if (id === undefined) showHome(laptop, () => startNewStory(laptop).catch(showFailure));
+  if (id === undefined)
+    showHome(laptop, (idPrefix) => startNewStory(laptop, idPrefix).catch(showFailure));
   else await showStory(laptop, await laptop.open(id));
 
   // Both are missing on plain HTTP to another machine, where the page needs a network to load.

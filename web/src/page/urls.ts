@@ -20,10 +20,10 @@ export function storyIdIn(path: string): string | undefined {
 }
 
 /** Today's date and 50 random bits, so that it can be drawn with no node to ask. */
-export function newStoryId(): string {
+export function newStoryId(prefix = ""): string {
   const letters = "0123456789abcdefghjkmnpqrstvwxyz";
   const drawn = [...crypto.getRandomValues(new Uint8Array(10))].map((byte) => letters[byte % 32]);
-  const id = `${new Date().toISOString().slice(0, 10)}-${drawn.join("")}`;
+  const id = `${prefix}${new Date().toISOString().slice(0, 10)}-${drawn.join("")}`;
   remember("begun", id);
   return id;
 }

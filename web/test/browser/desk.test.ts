@@ -39,6 +39,25 @@ test("mine has only the stories that I have written in", async () => {
   expect(await anasDesk.button("Mine").getAttribute("aria-pressed")).toBe("true");
 });
 
+test("a story that is given a desk and an assignee is in their lists, which keep their filters", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), atTheDesk("ben")]);
+  await ana.type("Two nil.");
+  await rowOf(ben).waitFor();
+  await ben.button("For me").click();
+  await ben.page.getByLabel("Desk", { exact: true }).fill("curling");
+  await ben.page.getByText("No story passes these filters.").waitFor();
+
+  await ana.button("Desk: none").click();
+  await ana.page.getByLabel("Desk", { exact: true }).fill("Curling");
+  await ana.page.getByLabel("Assignee").fill("ben");
+  await ana.button("Close").click();
+  await ana.button("Desk: Curling · ben").waitFor();
+  await ben.page.reload();
+
+  await rowOf(ben).getByText("For ben").waitFor({ timeout: 40_000 });
+  await ben.page.getByText("1 in all").waitFor();
+});
+
 test("a search shows the passage that matched, deep in a story", async () => {
   const ana = await arrive("ana");
   await ana.paste(`${"Nothing happened. ".repeat(100)}Then <b>Ørsted</b> bought the Café Noir.`);

@@ -376,17 +376,21 @@ test("a hold that a colleague's kill has overtaken says so", async () => {
   expect(await dialogOf(ben).count()).toBe(0);
 });
 
-test("a sign-off says who cleared an embargo that would still hold", async () => {
+test("only an editor can clear an embargo that would still hold, and a sign-off says who did", async () => {
   const [ana, dev] = await Promise.all([editorWith("Rates rise."), arrive("dev", 1)]);
   const embargoOf = ({ page }: Tab) => page.locator("input[name=embargo]");
   await embargoOf(ana).fill("2099-01-06T09:30");
   await expect.poll(() => embargoOf(dev).inputValue()).not.toBe("");
   await embargoOf(dev).fill("");
+  await dev.page.getByText("Only an editor can shorten or clear an embargo.").waitFor();
+  const ben = await arrive("ben", 2);
+  await expect.poll(() => embargoOf(ben).inputValue()).not.toBe("");
+  await embargoOf(ben).fill("");
   await expect.poll(() => embargoOf(ana).inputValue()).toBe("");
 
   await ana.button("Sign off…").click();
 
-  await ana.page.getByText(/dev cleared the embargo. ana had set it to .*2099/).waitFor();
+  await ana.page.getByText(/ben cleared the embargo. ana had set it to .*2099/).waitFor();
   await failToSend(ana);
   await ana.page.getByLabel("Send it before then").check();
   await send(ana);

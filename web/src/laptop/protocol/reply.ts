@@ -79,6 +79,7 @@ export type SubscriptionReply =
   | { kind: "returned"; firstUnsaved: Id[]; differing: Author[] }
   | { kind: "nearer"; node: string }
   | ({ kind: "archived" } & Archived)
+  | { kind: "denied"; erase: boolean }
   | { kind: "presences"; presences: Presence[] };
 
 /** The first byte of each reply. A laptop's family of messages has 1 to 31, and 128 to 191. */
@@ -107,6 +108,7 @@ export const ReplyTag = {
   PROGRESS_WITHHOLDING: 22,
   FETCH: 23,
   RETURNED: 24,
+  DENIED: 30,
   INCOMPATIBLE: 31,
 } as const;
 
@@ -192,6 +194,8 @@ function readSubscriptionReply(tag: number, input: ByteReader): SubscriptionRepl
         firstUnsaved: readIds(input),
         differing: input.readList(() => input.readAuthor()),
       };
+    case ReplyTag.DENIED:
+      return { kind: "denied", erase: input.readBoolean() };
     case ReplyTag.ARCHIVED:
       return { kind: "archived", successor: input.readString(), readable: input.readBoolean() };
     case ReplyTag.PROGRESS:

@@ -1,4 +1,6 @@
 import type { Laptop } from "../../laptop";
+import { eraseDeniedStories } from "../access/denied-story";
+import { privatePrefixOf } from "../access/private-ids";
 import { avatar } from "../avatar";
 import { button, type Child, element, say } from "../element";
 import { icon } from "../icons";
@@ -13,25 +15,35 @@ import { StoryFinder } from "./story-finder";
 const FIRST_CONNECT_MILLIS = 2_000;
 
 /** The front page: the story list, and the ways to start or open a story. */
-export function showHome(laptop: Laptop, onNewStory: () => void): void {
+export function showHome(laptop: Laptop, onNewStory: (idPrefix: string) => void): void {
   const notices = new Notices();
   const connection = element("p", { class: "save-state" });
   const finder = new StoryFinder(laptop);
-  const start = button(
-    { class: "button primary" },
-    () => {
-      finder.close();
-      onNewStory();
-    },
-    icon("plus"),
-    "New story",
-  );
+  const left = new AbortController();
+  const begin = (idPrefix: string) => {
+    finder.close();
+    left.abort();
+    onNewStory(idPrefix);
+  };
+  const start = button({ class: "button primary" }, () => begin(""), icon("plus"), "New story");
+  if (crypto.subtle && laptop.role !== "reader") {
+    void privatePrefixOf(laptop.user).then((prefix) =>
+      start.before(button({ class: "button" }, () => begin(prefix), "Private story")),
+    );
+  }
 
+  let hasLookedForDenied = false;
   let connecting = true;
   const refresh = () => {
     const [kind, words] = connectionState(laptop, connecting);
     connection.dataset.kind = kind;
     say(connection, words);
+    if (laptop.node !== undefined && !hasLookedForDenied) {
+      hasLookedForDenied = true;
+      eraseDeniedStories(laptop, left.signal).catch(() => {
+        hasLookedForDenied = left.signal.aborted;
+      });
+    }
   };
   refresh();
   laptop.onStatus(refresh);
@@ -69,7 +81,12 @@ function connectionState({ node, rejection }: Laptop, connecting: boolean): [str
 function account(laptop: Laptop): Child[] {
   return [
     laptop.role === "admin" && element("a", { class: "tool", href: "/cluster" }, "Cluster"),
-    element("span", { class: "account" }, avatar(laptop.user), laptop.user),
+    element(
+      "span",
+      { class: "account", title: `Signed in as ${laptop.role}` },
+      avatar(laptop.user),
+      laptop.user,
+    ),
     button({ class: "tool" }, signOut, "Sign out"),
   ];
 }

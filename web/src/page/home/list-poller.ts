@@ -15,12 +15,21 @@ export interface StoryCard {
   present: string[];
   presentCount: number;
   wire: WireState[];
+  desk: string;
+  assignee: string;
+  restricted: boolean;
   unsentChanges: boolean;
 }
 
 export interface Listing {
   stories: StoryCard[];
   partial: boolean;
+  /** Null on the last page. */
+  cursor: string | null;
+  /** Of all pages together, if that was asked for. */
+  count: number | null;
+  /** In a counted list of ready stories: what changes whenever a desk's do. */
+  desks: Record<string, { digest: number }>;
 }
 
 export interface ListQuery {
@@ -31,6 +40,8 @@ export interface ListQuery {
   /** The least urgent that is wanted, or empty for any story. */
   urgency: string;
   limit: number;
+  /** Any other parameters of `GET /api/stories`. */
+  more: Record<string, string>;
 }
 
 /**
@@ -49,6 +60,7 @@ export class ListPoller {
   readonly #whileHidden: "slow" | "stop";
   #query: ListQuery | undefined;
   #round = new AbortController();
+  #wake = () => {};
 
   constructor(whileHidden: "slow" | "stop", listener: (listing: Listing | "unreachable") => void) {
     this.#whileHidden = whileHidden;
@@ -66,22 +78,37 @@ export class ListPoller {
     if (query && !isStopped) void this.#keepAsking(query, this.#round.signal);
   }
 
+  /** Cuts short the wait for the next poll. */
+  askNow(): void {
+    this.#wake();
+  }
+
   async #keepAsking(query: ListQuery, ended: AbortSignal): Promise<void> {
-    const visibleMillis = query.mine || query.words ? UNSHARED_POLL_MILLIS : SHARED_POLL_MILLIS;
-    const usualMillis = document.hidden ? HIDDEN_POLL_MILLIS : visibleMillis;
+    const isFiltered = Object.keys(query.more).some((name) => name !== "count" && name !== "order");
+    const visibleMillis =
+      query.mine || query.words || isFiltered ? UNSHARED_POLL_MILLIS : SHARED_POLL_MILLIS;
+    const usualMillis = Math.max(visibleMillis, document.hidden ? HIDDEN_POLL_MILLIS : 0);
     while (!ended.aborted) {
       const listing = await ask(query, ended).catch(() => "unreachable" as const);
       if (ended.aborted) return;
       this.#listener(listing);
       const troubled = listing === "unreachable" || listing.partial;
-      await new Promise((wake) => setTimeout(wake, troubled ? RETRY_MILLIS : usualMillis));
+      await new Promise<void>((wake) => {
+        this.#wake = wake;
+        setTimeout(wake, troubled ? RETRY_MILLIS : usualMillis);
+      });
     }
   }
 }
 
 async function ask(query: ListQuery, ended: AbortSignal): Promise<Listing> {
-  const { words, mine, state, urgency, limit } = query;
-  const parameters = new URLSearchParams({ q: words, mine: String(mine), limit: String(limit) });
+  const { words, mine, state, urgency, limit, more } = query;
+  const parameters = new URLSearchParams({
+    q: words,
+    mine: String(mine),
+    limit: String(limit),
+    ...more,
+  });
   if (state) parameters.set("state", state);
   if (urgency) parameters.set("urgency", urgency);
   const answer = await askCluster(`/api/stories?${parameters}`, {

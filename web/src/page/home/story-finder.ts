@@ -3,11 +3,13 @@ import { button, element, fill, say } from "../element";
 import { icon } from "../icons";
 import { termsOf } from "../search-terms";
 import { throttle } from "../throttle";
+
+import { DeskFilters } from "./desk-filters";
 import { type Listing, ListPoller } from "./list-poller";
 import { ReadyQueue } from "./ready-queue";
 import { type Row, StoryList } from "./story-list";
 
-const VIEWS = { all: "All", mine: "Mine", laptop: "On this laptop" };
+const VIEWS = { all: "All", mine: "Mine", "for-me": "For me", laptop: "On this laptop" };
 type View = keyof typeof VIEWS;
 
 const STATES = { "": "Any state", ready: "Ready", draft: "Drafts", spiked: "Spiked" };
@@ -43,15 +45,25 @@ export class StoryFinder {
     { "aria-label": "Urgency" },
     ...URGENCIES.map(([value, label]) => element("option", { value }, label)),
   );
-  readonly #ready = new ReadyQueue();
+  readonly #ready = new ReadyQueue(() => this.#listPoller.askNow());
   readonly #caveat = element("p", { class: "caveat", role: "status" });
   readonly #list = new StoryList();
-  readonly #foot = element("div", { class: "finder-foot" });
+  readonly #foot = element(
+    "div",
+    { class: "finder-foot" },
+    element("p", { class: "remark" }, "Looking…"),
+  );
   readonly #more = button({ class: "button" }, () => this.#ask(this.#limit + PAGE), "Show more");
   readonly #listPoller = new ListPoller("stop", (listing) => {
     this.#listing = listing;
     this.#draw();
   });
+  readonly #filters: DeskFilters;
+  readonly #total = element("p", { class: "remark" });
+  readonly #next = button({ class: "button" }, () => this.#turnTo(this.#nextCursor), "Next page");
+  readonly #first = button({ class: "button" }, () => this.#turnTo(""), "First page");
+  #cursor = "";
+  #nextCursor = "";
   readonly #stopReadingLocal: () => void;
   #typing: ReturnType<typeof setTimeout> | undefined;
   #view: View;
@@ -70,6 +82,7 @@ export class StoryFinder {
     this.#urgency.value = URGENCIES.find(([value]) => value === asked.get("urgency"))?.[0] ?? "";
     this.#urgency.addEventListener("change", () => this.#ask(PAGE));
     this.#search.value = (asked.get("q") ?? "").slice(0, this.#search.maxLength);
+    this.#filters = new DeskFilters(asked, () => this.#askAfter(TYPING_MILLIS));
     this.element = element(
       "section",
       { class: "finder", "aria-label": "Stories" },
@@ -81,6 +94,7 @@ export class StoryFinder {
         this.#ready.news,
         this.#urgency,
       ),
+      this.#filters.element,
       this.#caveat,
       this.#list.element,
       this.#foot,
@@ -91,7 +105,11 @@ export class StoryFinder {
     };
     this.#stopReadingLocal = laptop.onStatus(throttle(100, readLocal));
     void readLocal();
-    this.#ask(PAGE);
+    const limit = Number(asked.get("limit"));
+    this.#ask(
+      limit % PAGE === 0 && limit > 0 && limit <= MAX_ROWS ? limit : PAGE,
+      asked.get("cursor") ?? "",
+    );
   }
 
   /** Stops all that it does in the background. */
@@ -125,22 +143,29 @@ export class StoryFinder {
     return element("div", { role: "group", "aria-label": "State" }, ...this.#states.values());
   }
 
+  #askAfter(millis: number): void {
+    clearTimeout(this.#typing);
+    this.#typing = setTimeout(() => this.#ask(PAGE), millis);
+  }
+
+  #turnTo(cursor: string): void {
+    this.#ask(this.#limit, cursor);
+    this.element.scrollIntoView();
+  }
+
   #searchForm(): HTMLElement {
-    const askAfter = (millis: number) => {
-      clearTimeout(this.#typing);
-      this.#typing = setTimeout(() => this.#ask(PAGE), millis);
-    };
-    this.#search.addEventListener("input", () => askAfter(TYPING_MILLIS));
+    this.#search.addEventListener("input", () => this.#askAfter(TYPING_MILLIS));
     const form = element("form", { role: "search" }, icon("find"), this.#search);
     form.addEventListener("submit", (event) => {
       event.preventDefault();
-      askAfter(0);
+      this.#askAfter(0);
     });
     return form;
   }
 
   /** The rows on screen stay until the answer comes. */
-  #ask(limit: number): void {
+  #ask(limit: number, cursor = ""): void {
+    this.#cursor = cursor;
     this.#words = this.#search.value.trim().toWellFormed();
     this.#limit = limit;
     if (this.#listing !== "unreachable") this.#listing = undefined;
@@ -150,14 +175,21 @@ export class StoryFinder {
     const [state, urgency] = [this.#state, this.#urgency.value];
     if (state) address.searchParams.set("state", state);
     if (urgency) address.searchParams.set("urgency", urgency);
+    const more: Record<string, string> = { ...this.#filters.values, ...(cursor && { cursor }) };
+    for (const [name, value] of Object.entries(more)) address.searchParams.set(name, value);
+    if (limit > PAGE) address.searchParams.set("limit", String(limit));
     history.replaceState(history.state, "", address);
+    if (this.#view === "for-me") more["for-me"] = "true";
+    // Counting every story of the agency, each second, would tell nobody anything.
+    if (address.search !== "") more.count = "true";
+    this.#ready.follow(more.desk ?? "");
     for (const [view, control] of this.#views) {
       control.setAttribute("aria-pressed", String(view === this.#view));
     }
     for (const [each, control] of this.#states) {
       control.setAttribute("aria-pressed", String(each === state));
     }
-    const query = { words: this.#words, mine: this.#view === "mine", state, urgency, limit };
+    const query = { words: this.#words, mine: this.#view === "mine", state, urgency, limit, more };
     this.#listPoller.follow(this.#view === "laptop" ? undefined : query);
     this.#list.release();
     this.#draw();
@@ -171,13 +203,22 @@ export class StoryFinder {
     this.#list.show(rows, this.#words);
     if (rows.length === 0) {
       fill(this.#foot, this.#nothing(typeof listing === "string"));
-    } else if (typeof listing === "string" || listing.stories.length < this.#limit) {
+    } else if (typeof listing === "string") {
       fill(this.#foot);
-    } else if (this.#limit >= MAX_ROWS) {
-      fill(this.#foot, element("p", { class: "remark" }, "Search to find older stories."));
-    } else if (!this.#more.isConnected) {
-      fill(this.#foot, this.#more);
+    } else {
+      this.#drawFoot(listing);
     }
+  }
+
+  #drawFoot({ cursor, count: total }: Listing): void {
+    this.#nextCursor = cursor ?? "";
+    this.#more.hidden = !cursor || this.#limit >= MAX_ROWS;
+    this.#next.hidden = !cursor || this.#limit < MAX_ROWS;
+    this.#first.hidden = !this.#cursor;
+    say(this.#total, total ? `${total.toLocaleString()} in all` : "");
+    // Filling it again would take the focus from a button.
+    if (!this.#total.isConnected)
+      fill(this.#foot, this.#total, this.#first, this.#more, this.#next);
   }
 
   /** The cluster's rows, after any stories with unsaved edits that the cluster did not list. */
@@ -213,7 +254,13 @@ export class StoryFinder {
   #nothing(local: boolean): HTMLElement {
     const [title, hint] = this.#words
       ? NOTHING[local ? "localSearch" : "search"]
-      : NOTHING[this.#state || this.#urgency.value ? "filter" : local ? "laptop" : this.#view];
+      : NOTHING[
+          this.#state || this.#urgency.value || Object.keys(this.#filters.values).length > 0
+            ? "filter"
+            : local
+              ? "laptop"
+              : this.#view
+        ];
     const words = [element("h2", {}, title), element("p", {}, hint)];
     return element("div", { class: "nothing-yet" }, ...words);
   }
@@ -227,16 +274,23 @@ const UNKNOWN_HERE = {
   presentCount: 0,
   unsentChanges: false,
   wire: [],
+  desk: "",
+  assignee: "",
+  restricted: false,
 };
 
 const NOTHING = {
   all: ["No stories yet", "Start one, and send its address to a colleague to write together."],
+  "for-me": [
+    "Nothing for you",
+    "Assignments, mentions, replies and returned copy are listed here.",
+  ],
   mine: ["None of yours yet", "Every story that you write in will be listed here."],
   laptop: [
     "No stories on this laptop",
     "Every story that you open stays here, for when there is no network.",
   ],
-  filter: ["Nothing here", "No story has this state and urgency."],
+  filter: ["Nothing here", "No story passes these filters."],
   search: ["No story matches", "A story must have all of these words, each of them whole."],
   localSearch: ["No story matches", "On this laptop, only headlines and openings are searched."],
 } as const;

@@ -88,6 +88,9 @@ function contents(row: Row, when: string, wanted: Set<string>): Child[] {
       ...stateTags(row.wire, row.unsentChanges),
       pressing && element("span", { class: "eyebrow pressing" }, pressing),
       element("span", { class: "eyebrow slug" }, ...highlightTerms(row.slug || row.id, wanted)),
+      row.restricted && element("span", { class: "eyebrow pressing" }, "Restricted"),
+      row.desk !== "" && element("span", { class: "eyebrow" }, row.desk),
+      row.assignee !== "" && element("span", { class: "remark" }, `For ${row.assignee}`),
       row.byline !== "" &&
         element("span", { class: "remark" }, ...highlightTerms(row.byline, wanted)),
     ),

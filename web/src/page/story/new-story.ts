@@ -7,11 +7,11 @@ import { showStory } from "./story-page";
  * Replaces the story list with a new story, and keeps every key from this moment on. A page that is loading
  * gets no keys, so none is loaded, and a hidden box takes them until the editor is there.
  */
-export async function startNewStory(laptop: Laptop): Promise<void> {
+export async function startNewStory(laptop: Laptop, idPrefix = ""): Promise<void> {
   const typedAhead = element("textarea", { class: "unseen", "aria-label": "First words" });
   document.body.replaceChildren(typedAhead);
   typedAhead.focus();
-  const id = newStoryId();
+  const id = newStoryId(idPrefix);
   pushAddress(storyAddress(id));
   const { body } = await showStory(laptop, await laptop.open(id));
   body.dispatch(body.state.replaceSelection(typedAhead.value.toWellFormed()), {

@@ -1,6 +1,8 @@
 import type { Extension } from "@codemirror/state";
 import type { EditorView } from "@codemirror/view";
 import type { Laptop, Story } from "../../laptop";
+import { accessButton } from "../access/access-dialog";
+import { closeIfDenied } from "../access/denied-story";
 import { CommentsPane } from "../comments/comments-pane";
 import { authorship } from "../editor/authorship";
 import { type EditorOptions, mountEditor, type SectionViews } from "../editor/editor";
@@ -8,6 +10,7 @@ import { mountHeadline, mountNote } from "../editor/headline-and-note";
 import { remoteCarets } from "../editor/remote-carets";
 import { UndoOrder } from "../editor/undo-order";
 import { button, element, fill, say } from "../element";
+import { isShortened } from "../embargo";
 import { Find } from "../find/find";
 import { sentence } from "../format";
 import { FormatBar } from "../formatting/format-bar";
@@ -32,6 +35,7 @@ import { printWhole } from "./print";
 import { keepReadingPosition } from "./reading-position";
 import { askToSetAside } from "./refused-edits-dialog";
 import { reportRestoredCluster } from "./restored-cluster";
+import { routingButton } from "./routing-dialog";
 import { SaveIndicator } from "./save-indicator";
 import { SidePanel } from "./side-panel";
 import { StateControls } from "./state-controls";
@@ -70,7 +74,18 @@ export async function showStory(laptop: Laptop, story: Story): Promise<SectionVi
   const find = new Find(story, readOnly, () => views);
   const undoOrder = new UndoOrder(story, () => views);
   const { setField } = new FieldUndo(story, undoOrder);
-  const header = storyHeader(laptop.user, story, setField, readOnly, hosts, onRefused);
+  const setIfAllowed: typeof setField = (name, value) => {
+    const isRefused =
+      name === "embargo" && !laptop.isEditor && isShortened(story.field(name), value);
+    const title = "Only an editor can shorten or clear an embargo.";
+    const actions = { Dismiss: () => notices.set("embargo", undefined) };
+    notices.set(
+      "embargo",
+      isRefused ? { alarm: false, title, detail: "It stays as it was.", actions } : undefined,
+    );
+    if (!isRefused) setField(name, value);
+  };
+  const header = storyHeader(laptop.user, story, setIfAllowed, readOnly, hosts, onRefused);
   const review = new Review(laptop, story, header, notices, panel);
   const comments = new CommentsPane(laptop, story, panel);
   const title = element("h1", { class: "unseen" });
@@ -86,6 +101,15 @@ export async function showStory(laptop: Laptop, story: Story): Promise<SectionVi
   );
   guardUnsavedWork(laptop, story, notices);
   followIfArchived(story, notices);
+  closeIfDenied(story, sheet, notices);
+  header.append(
+    element(
+      "div",
+      { class: "routing" },
+      routingButton(story, readOnly),
+      accessButton(laptop, story),
+    ),
+  );
 
   if (!wasBegunHere(story.id)) await waitForFirstLoad(laptop, story);
   keepNamed(story, title);

@@ -6,6 +6,9 @@ import org.quillhouse.cli.archive.HistoryCommand;
 import org.quillhouse.cli.backup.BackupCommand;
 import org.quillhouse.cli.backup.RestoreCommand;
 import org.quillhouse.cli.cluster.ClusterCommand;
+import org.quillhouse.cli.delivery.CustomerCommand;
+import org.quillhouse.cli.delivery.DeliverCommand;
+import org.quillhouse.cli.delivery.ProviderCommand;
 import org.quillhouse.cli.laptops.LaptopsCommand;
 import org.quillhouse.cli.scripts.CatCommand;
 import org.quillhouse.cli.scripts.PutCommand;
@@ -32,6 +35,11 @@ import picocli.CommandLine.ScopeType;
       TokenCommand.class,
       RevokeCommand.class,
       HistoryCommand.class,
+      AuditCommand.class,
+      TopicsCommand.class,
+      ProviderCommand.class,
+      CustomerCommand.class,
+      DeliverCommand.class,
       ArchiveCommand.class,
       StatusCommand.class,
       ClusterCommand.class,

@@ -3,6 +3,7 @@ package org.quillhouse.cli;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.quillhouse.cli.common.DurationConverter;
@@ -35,6 +36,13 @@ final class TokenCommand implements Runnable {
   UserRole role;
 
   @Option(
+      names = "--group",
+      arity = "1..*",
+      paramLabel = "NAME",
+      description = "For restricted stories.")
+  List<String> groups = new ArrayList<>();
+
+  @Option(
       names = "--valid-for",
       paramLabel = "TIME",
       converter = DurationConverter.class,
@@ -46,12 +54,18 @@ final class TokenCommand implements Runnable {
     if (!users.stream().allMatch(Tokens::isValidUser)) {
       throw new ParameterException(spec.commandLine(), "a user's name is " + Tokens.USER_RULE);
     }
+    if (!groups.stream().allMatch(Tokens::isValidUser) || !Tokens.fit(groups)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "a group's name is %s, and all together have at most %d bytes"
+              .formatted(Tokens.USER_RULE, Tokens.MAX_GROUPS_BYTES));
+    }
     var folder = new ClusterFolder(dir);
     var tokens = new Tokens(folder.secret(), InstantSource.system());
     folder.tokenHolders().add(users);
     System.out.println(
         users.stream()
-            .map(user -> tokens.issue(user, role, lifetime))
+            .map(user -> tokens.issue(user, role, groups, lifetime))
             .collect(Collectors.joining("\n")));
   }
 }

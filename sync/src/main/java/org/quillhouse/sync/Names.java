@@ -13,6 +13,9 @@ public final class Names {
   /// Starts the id of a story that the nodes keep for themselves, and that no laptop may open.
   public static final String INTERNAL = "_";
 
+  /// The user under whose name nodes write a story's access records.
+  public static final String ACCESS_USER = "(access)";
+
   /// In an internal id, comes before the id of the story that it is attached to.
   private static final char ATTACHED = '@';
 

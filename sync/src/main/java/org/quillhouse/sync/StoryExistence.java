@@ -21,7 +21,8 @@ public final class StoryExistence {
   /// O(authors), unless the story has nothing but fields.
   public static boolean exists(TextSnapshot story) {
     if (!story.hasOnlyFields()) {
-      return true;
+      // An id can be restricted before anybody writes.
+      return story.version().stream().anyMatch(it -> !it.getKey().user().equals(Names.ACCESS_USER));
     }
     List<Edit.Field> fields = story.fieldChanges();
     return fields.stream().anyMatch(it -> !it.name().equals(PutField.NAME) || PutField.isRecord(it))

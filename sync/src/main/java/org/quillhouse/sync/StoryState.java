@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.Author;
@@ -37,11 +38,14 @@ public enum StoryState {
     return name().toLowerCase(Locale.ROOT);
   }
 
+  /// Whether the edit may change the state, or otherwise which desks' lists have the story.
   public static boolean mayBeChangedBy(Edit edit) {
     return switch (edit) {
-      case Edit.Field field -> field.name().equals(FIELD);
+      case Edit.Field field -> field.name().equals(FIELD) || DeskFields.isOne(field.name());
       case Edit.Annotation annotation -> isSpike(annotation) || isUnspike(annotation);
-      case Edit.Insert _, Edit.Delete _, Edit.SignOff _ -> false;
+      // An access record, which changes whose lists have the story.
+      case Edit.SignOff _ -> true;
+      case Edit.Insert _, Edit.Delete _ -> false;
     };
   }
 
@@ -54,6 +58,16 @@ public enum StoryState {
     return TAKE_BACK + spell(handIn);
   }
 
+  /// Whose hand-in this change of the state takes back, if anybody's.
+  public static Optional<String> userTakenBackBy(Edit.Field change) {
+    String[] parts = change.value().split(":", 3);
+    return change.value().startsWith(TAKE_BACK)
+            && change.value().length() <= MAX_TAKE_BACK_CHARS
+            && parts.length == 3
+        ? Optional.of(parts[2])
+        : Optional.empty();
+  }
+
   private static boolean isSpike(Edit.Annotation annotation) {
     return annotation.privileged() && annotation.body().equals(SPIKE);
   }
@@ -62,7 +76,8 @@ public enum StoryState {
     return annotation.privileged() && annotation.body().startsWith(UNSPIKE);
   }
 
-  private static String idOf(Edit edit) {
+  /// As comments and states name a step.
+  public static String idOf(Edit edit) {
     return spell(new Id(edit.author(), edit.number()));
   }
 

@@ -4,7 +4,9 @@ import org.quillhouse.trials.bench.AgedClusterBench;
 import org.quillhouse.trials.bench.BackupBench;
 import org.quillhouse.trials.bench.BrowserBench;
 import org.quillhouse.trials.bench.CapacityBench;
+import org.quillhouse.trials.bench.DeliveryBench;
 import org.quillhouse.trials.bench.DeskBench;
+import org.quillhouse.trials.bench.DesksBench;
 import org.quillhouse.trials.bench.ElectionNightBench;
 import org.quillhouse.trials.bench.FailoverBench;
 import org.quillhouse.trials.bench.HotStoryBench;
@@ -41,6 +43,8 @@ import picocli.CommandLine.Command;
       RefillBench.class,
       BackupBench.class,
       SearchBench.class,
+      DesksBench.class,
+      DeliveryBench.class,
       InterferenceBench.class,
       OverloadBench.class,
       BrowserBench.class,

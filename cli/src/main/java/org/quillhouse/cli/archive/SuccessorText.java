@@ -11,7 +11,11 @@ import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.access.AccessList;
+import org.quillhouse.sync.node.access.AccessRecord;
+import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.replica.UserShareLimits;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.TextSnapshot;
@@ -35,7 +39,8 @@ record SuccessorText(
     long epochSeconds,
     Map<Section, String> texts,
     Map<String, String> fields,
-    List<Span> spans) {
+    List<Span> spans,
+    List<AccessRecord> access) {
   private static final Set<String> FIELDS =
       Set.of("slug", "byline", "dateline", "urgency", "embargo");
   private static final int EDIT_CHARACTERS = 500_000;
@@ -52,7 +57,8 @@ record SuccessorText(
     }
     var fields = new TreeMap<String, String>();
     for (Edit.Field change : story.fieldChanges()) {
-      if (FIELDS.contains(change.name()) && change.end() <= keptSteps.applyAsInt(change.author())) {
+      if ((FIELDS.contains(change.name()) || DeskFields.isOne(change.name()))
+          && change.end() <= keptSteps.applyAsInt(change.author())) {
         fields.put(change.name(), change.value());
       }
     }
@@ -70,7 +76,8 @@ record SuccessorText(
         dateOf(history, frozenEpochSeconds),
         texts,
         fields,
-        FormattedText.keeping(story, keptSteps).spans());
+        FormattedText.keeping(story, keptSteps).spans(),
+        StoryAccess.in(id, history).standing());
   }
 
   /// An embargo that is not a time still stops a sign-off, so it counts for more than none.
@@ -106,6 +113,7 @@ record SuccessorText(
     spans.forEach(it ->
         spelled.append(
             " %s %s %s %s".formatted(it.from(), it.to(), it.style(), Shards.hash(it.value()))));
+    access.forEach(it -> spelled.append(' ').append(it.id()));
     return new Author(UserShareLimits.ARCHIVE_USER, Shards.hash(spelled.toString()));
   }
 
@@ -125,6 +133,13 @@ record SuccessorText(
     Author author = author();
     var draft = new Replica();
     var edits = new ArrayList<Edit>();
+    if (!access.isEmpty()) {
+      List<AccessList> lists = access.stream().flatMap(it -> it.lists().stream()).toList();
+      edits.add(
+          new AccessRecord(author.nonce(), author.user(), 1000 * epochSeconds, List.of(), 0, lists)
+              .asCopy(author.user()));
+      draft.apply(edits.getLast());
+    }
     edits.add(draft.setField(author, "slug", "", epochSeconds));
     // The embargo comes before the words that it holds back.
     fields.forEach((name, value) -> edits.add(draft.setField(author, name, value, epochSeconds)));

@@ -45,7 +45,7 @@ public final class StoryRoutes implements Feature {
         Route.get("/api/stories/{story}/text", UserAction.READ, reads.serving(this::text)),
         Route.get("/api/stories/{story}/html", UserAction.READ, reads.serving(this::html)),
         Route.get("/api/stories/{story}/headline", UserAction.READ, reads.serving(this::headline)),
-        Route.get("/api/stories/{story}/homes", UserAction.BROWSE, this::homes));
+        Route.get("/api/stories/{story}/homes", UserAction.LOCATE, this::homes));
   }
 
   @Override

@@ -7,7 +7,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.AccessPolicy;
+import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.quota.Quotas;
@@ -26,10 +28,24 @@ public record ApiRequest(
     RawRequest raw,
     Authenticator.@Nullable Pass pass,
     AccessPolicy policy,
-    Runnable checkTokenAgain) {
+    Runnable checkTokenAgain,
+    StoryAccess access) {
+  /// The same request, to be judged by this access list of its `{story}` too.
+  public ApiRequest under(StoryAccess list) {
+    return new ApiRequest(names, query, raw, pass, policy, checkTokenAgain, list);
+  }
 
   public String name(String placeholder) {
     return Objects.requireNonNull(names.get(placeholder), placeholder);
+  }
+
+  /// A script that sends `only-own=True` must not believe that it is guarded, so that gets 400.
+  public boolean isOn(String parameter) {
+    return switch (String.join(",", query.getOrDefault(parameter, List.of("false")))) {
+      case "true" -> true;
+      case "false" -> false;
+      default -> throw HttpProblem.badRequest(parameter + " must be true or false, in lower case.");
+    };
   }
 
   public byte[] body() {
@@ -58,7 +74,8 @@ public record ApiRequest(
 
   /// Whether the user may do this, to the request's `{story}` if it has one.
   public boolean may(UserAction action) {
-    return may(action, names.get("story"));
+    return pass != null
+        && policy.decide(pass, action, names.get("story"), access) instanceof AccessPolicy.Allowed;
   }
 
   public boolean may(UserAction action, @Nullable String story) {
@@ -67,7 +84,7 @@ public record ApiRequest(
 
   /// Throws unless the user [#may] do this.
   public void require(UserAction action) {
-    require(policy.decide(Objects.requireNonNull(pass), action, names.get("story")));
+    require(policy.decide(Objects.requireNonNull(pass), action, names.get("story"), access));
   }
 
   static void require(AccessPolicy.Decision decision) {
@@ -78,6 +95,9 @@ public record ApiRequest(
               403, "This needs the role " + role.name().toLowerCase(Locale.ROOT) + ".");
       case AccessPolicy.Archived(String successor) ->
           throw new HttpProblem(403, "This story is archived. It carries on as " + successor + ".");
+      case AccessPolicy.Hidden _ -> throw HttpProblem.notFound("There is no such story.");
+      case AccessPolicy.NeedsAccess(AccessLevel level) ->
+          throw new HttpProblem(403, "This story's list does not let you " + level + " it.");
       case AccessPolicy.Frozen _ -> throw HttpProblem.notNow("This story is being archived.");
     }
   }

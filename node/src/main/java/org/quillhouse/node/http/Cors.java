@@ -22,7 +22,7 @@ final class Cors {
   /// The answer to a preflight request.
   static ApiResponse permission() {
     return allowing(API, ApiResponse.text(""))
-        .with("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH")
+        .with("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH, DELETE")
         .with(
             "Access-Control-Allow-Headers", "Authorization, Content-Type, If-Match, If-None-Match")
         .with("Access-Control-Max-Age", "7200");

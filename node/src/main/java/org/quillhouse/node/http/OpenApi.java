@@ -72,6 +72,9 @@ public final class OpenApi {
         refusal(operation, "400", "BadRequest");
       }
     }
+    if (route.pattern().startsWith("/api/stories/")) {
+      refusal(operation, "404", "NotFound");
+    }
     if (route.method().equals("POST")) {
       refusal(operation, "400", "BadRequest");
     }

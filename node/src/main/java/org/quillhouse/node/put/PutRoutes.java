@@ -9,12 +9,14 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
@@ -26,13 +28,18 @@ import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.ledger.CoreStatementStore;
 import org.quillhouse.node.ledger.Ledgers;
+import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.token.Tokens;
+import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.access.UserAction;
+import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.history.History;
+import tools.jackson.databind.JsonNode;
 
 /// The HTTP routes with which a script writes a story's text or its headline.
 public final class PutRoutes implements Feature {
@@ -40,6 +47,8 @@ public final class PutRoutes implements Feature {
   private static final int MAX_PUTS = 4;
 
   private static final Pattern CHARSET = Pattern.compile("(?i);\\s*charset=\"?([^\\s\";]+)");
+
+  private static final String FIELDS = "/api/stories/{story}/fields";
 
   private record Saved(boolean changed) {}
 
@@ -51,6 +60,7 @@ public final class PutRoutes implements Feature {
   private final NodeWriteTarget.Ports ports;
   private final long cluster;
   private final ConcurrencyLimit puts = new ConcurrencyLimit(MAX_PUTS);
+  private final ConcurrencyLimit fields = new ConcurrencyLimit(32);
   private final MemoryLoans loans;
   private final SecureRandom random = new SecureRandom();
   private final InstantSource clock = InstantSource.system();
@@ -76,6 +86,8 @@ public final class PutRoutes implements Feature {
   public List<Route> routes() {
     String text = "/api/stories/{story}/text";
     return List.of(
+        Route.get(FIELDS, UserAction.READ, fields.serving(this::fields)),
+        Route.patch(FIELDS, UserAction.EDIT, fields.serving(this::setFields)),
         Route.put(text, UserAction.EDIT, replacing(Section.BODY)),
         Route.patch(text, UserAction.EDIT, writing(Section.BODY, PutRoutes::patch)),
         Route.put("/api/stories/{story}/headline", UserAction.EDIT, replacing(Section.HEADLINE)));
@@ -88,6 +100,43 @@ public final class PutRoutes implements Feature {
         "undecided_writes",
         "Scripts' writes that have neither landed nor been cancelled",
         abandoned::undecided);
+  }
+
+  private ApiResponse fields(ApiRequest request) throws InterruptedException, CoreBusyException {
+    ReadResult<History> read =
+        ports
+            .core()
+            .await(it -> ports.reads().readHistoryFor(request.user(), request.name("story"), it));
+    History saved =
+        TextRenderer.contentOf(read)
+            .orElseThrow(() -> HttpProblem.notFound("There is no such story."));
+    return ApiResponse.json(FieldChanges.viewOf(saved.fields()));
+  }
+
+  /// A field's last value wins, so this needs no turn, and is safe to repeat.
+  private ApiResponse setFields(ApiRequest request) throws InterruptedException {
+    var changes = new FieldChanges(request.json(JsonNode.class));
+    try (var loan = loans.open(request.user())) {
+      var target = new NodeWriteTarget(ports, WriteCaller.of(request), Section.BODY, loan);
+      History saved = target.read();
+      SortedMap<String, String> wanted = changes.against(saved.fields());
+      if (saved.steps() == 0) {
+        throw HttpProblem.notFound("There is no such story.");
+      }
+      String embargo = saved.fields().getOrDefault(Embargoes.FIELD, "");
+      if (!request.may(UserAction.SIGN_OFF)
+          && Embargoes.isShortened(
+              embargo, wanted.getOrDefault(Embargoes.FIELD, embargo), clock.millis())) {
+        throw new HttpProblem(403, "Nothing was changed: " + Embargoes.RULE + ".");
+      }
+      if (!wanted.isEmpty()) {
+        saved =
+            target.offer(
+                FieldChanges.editsFor(
+                    wanted, saved, new Author(request.user(), random.nextLong()), clock.instant()));
+      }
+      return ApiResponse.json(FieldChanges.viewOf(saved.fields()));
+    }
   }
 
   private Route.Handler replacing(Section section) {
@@ -127,8 +176,7 @@ public final class PutRoutes implements Feature {
       throws InterruptedException {
     String wanted = inputOf(request, section);
     var put =
-        new Replacement(
-            section, wanted, Conditions.of(request), isOn(request, "only-own"), planner);
+        new Replacement(section, wanted, Conditions.of(request), request.isOn("only-own"), planner);
     TurnTaker.Done done = turns.land(put);
     return ApiResponse.json(new Saved(done.changed())).with("ETag", put.tagIn(done.story()));
   }
@@ -154,15 +202,6 @@ public final class PutRoutes implements Feature {
     }
   }
 
-  /// A script that sends `only-own=True` must not believe that it is guarded.
-  private static boolean isOn(ApiRequest request, String parameter) {
-    return switch (String.join(",", request.query().getOrDefault(parameter, List.of("false")))) {
-      case "true" -> true;
-      case "false" -> false;
-      default -> throw HttpProblem.badRequest(parameter + " must be true or false, in lower case.");
-    };
-  }
-
   private static String inputOf(ApiRequest request, Section section) {
     // A resumed upload sends only the rest, which must not be taken for the whole (RFC 9110).
     if (!request.headers("Content-Range").isEmpty()) {
@@ -181,7 +220,7 @@ public final class PutRoutes implements Feature {
             "The body must be UTF-8, and its Content-Type says otherwise.");
       }
     }
-    if (text.isBlank() && !isOn(request, "allow-empty")) {
+    if (text.isBlank() && !request.isOn("allow-empty")) {
       throw HttpProblem.badRequest("The body is empty. To empty it, add ?allow-empty=true.");
     }
     Optional<String> problem =

@@ -2,15 +2,23 @@ package org.quillhouse.node.search;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.quillhouse.node.search.index.SearchQuery;
+import org.quillhouse.node.search.index.StoryCount;
 import org.quillhouse.node.search.index.StorySummary;
 import org.quillhouse.sync.Shards;
 
 /// One home's share of a [SearchResult].
 ///
 /// @param covered the shards, of those asked for, for which nobody else need be asked
-record PartialResult(List<StorySummary> stories, List<Integer> covered) {
-  static final PartialResult NOTHING = new PartialResult(List.of(), List.of());
+/// @param counts how many match in each shard, if that was asked
+/// @param readers the labels of those who may read a restricted story that belongs on the page
+record PartialResult(
+    List<StorySummary> stories,
+    List<Integer> covered,
+    List<StoryCount.Part> counts,
+    Set<String> readers) {
+  static final PartialResult NOTHING = new PartialResult(List.of(), List.of(), List.of(), Set.of());
 
   /// What a home is asked.
   record Request(SearchQuery question, List<Integer> shards) {

@@ -1,17 +1,22 @@
 package org.quillhouse.node.search;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import org.quillhouse.node.search.index.SearchQuery;
+import org.quillhouse.node.search.index.StoryCount;
 import org.quillhouse.node.search.index.StorySummary;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
@@ -27,7 +32,7 @@ final class ScatterGather {
   private static final long SECOND_TRY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private record Reply(List<Integer> asked, PartialResult part) {}
+  private record Reply(Member home, List<Integer> asked, PartialResult part) {}
 
   private final SearchQuery query;
   private final BiFunction<Member, PartialResult.Request, CompletableFuture<PartialResult>> asker;
@@ -44,16 +49,24 @@ final class ScatterGather {
   private final List<StorySummary> summaries = new ArrayList<>();
 
   private final List<StorySummary> doubtful = new ArrayList<>();
+  private final Set<String> readers = new TreeSet<>();
+  private final List<Placement> placements;
+  private final List<Integer> earlierSlots;
+  private final List<Integer> slots;
+  private final Map<String, StoryCount> counts = new TreeMap<>();
   private int awaited;
 
   /// Prepares to ask those of the homes in `placements` that are `inReach`.
   ScatterGather(
-      SearchQuery query,
+      ListRequest request,
       Member self,
       List<Member> inReach,
       List<Placement> placements,
       BiFunction<Member, PartialResult.Request, CompletableFuture<PartialResult>> asker) {
-    this.query = query;
+    query = request.query();
+    this.placements = placements;
+    earlierSlots = request.slots();
+    slots = new ArrayList<>(Collections.nCopies(placements.size(), 0));
     this.asker = asker;
     sharding = new Shards(placements.size());
     List<Member> nearestFirst =
@@ -65,13 +78,19 @@ final class ScatterGather {
     for (Placement placement : placements) {
       var homes = new ArrayList<>(nearestFirst);
       homes.removeIf(member -> !placement.hasHome(member.name()));
+      if (!earlierSlots.isEmpty()) {
+        String earlier = placement.names().get(earlierSlots.get(placement.shard()));
+        homes.sort(Comparator.comparing(member -> !member.name().equals(earlier)));
+      }
       wanted.put(placement.shard(), homes);
     }
   }
 
   SearchResult run() throws InterruptedException {
     long began = System.nanoTime();
-    long nextTry = began + SECOND_TRY_NANOS;
+    // A later page is exact only from the homes that gave the last, so those get longer.
+    long nextTry =
+        began + (query.after() == null ? SECOND_TRY_NANOS : TIMEOUT_NANOS - SECOND_TRY_NANOS);
     askNextHomes(List.copyOf(wanted.keySet()));
     while (!wanted.isEmpty() && awaited > 0 && nextTry - began <= TIMEOUT_NANOS) {
       Reply reply = replies.poll(nextTry - System.nanoTime(), TimeUnit.NANOSECONDS);
@@ -80,7 +99,7 @@ final class ScatterGather {
         askNextHomes(List.copyOf(wanted.keySet()));
       } else {
         awaited--;
-        take(reply.part());
+        take(reply.home(), reply.part());
         askNextHomes(reply.asked());
       }
     }
@@ -88,15 +107,31 @@ final class ScatterGather {
     doubtful.stream()
         .filter(it -> wanted.containsKey(sharding.of(it.id())))
         .forEach(summaries::add);
-    return new SearchResult(StorySummary.latest(summaries, query.limit()), !wanted.isEmpty());
+    boolean isFromOtherHomes = query.after() != null && !slots.equals(earlierSlots);
+    return new SearchResult(
+        query.order().first(summaries, query.limit()),
+        !wanted.isEmpty() || isFromOtherHomes,
+        counts,
+        readers,
+        slots);
   }
 
-  private void take(PartialResult part) {
+  /// Of each shard, only the first answer that covers it counts.
+  private void take(Member home, PartialResult part) {
     var covered = new HashSet<>(part.covered());
+    covered.retainAll(wanted.keySet());
     for (StorySummary story : part.stories()) {
       (covered.contains(sharding.of(story.id())) ? summaries : doubtful).add(story);
     }
-    covered.forEach(wanted::remove);
+    readers.addAll(part.readers());
+    part.counts().stream()
+        .filter(it -> covered.contains(it.shard()))
+        .forEach(it -> counts.merge(it.desk(), it.stories(), StoryCount::plus));
+    for (int shard : covered) {
+      wanted.remove(shard);
+
+      slots.set(shard, placements.get(shard).names().indexOf(home.name()));
+    }
   }
 
   private void askNextHomes(List<Integer> shards) {
@@ -113,7 +148,7 @@ final class ScatterGather {
           asker
               .apply(home, new PartialResult.Request(query, share))
               .exceptionally(_ -> PartialResult.NOTHING)
-              .thenAccept(part -> replies.add(new Reply(share, part)));
+              .thenAccept(part -> replies.add(new Reply(home, share, part)));
     });
   }
 }

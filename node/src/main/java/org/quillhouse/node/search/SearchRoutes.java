@@ -1,11 +1,16 @@
 package org.quillhouse.node.search;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
-import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.access.AuditLog;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
@@ -15,12 +20,16 @@ import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.orders.NewsOfOrders;
-import org.quillhouse.node.search.index.SearchQuery;
+import org.quillhouse.node.search.index.Labels;
+import org.quillhouse.node.search.index.ListOrder;
+import org.quillhouse.node.search.index.StoryCount;
 import org.quillhouse.node.search.index.StorySummary;
+import org.quillhouse.node.topics.MediaTopics;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.cluster.ShardStatus;
+import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.feature.ClusterView;
 import org.quillhouse.sync.quota.Quota;
 
@@ -28,7 +37,6 @@ import org.quillhouse.sync.quota.Quota;
 final class SearchRoutes {
   private static final String PART_PATH = "/api/desk/part";
   private static final int MAX_SEARCHES = 64;
-  private static final String DEFAULT_LIMIT = "50";
 
   private record Answer(SearchResult result, ApiResponse json) {}
 
@@ -41,7 +49,9 @@ final class SearchRoutes {
   private final NodeClient others;
   private final ArchivedStories archived;
   private final Quota searches = new Quota(MAX_SEARCHES);
-  private final QueryCoalescer<SearchQuery, Answer> shared;
+  private final QueryCoalescer<ListRequest, Answer> shared;
+  private final MediaTopics topics;
+  private final AuditLog audit;
 
   SearchRoutes(
       Member self,
@@ -49,7 +59,11 @@ final class SearchRoutes {
       ClusterView node,
       LocalSearch localSearch,
       NodeClient others,
+      MediaTopics topics,
+      AuditLog audit,
       ArchivedStories archived) {
+    this.topics = topics;
+    this.audit = audit;
     this.archived = archived;
     this.self = self;
     this.core = core;
@@ -70,21 +84,7 @@ final class SearchRoutes {
   }
 
   private ApiResponse list(ApiRequest request) throws InterruptedException, CoreBusyException {
-    boolean mine = parameter(request, "mine", "false").equals("true");
-    SearchQuery query;
-    try {
-      query =
-          new SearchQuery(
-              parameter(request, "q", ""),
-              mine ? Objects.requireNonNull(request.pass()).user() : "",
-              stateNamed(parameter(request, "state", "")),
-              Integer.parseInt(parameter(request, "urgency", "0")),
-              Integer.parseInt(parameter(request, "limit", DEFAULT_LIMIT)));
-    } catch (NumberFormatException _) {
-      throw HttpProblem.badRequest("The limit or the urgency is not a number.");
-    } catch (IllegalArgumentException e) {
-      throw HttpProblem.badRequest(String.valueOf(e.getMessage()));
-    }
+    ListRequest asked = ListRequest.of(request, topics, node.sharding().count());
     // An index answers without any other node.
     NewsOfOrders.await(core, node);
     // Refused here, or others who ask the same would be given this user's refusal.
@@ -92,15 +92,51 @@ final class SearchRoutes {
     if (searches.heldBy(user) > 0 && !searches.hasRoom(user, 1)) {
       throw HttpProblem.notNow("This user has too many searches under way.");
     }
-    Answer answer = await(shared.get(query, () -> begin(query, user)));
+    Answer answer = await(shared.get(asked, () -> begin(asked, user)));
+    SearchResult open = answer.result();
+    var stories = new ArrayList<>(open.stories());
+    boolean partial = open.partial();
+    var counts = new TreeMap<>(open.counts());
+    Authenticator.Pass pass = Objects.requireNonNull(request.pass());
+    boolean mayReadMore =
+        !open.readers().isEmpty() && !Collections.disjoint(open.readers(), Labels.ofReader(pass));
+    if (mayReadMore) {
+      var own = new ListRequest(asked.query().restrictedTo(pass), open.slots());
+      SearchResult restricted = await(shared.get(own, () -> begin(own, user))).result();
+      stories.addAll(restricted.stories());
+      partial |= restricted.partial();
+      restricted.counts().forEach((desk, count) -> counts.merge(desk, count, StoryCount::plus));
+    }
     // Last, since an answer may be shared from before an archiving. The router checks the token.
-    List<StorySummary> stories =
-        answer.result().stories().stream()
-            .filter(it -> request.may(UserAction.FIND, it.id()))
-            .toList();
-    return stories.size() == answer.result().stories().size()
-        ? answer.json()
-        : ApiResponse.json(new SearchResult(stories, true));
+    boolean hadArchived = stories.removeIf(it -> !request.may(UserAction.FIND, it.id()));
+    if (!mayReadMore && !hadArchived) {
+      return answer.json();
+    }
+    StoryListing listing =
+        listingOf(
+            asked,
+            new SearchResult(stories, partial || hadArchived, counts, Set.of(), open.slots()));
+    for (StorySummary row : listing.stories()) {
+      if (row.routing().restricted()) {
+        audit.recordRead(user, row.id(), "excerpt", true);
+      }
+    }
+    return ApiResponse.json(listing);
+  }
+
+  private static StoryListing listingOf(ListRequest asked, SearchResult result) {
+    ListOrder order = asked.query().order();
+    List<StorySummary> page = order.first(result.stories(), asked.pageSize());
+    return new StoryListing(
+        page,
+        result.partial(),
+        result.stories().size() > asked.pageSize()
+            ? new ListCursor(order, order.positionOf(page.getLast()), result.slots()).encode()
+            : null,
+        asked.query().counts()
+            ? result.counts().values().stream().mapToLong(StoryCount::count).sum()
+            : null,
+        asked.query().state() == StoryState.READY ? result.counts() : Map.of());
   }
 
   private ApiResponse part(ApiRequest request) throws InterruptedException {
@@ -108,16 +144,16 @@ final class SearchRoutes {
     return ApiResponse.json(await(localSearch.ask(asked)));
   }
 
-  private CompletableFuture<Answer> begin(SearchQuery query, String user) {
+  private CompletableFuture<Answer> begin(ListRequest query, String user) {
     if (!searches.tryTake(user, 1)) {
       return CompletableFuture.failedFuture(HttpProblem.notNow("This node has too many searches."));
     }
     return CompletableFuture.supplyAsync(() -> scatterGather(query), Thread::startVirtualThread)
-        .thenApply(result -> new Answer(result, ApiResponse.json(result)))
+        .thenApply(result -> new Answer(result, ApiResponse.json(listingOf(query, result))))
         .whenComplete((_, _) -> searches.giveBack(user, 1));
   }
 
-  private SearchResult scatterGather(SearchQuery query) {
+  private SearchResult scatterGather(ListRequest query) {
     try {
       Reach clusterView = core.ask(this::clusterView);
       List<ShardStatus> shards = clusterView.shards();
@@ -148,7 +184,9 @@ final class SearchRoutes {
   private PartialResult withoutArchived(PartialResult part) {
     List<StorySummary> stories =
         part.stories().stream().filter(it -> archived.find(it.id()).isEmpty()).toList();
-    return stories.size() == part.stories().size() ? part : new PartialResult(stories, List.of());
+    return stories.size() == part.stories().size()
+        ? part
+        : new PartialResult(stories, List.of(), List.of(), part.readers());
   }
 
   private static <T> T await(CompletableFuture<T> answer) throws InterruptedException {
@@ -157,19 +195,5 @@ final class SearchRoutes {
     } catch (ExecutionException e) {
       throw e.getCause() instanceof HttpProblem problem ? problem : new CompletionException(e);
     }
-  }
-
-  private static @Nullable StoryState stateNamed(String name) {
-    return switch (name) {
-      case "" -> null;
-      case "draft" -> StoryState.DRAFT;
-      case "ready" -> StoryState.READY;
-      case "spiked" -> StoryState.SPIKED;
-      default -> throw new IllegalArgumentException("The state is draft, ready or spiked.");
-    };
-  }
-
-  private static String parameter(ApiRequest request, String name, String otherwise) {
-    return request.query().getOrDefault(name, List.of(otherwise)).getFirst();
   }
 }

@@ -1,8 +1,11 @@
 package org.quillhouse.node.search;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import org.quillhouse.node.access.AccessLists;
+import org.quillhouse.node.access.AuditLog;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.http.Feature;
@@ -14,6 +17,7 @@ import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.search.index.Indexer;
 import org.quillhouse.node.search.index.PendingChanges;
 import org.quillhouse.node.search.index.WatchedDisk;
+import org.quillhouse.node.topics.MediaTopics;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.node.feature.ClusterView;
 import org.quillhouse.sync.node.feature.ReadResult;
@@ -26,6 +30,10 @@ import org.quillhouse.text.TextSnapshot;
 public final class SearchService implements Feature {
   /// In the data folder. It may be deleted whenever the node is stopped.
   private static final String FOLDER = "index";
+
+  /// For how long an answer may be shared: first by a home, and then by the node that gathers it.
+  public static final Duration ANSWER_AGE =
+      Duration.ofMillis(2L * QueryCoalescer.SHARE_MILLIS + 100);
 
   private final Indexer indexer;
   private final PendingChanges changes;
@@ -40,6 +48,8 @@ public final class SearchService implements Feature {
       StoryReads reads,
       HeapBudget heapBudget,
       NodeClient others,
+      MediaTopics topics,
+      AuditLog audit,
       ArchivedStories archived) {
     Path folder = config.data().resolve(FOLDER);
     changes = watched.changes();
@@ -63,8 +73,14 @@ public final class SearchService implements Feature {
             story -> core.execute(() -> reads.readText(story, _ -> {})));
     localSearch =
         new LocalSearch(
-            core, node, indexer, new SignOffStates(watched.disk(), archived::originOf), archived);
-    routes = new SearchRoutes(config.self(), core, node, localSearch, others, archived);
+            core,
+            node,
+            indexer,
+            new SignOffStates(watched.disk(), archived::originOf),
+            story -> AccessLists.on(watched.disk(), story),
+            archived);
+    routes =
+        new SearchRoutes(config.self(), core, node, localSearch, others, topics, audit, archived);
   }
 
   private static Optional<TextSnapshot> savedText(CoreLoop core, StoryReads reads, String story)

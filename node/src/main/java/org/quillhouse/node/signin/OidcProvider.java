@@ -43,6 +43,7 @@ import com.nimbusds.openid.connect.sdk.token.OIDCTokens;
 import com.nimbusds.openid.connect.sdk.validators.IDTokenValidator;
 import java.io.IOException;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.text.edit.Author;
+import org.slf4j.LoggerFactory;
 
 /// The code flow with PKCE, against one provider. It remembers nothing about a sign-in: the browser
 /// keeps the verifier, and the nonce follows from that, so any node can finish what another began.
@@ -61,7 +63,7 @@ final class OidcProvider {
   /// Where to send the browser, and what it must keep until it is back.
   record AuthorizationRequest(String url, String state, String verifier) {}
 
-  record Person(String user, UserRole role) {}
+  record Person(String user, UserRole role, List<String> groups) {}
 
   /// @param signOutUrl where the browser ends its session at the provider, if that offers a way
   record Session(Person person, @Nullable String signOutUrl) {}
@@ -152,8 +154,21 @@ final class OidcProvider {
             : Objects.requireNonNullElse(
                 groupClaims.getStringListClaim(file.groupsClaim()), List.of());
     return file.roleOf(groups)
-        .map(role -> new Person(user, role))
+        .map(role -> new Person(user, role, forToken(user, groups)))
         .orElseThrow(() -> new HttpProblem(403, user + " is in no group that may use the desk."));
+  }
+
+  /// A group only ever gives access, so somebody in hundreds can still sign in, with the first.
+  private static List<String> forToken(String user, List<String> groups) {
+    var kept = new ArrayList<>(groups.stream().filter(Tokens::isValidUser).distinct().toList());
+    while (!Tokens.fit(kept)) {
+      kept.removeLast();
+    }
+    if (!kept.containsAll(groups)) {
+      LoggerFactory.getLogger(OidcProvider.class)
+          .warn("The token of {} has only {} of their {} groups", user, kept.size(), groups.size());
+    }
+    return kept;
   }
 
   private OIDCTokens redeem(URI redirect, String code, CodeVerifier verifier)

@@ -85,7 +85,8 @@ public final class SignInRoutes implements Feature {
       LOG.info("{} signed in as {}", person.user(), person.role());
       Duration lifetime = Duration.ofSeconds(file.validForSeconds());
       return new Granted(
-          tokens.issue(person.user(), person.role(), lifetime), session.signOutUrl());
+          tokens.issue(person.user(), person.role(), person.groups(), lifetime),
+          session.signOutUrl());
     });
   }
 

@@ -4,11 +4,14 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
+import org.quillhouse.node.access.AccessLists;
+import org.quillhouse.node.access.AuditEntry;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.archive.ArchivedStories;
-import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
@@ -17,8 +20,8 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
-import org.quillhouse.node.signoff.feed.Feed;
-import org.quillhouse.node.signoff.feed.FeedCursor;
+import org.quillhouse.node.signoff.customer.Customer;
+import org.quillhouse.node.signoff.customer.Customers;
 import org.quillhouse.node.signoff.feed.Publisher;
 import org.quillhouse.node.signoff.feed.SignedTextStore;
 import org.quillhouse.node.signoff.item.SignOffRecord;
@@ -26,6 +29,7 @@ import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.cluster.ClusterTime;
 import org.quillhouse.sync.node.replica.HeapBudget;
@@ -42,8 +46,10 @@ public final class SignOffRoutes implements Feature {
   private static final long LONG_LIST_CHARACTERS = Runtime.getRuntime().maxMemory() / 2_048;
 
   private final ArchivedStories archived;
+  private final AccessLists accessLists;
   private final FeedAfterRebuilds feeds;
-  private final CursorSignatures cursors;
+  private final Customers customers;
+  private final IntSupplier polls;
 
   private final InstantSource clock;
   private final TextRenderer renderer;
@@ -51,7 +57,7 @@ public final class SignOffRoutes implements Feature {
   private final SignOffLimit limit = SignOffLimit.forHeap(Runtime.getRuntime().maxMemory());
   private final ConcurrencyLimit signingWords = new ConcurrencyLimit(4);
   private final ConcurrencyLimit holdsAndKills = new ConcurrencyLimit(16);
-  private final ConcurrencyLimit polls = new ConcurrencyLimit(32);
+
   private final ConcurrencyLimit lookUps = new ConcurrencyLimit(32);
   private final ConcurrencyLimit shortWords = new ConcurrencyLimit(32);
   private final ConcurrencyLimit longWords = new ConcurrencyLimit(2);
@@ -61,13 +67,18 @@ public final class SignOffRoutes implements Feature {
   private final ConcurrencyLimit longLists = new ConcurrencyLimit(1);
   private final ConcurrencyLimit editorsLongLists = new ConcurrencyLimit(1);
 
+  /// @param polls counts the polls of the feed that are under way
   public SignOffRoutes(
       Node node,
       FeedAfterRebuilds feeds,
       TextRenderer renderer,
       ArchivedStories archived,
-      ClusterSecret secret) {
-    this.cursors = new CursorSignatures(secret);
+      AccessLists accessLists,
+      Customers customers,
+      IntSupplier polls) {
+    this.accessLists = accessLists;
+    this.customers = customers;
+    this.polls = polls;
     this.archived = archived;
 
     this.feeds = feeds;
@@ -88,7 +99,7 @@ public final class SignOffRoutes implements Feature {
         Route.get(SIGN_OFFS + "/{id}/text", UserAction.READ_WIRE, item(SignedBodies::asText)),
         Route.get(SIGN_OFFS + "/{id}/html", UserAction.READ_WIRE, item(SignedBodies::asHtml)),
         Route.get(SIGN_OFFS + "/{id}/ninjs", UserAction.READ_WIRE, item(SignedBodies::asNinjs)),
-        Route.get("/api/wire", UserAction.READ_WIRE, polls.serving(this::poll)));
+        Route.get(SIGN_OFFS + "/{id}/newsml", UserAction.READ_WIRE, item(SignedBodies::asNewsMl)));
   }
 
   @Override
@@ -96,20 +107,30 @@ public final class SignOffRoutes implements Feature {
     meters.add("wire_requests", "For sign-offs and the feed, under way or waiting", this::requests);
   }
 
+  /// Who has signed the story off, for its audit.
+  public List<AuditEntry> auditOf(String story) throws InterruptedException, CoreBusyException {
+    SignOffs signOffs = signOffsOf(story);
+    return signOffs.ids().stream()
+        .flatMap(id -> signOffs.find(id).stream())
+        .map(it ->
+            new AuditEntry(it.takenAt(), it.by(), "sign-off", it.kind().word() + " " + it.id()))
+        .toList();
+  }
+
   /// Under way or waiting. Any thread may ask.
   private int requests() {
     return Stream.of(
-            signingWords,
-            holdsAndKills,
-            polls,
-            lookUps,
-            shortWords,
-            longWords,
-            lists,
-            editorsLists,
-            proofs)
-        .mapToInt(ConcurrencyLimit::inFlight)
-        .sum();
+                signingWords,
+                holdsAndKills,
+                lookUps,
+                shortWords,
+                longWords,
+                lists,
+                editorsLists,
+                proofs)
+            .mapToInt(ConcurrencyLimit::inFlight)
+            .sum()
+        + polls.getAsInt();
   }
 
   private ApiResponse sign(ApiRequest request) throws InterruptedException, CoreBusyException {
@@ -139,13 +160,16 @@ public final class SignOffRoutes implements Feature {
 
   private VersionedText.Range prove(ApiRequest request, SignedText words)
       throws InterruptedException, CoreBusyException {
-    request.require(UserAction.SIGN_WORDS);
-    return renderer
-        .saved(
-            request.user(),
-            request.name("story"),
-            saved -> VersionedText.of(words, saved, heapBudget.mostTextBytes()))
-        .orElseThrow(VersionedText::notSaved);
+    request.under(accessLists.current(request.name("story"))).require(UserAction.SIGN_WORDS);
+    VersionedText.Range proof =
+        renderer
+            .saved(
+                request.user(),
+                request.name("story"),
+                saved -> VersionedText.of(words, saved, heapBudget.mostTextBytes()))
+            .orElseThrow(VersionedText::notSaved);
+    customers.addNamesTo(proof.fields());
+    return proof;
   }
 
   /// A story that carries an archived one on shares its sign-offs, so that it can update or kill
@@ -182,25 +206,6 @@ public final class SignOffRoutes implements Feature {
             request.name("story"),
             it -> VersionedText.whole(request.user(), it, renderer.answers()))
         .orElseThrow(() -> HttpProblem.notFound("There is no such story."));
-  }
-
-  private ApiResponse poll(ApiRequest request) throws InterruptedException, CoreBusyException {
-    Instant now = clock.instant();
-    String given = request.query().getOrDefault("cursor", List.of("")).getFirst();
-    FeedAfterRebuilds.Current current = feeds.current();
-    FeedCursor cursor =
-        switch (given) {
-          case "" -> Feed.beginning(now);
-          case "recent" -> current.feed().recent(now);
-          default -> feeds.resume(cursors.check(given, current.feed()), current);
-        };
-    Feed.Page page = current.feed().after(cursor, now);
-    return ApiResponse.json(
-        new Feed.Page(
-            page.items(),
-            cursors.sign(page.cursor(), current.rebuild()),
-            page.more(),
-            page.delayed()));
   }
 
   private interface Form {
@@ -255,8 +260,23 @@ public final class SignOffRoutes implements Feature {
       throws InterruptedException, CoreBusyException {
     SignOffs signOffs = signOffsOf(request.name("story"));
     SignOffRecord signOff = signOffs.find(request.name("id")).orElseThrow(CustomerAccess::notFound);
+    Optional<Customer> customer = customers.limiting(request);
+    if (customer.isPresent()
+        && !customers.entitlementTo(signOff.id(), signOffs).includes(customer.get())) {
+      throw CustomerAccess.notFound();
+    }
     if (!request.may(UserAction.READ_OFF_THE_WIRE)) {
-      new CustomerAccess(publisher(), clock).check(signOffs, signOff);
+      try {
+        new CustomerAccess(publisher(), clock).check(signOffs, signOff);
+      } catch (HttpProblem problem) {
+        // Somebody who is not on a story's list learns nothing of what is not out.
+        if (problem.status() == 403
+            && request.access().levelOf(Objects.requireNonNull(request.pass()))
+                == AccessLevel.NONE) {
+          throw CustomerAccess.notFound();
+        }
+        throw problem;
+      }
       return signOffs.forCustomers(signOff.id());
     }
     return signOff;

@@ -7,6 +7,7 @@ import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.signoff.feed.SignedTextStore;
+import org.quillhouse.node.signoff.item.NewsMl;
 import org.quillhouse.node.signoff.item.Ninjs;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignedText;
@@ -14,9 +15,8 @@ import org.quillhouse.sync.node.replica.HeapLoan;
 import org.quillhouse.text.format.FormattedText;
 import org.quillhouse.text.format.Html;
 
-/// Answers one request for a sign-off's words, as text, HTML or ninjs. It borrows the memory for
-/// long ones until it is closed. Only formatted words have stored HTML: the rest is made from the
-/// text.
+/// Answers one request for a sign-off's words, in one of its forms. It borrows the memory for long
+/// ones until it is closed. Only formatted words have stored HTML: the rest is made from the text.
 final class SignedBodies implements AutoCloseable {
   /// Words up to this many characters are short: several times what a wire sends in one take.
   private static final int SHORT_CHARACTERS = 64 << 10;
@@ -67,6 +67,10 @@ final class SignedBodies implements AutoCloseable {
     String text = text();
     String html = words.length() <= Ninjs.MAX_CHARACTERS_WITH_HTML ? html(text) : "";
     return ApiResponse.json(Ninjs.of(signOff, text, html));
+  }
+
+  ApiResponse asNewsMl() throws InterruptedException, CoreBusyException {
+    return ApiResponse.of(NewsMl.CONTENT_TYPE, NewsMl.of(signOff, text()));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.quillhouse.node.signoff;
 
+import java.util.HashSet;
+import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.api.StoryHtml;
@@ -10,6 +12,7 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.signoff.item.ExcerptAnchors;
 import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.node.signoff.item.WireFingerprint;
+import org.quillhouse.sync.DeskFields;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.TextPieces;
@@ -105,7 +108,10 @@ public record VersionedText(String version, SortedMap<String, String> fields) {
 
   private static SortedMap<String, String> fieldsOf(TextSnapshot story) {
     SortedMap<String, String> fields = story.fields();
-    fields.keySet().retainAll(WireFingerprint.FIELDS);
+    var sent = new HashSet<>(WireFingerprint.FIELDS);
+    sent.addAll(List.of(DeskFields.DESK, DeskFields.LANGUAGE));
+    DeskFields.subjectsIn(fields).forEach(code -> sent.add(DeskFields.SUBJECT + code));
+    fields.keySet().retainAll(sent);
     return fields;
   }
 

@@ -11,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.node.ledger.CachedLedger;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.feed.FeedLanes;
@@ -49,6 +50,7 @@ public final class WireInBackup {
   /// The story as it is to be restored.
   public BackupEntry amend(BackupEntry entry) {
     FeedLanes.spareOf(entry.story()).map(CoreSignOffStore::orderToOpen).ifPresent(orders::putAll);
+    orders.putAll(CachedLedger.announcementOf(entry.story()));
     if (!ledgers.stories().contains(entry.story())) {
       return entry;
     }

@@ -19,21 +19,26 @@ import java.util.Date;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.ClusterSecret;
+import org.quillhouse.node.config.Json;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.edit.Author;
 
-/// Makes and checks a cluster's tokens: JWTs that name a user, a role and an expiry.
+/// Makes and checks a cluster's tokens: JWTs that name a user, a role, any groups and an expiry.
 ///
 /// They are signed with HMAC. Every node holds the cluster's secret anyway, and the check is cheap
 /// enough for the core's thread while a rack's laptops reconnect. Any thread may call it.
 public final class Tokens implements Authenticator {
   public static final String USER_RULE = "1 to 128 bytes of UTF-8, with no control characters";
 
-  private static final int MAX_TOKEN_CHARS = 2048;
+  /// For all of a token's groups together, as JSON.
+  public static final int MAX_GROUPS_BYTES = 3_500;
+
+  private static final int MAX_TOKEN_CHARS = 6_000;
   private static final JWSHeader HEADER = new JWSHeader(JWSAlgorithm.HS256);
   private static final String ENCODED_HEADER = HEADER.toBase64URL() + ".";
   private static final TurnedDown NOT_OURS = new TurnedDown("the token is not one of this cluster");
@@ -84,14 +89,23 @@ public final class Tokens implements Authenticator {
   }
 
   public String issue(String user, UserRole role, Duration lifetime) {
-    return issue(user, role, lifetime, null);
+    return issue(user, role, List.of(), lifetime);
+  }
+
+  /// @param groups of which [#fit] is true
+  public String issue(String user, UserRole role, List<String> groups, Duration lifetime) {
+    return issue(user, role, groups, lifetime, null);
+  }
+
+  public static boolean fit(List<String> groups) {
+    return Json.MAPPER.writeValueAsBytes(groups).length <= MAX_GROUPS_BYTES;
   }
 
   /// An admin's token that is good only for the node and the path in `url`. Without TLS anybody may
   /// be listening on a dead node's port, and must gain next to nothing by it.
   public String issueFor(URI url, String user) {
     String audience = url.getScheme() + "://" + url.getRawAuthority() + url.getRawPath();
-    return issue(user, UserRole.ADMIN, REQUEST_LIFETIME, audience);
+    return issue(user, UserRole.ADMIN, List.of(), REQUEST_LIFETIME, audience);
   }
 
   /// Whether a token that has passed its check came from [#issueFor].
@@ -103,7 +117,12 @@ public final class Tokens implements Authenticator {
     }
   }
 
-  private String issue(String user, UserRole role, Duration lifetime, @Nullable String audience) {
+  private String issue(
+      String user,
+      UserRole role,
+      List<String> groups,
+      Duration lifetime,
+      @Nullable String audience) {
     Instant now = clock.instant();
     var claims =
         new JWTClaimsSet.Builder()
@@ -111,6 +130,7 @@ public final class Tokens implements Authenticator {
             .subject(user)
             .audience(audience)
             .claim("role", role.name().toLowerCase(Locale.ROOT))
+            .claim("groups", groups.isEmpty() ? null : groups)
             .issueTime(Date.from(now))
             .expirationTime(Date.from(now.plus(lifetime)))
             .build();
@@ -184,6 +204,9 @@ public final class Tokens implements Authenticator {
       return new TurnedDown("the token has been revoked");
     }
     return new Pass(
-        user, UserRole.valueOf(role.toUpperCase(Locale.ROOT)), expiresAt.toEpochMilli());
+        user,
+        UserRole.valueOf(role.toUpperCase(Locale.ROOT)),
+        expiresAt.toEpochMilli(),
+        Objects.requireNonNullElse(claims.getStringListClaim("groups"), List.of()));
   }
 }

@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.config.Json;
 
-/// What the nodes of release 0.1.0 ask and answer each other for the desk. If a change fails this,
-/// the desk's list would be partial throughout a rolling upgrade: see `docs/formats.md`.
+/// What nodes of this protocol ask and answer each other for the desk. If a change fails this, the
+/// desk's list would be partial throughout a rolling upgrade: see `docs/formats.md`.
 final class PartialResultTest {
   @Test
   void theQuestionKeepsItsForm() {
     isReadAndWrittenAs(
         PartialResult.Request.class,
         """
-        {"question": {"words": "jury", "writer": "ana", "state": "ready", "urgency": 3, "limit": 50},
+        {"question": {"words": "jury", "writer": "ana", "state": "ready", "urgency": 3, "limit": 50,
+          "labels": [["desk sport"]], "changed": {"from": 1, "to": 2}, "order": "WAITING",
+          "after": {"rank": 1, "id": "a"}, "counts": true,
+          "reader": {"user": "ana", "role": "EDITOR", "expiresAtEpochMillis": 3, "groups": ["g"]}},
          "shards": [0, 7]}
         """);
   }
@@ -27,8 +30,10 @@ final class PartialResultTest {
                       "urgency": "2", "state": "spiked", "excerpt": "The jury",
                       "changedAtMillis": 1800000000000, "present": ["ben"], "presentCount": 1,
                       "fingerprint": "f", "unsentChanges": true,
-                      "wire": ["released"]}],
-         "covered": [7]}
+                      "desk": "sport", "assignee": "ana", "language": "en", "subjects": ["15000000"],
+                      "readySinceMillis": 0, "restricted": false, "wire": ["released"]}],
+         "covered": [7],
+         "counts": [{"shard": 7, "desk": "sport", "stories": {"count": 1, "digest": 9}}], "readers": ["user ana"]}
         """);
   }
 

@@ -3,11 +3,13 @@ package org.quillhouse.node.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.node.search.index.Routing;
 import org.quillhouse.node.search.index.SearchQuery;
 import org.quillhouse.node.search.index.StorySummary;
 import org.quillhouse.sync.Member;
@@ -33,27 +35,32 @@ final class ScatterGatherTest {
           0,
           List.of(),
           "",
-          false);
-  private static final PartialResult BEHIND = new PartialResult(List.of(VERDICT), List.of());
+          false,
+          Routing.NONE);
+  private static final PartialResult BEHIND =
+      new PartialResult(List.of(VERDICT), List.of(), List.of(), Set.of());
 
   @Test
   void aWholeAnswerHasNothingFromAHomeThatIsBehind() throws InterruptedException {
-    var upToDate = new PartialResult(List.of(), SHARDS);
+    var upToDate = new PartialResult(List.of(), SHARDS, List.of(), Set.of());
 
     assertThat(search(home -> home.equals("a") ? BEHIND : upToDate))
-        .isEqualTo(new SearchResult(List.of(), false));
+        .returns(List.of(), SearchResult::stories)
+        .returns(false, SearchResult::partial);
   }
 
   @Test
   void aPartialAnswerHasWhateverWasFound() throws InterruptedException {
-    assertThat(search(_ -> BEHIND)).isEqualTo(new SearchResult(List.of(VERDICT), true));
+    assertThat(search(_ -> BEHIND))
+        .returns(List.of(VERDICT), SearchResult::stories)
+        .returns(true, SearchResult::partial);
   }
 
   private static SearchResult search(Function<String, PartialResult> answers)
       throws InterruptedException {
     var homes = HOMES.stream().map(home -> new Placement.Home(home.name(), 1)).toList();
     return new ScatterGather(
-            new SearchQuery("guilty", "", null, 0, 10),
+            new ListRequest(new SearchQuery("guilty", "", null, 0, 10), List.of()),
             HOMES.getFirst(),
             HOMES,
             SHARDS.stream().map(shard -> new Placement(shard, 1, homes, null)).toList(),

@@ -45,11 +45,19 @@ final class LocalStory {
     @Nullable String whyNotSaving();
 
     CurrentAuthor authorOf(String story);
+
+    /// Closes the story, and removes it from the folder.
+    void erase(LocalStory localStory);
+
+    /// False only if the token says that the user is below an editor.
+    boolean mayBeEditor();
   }
 
   static final String OF_UNRELATED_CLUSTER =
       "this copy of the story belongs to another desk, and is kept for that one;"
           + " close the story and open it again to get this desk's";
+
+  static final String DENIED = "there is no such story, or this user has no access to it";
 
   private static final int PREFETCHED_EDITS = 64;
 
@@ -68,6 +76,7 @@ final class LocalStory {
   private @Nullable StoryWatcher watcher;
   private byte @Nullable [] presenceBytes;
   private boolean loaded;
+  private boolean isDenied;
   private long unchangedSinceMillis;
 
   LocalStory(LaptopContext context, Owner owner, String story) {
@@ -343,7 +352,25 @@ final class LocalStory {
     }
   }
 
+  /// Unsent edits mean nothing without the rest of the copy, so all of that is then kept.
+  void onDenied(boolean erase) {
+    if (!isDenied || hasEditsToSend()) {
+      context.listener().onRefused(story, false, DENIED);
+    }
+    isDenied = true;
+    if (erase && !hasEditsToSend()) {
+      owner.erase(this);
+    } else {
+      settle();
+    }
+  }
+
+  boolean mayBeEditor() {
+    return owner.mayBeEditor();
+  }
+
   void onLive(long downloadedBytes) {
+    isDenied = false;
     stored.recordCaughtUp(downloadedBytes);
     stored.replica().history().expect(0);
     stored.replica().putInOrder();

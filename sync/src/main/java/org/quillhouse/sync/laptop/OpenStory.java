@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Edit;
@@ -23,7 +24,7 @@ public final class OpenStory {
   private final LocalStory localStory;
   private final Clock clock;
   private final Runnable onClose;
-  private boolean closed;
+  private @Nullable String closedBecause;
 
   OpenStory(LocalStory localStory, Clock clock, Runnable onClose) {
     this.localStory = localStory;
@@ -70,6 +71,12 @@ public final class OpenStory {
     Section section = Section.ofField(name).orElse(null);
     if (section != null) {
       return replace(section, value);
+    }
+    if (name.equals(Embargoes.FIELD)
+        && !localStory.mayBeEditor()
+        && Embargoes.isShortened(
+            replica.history().fields().getOrDefault(name, ""), value, clock.epochMillis())) {
+      throw new IllegalArgumentException(Embargoes.RULE);
     }
     return localStory.edit(
         author -> List.of(replica.setField(author, name, value, epochSeconds())));
@@ -136,8 +143,12 @@ public final class OpenStory {
 
   /// Unsaved edits are still sent.
   public void close() {
-    if (!closed) {
-      closed = true;
+    closeBecause("the story is closed");
+  }
+
+  void closeBecause(String reason) {
+    if (closedBecause == null) {
+      closedBecause = reason;
       localStory.leave();
       onClose.run();
     }
@@ -158,8 +169,8 @@ public final class OpenStory {
   }
 
   private LocalStory open() {
-    if (closed) {
-      throw new LaptopException("the story is closed");
+    if (closedBecause != null) {
+      throw new LaptopException(closedBecause);
     }
     return localStory;
   }

@@ -127,6 +127,7 @@ final class Subscription implements NodeConnection.Stream {
   private long toldBusyAtMillis = Long.MIN_VALUE / 2;
   private int refusals;
   private boolean caughtUp;
+  private boolean isDenied;
   private boolean refused;
   private boolean offerScheduled;
   private boolean ended;
@@ -185,6 +186,9 @@ final class Subscription implements NodeConnection.Stream {
 
   /// Why the node will send nothing of this story, or null if it will.
   @Nullable String whyClosed() {
+    if (isDenied) {
+      return LocalStory.DENIED;
+    }
     return archived == null || archived.readable() ? null : describe(archived);
   }
 
@@ -295,8 +299,8 @@ final class Subscription implements NodeConnection.Stream {
 
   /// Starts again from what the node has acknowledged.
   void offerAgain() {
-    refused = false;
-    permanentRefusal = null;
+    refused = isDenied;
+    permanentRefusal = isDenied ? LocalStory.DENIED : null;
     forgetOffers();
     offered.replaceAll((author, _) ->
         Math.max(acknowledged(author), isLive() ? 0 : believedSaved.getOrDefault(author, 0)));
@@ -376,6 +380,14 @@ final class Subscription implements NodeConnection.Stream {
       }
       case Reply.SignedOff _ -> {}
       case Reply.Archived archived -> onArchived(archived);
+      case Reply.Denied(_, boolean erase) -> {
+        isDenied = true;
+        refused = true;
+        permanentRefusal = LocalStory.DENIED;
+        forgetOffers();
+        unwatch();
+        localStory.onDenied(erase);
+      }
       case Reply.Nearer(_, String node) -> connection.onNearer(node);
       case Reply.Presences(_, var presences) -> localStory.onPresences(presences);
       case ReplicationReply.Report _,
@@ -383,6 +395,7 @@ final class Subscription implements NodeConnection.Stream {
           ReplicationReply.Flush _,
           ReplicationReply.Dated _,
           ReplicationReply.SavedPage _,
+          ReplicationReply.AccessRecords _,
           ReplicationReply.Differs _,
           ReplicationReply.Quarantined _,
           ReplicationReply.OverLimit _ ->

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.quillhouse.sync.node.access.AppliedAccess;
+import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.cluster.ShardTable;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -59,6 +61,19 @@ final class OneOffReads implements StoryReads {
   @Override
   public void readHistoryFor(String user, String story, Consumer<ReadResult<History>> asker) {
     savedFor(user, story, it -> it.saved().frozen(), asker);
+  }
+
+  @Override
+  public void readAccess(String story, Consumer<ReadResult<StoryAccess>> asker) {
+    saved(story, it -> it.access().applied(), asker);
+  }
+
+  @Override
+  public Optional<StoryAccess> accessInMemory(String story) {
+    return Optional.ofNullable(context.isReady() ? stories.find(story) : null)
+        .map(HostedStory::access)
+        .filter(AppliedAccess::hasBeenCurrent)
+        .map(AppliedAccess::applied);
   }
 
   @Override

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.feature.StatementLog;
@@ -42,19 +43,36 @@ final class StatementEdits implements StatementLog {
 
   @Override
   public void append(String story, String statement, Consumer<Boolean> asker) {
+    write(
+        story,
+        loaded -> {
+          Id step = nextStep(loaded);
+          return new Edit.SignOff(step.author(), step.number(), null, statement);
+        },
+        asker);
+  }
+
+  @Override
+  public void add(String story, Edit.SignOff statement, Consumer<Boolean> asker) {
+    write(story, _ -> statement, asker);
+  }
+
+  private void write(String story, Function<HostedStory, Edit> statement, Consumer<Boolean> asker) {
     if (context.isReady()) {
       var answer = new PendingAnswer<>(context, asker, false);
-      stories.with(story, answer::isPending, loaded -> add(loaded, statement, answer));
+      stories.with(story, answer::isPending, loaded -> addTo(loaded, statement, answer));
     } else {
       asker.accept(false);
     }
   }
 
-  private void add(HostedStory story, String statement, PendingAnswer<Boolean> answer) {
+  private void addTo(
+      HostedStory story, Function<HostedStory, Edit> statement, PendingAnswer<Boolean> answer) {
     if (answer.isPending()) {
-      Id step = nextStep(story);
-      var edit = new Edit.SignOff(step.author(), step.number(), null, statement);
-      story.addOwn(edit);
+      Edit edit = statement.apply(story);
+      if (story.count(edit.author()) < edit.end()) {
+        story.addOwn(edit);
+      }
       awaitSaved(story, edit, answer);
     }
   }

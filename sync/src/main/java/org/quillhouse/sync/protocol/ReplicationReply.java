@@ -86,4 +86,7 @@ public sealed interface ReplicationReply extends Reply.ToNodeOnSubscription {
   /// The steps of `author` from `number` on do not fit in their user's share of the story.
   record OverLimit(int subscriptionId, Author author, int number, String reason)
       implements ReplicationReply {}
+
+  /// The access records that stand at the sender, saved or not, as a standalone batch (R20).
+  record AccessRecords(int subscriptionId, byte[] batch) implements ReplicationReply {}
 }

@@ -29,10 +29,16 @@ final class ReplicationReplyCodec {
   private static final int FLUSH = 86;
   private static final int SAVED_PAGE = 100;
 
+  private static final int ACCESS_RECORDS = 110;
+
   private ReplicationReplyCodec() {}
 
   static void write(ByteWriter out, ReplicationReply reply) {
     switch (reply) {
+      case ReplicationReply.AccessRecords(int subscriptionId, byte[] batch) -> {
+        begin(out, ACCESS_RECORDS, subscriptionId);
+        out.writeBytes(batch);
+      }
       case Quarantined(int subscriptionId, var author, int count) -> {
         begin(out, QUARANTINED, subscriptionId);
         out.writeAuthor(author);
@@ -112,6 +118,7 @@ final class ReplicationReplyCodec {
       case SAVED_PAGE -> new SavedPage(in.readInt(), ValueCodecs.readVote(in), in.readBytes());
       case DATED -> new Dated(in.readInt(), ValueCodecs.readDated(in));
       case FLUSH -> new Flush(in.readInt(), in.readInt());
+      case ACCESS_RECORDS -> new ReplicationReply.AccessRecords(in.readInt(), in.readBytes());
       default -> throw new MalformedException("unknown kind of reply: " + tag);
     };
   }

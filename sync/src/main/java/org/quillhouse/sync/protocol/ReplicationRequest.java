@@ -54,4 +54,7 @@ public sealed interface ReplicationRequest extends Request.FromNodeOnSubscriptio
 
   /// Passes on the [Request.Here] of the asker's laptops.
   record Announce(int subscriptionId, List<Presence> presences) implements ReplicationRequest {}
+
+  /// The access records that stand at the sender, saved or not, as a standalone batch (R20).
+  record AccessRecords(int subscriptionId, byte[] batch) implements ReplicationRequest {}
 }

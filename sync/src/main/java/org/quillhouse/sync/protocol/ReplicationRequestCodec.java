@@ -33,10 +33,16 @@ final class ReplicationRequestCodec {
   private static final int ANNOUNCE = 89;
   private static final int FORWARD_PAGE = 100;
 
+  private static final int ACCESS_RECORDS = 110;
+
   private ReplicationRequestCodec() {}
 
   static void write(ByteWriter out, ReplicationRequest request) {
     switch (request) {
+      case ReplicationRequest.AccessRecords(int subscriptionId, byte[] batch) -> {
+        begin(out, ACCESS_RECORDS, subscriptionId);
+        out.writeBytes(batch);
+      }
       case AskForPledges(int subscriptionId, long placement, var votes, byte[] batch) -> {
         begin(out, ASK_FOR_PLEDGES, subscriptionId);
         out.writeLong(placement);
@@ -104,6 +110,7 @@ final class ReplicationRequestCodec {
       case PACE -> new Pace(in.readInt(), in.readBoolean());
       case NEEDED -> new Needed(in.readInt(), ValueCodecs.readEnum(in, Need.values()));
       case ANNOUNCE -> new Announce(in.readInt(), readList(in, ValueCodecs::readPresence));
+      case ACCESS_RECORDS -> new ReplicationRequest.AccessRecords(in.readInt(), in.readBytes());
       default -> throw new MalformedException("unknown kind of request: " + tag);
     };
   }

@@ -115,6 +115,11 @@ public sealed interface Reply {
   record Archived(int subscriptionId, String successor, boolean readable)
       implements OnSubscription {}
 
+  /// The story is restricted to others, and the subscription is gone.
+  ///
+  /// @param erase whether the laptop should remove its copy, unless that has unsent edits
+  record Denied(int subscriptionId, boolean erase) implements OnSubscription {}
+
   /// What the laptop has for this step of its user's author will never be saved, and nor will the
   /// steps after it. Those before it are saved.
   record Forked(int subscriptionId, long nonce, int number) implements OnSubscription {}

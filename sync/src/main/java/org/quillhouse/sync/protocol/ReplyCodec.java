@@ -66,6 +66,7 @@ public final class ReplyCodec {
   private static final int PROGRESS_WITHHOLDING = 22;
   private static final int FETCH = 23;
   private static final int RETURNED = 24;
+  private static final int DENIED = 30;
   private static final int INCOMPATIBLE = 31;
 
   /// The roles in the order of their encoding. A `WIRE` token is never welcomed, so it has none.
@@ -168,6 +169,10 @@ public final class ReplyCodec {
       case Reopen(int subscriptionId) -> begin(out, REOPEN, subscriptionId);
       case Elsewhere(int subscriptionId) -> begin(out, ELSEWHERE, subscriptionId);
       case SignedOff(int subscriptionId) -> begin(out, SIGNED_OFF, subscriptionId);
+      case Reply.Denied(int subscriptionId, boolean erase) -> {
+        begin(out, DENIED, subscriptionId);
+        out.writeBoolean(erase);
+      }
       case Archived(int subscriptionId, String successor, boolean readable) -> {
         begin(out, ARCHIVED, subscriptionId);
         out.writeString(successor);
@@ -261,6 +266,7 @@ public final class ReplyCodec {
               in.readInt(),
               readList(in, ValueCodecs::readId),
               readList(in, ByteReader::readAuthor));
+      case DENIED -> new Reply.Denied(in.readInt(), in.readBoolean());
       case ARCHIVED -> new Archived(in.readInt(), in.readString(), in.readBoolean());
       case SIGNED_OFF -> new SignedOff(in.readInt());
       case PROGRESS -> new Progress(in.readInt(), in.readVarint(), false);

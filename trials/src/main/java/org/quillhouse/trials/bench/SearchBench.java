@@ -20,7 +20,7 @@ import org.apache.lucene.analysis.en.PorterStemFilter;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
-import org.quillhouse.node.search.SearchResult;
+import org.quillhouse.node.search.StoryListing;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.laptop.LaptopListener;
@@ -184,7 +184,7 @@ public final class SearchBench extends ClusterBenchmark {
         Query query = draw(kind, source, random);
         Node node = nodes.get(random.nextInt(nodes.size()));
         long began = System.nanoTime();
-        SearchResult result = get(testbed, node, query.parameters() + "&limit=" + limit);
+        StoryListing result = get(testbed, node, query.parameters() + "&limit=" + limit);
         histograms.get(kind.ordinal()).add((System.nanoTime() - began) / 1000);
         partial += result.partial() ? 1 : 0;
         check(query, limit, source, result);
@@ -218,7 +218,7 @@ public final class SearchBench extends ClusterBenchmark {
 
   /// An answer has only stories that match, latest first. Unless it says that it is partial, it
   /// leaves out none of the latest [#SCANNED], nor `source`, except to keep to its limit.
-  private void check(Query query, int limit, int source, SearchResult result) {
+  private void check(Query query, int limit, int source, StoryListing result) {
     List<Integer> found =
         result.stories().stream()
             .map(summary -> oldStories.numberOf(summary.id()))
@@ -289,8 +289,8 @@ public final class SearchBench extends ClusterBenchmark {
     return "q=" + URLEncoder.encode(words, UTF_8);
   }
 
-  private SearchResult get(Testbed testbed, Node node, String parameters) {
+  private StoryListing get(Testbed testbed, Node node, String parameters) {
     JsonNode answer = testbed.get(node, "/api/stories?" + parameters, token).join();
-    return JsonMapper.shared().treeToValue(answer, SearchResult.class);
+    return JsonMapper.shared().treeToValue(answer, StoryListing.class);
   }
 }

@@ -5,7 +5,7 @@ import static org.quillhouse.trials.e2e.Eventually.eventually;
 
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
-import org.quillhouse.node.search.SearchResult;
+import org.quillhouse.node.search.StoryListing;
 import org.quillhouse.node.search.index.StorySummary;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
@@ -39,7 +39,7 @@ final class LargeStorySearchTest {
         assertThat(answer.get()).contains("\"partial\":false");
       });
 
-      assertThat(JsonMapper.shared().readValue(answer.get(), SearchResult.class).stories())
+      assertThat(JsonMapper.shared().readValue(answer.get(), StoryListing.class).stories())
           .extracting(StorySummary::id)
           .containsExactly(STORY);
     }

@@ -73,6 +73,19 @@ class OpenApiTest {
     call("patch /api/stories/{story}/text", Map.of("version", version, "changes", changes), 200);
     call("put /api/stories/{story}/text", "Not guilty.", 200);
     call("put /api/stories/{story}/headline", "Verdict", 200);
+    call("put /api/stories/{story}/access", "{\"users\":{\"ana\":\"read\"}}", 200);
+    call("delete /api/stories/{story}/access", "", 200);
+    call("patch /api/stories/{story}/fields", Map.of("desk", "courts"), 200);
+    call("put /api/topics", "[]", 200);
+    var bought = Map.of("desks", List.of(), "languages", List.of(), "subjects", List.of());
+    call(
+        "post /api/customers",
+        Map.of("name", "times", "purchase", bought, "push", "", "format", "ninjs"),
+        200);
+    call("post /api/provider", Map.of("name", "The Agency"), 200);
+    call("post /api/delivery/progress", Map.of("groups", List.of()), 200);
+    call(
+        "post /api/delivery/turn", Map.of("deliverer", 1, "lagSeconds", 0, "isLeaving", true), 200);
     call("post /api/revocations", Map.of("user", "mallory"), 200);
     call("post /api/archive/freeze", Map.of("story", "unused"), 200);
     call("post /api/archive", Map.of("story", "verdict", "successor", "verdict"), 400);
@@ -130,6 +143,7 @@ class OpenApiTest {
     assertThat(operationsOf(api).stream().filter(it -> roleFor(it).equals("wire")))
         .containsExactlyInAnyOrder(
             "get /api/wire",
+            "get /api/stories/{story}/sign-offs/{id}/newsml",
             "get /api/stories/{story}/sign-offs/{id}/text",
             "get /api/stories/{story}/sign-offs/{id}/html",
             "get /api/stories/{story}/sign-offs/{id}/ninjs");

@@ -23,7 +23,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
-import org.quillhouse.node.search.SearchResult;
+import org.quillhouse.node.search.StoryListing;
+import org.quillhouse.node.search.index.SearchQuery;
 import org.quillhouse.node.search.index.StorySummary;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Folders;
@@ -150,7 +151,7 @@ class SearchTest {
 
     eventually(() -> assertThat(ask("n1", "").partial()).isTrue());
     eventually(() -> {
-      SearchResult result = ask("n1", search("brief"));
+      StoryListing result = ask("n1", search("brief"));
       assertThat(result.partial()).isTrue();
       assertThat(result.stories()).extracting(StorySummary::id).hasSameElementsAs(BRIEFS);
     });
@@ -207,10 +208,12 @@ class SearchTest {
   private static JsonNode partOf(String node) {
     String body =
         """
-        {"question": {"words": "in brief", "writer": "", "state": null, "urgency": 0, "limit": 200},
-         "shards": %s}\
+        {"question": %s, "shards": %s}\
         """
-            .formatted(IntStream.range(0, 1024).boxed().toList());
+            .formatted(
+                JsonMapper.shared()
+                    .writeValueAsString(new SearchQuery("in brief", "", null, 0, 200)),
+                IntStream.range(0, 1024).boxed().toList());
     var request =
         cluster
             .request(cluster.node(node), "/api/desk/part")
@@ -231,15 +234,15 @@ class SearchTest {
   }
 
   private static List<String> ids(String node, String parameters) {
-    SearchResult result = ask(node, parameters);
+    StoryListing result = ask(node, parameters);
     assertThat(result.partial()).as("partial").isFalse();
     return result.stories().stream().map(StorySummary::id).toList();
   }
 
-  private static SearchResult ask(String node, String parameters) {
+  private static StoryListing ask(String node, String parameters) {
     HttpResponse<String> answer = send(node, parameters);
     assertThat(answer.statusCode()).as(answer.body()).isEqualTo(200);
-    return JsonMapper.shared().readValue(answer.body(), SearchResult.class);
+    return JsonMapper.shared().readValue(answer.body(), StoryListing.class);
   }
 
   private static HttpResponse<String> send(String node, String parameters) {

@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.quillhouse.node.config.ClusterFolder;
-import org.quillhouse.node.search.SearchResult;
+import org.quillhouse.node.search.StoryListing;
+import org.quillhouse.node.search.index.SearchQuery;
 import org.quillhouse.node.search.index.StorySummary;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Shards;
@@ -102,10 +103,11 @@ class WholeSearchTest {
 
     String question =
         """
-        {"question": {"words": "", "writer": "", "state": null, "urgency": 0, "limit": 50},
-         "shards": %s}\
+        {"question": %s, "shards": %s}\
         """
-            .formatted(IntStream.range(0, 16).boxed().toList());
+            .formatted(
+                JsonMapper.shared().writeValueAsString(new SearchQuery("", "", null, 0, 50)),
+                IntStream.range(0, 16).boxed().toList());
     var request =
         cluster.request(absent, PART_PATH).POST(HttpRequest.BodyPublishers.ofString(question));
     // Nodes ask each other with a token for that one request.
@@ -130,19 +132,19 @@ class WholeSearchTest {
   }
 
   private static List<String> firstWholeAnswer(String parameters) {
-    var answer = new AtomicReference<SearchResult>();
+    var answer = new AtomicReference<StoryListing>();
     eventually(() -> assertThat(answer.updateAndGet(_ -> ask(n1, parameters)).partial()).isFalse());
     return ids(Objects.requireNonNull(answer.get()));
   }
 
-  private static List<String> ids(SearchResult result) {
+  private static List<String> ids(StoryListing result) {
     return result.stories().stream().map(StorySummary::id).toList();
   }
 
-  private static SearchResult ask(Node node, String parameters) {
+  private static StoryListing ask(Node node, String parameters) {
     Answer answer = cluster.get(node, "/api/stories?" + parameters).join();
     assertThat(answer.status()).as(answer.body()).isEqualTo(200);
-    return JsonMapper.shared().readValue(answer.body(), SearchResult.class);
+    return JsonMapper.shared().readValue(answer.body(), StoryListing.class);
   }
 
   private static Answer send(Node node, String method, String path, String body) {

@@ -30,6 +30,7 @@ import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.sync.node.access.ArchivingSnapshot;
+import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.Replica;
@@ -162,7 +163,8 @@ class QueuedReadsTest {
             raw,
             null,
             new AccessPolicy(ArchivingSnapshot.NONE),
-            () -> {});
+            () -> {},
+            StoryAccess.OPEN);
     var read = new FutureTask<>(() -> route.handler().answer(request));
     try {
       Thread.ofPlatform().daemon().start(read);

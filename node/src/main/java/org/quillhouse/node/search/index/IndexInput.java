@@ -8,7 +8,9 @@ import java.util.Set;
 import java.util.function.LongPredicate;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.sync.ChangeTime;
+import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.StoryState;
+import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapLoan;
 import org.quillhouse.sync.node.storage.DiskLayout;
@@ -22,6 +24,7 @@ import org.quillhouse.text.TextSnapshot;
 /// @param buildBytes the memory that building all of it would take, as a measure of the work
 /// @param isCut whether the text and the fields are those of only its first edits
 /// @param exists false if it has only the plans of puts, so that nothing may list it
+/// @param addressees see [Addressees]
 record IndexInput(
     String id,
     Map<String, String> fields,
@@ -32,7 +35,10 @@ record IndexInput(
     long datedMillis,
     long buildBytes,
     boolean isCut,
-    boolean exists) {
+    boolean exists,
+    StoryAccess access,
+    long readySinceMillis,
+    Set<String> addressees) {
 
   /// The largest history that the indexer builds for itself. With the usual heap, that is about 20
   /// million characters, or most of a million separately typed pieces.
@@ -138,7 +144,14 @@ record IndexInput(
         0,
         List.of(),
         fingerprint,
-        false);
+        false,
+        new Routing(
+            field(DeskFields.DESK),
+            field(DeskFields.ASSIGNEE),
+            field(DeskFields.LANGUAGE),
+            DeskFields.subjectsIn(fields),
+            readySinceMillis,
+            access.isRestricted()));
   }
 
   String field(String name) {

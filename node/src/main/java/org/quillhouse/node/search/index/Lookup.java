@@ -3,13 +3,17 @@ package org.quillhouse.node.search.index;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +39,13 @@ public final class Lookup implements AutoCloseable {
   private static final long MAX_KEPT_BYTES = 32 << 20;
 
   /// @param covered the shards of which nothing is missing or too old
-  public record Answer(List<StorySummary> summaries, BitSet covered) {}
+  /// @param counts how many match in each shard, if that was asked
+  /// @param readers see [StoryIndex#readers]
+  public record Answer(
+      List<StorySummary> summaries,
+      BitSet covered,
+      List<StoryCount.Part> counts,
+      Set<String> readers) {}
 
   private final SearchQuery query;
   private final Predicate<StorySummary> isListed;
@@ -107,11 +117,13 @@ public final class Lookup implements AutoCloseable {
   /// date, do not use up the limit.
   ///
   /// @param stored the shards that this node's disk has
+  /// @param archived the stories that are in the index and may not be listed
   public Answer answer(
       StoryIndex index,
       BitSet asked,
       BitSet stored,
       Map<Integer, Long> caughtUpAt,
+      Supplier<Collection<String>> archived,
       long deadlineMillis)
       throws IOException {
     // Before the index is searched, since a story passes from the changes to the index.
@@ -128,6 +140,11 @@ public final class Lookup implements AutoCloseable {
         continue;
       }
       IndexInput story = clock.nowMillis() < deadlineMillis ? read(row.id()) : null;
+      if (story != null && !query.mayShow(story.access())) {
+        // It has been restricted since it was indexed, and has taken another's place on the page.
+        covered.clear(shards.of(row.id()));
+        continue;
+      }
       if (story == null) {
         covered.clear(shards.of(row.id()));
       }
@@ -138,7 +155,28 @@ public final class Lookup implements AutoCloseable {
         .filter(story -> mayMislead(story, sure.summaries()))
         .forEach(story -> covered.clear(shards.of(story.id())));
     summaries.addAll(latestIn(others, stored, index).summaries());
-    return new Answer(summaries, sure.complete() ? covered : new BitSet());
+    boolean complete = sure.complete();
+    var counts = new ArrayList<StoryCount.Part>();
+    var readers = new TreeSet<String>();
+    long lastRank =
+        sure.summaries().size() < query.limit()
+            ? Long.MAX_VALUE
+            : query.order().positionOf(sure.summaries().getLast()).rank();
+    List<Integer> unwanted = unwanted(asked, stored);
+    for (StoryIndex each : own == null ? List.of(index) : List.of(index, own)) {
+      readers.addAll(each.readers(query, unwanted, lastRank));
+      if (query.counts()) {
+        StoryIndex.Counted counted =
+            each.count(
+                query,
+                unwanted,
+                Stream.concat(archived.get().stream(), read.stream()).toList(),
+                isListed.and(it -> read.contains(it.id()) != each.equals(index)));
+        counts.addAll(counted.parts());
+        complete &= counted.complete();
+      }
+    }
+    return new Answer(summaries, complete ? covered : new BitSet(), counts, readers);
   }
 
   @Override
@@ -178,7 +216,7 @@ public final class Lookup implements AutoCloseable {
 
   /// Whether a story whose words and fields are not all known is among `rows`, or might belong.
   private boolean mayMislead(StorySummary cut, List<StorySummary> rows) {
-    return (query.hasWords() || query.urgency() > 0)
+    return (query.hasWords() || query.urgency() > 0 || !query.labels().isEmpty())
         ? isListed.test(cut.withUrgency(query.urgency()))
         : rows.stream().anyMatch(row -> row.id().equals(cut.id()));
   }
@@ -211,19 +249,22 @@ public final class Lookup implements AutoCloseable {
       return new StoryIndex.Found(List.of(), true);
     }
     Predicate<StorySummary> counts = isListed.and(story -> !read.contains(story.id()));
-    var summaries = new ArrayList<StorySummary>();
+    var fresh = new HashMap<String, StorySummary>();
     for (Change change : changes.all()) {
       if (wanted.get(shards.of(change.story()))) {
-        freshSummary(change).filter(counts).ifPresent(summaries::add);
+        freshSummary(change).ifPresent(it -> fresh.put(it.id(), it));
       }
     }
-    List<Integer> unwanted =
-        IntStream.range(0, shards.count())
-            .filter(shard -> !wanted.get(shard))
-            .filter(shard -> stored.get(shard) || changes.doubtsAbout(shard) > 0)
-            .boxed()
-            .toList();
-    StoryIndex.Found found = index.find(query, unwanted, counts);
+    var summaries = new ArrayList<StorySummary>();
+    fresh.values().stream()
+        .filter(query::isAhead)
+        .sorted(Comparator.comparing(query.order()::positionOf))
+        .filter(counts)
+        .limit(query.limit())
+        .forEach(summaries::add);
+    List<Integer> unwanted = unwanted(wanted, stored);
+    StoryIndex.Found found =
+        index.find(query, unwanted, it -> !fresh.containsKey(it.id()) && counts.test(it));
     summaries.addAll(found.summaries());
     boolean complete = found.complete();
     if (own != null) {
@@ -232,12 +273,26 @@ public final class Lookup implements AutoCloseable {
       summaries.addAll(found.summaries());
       complete &= found.complete();
     }
-    return new StoryIndex.Found(StorySummary.latest(summaries, query.limit()), complete);
+    return new StoryIndex.Found(query.order().first(summaries, query.limit()), complete);
   }
 
+  private List<Integer> unwanted(BitSet wanted, BitSet stored) {
+    return IntStream.range(0, shards.count())
+        .filter(shard -> !wanted.get(shard))
+        .filter(shard -> stored.get(shard) || changes.doubtsAbout(shard) > 0)
+        .boxed()
+        .toList();
+  }
+
+  /// The row of a story that has been typed in since it was indexed, if it still matches.
   private Optional<StorySummary> freshSummary(Change change) {
     Reading reading = change.reading();
-    if (reading == null || reading.summary() == null || query.hasWords()) {
+    if (reading == null
+        || reading.summary() == null
+        || change.isRead()
+        || !query.isDecidedByRow()
+        || reading.summary().routing().restricted()
+        || !query.hasLabelsOf(reading.summary())) {
       return Optional.empty();
     }
     return query.writer().isEmpty() || reading.writers().contains(query.writer())

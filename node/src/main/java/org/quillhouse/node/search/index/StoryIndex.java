@@ -6,10 +6,14 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -20,6 +24,7 @@ import org.apache.lucene.document.Field;
 import org.apache.lucene.document.FieldType;
 import org.apache.lucene.document.LongField;
 import org.apache.lucene.document.NumericDocValuesField;
+import org.apache.lucene.document.SortedDocValuesField;
 import org.apache.lucene.document.StoredField;
 import org.apache.lucene.document.StringField;
 import org.apache.lucene.document.TextField;
@@ -39,27 +44,40 @@ import org.apache.lucene.index.TieredMergePolicy;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.FieldDoc;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreDoc;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.SearcherManager;
 import org.apache.lucene.search.Sort;
+import org.apache.lucene.search.SortField;
 import org.apache.lucene.search.SortedNumericSelector;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.TopFieldCollectorManager;
+import org.apache.lucene.search.Weight;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.store.Directory;
 import org.apache.lucene.store.NIOFSDirectory;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IOConsumer;
+import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.Json;
 import org.quillhouse.node.disk.FileTrees;
+import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.StoryState;
+import org.quillhouse.sync.node.access.AccessLevel;
+import org.quillhouse.sync.node.access.AccessRecord;
+import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.node.env.Authenticator;
 
 /// A Lucene index with one document for each story on this node's disk. Each carries the digest of
 /// the story that it was made from, so the index needs no log: whatever a crash loses shows as a
@@ -83,13 +101,20 @@ public final class StoryIndex implements Closeable {
   private static final String WRITER = "writer";
   private static final String STATE = "state";
   private static final String URGENCY = "urgency";
+  private static final String LABEL = "label";
+  private static final String DESK = "desk";
+  private static final String ID_DIGEST = "id-digest";
+  private static final String ROUTING = "routing";
+  private static final String ACCESS = "access";
+  private static final String SORTED_ID = "sorted-id";
+  private static final Query RESTRICTED = new TermQuery(new Term(LABEL, Labels.RESTRICTED));
   private static final String SUMMARY = "card";
   private static final String TEXT = "text";
   private static final List<String> SEARCHED_FIELDS =
       List.of("slug", "headline", "byline", "dateline", "note");
 
   private static final Map<String, String> FORMAT =
-      Map.of("words", SearchTerms.VERSION, "kinds", "3");
+      Map.of("words", SearchTerms.VERSION, "kinds", "5");
 
   private static final double BUFFER_MEGABYTES = 8;
 
@@ -103,8 +128,10 @@ public final class StoryIndex implements Closeable {
   private static final int KEPT_CHARS = 8_000;
 
   private static final Duration TIMEOUT = Duration.ofMillis(700);
-  private static final Sort LATEST_FIRST =
-      new Sort(LongField.newSortField(CHANGED, true, SortedNumericSelector.Type.MIN));
+
+  /// With more restricted matches than this, every user is taken for a reader of one.
+  private static final int MAX_READ_LISTS = 200;
+
   private static final FieldType UNRANKED_TEXT = unrankedText();
 
   /// Lucene would advise each start to speed up vectors, of which there are none here.
@@ -117,6 +144,11 @@ public final class StoryIndex implements Closeable {
 
   /// @param complete false if the search was given up for taking too long
   public record Found(List<StorySummary> summaries, boolean complete) {}
+
+  /// @param complete as in [Found]
+  record Counted(List<StoryCount.Part> parts, boolean complete) {}
+
+  private record Group(int shard, String desk) {}
 
   private final Directory directory;
   private final Shards shards;
@@ -217,7 +249,23 @@ public final class StoryIndex implements Closeable {
     Document document = documentOf(story.id());
     document.add(new StringField(SHARD, Integer.toString(shards.of(story.id())), Field.Store.NO));
     document.add(new NumericDocValuesField(DIGEST, digest));
-    document.add(new LongField(CHANGED, summary.changedAtMillis(), Field.Store.NO));
+    document.add(new NumericDocValuesField(SHARD, shards.of(story.id())));
+    document.add(new SortedDocValuesField(SORTED_ID, new BytesRef(story.id())));
+    document.add(
+        new SortedDocValuesField(DESK, new BytesRef(DeskFields.folded(summary.routing().desk()))));
+    document.add(new NumericDocValuesField(ID_DIGEST, StoryCount.digestOf(story.id())));
+    for (ListOrder order : ListOrder.values()) {
+      document.add(new LongField(order.name(), order.positionOf(summary).rank(), Field.Store.NO));
+    }
+    Stream.of(
+            Labels.of(summary.routing()),
+            Labels.ofReaders(story.access()),
+            story.addressees().stream().map(Labels::awaiting).toList())
+        .flatMap(Collection::stream)
+        .forEach(label -> document.add(new StringField(LABEL, label, Field.Store.NO)));
+    document.add(new StoredField(ROUTING, Json.MAPPER.writeValueAsString(summary.routing())));
+    story.access().standing().forEach(it -> document.add(new StoredField(ACCESS, it.statement())));
+    document.add(new LongField(CHANGED, summary.changedAtMillis(), Field.Store.YES));
     story.writers().forEach(user -> document.add(new StringField(WRITER, user, Field.Store.NO)));
     document.add(new StringField(STATE, summary.state().name(), Field.Store.YES));
     document.add(new StringField(URGENCY, summary.urgency(), Field.Store.NO));
@@ -312,8 +360,8 @@ public final class StoryIndex implements Closeable {
       int count = searcher.getIndexReader().docFreq(CUT);
       if (count > 0) {
         Query query = byWriterAndState(question).add(new TermQuery(CUT), Occur.FILTER).build();
-        for (ScoreDoc hit : searcher.search(query, count, LATEST_FIRST).scoreDocs) {
-          summaries.add(summaryOf(searcher.storedFields().document(hit.doc), (FieldDoc) hit, null));
+        for (ScoreDoc hit : searcher.search(query, count).scoreDocs) {
+          summaries.add(summaryOf(searcher.storedFields().document(hit.doc), null));
         }
       }
       return summaries;
@@ -327,15 +375,154 @@ public final class StoryIndex implements Closeable {
   /// @param isListed says which of the matches count, by what the index does not know
   public Found find(SearchQuery question, List<Integer> unwanted, Predicate<StorySummary> isListed)
       throws IOException {
-    BooleanQuery words = SearchTerms.queryFor(question.words());
+    Query words = question.hasWords() ? SearchTerms.queryFor(question.words()) : null;
+    var sort =
+        new Sort(
+            LongField.newSortField(question.order().name(), false, SortedNumericSelector.Type.MIN),
+            new SortField(SORTED_ID, SortField.Type.STRING));
+    return search(
+        question,
+        unwanted,
+        (searcher, matches) -> {
+          Query query = both(visibleIn(matches, question), page(question, Long.MAX_VALUE));
+          StoredFields stored = searcher.storedFields();
+          var summaries = new ArrayList<StorySummary>();
+          int limit = question.limit();
+          FieldDoc last = null;
+          ScoreDoc[] page;
+          // Spiked and archived stories are left out here, a page at a time.
+          do {
+            page =
+                searcher.search(query, new TopFieldCollectorManager(sort, limit, last, limit))
+                    .scoreDocs;
+            for (int i = 0; i < page.length && summaries.size() < limit; i++) {
+              last = (FieldDoc) page[i];
+              readable(stored.document(last.doc), question, words)
+                  .filter(question::isAhead)
+                  .filter(isListed)
+                  .ifPresent(summaries::add);
+            }
+          } while (page.length == limit && summaries.size() < limit && !searcher.timedOut());
+          return new Found(summaries, !searcher.timedOut());
+        });
+  }
+
+  /// Counts what [#find] would give on all its pages. Only restricted stories, spiked ones and
+  /// those that are `doubtful` are read, to ask `isListed`.
+  Counted count(
+      SearchQuery question,
+      List<Integer> unwanted,
+      Collection<String> doubtful,
+      Predicate<StorySummary> isListed)
+      throws IOException {
+    var toRead =
+        new BooleanQuery.Builder()
+            .add(RESTRICTED, Occur.SHOULD)
+            .add(anyOf(ID, doubtful), Occur.SHOULD);
+    if (question.state() == null) {
+      toRead.add(new TermQuery(new Term(STATE, StoryState.SPIKED.name())), Occur.SHOULD);
+    }
+    return search(
+        question,
+        unwanted,
+        (searcher, matches) -> {
+          Query visible = visibleIn(matches, question);
+          boolean byDesk = question.state() == StoryState.READY;
+          var counts = new HashMap<Group, StoryCount>();
+          forEachHit(
+              searcher,
+              without(visible, toRead.build()),
+              segment -> {
+                var shardOf = DocValues.getNumeric(segment, SHARD);
+                var digestOf = DocValues.getNumeric(segment, ID_DIGEST);
+                var deskOf = DocValues.getSorted(segment, DESK);
+                return hit -> {
+                  if (shardOf.advanceExact(hit) && digestOf.advanceExact(hit)) {
+                    String desk =
+                        byDesk && deskOf.advanceExact(hit)
+                            ? deskOf.lookupOrd(deskOf.ordValue()).utf8ToString()
+                            : "";
+                    counts.merge(
+                        new Group((int) shardOf.longValue(), desk),
+                        new StoryCount(1, (int) digestOf.longValue()),
+                        StoryCount::plus);
+                  }
+                };
+              });
+          var timeout = new QueryTimeoutImpl(TIMEOUT.toMillis());
+          forEachHit(
+              searcher,
+              both(visible, toRead.build()),
+              segment -> {
+                StoredFields stored = segment.storedFields();
+                return hit -> {
+                  if (!timeout.shouldExit()) {
+                    readable(stored.document(hit), question, null)
+                        .filter(isListed)
+                        .ifPresent(it ->
+                            counts.merge(
+                                new Group(
+                                    shards.of(it.id()),
+                                    byDesk ? DeskFields.folded(it.routing().desk()) : ""),
+                                new StoryCount(1, StoryCount.digestOf(it.id())),
+                                StoryCount::plus));
+                  }
+                };
+              });
+          List<StoryCount.Part> parts =
+              counts.entrySet().stream()
+                  .map(
+                      it -> new StoryCount.Part(it.getKey().shard, it.getKey().desk, it.getValue()))
+                  .toList();
+          return new Counted(parts, !timeout.shouldExit() && !searcher.timedOut());
+        });
+  }
+
+  /// The [Labels] of whoever may read a restricted story that matches, and ranks no later than
+  /// `lastRank`. Only those users need ask a question of their own.
+  Set<String> readers(SearchQuery question, List<Integer> unwanted, long lastRank)
+      throws IOException {
+    return search(
+        question,
+        unwanted,
+        (searcher, matches) -> {
+          Query all = both(matches, RESTRICTED);
+          ScoreDoc[] hits =
+              searcher.search(
+                      question.counts() ? all : both(all, page(question, lastRank)),
+                      MAX_READ_LISTS + 1,
+                      Sort.INDEXORDER)
+                  .scoreDocs;
+          if (hits.length > MAX_READ_LISTS || searcher.timedOut()) {
+            return Set.of(Labels.ANY_READER);
+          }
+          var readers = new TreeSet<String>();
+          StoredFields stored = searcher.storedFields();
+          for (ScoreDoc hit : hits) {
+            readers.addAll(Labels.ofReaders(accessIn(stored.document(hit.doc))));
+          }
+          return readers;
+        });
+  }
+
+  private interface Search<T> {
+    T run(IndexSearcher searcher, Query matches) throws IOException;
+  }
+
+  /// Gives `search` the query for all that matches, on any page and whoever may read it.
+  private <T> T search(SearchQuery question, List<Integer> unwanted, Search<T> search)
+      throws IOException {
     BooleanQuery.Builder query = byWriterAndState(question);
     if (!unwanted.isEmpty()) {
-      var names = unwanted.stream().map(shard -> new BytesRef(shard.toString())).toList();
-      query.add(new TermInSetQuery(SHARD, names), Occur.MUST_NOT);
+      query.add(anyOf(SHARD, unwanted.stream().map(Object::toString).toList()), Occur.MUST_NOT);
     }
     if (question.urgency() > 0) {
-      var urgencies = question.urgencies().stream().map(BytesRef::new).toList();
-      query.add(new TermInSetQuery(URGENCY, urgencies), Occur.FILTER);
+      query.add(anyOf(URGENCY, question.urgencies()), Occur.FILTER);
+    }
+    question.labels().forEach(labels -> query.add(anyOf(LABEL, labels), Occur.FILTER));
+    SearchQuery.Span changed = question.changed();
+    if (!changed.equals(SearchQuery.Span.ALWAYS)) {
+      query.add(LongField.newRangeQuery(CHANGED, changed.from(), changed.to() - 1), Occur.FILTER);
     }
     IndexSearcher shared = searchers.acquire();
     try {
@@ -343,29 +530,70 @@ public final class StoryIndex implements Closeable {
       searcher.setQueryCache(null);
       searcher.setTimeout(new QueryTimeoutImpl(TIMEOUT.toMillis()));
       if (question.hasWords()) {
-        query.add(alsoInParts(words, searcher), Occur.FILTER);
+        query.add(alsoInParts(SearchTerms.queryFor(question.words()), searcher), Occur.FILTER);
       }
-      StoredFields stored = searcher.storedFields();
-      var summaries = new ArrayList<StorySummary>();
-      int limit = question.limit();
-      FieldDoc last = null;
-      ScoreDoc[] page;
-      // Spiked and archived stories are left out here, a page at a time.
-      do {
-        var latest = new TopFieldCollectorManager(LATEST_FIRST, limit, last, limit);
-        page = searcher.search(query.build(), latest).scoreDocs;
-        for (int i = 0; i < page.length && summaries.size() < limit; i++) {
-          last = (FieldDoc) page[i];
-          StorySummary summary =
-              summaryOf(stored.document(last.doc), last, question.hasWords() ? words : null);
-          if (isListed.test(summary)) {
-            summaries.add(summary);
-          }
-        }
-      } while (page.length == limit && summaries.size() < limit && !searcher.timedOut());
-      return new Found(summaries, !searcher.timedOut());
+      return search.run(searcher, query.build());
     } finally {
       searchers.release(shared);
+    }
+  }
+
+  private static Query visibleIn(Query matches, SearchQuery question) {
+    Authenticator.Pass reader = question.reader();
+    return reader == null
+        ? without(matches, RESTRICTED)
+        : both(matches, anyOf(LABEL, Labels.ofReader(reader)));
+  }
+
+  /// Being named in one of a story's lists is not enough, if it has several.
+  private static Optional<StorySummary> readable(
+      Document document, SearchQuery question, @Nullable Query words) throws IOException {
+    Authenticator.Pass reader = question.reader();
+    return reader != null && accessIn(document).levelOf(reader) == AccessLevel.NONE
+        ? Optional.empty()
+        : Optional.of(summaryOf(document, words));
+  }
+
+  private static StoryAccess accessIn(Document document) {
+    return StoryAccess.of(
+        document.get(SUMMARY),
+        Stream.of(document.getValues(ACCESS)).map(AccessRecord::parse).toList());
+  }
+
+  private static Query page(SearchQuery question, long lastRank) {
+    ListOrder.Position after = question.after();
+    return after == null && lastRank == Long.MAX_VALUE
+        ? MatchAllDocsQuery.INSTANCE
+        : LongField.newRangeQuery(
+            question.order().name(), after == null ? Long.MIN_VALUE : after.rank(), lastRank);
+  }
+
+  private static Query anyOf(String field, Collection<String> terms) {
+    return new TermInSetQuery(field, terms.stream().map(BytesRef::new).toList());
+  }
+
+  private static Query both(Query one, Query other) {
+    return new BooleanQuery.Builder().add(one, Occur.FILTER).add(other, Occur.FILTER).build();
+  }
+
+  private static Query without(Query all, Query unwanted) {
+    return new BooleanQuery.Builder().add(all, Occur.FILTER).add(unwanted, Occur.MUST_NOT).build();
+  }
+
+  private static void forEachHit(
+      IndexSearcher searcher, Query query, IOFunction<LeafReader, IOConsumer<Integer>> visitor)
+      throws IOException {
+    Weight weight = searcher.createWeight(searcher.rewrite(query), ScoreMode.COMPLETE_NO_SCORES, 1);
+    for (LeafReaderContext segment : searcher.getIndexReader().leaves()) {
+      Scorer scorer = weight.scorer(segment);
+      DocIdSetIterator hits = scorer == null ? DocIdSetIterator.empty() : scorer.iterator();
+      Bits live = segment.reader().getLiveDocs();
+      IOConsumer<Integer> visit = visitor.apply(segment.reader());
+      for (int hit = hits.nextDoc(); hit != DocIdSetIterator.NO_MORE_DOCS; hit = hits.nextDoc()) {
+        if (live == null || live.get(hit)) {
+          visit.accept(hit);
+        }
+      }
     }
   }
 
@@ -412,7 +640,7 @@ public final class StoryIndex implements Closeable {
     IOUtils.closeWhileHandlingException(searchers, writer, directory);
   }
 
-  private static StorySummary summaryOf(Document document, FieldDoc hit, @Nullable Query words)
+  private static StorySummary summaryOf(Document document, @Nullable Query words)
       throws IOException {
     String text = document.get(TEXT);
     String[] fields = document.getValues(SUMMARY);
@@ -425,12 +653,13 @@ public final class StoryIndex implements Closeable {
         fields[4],
         StoryState.valueOf(state),
         words == null ? SearchTerms.excerpt(text, 0) : SearchTerms.passage(text, words),
-        (Long) hit.fields[0],
+        document.getField(CHANGED).numericValue().longValue(),
         List.of(),
         0,
         List.of(),
         fields[5],
-        false);
+        false,
+        Json.MAPPER.readValue(document.get(ROUTING), Routing.class));
   }
 
   private Map<String, Long> digestsOf(Term term) throws IOException {

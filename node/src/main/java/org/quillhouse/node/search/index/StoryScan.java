@@ -9,10 +9,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.quillhouse.node.signoff.item.WireFingerprint;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.StoryState;
+import org.quillhouse.sync.node.access.AccessRecord;
+import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.TextSnapshot;
@@ -31,6 +34,9 @@ final class StoryScan {
   private final List<byte[]> kept = new ArrayList<>();
   private final Set<String> writers = new HashSet<>();
   private final StoryState.Reader states = new StoryState.Reader();
+  private final Set<AccessRecord> accessRecords = new HashSet<>();
+  private final Addressees addressees = new Addressees();
+  private final List<Edit.Field> handIns = new ArrayList<>();
   private final Map<Author, Integer> ends = new HashMap<>();
   private Optional<ChangeTime> changeTime = Optional.empty();
   private boolean hasNotedKept;
@@ -115,7 +121,22 @@ final class StoryScan {
         changeTime.map(it -> it.given(typedAtMillis)).orElse(typedAtMillis),
         allBytes,
         isCut,
-        isCut || StoryExistence.exists(story));
+        isCut || StoryExistence.exists(story),
+        StoryAccess.of(id, accessRecords),
+        states.state() == StoryState.READY ? handedInAtMillis(typedAtMillis) : 0,
+        addressees.users(
+            story.fieldChanges().stream()
+                .filter(it -> it.name().equals(StoryState.FIELD))
+                .reduce((_, later) -> later)));
+  }
+
+  private long handedInAtMillis(long otherwise) {
+    return handIns.stream()
+        .filter(states::stands)
+        .flatMap(it -> Stream.ofNullable(it.stamp()))
+        .mapToLong(it -> 1000 * it.epochSeconds())
+        .min()
+        .orElse(otherwise);
   }
 
   private void noteKept(Consumer<Edit> also) {
@@ -132,6 +153,12 @@ final class StoryScan {
 
   private void note(Edit edit) {
     states.add(edit);
+    addressees.add(edit);
+    if (AccessRecord.isOne(edit)) {
+      accessRecords.add(AccessRecord.in(edit));
+    } else if (edit instanceof Edit.Field field && StoryState.isHandIn(field)) {
+      handIns.add(field);
+    }
     ends.merge(edit.author(), edit.end(), Math::max);
     CausalStamp stamp = edit.stamp();
     if (stamp != null) {

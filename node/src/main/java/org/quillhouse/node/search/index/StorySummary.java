@@ -1,7 +1,6 @@
 package org.quillhouse.node.search.index;
 
-import java.util.Comparator;
-import java.util.HashSet;
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import java.util.List;
 import java.util.Optional;
 import org.quillhouse.node.signoff.item.WireItem;
@@ -28,24 +27,10 @@ public record StorySummary(
     int presentCount,
     List<WireItem.State> wire,
     String fingerprint,
-    boolean unsentChanges) {
-
-  private static final Comparator<StorySummary> LATEST_FIRST =
-      Comparator.comparingLong(StorySummary::changedAtMillis)
-          .reversed()
-          .thenComparing(StorySummary::id);
+    boolean unsentChanges,
+    @JsonUnwrapped Routing routing) {
 
   private static final int MAX_PRESENT = 5;
-
-  /// The latest `limit` stories of `summaries`, each by its latest summary.
-  public static List<StorySummary> latest(List<StorySummary> summaries, int limit) {
-    var seen = new HashSet<String>();
-    return summaries.stream()
-        .sorted(LATEST_FIRST)
-        .filter(summary -> seen.add(summary.id()))
-        .limit(limit)
-        .toList();
-  }
 
   public StorySummary changedAt(long millis) {
     return new StorySummary(
@@ -61,7 +46,8 @@ public record StorySummary(
         presentCount,
         wire,
         fingerprint,
-        unsentChanges);
+        unsentChanges,
+        routing);
   }
 
   /// The same place and state in the list, with the words of a later reading.
@@ -79,7 +65,8 @@ public record StorySummary(
         presentCount,
         wire,
         later.fingerprint,
-        unsentChanges);
+        unsentChanges,
+        routing);
   }
 
   StorySummary withUrgency(int value) {
@@ -96,7 +83,8 @@ public record StorySummary(
         presentCount,
         wire,
         fingerprint,
-        unsentChanges);
+        unsentChanges,
+        routing);
   }
 
   public StorySummary with(
@@ -115,6 +103,7 @@ public record StorySummary(
         users.size(),
         states,
         fingerprint,
-        sentFingerprint.filter(sent -> !sent.equals(fingerprint)).isPresent());
+        sentFingerprint.filter(sent -> !sent.equals(fingerprint)).isPresent(),
+        routing);
   }
 }

@@ -51,7 +51,7 @@ public record FeedCursor(SortedMap<Integer, LaneCursor> lanes, Instant since) {
     }
   }
 
-  String encode() {
+  public String encode() {
     var text = new StringJoiner(SEPARATOR).add(lanes.firstEntry().getValue().encode());
     if (lanes.size() > 1 || since.isAfter(Instant.EPOCH)) {
       text.add(Long.toString(since.getEpochSecond()));

@@ -1,9 +1,8 @@
 package org.quillhouse.node.signoff.item;
 
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.sync.DeskFields;
 import tools.jackson.databind.node.ObjectNode;
 
 /// A sign-off in IPTC's ninjs 3.1. It follows from the statement alone, so it never changes.
@@ -12,6 +11,8 @@ public final class Ninjs {
 
   /// A longer text is not repeated as HTML, so that the longest still fits in a node's memory.
   public static final int MAX_CHARACTERS_WITH_HTML = 3_000_000;
+
+  private static final String MEDIA_TOPIC = "http://cv.iptc.org/newscodes/mediatopic/";
 
   private Ninjs() {}
 
@@ -35,8 +36,7 @@ public final class Ninjs {
         .put("firstCreated", signOff.origin().signedAt().toString())
         .put("versionCreated", signOff.signedAt().toString())
         .put("pubStatus", statusOf(signOff.kind()))
-        // A story does not say which language it is in, and this is the tag for that.
-        .put("language", "und");
+        .put("language", signOff.language());
     item.putArray("altIds").addObject().put("role", "sign-off").put("value", signOff.id());
     signOff.embargo().ifPresent(time -> item.put("embargoedUntil", time.toString()));
 
@@ -44,12 +44,19 @@ public final class Ninjs {
     putUnlessEmpty(item, "slugline", fields.getOrDefault("slug", ""));
     putUnlessEmpty(item, "by", fields.getOrDefault("byline", ""));
     putUnlessEmpty(item, "located", fields.getOrDefault("dateline", ""));
-    putUnlessEmpty(
-        item,
-        "edNote",
-        Stream.of(signOff.reason(), fields.getOrDefault("note", ""))
-            .filter(note -> !note.isEmpty())
-            .collect(Collectors.joining("\n")));
+    putUnlessEmpty(item, "edNote", signOff.editorialNote());
+    putUnlessEmpty(item, "copyrightHolder", fields.getOrDefault(SignOffRecord.PROVIDER, ""));
+    if (fields.containsKey(SignOffRecord.PROVIDER)) {
+      item.putArray("infoSources")
+          .addObject()
+          .put("name", fields.get(SignOffRecord.PROVIDER))
+          .put("role", "provider");
+    }
+    for (String code : DeskFields.subjectsIn(fields)) {
+      ObjectNode subject =
+          item.withArrayProperty("subjects").addObject().put("uri", MEDIA_TOPIC + code);
+      signOff.nameOfSubject(code).ifPresent(name -> subject.put("name", name));
+    }
     String urgency = fields.getOrDefault("urgency", "");
     if (urgency.matches("[1-9]")) {
       item.put("urgency", Integer.parseInt(urgency));
@@ -85,7 +92,7 @@ public final class Ninjs {
     return item.putArray("genres").addObject().put("literal", kind.word());
   }
 
-  private static String statusOf(SignOffKind kind) {
+  static String statusOf(SignOffKind kind) {
     return switch (kind) {
       case RELEASE, UPDATE, CORRECTION -> "usable";
       case HOLD -> "withheld";

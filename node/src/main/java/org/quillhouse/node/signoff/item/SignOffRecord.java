@@ -7,8 +7,11 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.sync.DeskFields;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
 
@@ -43,6 +46,10 @@ public record SignOffRecord(
     Instant takenAt,
     long rebuild) {
   public static final int FORMAT = 2;
+
+  /// The field that names the agency. A node adds it.
+  public static final String PROVIDER = "provider";
+
   private static final int ID_DIGITS = 32;
   private static final Instant YEAR_10000 = Instant.parse("+10000-01-01T00:00:00Z");
 
@@ -110,6 +117,25 @@ public record SignOffRecord(
   /// Whether it was stored as an [EarlierRecord].
   public boolean cameBeforeLedgers() {
     return !id.equals(key);
+  }
+
+  /// `und` is the tag for a language that is not known.
+  String language() {
+    String tag = fields.getOrDefault(DeskFields.LANGUAGE, "").strip();
+    return DeskFields.isLanguageTag(tag) ? tag : "und";
+  }
+
+  /// The reason, and then the note to editors.
+  String editorialNote() {
+    return Stream.of(reason, fields.getOrDefault("note", ""))
+        .filter(it -> !it.isEmpty())
+        .collect(Collectors.joining("\n"));
+  }
+
+  /// Empty if the topics did not have this code.
+  Optional<String> nameOfSubject(String code) {
+    return Optional.ofNullable(fields.get(DeskFields.SUBJECT + code))
+        .filter(it -> !it.equals(code));
   }
 
   public Optional<Instant> embargo() {

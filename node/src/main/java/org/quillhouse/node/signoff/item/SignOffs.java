@@ -152,6 +152,20 @@ public final class SignOffs {
     return fateOf(id).equals(Optional.of(Fate.OUT)) && !taken(id).isEmbargoedAt(now);
   }
 
+  /// The words of this sign-off's item that customers may have had before it. Empty for a hold or a
+  /// kill, if a loss may have taken some of those.
+  public Optional<List<SignOffRecord>> wordsOutBefore(String id) {
+    Taken taken = taken(id);
+    ItemHistory item = history(taken.item());
+    List<SignOffRecord> words =
+        item.all().stream()
+            .filter(it -> it.revision() < taken.revision() && item.mayBeWordsOut(it))
+            .map(Taken::signOff)
+            .toList();
+    return Optional.of(words)
+        .filter(_ -> taken.kind().hasWords() || !(item.hasGap() || words.isEmpty()));
+  }
+
   /// Whether the item of this sign-off, one of these, is killed.
   public boolean isKilled(String id) {
     return history(taken(id).item()).isKilled();

@@ -16,6 +16,7 @@ import org.quillhouse.node.signoff.item.WireEntry.Ended;
 import org.quillhouse.node.signoff.item.WireEntry.Refused;
 import org.quillhouse.node.signoff.item.WireEntry.Taken;
 import org.quillhouse.node.token.ClockSkew;
+import org.quillhouse.sync.DeskFields;
 
 /// Says which entry comes next in a story's ledger. Each method gives one, and is asked again once
 /// the ledger has grown, until it gives none.
@@ -35,7 +36,8 @@ public record WireRules(long lastLoss, Instant now) {
   public static final Comparator<SignOffRecord> ORDER_OF_REQUESTS =
       Comparator.comparingInt(SignOffRecord::revision).thenComparing(SignOffRecord::kind);
 
-  private static final List<String> LABELS = List.of("slug", "headline");
+  private static final List<String> LABELS =
+      List.of("slug", "headline", DeskFields.LANGUAGE, SignOffRecord.PROVIDER);
 
   /// For a ledger in a backup, all of which is from before the loss.
   public static WireRules afterRestore(Instant now) {

@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.StoryState;
+import org.quillhouse.sync.node.access.StoryAccess;
 
 /// A story with more different words than one document may have, which are few here.
 final class ManyWordsTest {
@@ -106,7 +107,21 @@ final class ManyWordsTest {
   private static void put(StoryIndex index, String id, String headline, String text)
       throws IOException {
     var fields = Map.of("headline", headline);
-    var story = new IndexInput(id, fields, StoryState.DRAFT, text, "", Set.of(), 0, 0, false, true);
+    var story =
+        new IndexInput(
+            id,
+            fields,
+            StoryState.DRAFT,
+            text,
+            "",
+            Set.of(),
+            0,
+            0,
+            false,
+            true,
+            StoryAccess.OPEN,
+            0,
+            Set.of());
     index.put(story, story.summary(0), 1);
     index.refresh();
   }

@@ -224,7 +224,7 @@ final class StalledIndexerTest implements Clock {
     try (var lookup =
         new Lookup(query, it -> query.admits(it, _ -> false), SHARDS, changes, disk, heap, this)) {
       lookup.readWhatIsLacking(index, caughtUpAt, nowMillis + 1);
-      return lookup.answer(index, ALL, ALL, caughtUpAt, nowMillis + 1);
+      return lookup.answer(index, ALL, ALL, caughtUpAt, List::of, nowMillis + 1);
     }
   }
 

@@ -20,6 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.StoryState;
+import org.quillhouse.sync.node.access.StoryAccess;
 
 final class StoryIndexTest {
   private static final int MAX_WORDS = 6;
@@ -144,7 +145,10 @@ final class StoryIndexTest {
             0,
             0,
             false,
-            true);
+            true,
+            StoryAccess.OPEN,
+            0,
+            Set.of());
     index.put(story, story.summary(0), 1);
     index.refresh();
   }

@@ -216,6 +216,14 @@ public final class FolderIndex {
     }
   }
 
+  /// Removes a copy that is closed, and has nothing to send.
+  public void erase(String copy) {
+    clustersOf(copy).forEach(it -> storage.delete(clusterFileOf(copy, it)));
+    clusters.remove(copy);
+    storage.delete(fileOf(copy));
+    storage.delete(fileOf(copy) + StoryFile.DRAFT);
+  }
+
   public void markUnsaved(String copy) {
     if (unsaved.add(copy)) {
       storage.write(stem(copy) + UNSAVED, 0, new byte[0]);

@@ -15,6 +15,8 @@ import org.quillhouse.text.codec.ByteWriter;
 /// Other people's wait for a big append, or for the next own edit, whose fsync so covers all that
 /// it refers to (R8). Each append holds the receipts for the edits in it.
 final class StoryFile {
+  static final String DRAFT = ".draft";
+
   private static final long NEVER = Long.MAX_VALUE;
   private static final int MAX_WAITING_BYTES = 64 << 10;
 
@@ -111,7 +113,7 @@ final class StoryFile {
 
   /// Starts a file that can take this one's place.
   FrameFile draft() {
-    String name = file.name() + ".draft";
+    String name = file.name() + DRAFT;
     storage.delete(name);
     return new FrameFile(storage, name);
   }

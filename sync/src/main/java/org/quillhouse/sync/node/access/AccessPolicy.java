@@ -30,6 +30,11 @@ public record AccessPolicy(Archivings archivings) {
   /// Not now: the story is about to be archived.
   public record Frozen() implements Decision {}
 
+  /// The story is restricted to others. The user must not learn that there is one.
+  public record Hidden() implements Decision {}
+
+  public record NeedsAccess(AccessLevel level) implements Decision {}
+
   private static final Decision ALLOWED = new Allowed();
 
   /// Applies each rule in turn: the role, and then archiving.
@@ -42,6 +47,27 @@ public record AccessPolicy(Archivings archivings) {
     return story == null ? ALLOWED : byArchiving(user, action, story);
   }
 
+  /// The same, with the story's access list between those two.
+  public Decision decide(
+      Authenticator.Pass user, UserAction action, @Nullable String story, StoryAccess access) {
+    if (access.isRestricted() && user.role().includes(action.leastRole())) {
+      AccessLevel level = access.levelOf(user);
+      if (!level.includes(levelFor(action))) {
+        return level == AccessLevel.NONE ? new Hidden() : new NeedsAccess(levelFor(action));
+      }
+    }
+    return decide(user, action, story);
+  }
+
+  private static AccessLevel levelFor(UserAction action) {
+    return switch (action) {
+      case READ_WIRE -> AccessLevel.NONE;
+      case BROWSE, LOCATE, FIND, READ, RETURN_EDITS, READ_OFF_THE_WIRE -> AccessLevel.READ;
+      case EDIT, ANNOTATE_AS_EDITOR, SIGN_OFF, SIGN_WORDS -> AccessLevel.WRITE;
+      case SHARE, ADMINISTER -> AccessLevel.MANAGE;
+    };
+  }
+
   public boolean allows(Authenticator.Pass user, UserAction action, @Nullable String story) {
     return decide(user, action, story) instanceof Allowed;
   }
@@ -49,7 +75,14 @@ public record AccessPolicy(Archivings archivings) {
   private Decision byArchiving(Authenticator.Pass user, UserAction action, String story) {
     return switch (action) {
       // A line's sign-offs outlive its stories. An annotation is an EDIT as well.
-      case READ_WIRE, BROWSE, ANNOTATE_AS_EDITOR, SIGN_OFF, READ_OFF_THE_WIRE, ADMINISTER ->
+      case READ_WIRE,
+          BROWSE,
+          LOCATE,
+          SHARE,
+          ANNOTATE_AS_EDITOR,
+          SIGN_OFF,
+          READ_OFF_THE_WIRE,
+          ADMINISTER ->
           ALLOWED;
       case READ -> user.role().includes(UserRole.ADMIN) ? ALLOWED : unlessArchived(story, ALLOWED);
       case FIND, SIGN_WORDS -> unlessArchived(story, ALLOWED);

@@ -7,8 +7,11 @@ public enum UserAction {
   /// Read the feed, and the items that it lists.
   READ_WIRE(UserRole.WIRE),
 
-  /// Connect a laptop, search, or ask for a story's homes or sign-offs.
+  /// Connect a laptop, search, or ask for a story's access list or sign-offs.
   BROWSE(UserRole.READER),
+
+  /// Ask for a story's homes, which must work while they are down.
+  LOCATE(UserRole.READER),
 
   /// See a story in a list or a search.
   FIND(UserRole.READER),
@@ -20,6 +23,9 @@ public enum UserAction {
   RETURN_EDITS(UserRole.READER),
 
   EDIT(UserRole.REPORTER),
+
+  /// Change who may use a story.
+  SHARE(UserRole.REPORTER),
 
   /// Make an annotation that counts as an editor's, such as a check.
   ANNOTATE_AS_EDITOR(UserRole.EDITOR),

@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node.env;
 
+import java.util.List;
 import org.quillhouse.sync.UserRole;
 
 /// Checks tokens. Called on the node's thread, once for each connection, so it must not block.
@@ -9,7 +10,12 @@ public interface Authenticator {
 
   sealed interface Verdict {}
 
-  record Pass(String user, UserRole role, long expiresAtEpochMillis) implements Verdict {}
+  record Pass(String user, UserRole role, long expiresAtEpochMillis, List<String> groups)
+      implements Verdict {
+    public Pass(String user, UserRole role, long expiresAtEpochMillis) {
+      this(user, role, expiresAtEpochMillis, List.of());
+    }
+  }
 
   record TurnedDown(String reason) implements Verdict {}
 

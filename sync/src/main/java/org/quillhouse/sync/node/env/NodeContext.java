@@ -38,6 +38,7 @@ public final class NodeContext {
     FAILED
   }
 
+  private OpenRecorder openRecorder = OpenRecorder.NONE;
   private final Member self;
   private final ClusterIdentity identity;
   private final Shards shards;
@@ -74,6 +75,14 @@ public final class NodeContext {
     this.freshness = new Freshness(realClock);
     this.random = random;
     this.disk = disk;
+  }
+
+  public OpenRecorder openRecorder() {
+    return openRecorder;
+  }
+
+  public void recordOpensWith(OpenRecorder recorder) {
+    openRecorder = recorder;
   }
 
   public Member self() {

@@ -23,6 +23,10 @@ public interface StatementLog {
   /// checked that `statement` is true, and fits an [Edit.SignOff].
   void append(String story, String statement, Consumer<Boolean> isSaved);
 
+  /// The same for a statement that is the first step of its own author. Any nodes may add the same
+  /// one, and it is saved once.
+  void add(String story, Edit.SignOff statement, Consumer<Boolean> isSaved);
+
   /// Starts several appends together, so that they share their round trips and fsyncs.
   default void appendAll(String story, List<String> statements, Consumer<Boolean> areAllSaved) {
     if (statements.isEmpty()) {

@@ -3,6 +3,7 @@ package org.quillhouse.sync.node.feature;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.history.History;
 
@@ -26,4 +27,10 @@ public interface StoryReads {
 
   /// A time of day since which this node's replica has had the same text and fields.
   long unchangedSinceMillis(String story);
+
+  /// Gives who may use the story, with every change that was acknowledged before this call.
+  void readAccess(String story, Consumer<ReadResult<StoryAccess>> asker);
+
+  /// Who may use the story, if it is in memory. That is no older than any of its saved edits (R20).
+  Optional<StoryAccess> accessInMemory(String story);
 }

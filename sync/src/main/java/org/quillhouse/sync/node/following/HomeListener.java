@@ -25,6 +25,12 @@ public interface HomeListener {
   /// The home in `slot` has just sent a batch to a large audience.
   void onFlush(int slot, int periodMillis);
 
+  /// A home has sent these ahead of all that follows (R20).
+  void onAccessRecords(byte[] batch);
+
+  /// A home that is in sync has reported.
+  void onHomeReported();
+
   void onPresences(List<Presence> presences);
 
   /// The other homes have been asked for their reports, and this node may give its own.

@@ -127,6 +127,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
     state = State.OPENING;
     download.onSubscribed();
     peer.send(new Request.Open(subscriptionId, story.id(), story.replica().received()));
+    tellAccess();
     story.requestTicks();
     if (upstreams.isAwaited()) {
       tellPace();
@@ -165,6 +166,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
           listener.onFlush(slot, flush.periodMillis());
         }
       }
+      case ReplicationReply.AccessRecords records -> listener.onAccessRecords(records.batch());
       case ReplicationReply.Dated dated -> story.dating().hear(peer.name(), dated.replica());
       case ReplicationReply.SavedPage page -> download.onPage(page.end(), page.batch());
       case Reply.Chunk chunk -> download.onChunk(chunk);
@@ -207,6 +209,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
           Reply.Elsewhere _,
           Reply.SignedOff _,
           Reply.Nearer _,
+          Reply.Denied _,
           Reply.Archived _ ->
           throw new MalformedException("a reply that is meant for laptops");
     }
@@ -273,6 +276,12 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
   void announce(List<Presence> presences) {
     if (isHome() && state != State.CLOSED) {
       peer.send(new ReplicationRequest.Announce(subscriptionId, presences));
+    }
+  }
+
+  void tellAccess() {
+    if (state != State.CLOSED && story.access().hasRecords()) {
+      peer.send(new ReplicationRequest.AccessRecords(subscriptionId, story.access().batch()));
     }
   }
 
@@ -345,6 +354,9 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
     }
     if (current) {
       proof.catchUpWith(believed);
+    }
+    if (inSync) {
+      listener.onHomeReported();
     }
   }
 

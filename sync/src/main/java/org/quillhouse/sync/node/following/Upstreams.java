@@ -299,4 +299,9 @@ public final class Upstreams {
     upstreams.forEach(upstream -> upstream.sendProbeIfWanted(probe, urgent));
     listener.onProbeSent(probe);
   }
+
+  /// Sends the story's access records ahead of all that follows (R20).
+  public void tellAccess() {
+    upstreams.forEach(Upstream::tellAccess);
+  }
 }

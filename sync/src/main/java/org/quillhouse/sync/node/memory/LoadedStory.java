@@ -5,6 +5,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.EditLists;
+import org.quillhouse.sync.node.access.AccessRecord;
+import org.quillhouse.sync.node.access.AppliedAccess;
 import org.quillhouse.sync.node.cluster.ClusterTime;
 import org.quillhouse.sync.node.cluster.Shard;
 import org.quillhouse.sync.node.env.Meter;
@@ -43,6 +45,7 @@ public final class LoadedStory {
   private final String id;
   private final Shard shard;
   private final StoryReplica replica;
+  private final AppliedAccess access;
   private final SnapshotPages pages;
   private final HeapReservation reservation;
   private final ChangeDating dating;
@@ -73,6 +76,9 @@ public final class LoadedStory {
     this.clusterTime = clusterTime;
     this.owner = owner;
     replica = loaded.replica();
+    access =
+        new AppliedAccess(
+            id, replica.saved(), replica.unsaved(it -> AccessRecord.isOne(it.edit())));
     pages = loaded.pages();
     reservation = loaded.reservation();
     dating = new ChangeDating(loaded, shard::wholeUntilEpochMillis, clusterTime::latest);
@@ -92,6 +98,10 @@ public final class LoadedStory {
 
   public Shard shard() {
     return shard;
+  }
+
+  public AppliedAccess access() {
+    return access;
   }
 
   public StoryReplica replica() {

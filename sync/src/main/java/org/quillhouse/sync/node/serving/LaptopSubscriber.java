@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.memory.StoryNeeds;
 import org.quillhouse.sync.node.memory.StorySubscription;
@@ -42,6 +43,9 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   /// A subscription that was declined is asked for again after this, or up to three times as long.
   private static final int DECLINED_MILLIS = 500;
 
+  /// The same for one that was denied, in case its user has been added since.
+  private static final int DENIED_MILLIS = 1_500;
+
   /// What a decoded author takes beyond its bytes in a message, and what one in a table may take.
   private static final int AUTHOR_BYTES = 104;
 
@@ -56,6 +60,8 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   /// A laptop's connection, and the accounting of what its user takes of the node.
   public interface LaptopCaller extends Caller {
+    Authenticator.Pass pass();
+
     boolean isEditor();
 
     /// Says whether the edits may be taken in, and if not refuses them on `subscriber`.
@@ -108,6 +114,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   private Runnable cancelWait = () -> {};
   private @Nullable UnsavedPages unsavedPages;
   private @Nullable ReturningLaptop returning;
+  private @Nullable SubscriptionAccess access;
 
   /// It does nothing until it is told to load its story.
   public LaptopSubscriber(
@@ -165,7 +172,11 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   public boolean isWaitingForStory() {
     ServedStory story = story();
     boolean hasEdits =
-        hasOffered && (story == null || story.loaded().hasUnsaved() || !held().isEmpty());
+        hasOffered
+            && (story == null
+                || !takesRequests()
+                || story.loaded().hasUnsaved()
+                || !held().isEmpty());
     boolean mayLack =
         !isStandby && state() != State.LIVE && needs.mayLack(storyId(), stepsAtOpening);
     return isOpen() && (hasEdits || mayLack);
@@ -195,16 +206,42 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   @Override
   void onLoaded(ServedStory story) {
     verified.onOpened(caller(), versionAtOpening());
-    if (isStandby) {
-      become(State.WATCHING);
-      story.audience().standbys().add(this);
-      story.loaded().residency().use();
-      whenCurrent.run();
+    var check = new SubscriptionAccess(this, session, story, context);
+    access = check;
+    story.checked().add(check);
+    if (isStandby && check.takesRequests()) {
+      watch(story);
+    } else if (isStandby) {
+      cancelWait = story.reads().whenCurrent(() -> check.admit(() -> watch(story)));
     } else {
       become(State.AWAITING_QUORUM);
       story.audience().add(this);
       tellHomes();
-      cancelWait = story.reads().whenCurrent(() -> onReadQuorum(story));
+      cancelWait = story.reads().whenCurrent(() -> check.admit(() -> onReadQuorum(story)));
+    }
+  }
+
+  private void watch(ServedStory story) {
+    become(State.WATCHING);
+    story.audience().standbys().add(this);
+    story.loaded().residency().use();
+    whenCurrent.run();
+  }
+
+  @Override
+  boolean takesRequests() {
+    return access != null && access.takesRequests();
+  }
+
+  /// Whether the story's access list lets the user write.
+  public boolean mayWrite() {
+    return access != null && access.mayWrite();
+  }
+
+  /// The laptop has a new token, which may have other groups.
+  public void recheckAccess() {
+    if (access != null && isOpen()) {
+      access.recheck();
     }
   }
 
@@ -337,6 +374,9 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     if (!session.mayOffer(this, edits)) {
       return;
     }
+    if (!session.isEditor()) {
+      EmbargoRestorer.watch(edits, story, context, this);
+    }
     if (isStandby) {
       story.audience().standbys().onTrouble();
     }
@@ -410,8 +450,19 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   public void decline(String reason) {
     if (isOpen()) {
       refuse(true, reason);
+      closeFor(DECLINED_MILLIS);
+    }
+  }
+
+  void deny(boolean erase) {
+    send(new Reply.Denied(id(), erase));
+    closeFor(DENIED_MILLIS);
+  }
+
+  private void closeFor(int millis) {
+    if (isOpen()) {
       close();
-      long waitMillis = context.random().nextLong(DECLINED_MILLIS, 3L * DECLINED_MILLIS);
+      long waitMillis = context.random().nextLong(millis, 3L * millis);
       // The timer must not keep the subscription, and with it the story, in memory.
       Caller asker = session;
       byte[] reopen = ReplyCodec.encode(new Reply.Reopen(id()));
@@ -438,6 +489,8 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   @Override
   void leave(ServedStory story) {
+    story.checked().remove(access);
+    access = null;
     story.audience().remove(this);
     story.saver().forget(this);
     cancelWait.run();

@@ -116,6 +116,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   @Override
   void onLoaded(ServedStory story) {
     shard = story.loaded().shard();
+    tellAccess(story);
     story.audience().add(this);
     if (!isFromHome()) {
       story.loaded().residency().use();
@@ -185,6 +186,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
       }
       case ReplicationRequest.Quarantine quarantine ->
           story.saver().onAskedToQuarantine(this, quarantine.author());
+      case ReplicationRequest.AccessRecords records -> story.onAccessRecords(records.batch());
       case Request.More _ -> onMore();
       case ReplicationRequest.Probe asked -> onProbe(story, asked);
       case ReplicationRequest.Pace pace -> onPace(story, pace.awaited());
@@ -236,6 +238,12 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   @Override
   public boolean isAfterFork(Edit edit) {
     return edit.number() > forkPoints.getOrDefault(edit.author(), Integer.MAX_VALUE);
+  }
+
+  void tellAccess(ServedStory story) {
+    if (story.loaded().access().hasRecords()) {
+      send(new ReplicationReply.AccessRecords(id(), story.loaded().access().batch()));
+    }
   }
 
   void tellToFlush(int periodMillis) {

@@ -83,6 +83,11 @@ public final class QuorumReads {
     story.residency().use();
     upstreams.setAwaited(true);
     saver.hurry();
-    return readQuorum.await(upstreams.probeAll(), onPass);
+    return readQuorum.await(
+        upstreams.probeAll(),
+        () -> {
+          story.access().onCurrent();
+          onPass.run();
+        });
   }
 }

@@ -1,8 +1,10 @@
 package org.quillhouse.sync.node.serving;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.copying.StorySync;
@@ -12,7 +14,10 @@ import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.pacing.HomeAffinity;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.node.saving.StorySaver;
+import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.quota.Quotas;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Edit;
 
 /// A story in memory as its [Subscriber]s see it: the parts that their requests go to, who is
 /// present, and which node would serve a laptop best.
@@ -25,7 +30,7 @@ public final class ServedStory {
   private final QuorumReads reads;
   private final NodeContext context;
   private final Quotas quotas;
-
+  private final Set<SubscriptionAccess> checked = new LinkedHashSet<>(0);
   private @Nullable PresenceTable presenceTable;
 
   public ServedStory(
@@ -45,6 +50,38 @@ public final class ServedStory {
     this.reads = reads;
     this.context = context;
     this.quotas = quotas;
+  }
+
+  /// Takes another node's access records, which it sent ahead of its votes and edits (R20).
+  public void onAccessRecords(byte[] batch) {
+    for (Edit record : Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT)) {
+      enforceIfAccessRecord(record);
+      // A home that is still copying takes unsaved steps only as R5 says.
+      if (replica().count(record.author()) == 0 && !sync.isCopying()) {
+        saver.addOwn(record);
+      }
+    }
+  }
+
+  /// Passes a new record on, and applies it to the laptops, before any other edit is sent (R20).
+  public void enforceIfAccessRecord(Edit edit) {
+    if (loaded.access().onApplied(edit)) {
+      upstreams.tellAccess();
+      List.copyOf(audience.nodes()).forEach(it -> it.tellAccess(this));
+      List.copyOf(checked).forEach(SubscriptionAccess::recheck);
+    }
+  }
+
+  /// A home that is in sync has reported, after sending any records that it has.
+  public void onHomeReported() {
+    if (loaded.access().onHomeReported() && !loaded.isHome()) {
+      List.copyOf(checked).forEach(SubscriptionAccess::onHomeReported);
+    }
+  }
+
+  /// One for each laptop's subscription, whether or not that has joined the [Audience].
+  Set<SubscriptionAccess> checked() {
+    return checked;
   }
 
   /// Who has the story open, or nothing if nobody has ever said so.

@@ -25,7 +25,7 @@ import org.quillhouse.text.history.Version;
 
 /// The serving end of a subscription: a laptop or another node following one story on this node.
 /// This class has the life cycle and the catch-up, which are the same for both. Requests, and so
-/// the edits that the subscriber offers, wait only for the story to load.
+/// the edits that the subscriber offers, wait only for the story to load, and for its access list.
 public abstract sealed class Subscriber implements FanOut.Reader
     permits LaptopSubscriber, NodeSubscriber {
 
@@ -155,7 +155,7 @@ public abstract sealed class Subscriber implements FanOut.Reader
     if (!isOpen()) {
       return;
     }
-    if (story == null) {
+    if (story == null || !takesRequests()) {
       keepUntilLoaded(request, bytes);
     } else {
       handle(story, request);
@@ -282,6 +282,18 @@ public abstract sealed class Subscriber implements FanOut.Reader
     }
     this.story = story;
     onLoaded(story);
+    handleEarlyRequests();
+  }
+
+  /// Whether requests need wait for nothing more, now that the story has loaded.
+  boolean takesRequests() {
+    return true;
+  }
+
+  void handleEarlyRequests() {
+    if (!isOpen() || !takesRequests()) {
+      return;
+    }
     session.holdBudget().giveBack(earlyBytes);
     earlyBytes = 0;
     var waiting = List.copyOf(early);

@@ -138,6 +138,7 @@ public final class MessageTap implements SimSocket.Observer {
           coverage.count(refused.retryable() ? "sent: try again" : "sent: a refusal for good");
       case Reply.Reopen _ -> coverage.count("sent: reopen");
       case Reply.Elsewhere _ -> coverage.count("sent: go elsewhere");
+      case Reply.Denied _ -> throw new Violation(node + " denies a user who is on the list");
       case Reply.Archived _ -> throw new IllegalStateException("no story is archived here");
       case Reply.Nearer _ -> coverage.count("sent: a nearer node");
       case Reply.Presences _ -> coverage.count("sent: company");
@@ -158,6 +159,7 @@ public final class MessageTap implements SimSocket.Observer {
           ReplicationReply.Flush _,
           ReplicationReply.Dated _,
           ReplicationReply.SavedPage _,
+          ReplicationReply.AccessRecords _,
           ReplicationReply.Differs _,
           ReplicationReply.Quarantined _,
           ReplicationReply.OverLimit _ ->

@@ -1,0 +1,97 @@
+package org.quillhouse.cli.delivery;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+import org.quillhouse.cli.common.AdminClient;
+import org.quillhouse.cli.common.FolderOption;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.delivery.DeliveryRoutes;
+import org.quillhouse.node.signoff.customer.Customer;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.ObjectNode;
+
+@Command(
+    name = "customer",
+    description = "Sets or lists what wire customers have bought.",
+    subcommands = {CustomerCommand.SetTerms.class, CustomerCommand.ListAll.class})
+public final class CustomerCommand {
+  private CustomerCommand() {}
+
+  enum Format {
+    NINJS,
+    NEWSML
+  }
+
+  @Command(
+      name = "set",
+      description =
+          "Replaces a wire user's record, and prints it with the secret of its pushes. An item must pass each filter that is given.")
+  static final class SetTerms implements Runnable {
+    @Mixin FolderOption dir;
+
+    @Parameters(paramLabel = "NAME")
+    String name;
+
+    @Option(names = "--desk", arity = "1..*", paramLabel = "NAME")
+    List<String> desks = new ArrayList<>();
+
+    @Option(
+        names = "--language",
+        arity = "1..*",
+        paramLabel = "TAG",
+        description = "Such as en, which includes en-GB.")
+    List<String> languages = new ArrayList<>();
+
+    @Option(
+        names = "--subject",
+        arity = "1..*",
+        paramLabel = "CODE",
+        description = "A Media Topic, with all narrower ones.")
+    List<String> subjects = new ArrayList<>();
+
+    @Option(names = "--push", paramLabel = "URL", description = "Where `deliver` posts its items.")
+    String push = "";
+
+    @Option(
+        names = "--format",
+        paramLabel = "FORMAT",
+        description = "Of its pushes: ninjs (the default) or newsml.")
+    Format format = Format.NINJS;
+
+    @Override
+    public void run() {
+      var terms =
+          new Customer.Terms(
+              name,
+              new Customer.Purchase(desks, languages, subjects),
+              push,
+              format.name().toLowerCase(Locale.ROOT));
+      try (var admin = new AdminClient(dir.folder())) {
+        print(admin.askAny("POST", DeliveryRoutes.CUSTOMERS, terms, Customer.class));
+      }
+    }
+  }
+
+  @Command(name = "list", description = "Prints each record as a line of JSON.")
+  static final class ListAll implements Runnable {
+    @Mixin FolderOption dir;
+
+    @Override
+    public void run() {
+      try (var admin = new AdminClient(dir.folder())) {
+        Stream.of(admin.askAny("GET", DeliveryRoutes.CUSTOMERS, null, Customer[].class))
+            .forEach(CustomerCommand::print);
+      }
+    }
+  }
+
+  private static void print(Customer customer) {
+    System.out.println(
+        Json.MAPPER.<ObjectNode>valueToTree(customer.terms()).put("secret", customer.secret()));
+  }
+}

@@ -1,0 +1,131 @@
+package org.quillhouse.node.access;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.quillhouse.node.api.TextRenderer;
+import org.quillhouse.node.disk.RocksDisk;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.ledger.CoreStatementStore;
+import org.quillhouse.node.ledger.StatementStore;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.sync.Names;
+import org.quillhouse.sync.node.access.AccessRecord;
+import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.node.feature.ReadResult;
+import org.quillhouse.sync.node.feature.StatementLog;
+import org.quillhouse.sync.node.feature.StoryReads;
+import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Edit;
+
+/// Reads and changes stories' access lists, for the threads that serve requests.
+///
+/// The records are in the story itself. They are also copied to an internal story beside it, for
+/// the requests that must work though the draft does not load, such as a kill.
+public final class AccessLists {
+  private static final Duration RETRY_TIME = Duration.ofSeconds(1);
+
+  private final CoreLoop core;
+  private final StoryReads reads;
+  private final StatementLog log;
+  private final StatementStore statements;
+  private final RocksDisk disk;
+  private final Set<AccessRecord> beingCopied = ConcurrentHashMap.newKeySet();
+
+  public AccessLists(CoreLoop core, StoryReads reads, StatementLog log, RocksDisk disk) {
+    this.core = core;
+    this.reads = reads;
+    this.log = log;
+    this.disk = disk;
+    statements = new CoreStatementStore(core, log);
+  }
+
+  /// Copies the records that no request made: a successor's, and those that come after a restore.
+  public void onSaved(String story, List<Edit> edits) {
+    if (AccessRecord.isOne(edits.getFirst()) && !story.startsWith(Names.INTERNAL)) {
+      AccessRecord record = AccessRecord.in(edits.getFirst());
+      if (beingCopied.add(record)) {
+        Thread.startVirtualThread(() -> copyInTheEnd(story, record));
+      }
+    }
+  }
+
+  /// With every change that was acknowledged before this call.
+  public StoryAccess current(String story) throws InterruptedException, CoreBusyException {
+    ReadResult<StoryAccess> result = core.await(answer -> reads.readAccess(story, answer));
+    return TextRenderer.contentOf(result).orElseGet(() -> StoryAccess.of(story, List.of()));
+  }
+
+  /// No older than what a read of the story has just given.
+  StoryAccess afterRead(String story) throws InterruptedException, CoreBusyException {
+    Optional<StoryAccess> inMemory = core.ask(() -> reads.accessInMemory(story));
+    return inMemory.isPresent() ? inMemory.get() : current(story);
+  }
+
+  /// Like [#current], without loading the story.
+  StoryAccess copied(String story) throws InterruptedException, CoreBusyException {
+    return StoryAccess.of(
+        story, statements.read(copyOf(story)).stream().map(AccessRecord::in).toList());
+  }
+
+  /// By the copies on this node's disk, asking no other node.
+  StoryAccess onThisDisk(String story) {
+    return on(disk, story);
+  }
+
+  public static StoryAccess on(RocksDisk disk, String story) {
+    List<byte[]> batches = disk.readNow(DiskLayout.storyPrefix(copyOf(story)), DiskLayout::batches);
+    return StoryAccess.of(
+        story,
+        batches.stream()
+            .flatMap(it -> Batch.decode(it, Integer.MAX_VALUE).stream())
+            .map(AccessRecord::in)
+            .toList());
+  }
+
+  /// Returns once it is saved. If it throws, it still may be.
+  void add(String story, AccessRecord record) throws InterruptedException, CoreBusyException {
+    if (!core.<Boolean>await(answer -> log.add(story, record.asEdit(), answer))) {
+      throw HttpProblem.notNow("The list may or may not be saved. Send the same request again.");
+    }
+    copy(story, record);
+  }
+
+  /// Every node makes the same edit, so there is one copy however many do.
+  private boolean copy(String story, AccessRecord record)
+      throws InterruptedException, CoreBusyException {
+    if (!core.<Boolean>await(
+        answer -> log.add(copyOf(story), record.asCopy(StatementLog.USER), answer))) {
+      throw HttpProblem.notNow("The list is saved, but not its copy. Send the same request again.");
+    }
+    return true;
+  }
+
+  private void copyInTheEnd(String story, AccessRecord record) {
+    try {
+      while (!tryToCopy(story, record)) {
+        Thread.sleep(RETRY_TIME);
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    } finally {
+      beingCopied.remove(record);
+    }
+  }
+
+  private boolean tryToCopy(String story, AccessRecord record) throws InterruptedException {
+    try {
+      return copy(story, record);
+    } catch (HttpProblem | CoreBusyException _) {
+      return false;
+    }
+  }
+
+  private static String copyOf(String story) {
+    return Names.attachedTo(story, "access");
+  }
+}

@@ -1,0 +1,174 @@
+package org.quillhouse.node.access;
+
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.api.TextRenderer;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.http.ApiRequest;
+import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.ConcurrencyLimit;
+import org.quillhouse.node.http.Feature;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.http.Route;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.node.token.Tokens;
+import org.quillhouse.sync.PrivateIds;
+import org.quillhouse.sync.node.access.AccessLevel;
+import org.quillhouse.sync.node.access.AccessList;
+import org.quillhouse.sync.node.access.AccessRecord;
+import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.node.access.UserAction;
+import org.quillhouse.sync.node.feature.ReadResult;
+import org.quillhouse.sync.node.feature.StoryReads;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/// The routes that show and change who may use a story.
+public final class AccessRoutes implements Feature {
+  private static final String PATH = "/api/stories/{story}/access";
+  private static final int MAX_NAMES = 200;
+
+  /// Each record stays in the story for ever, and on every laptop that has it.
+  private static final long MAX_RECORDS_WEIGHT = 1 << 20;
+
+  private static final JsonMapper LENIENT =
+      Json.MAPPER
+          .rebuild()
+          .disable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
+          .build();
+
+  private record Body(@Nullable Map<String, String> users, @Nullable Map<String, String> groups) {}
+
+  /// @param yours what the lists let the caller do
+  private record View(
+      boolean restricted,
+      Map<String, AccessLevel> users,
+      Map<String, AccessLevel> groups,
+      AccessLevel yours) {}
+
+  private final CoreLoop core;
+  private final StoryReads reads;
+  private final AccessLists lists;
+  private final Duration listingAge;
+  private final SecureRandom random = new SecureRandom();
+  private final ConcurrencyLimit changes = new ConcurrencyLimit(16);
+
+  /// @param listingAge for how long the answer to a list or a search may be given again
+  public AccessRoutes(CoreLoop core, StoryReads reads, AccessLists lists, Duration listingAge) {
+    this.core = core;
+    this.reads = reads;
+    this.lists = lists;
+    this.listingAge = listingAge;
+  }
+
+  @Override
+  public List<Route> routes() {
+    return List.of(
+        Route.get(PATH, UserAction.BROWSE, request -> view(request, request.access())),
+        Route.put(PATH, UserAction.SHARE, changes.serving(it -> change(it, List.of(listIn(it))))),
+        new Route(
+            "DELETE", PATH, UserAction.SHARE, false, changes.serving(it -> change(it, List.of()))));
+  }
+
+  private ApiResponse change(ApiRequest request, List<AccessList> wanted)
+      throws InterruptedException, CoreBusyException {
+    String story = request.name("story");
+    ReadResult<History> read = core.await(it -> reads.readHistoryFor(request.user(), story, it));
+    History history = TextRenderer.contentOf(read).orElseGet(History::new);
+    // The new record replaces only the very ones that allowed it.
+    StoryAccess access = StoryAccess.in(story, history);
+    request.checkTokenAgain().run();
+    request.under(access).require(UserAction.SHARE);
+    if (!access.isRestricted() && wanted.isEmpty()) {
+      return view(request, access);
+    }
+    checkMayChange(request, access, history);
+    AccessRecord record =
+        access.next(random.nextLong(), request.user(), core.epochMillis(), wanted);
+    lists.add(story, record);
+    Thread.sleep(listingAge);
+    return view(request, lists.current(story));
+  }
+
+  private static void checkMayChange(ApiRequest request, StoryAccess access, History history) {
+    if (!access.isRestricted()
+        && !request.may(UserAction.SIGN_OFF)
+        && history.steps() > 0
+        && history.authorsOf(request.user()).isEmpty()) {
+      throw new HttpProblem(
+          403, "Only an editor, or somebody who has written in a story, may restrict it.");
+    }
+    long weight =
+        history.signOffs().stream().filter(AccessRecord::isOne).mapToLong(Edit::weight).sum();
+    if (weight > MAX_RECORDS_WEIGHT && !request.may(UserAction.ADMINISTER)) {
+      throw new HttpProblem(
+          403, "This story's list has changed so often that only an admin may change it.");
+    }
+  }
+
+  /// Lists that were set unaware of each other are shown by what they have in common.
+  private static ApiResponse view(ApiRequest request, StoryAccess access) {
+    List<AccessList> all = access.standing().stream().flatMap(it -> it.lists().stream()).toList();
+    boolean isOwner = access.ownerTag().equals(Optional.of(PrivateIds.ownerTagOf(request.user())));
+    return ApiResponse.json(
+        new View(
+            access.isRestricted(),
+            isOwner ? Map.of(request.user(), AccessLevel.MANAGE) : common(all, AccessList::users),
+            common(all, AccessList::groups),
+            access.levelOf(Objects.requireNonNull(request.pass()))));
+  }
+
+  private static Map<String, AccessLevel> common(
+      List<AccessList> lists, Function<AccessList, Map<String, AccessLevel>> part) {
+    var levels = new TreeMap<String, AccessLevel>();
+    lists.forEach(it -> levels.putAll(part.apply(it)));
+    for (AccessList list : lists) {
+      levels.replaceAll((name, level) ->
+          Collections.min(List.of(level, part.apply(list).getOrDefault(name, AccessLevel.NONE))));
+    }
+    levels.values().removeIf(AccessLevel.NONE::equals);
+    return levels;
+  }
+
+  private static AccessList listIn(ApiRequest request) {
+    Body body = request.json(LENIENT, Body.class);
+    var list = new AccessList(levelsIn(body.users), levelsIn(body.groups));
+    int names = list.users().size() + list.groups().size();
+    if (names == 0 || names > MAX_NAMES) {
+      throw HttpProblem.badRequest(
+          "A list has 1 to " + MAX_NAMES + " users and groups. DELETE opens the story.");
+    }
+    return list;
+  }
+
+  private static Map<String, AccessLevel> levelsIn(@Nullable Map<String, String> given) {
+    var levels = new TreeMap<String, AccessLevel>();
+    Objects.requireNonNullElse(given, Map.<String, String>of())
+        .forEach((name, level) -> {
+          if (!Tokens.isValidUser(name)) {
+            throw HttpProblem.badRequest("A name is " + Tokens.USER_RULE + ".");
+          }
+          levels.put(
+              name,
+              switch (level) {
+                case "read" -> AccessLevel.READ;
+                case "write" -> AccessLevel.WRITE;
+                case "manage" -> AccessLevel.MANAGE;
+                case null, default ->
+                    throw HttpProblem.badRequest("Each name has read, write or manage.");
+              });
+        });
+    return levels;
+  }
+}

@@ -1,0 +1,139 @@
+package org.quillhouse.node.access;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.quillhouse.node.api.TextRenderer;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.ConcurrencyLimit;
+import org.quillhouse.node.http.Feature;
+import org.quillhouse.node.http.MeterSink;
+import org.quillhouse.node.http.NodeClient;
+import org.quillhouse.node.http.Route;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.sync.Member;
+import org.quillhouse.sync.node.access.AccessRecord;
+import org.quillhouse.sync.node.access.UserAction;
+import org.quillhouse.sync.node.feature.ClusterView;
+import org.quillhouse.sync.node.feature.ReadResult;
+import org.quillhouse.sync.node.feature.StoryReads;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
+
+/// Gives a story's audit. Only opens and reads are in the [AuditLog]. Changes and lists come from
+/// the story's history, and sign-offs from its ledger, so none of those can be missing.
+public record AuditRoutes(
+    CoreLoop core,
+    ClusterView node,
+    StoryReads reads,
+    NodeClient others,
+    AuditLog log,
+    SignOffsOf signOffs)
+    implements Feature {
+  /// One user's changes make one entry for each stretch of this long.
+  private static final int CHANGE_SECONDS = 600;
+
+  /// @param silentNodes those that may have entries for an open story which are not yet saved
+  public record Audit(List<AuditEntry> entries, List<String> silentNodes) {}
+
+  /// The entries for a story's sign-offs.
+  public interface SignOffsOf {
+    List<AuditEntry> story(String story) throws InterruptedException, CoreBusyException;
+  }
+
+  public static String pathOf(String story) {
+    return "/api/stories/" + story + "/audit";
+  }
+
+  @Override
+  public List<Route> routes() {
+    var audits = new ConcurrencyLimit(2);
+    return List.of(
+        Route.get(
+            pathOf("{story}"),
+            UserAction.ADMINISTER,
+            request ->
+                request.query().containsKey("unsaved")
+                    ? ApiResponse.json(new Audit(log.waiting(request.name("story")), List.of()))
+                    : audits.serve(
+                        request,
+                        () -> ApiResponse.json(auditOf(request.user(), request.name("story"))))));
+  }
+
+  @Override
+  public void addMeters(MeterSink meters) {
+    meters.add(
+        "audit_dropped_total",
+        "Opens and reads of open stories that found no room in the audit",
+        log::dropped);
+  }
+
+  private Audit auditOf(String user, String story) throws InterruptedException, CoreBusyException {
+    var entries = new LinkedHashSet<AuditEntry>();
+    var silent = new ArrayList<String>();
+    // Before the saved ones, since an entry passes from memory to the log.
+    var asked = new LinkedHashMap<String, CompletableFuture<Optional<Audit>>>();
+    for (Member member : core.ask(node::members)) {
+      asked.put(
+          member.name(),
+          core.ask(() -> node.isReachable(member.name()))
+              ? others.get(member, pathOf(story) + "?unsaved=true", Audit.class)
+              : CompletableFuture.completedFuture(Optional.empty()));
+    }
+    asked.forEach((name, answer) ->
+        answer.join().ifPresentOrElse(it -> entries.addAll(it.entries), () -> silent.add(name)));
+    entries.addAll(log.saved(story));
+    entries.addAll(signOffs.story(story));
+    ReadResult<History> read = core.await(it -> reads.readHistoryFor(user, story, it));
+    TextRenderer.contentOf(read)
+        .ifPresent(history -> {
+          history
+              .version()
+              .counts()
+              .keySet()
+              .forEach(author -> addChanges(history, author, entries));
+          history.signOffs().stream()
+              .filter(AccessRecord::isOne)
+              .forEach(it -> entries.add(shareIn(AccessRecord.in(it))));
+        });
+    return new Audit(
+        entries.stream().sorted(Comparator.comparing(AuditEntry::at)).toList(), silent);
+  }
+
+  private static void addChanges(History history, Author author, Set<AuditEntry> entries) {
+    long lastSeconds = -CHANGE_SECONDS;
+    for (int step = 0; step < history.count(author); ) {
+      Edit edit = history.firstEditOf(author, step, history.count(author));
+      CausalStamp stamp = edit.stamp();
+      if (stamp != null && Math.abs(stamp.epochSeconds() - lastSeconds) >= CHANGE_SECONDS) {
+        lastSeconds = stamp.epochSeconds();
+        Instant at = Instant.ofEpochSecond(Math.min(lastSeconds, Instant.MAX.getEpochSecond()));
+        entries.add(new AuditEntry(at, author.user(), "change", ""));
+      }
+      step = edit.end();
+    }
+  }
+
+  private static AuditEntry shareIn(AccessRecord record) {
+    String lists =
+        record.lists().stream()
+            .map(Json.MAPPER::writeValueAsString)
+            .collect(Collectors.joining(" and "));
+    return new AuditEntry(
+        Instant.ofEpochMilli(record.epochMillis()),
+        record.by(),
+        "share",
+        lists.isEmpty() ? "open" : lists);
+  }
+}

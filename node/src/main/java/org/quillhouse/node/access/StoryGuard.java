@@ -1,0 +1,98 @@
+package org.quillhouse.node.access;
+
+import org.quillhouse.node.archive.ArchivedStories;
+import org.quillhouse.node.http.ApiRequest;
+import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.http.Route;
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.node.access.UserAction;
+
+/// Applies a story's access list to every route that has `{story}` in its path, and has reads
+/// recorded. It goes by the route's [UserAction], so a new route is covered without knowing of it.
+/// For any thread.
+public record StoryGuard(AccessLists lists, AuditLog audit, ArchivedStories archived) {
+  public Route guarding(Route route) {
+    UserAction action = route.action();
+    if (action == null || !route.pattern().contains("{story}")) {
+      return route;
+    }
+    Route.Handler handler = route.handler();
+    String what = route.pattern().substring(route.pattern().lastIndexOf('/') + 1);
+    return route.answeredBy(request -> {
+      String story = request.name("story");
+      return switch (action) {
+        case READ ->
+            request.query().containsKey("copy")
+                ? readLocally(request, handler, "local " + what)
+                : read(request, handler, what);
+        case ADMINISTER ->
+            what.equals("audit") ? handler.answer(request) : readLocally(request, handler, what);
+        // What is on the wire is for everybody. The handler asks about the rest.
+        case READ_WIRE ->
+            request.may(UserAction.BROWSE)
+                ? readSigned(request, handler, what)
+                : handler.answer(request);
+        case LOCATE -> handler.answer(allowed(request, action, lists.onThisDisk(story)));
+        case BROWSE, SIGN_OFF -> handler.answer(allowed(request, action, withoutTheDraft(story)));
+        case FIND, RETURN_EDITS, EDIT, SHARE, ANNOTATE_AS_EDITOR, SIGN_WORDS, READ_OFF_THE_WIRE ->
+            handler.answer(allowed(request, action, lists.current(story)));
+      };
+    });
+  }
+
+  /// The list is looked at after the read, so it is never older than the text, and costs no second
+  /// quorum. An error may say something of the story too.
+  private ApiResponse read(ApiRequest request, Route.Handler handler, String what)
+      throws InterruptedException, CoreBusyException {
+    String story = request.name("story");
+    ApiResponse response;
+    try {
+      response = handler.answer(request);
+    } catch (HttpProblem problem) {
+      if (problem.status() != 503) {
+        allowed(request, UserAction.READ, lists.afterRead(story));
+      }
+      throw problem;
+    }
+    StoryAccess access = lists.afterRead(story);
+    allowed(request, UserAction.READ, access);
+    audit.recordRead(request.user(), story, what, access.isRestricted());
+    return response;
+  }
+
+  private ApiResponse readLocally(ApiRequest request, Route.Handler handler, String what)
+      throws InterruptedException, CoreBusyException {
+    String story = request.name("story");
+    request.require(UserAction.ADMINISTER);
+    ApiResponse response = handler.answer(request);
+    // Such a read of an open story must ask no other node, and start no repair.
+    if (lists.onThisDisk(story).isRestricted()) {
+      audit.recordRead(request.user(), story, what, true);
+    }
+    return response;
+  }
+
+  private ApiResponse readSigned(ApiRequest request, Route.Handler handler, String what)
+      throws InterruptedException, CoreBusyException {
+    StoryAccess access = withoutTheDraft(request.name("story"));
+    ApiResponse response = handler.answer(request.under(access));
+    audit.recordRead(
+        request.user(), request.name("story"), "signed " + what, access.isRestricted());
+    return response;
+  }
+
+  /// A successor shows its line's sign-offs from before it has any record of its own.
+  private StoryAccess withoutTheDraft(String story) throws InterruptedException, CoreBusyException {
+    StoryAccess own = lists.copied(story);
+    String origin = archived.originOf(story);
+    return own.standing().isEmpty() && !origin.equals(story) ? lists.copied(origin) : own;
+  }
+
+  private static ApiRequest allowed(ApiRequest request, UserAction action, StoryAccess access) {
+    ApiRequest checked = request.under(access);
+    checked.require(action);
+    return checked;
+  }
+}

@@ -1,0 +1,116 @@
+package org.quillhouse.node.put;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.topics.MediaTopics;
+import org.quillhouse.sync.DeskFields;
+import org.quillhouse.sync.Embargoes;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.Unicode;
+import org.quillhouse.text.history.History;
+import tools.jackson.databind.JsonNode;
+
+/// The body of `PATCH .../fields`: a JSON object of the fields to set. Null or an empty string
+/// clears one, and `subjects` is the whole list of codes.
+record FieldChanges(JsonNode body) {
+  private static final String SUBJECTS = "subjects";
+  private static final List<String> NAMES =
+      List.of(
+          DeskFields.DESK,
+          DeskFields.ASSIGNEE,
+          DeskFields.LANGUAGE,
+          "slug",
+          "byline",
+          "dateline",
+          "urgency",
+          Embargoes.FIELD);
+  private static final int MAX_LENGTH = 200;
+  private static final int MAX_SUBJECTS = 50;
+
+  /// What a GET gives, and a PATCH takes.
+  static Map<String, Object> viewOf(Map<String, String> fields) {
+    var view = new LinkedHashMap<String, Object>();
+    NAMES.forEach(it -> view.put(it, fields.getOrDefault(it, "")));
+    view.put(SUBJECTS, DeskFields.subjectsIn(fields));
+    return view;
+  }
+
+  /// The fields that must change, if the story has `present`.
+  ///
+  /// @throws HttpProblem 400 for an unknown field or a bad value
+  SortedMap<String, String> against(Map<String, String> present) {
+    check(body.isObject(), "The body is a JSON object.");
+    var wanted = new TreeMap<String, String>();
+    body.forEachEntry((name, value) -> {
+      if (name.equals(SUBJECTS)) {
+        check(
+            (value.isArray() || value.isNull()) && value.size() <= MAX_SUBJECTS,
+            "The subjects are a list of at most " + MAX_SUBJECTS + " codes.");
+        DeskFields.subjectsIn(present).forEach(it -> wanted.put(DeskFields.SUBJECT + it, ""));
+        value.forEach(
+            it -> wanted.put(DeskFields.SUBJECT + MediaTopics.codeOf(it.stringValue("")), "yes"));
+      } else {
+        check(
+            NAMES.contains(name), "The fields are " + String.join(", ", NAMES) + " and subjects.");
+        check(value.isString() || value.isNull(), "The " + name + " is a string.");
+        wanted.put(name, checked(name, value.isNull() ? "" : value.stringValue()));
+      }
+    });
+    wanted.entrySet().removeIf(it -> it.getValue().equals(present.getOrDefault(it.getKey(), "")));
+    return wanted;
+  }
+
+  /// Each edit names the value that it replaces, and so wins over it.
+  static List<Edit> editsFor(
+      Map<String, String> wanted, History saved, Author author, Instant now) {
+    var edits = new ArrayList<Edit>();
+    wanted.forEach((name, value) -> {
+      List<Id> saw =
+          Stream.ofNullable(saved.field(name)).map(it -> new Id(it.author(), it.number())).toList();
+      int transactionSteps = edits.isEmpty() && wanted.size() > 1 ? wanted.size() : 0;
+      edits.add(
+          new Edit.Field(
+              author,
+              edits.size(),
+              new CausalStamp(now.getEpochSecond(), saw, transactionSteps),
+              name,
+              value));
+    });
+    return edits;
+  }
+
+  private static String checked(String name, String value) {
+    check(
+        value.length() <= MAX_LENGTH
+            && Unicode.isWellFormed(value)
+            && value.chars().noneMatch(Character::isISOControl),
+        "The " + name + " is one line of at most " + MAX_LENGTH + " characters.");
+    switch (value.isEmpty() ? "" : name) {
+      case "urgency" -> check(value.matches("[1-9]"), "The urgency is from 1 to 9.");
+      case DeskFields.LANGUAGE ->
+          check(DeskFields.isLanguageTag(value), "The language is a tag such as en or pt-BR.");
+      case Embargoes.FIELD ->
+          check(
+              Embargoes.endOf(value).isAfter(Instant.EPOCH),
+              "The embargo is a time such as 2031-05-01T06:00:00Z.");
+      default -> {}
+    }
+    return value;
+  }
+
+  private static void check(boolean isSo, String rule) {
+    if (!isSo) {
+      throw HttpProblem.badRequest(rule);
+    }
+  }
+}

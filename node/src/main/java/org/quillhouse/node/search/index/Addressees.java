@@ -1,0 +1,98 @@
+package org.quillhouse.node.search.index;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.sync.StoryState;
+import org.quillhouse.text.edit.Edit;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+
+/// Works out who a story's open comments and returned copy are for: those who are mentioned in a
+/// thread that is not resolved, those who have been answered there, and those whose hand-in
+/// somebody else has taken back. Edits may come in any order, and more than once.
+final class Addressees {
+  private static final String COMMENT = "{\"comment\":";
+  private static final Pattern MENTION = Pattern.compile("(?U)(?<!\\w)@([\\w.@+-]{0,127}\\w)");
+  private static final int MAX_COMMENTS = 10_000;
+  private static final int MAX_USERS = 1_000;
+  private static final int MAX_MENTIONS = 20;
+
+  private record Comment(String writer, long atMillis, List<String> mentioned) {}
+
+  private static final class Conversation {
+    /// By their ids. The first has the thread's.
+    final Map<String, Comment> comments = new HashMap<>();
+
+    int resolvedWithReplies = -1;
+  }
+
+  private final Map<String, Conversation> threads = new HashMap<>();
+  private int comments;
+
+  void add(Edit edit) {
+    if (edit instanceof Edit.Annotation annotation
+        && annotation.body().startsWith(COMMENT)
+        && comments++ < MAX_COMMENTS) {
+      try {
+        addComment(annotation, Json.MAPPER.readTree(annotation.body()));
+      } catch (JacksonException _) {
+        // Anybody may write anything in an annotation, and the page passes over it too.
+      }
+    }
+  }
+
+  /// @param lastState the latest change of the field `state`
+  Set<String> users(Optional<Edit.Field> lastState) {
+    var users = new LinkedHashSet<String>();
+    lastState.ifPresent(change ->
+        StoryState.userTakenBackBy(change)
+            .filter(it -> !it.equals(change.author().user()))
+            .ifPresent(users::add));
+    for (Conversation thread : threads.values()) {
+      if (thread.resolvedWithReplies < thread.comments.size() - 1 && users.size() < MAX_USERS) {
+        String last =
+            Collections.max(thread.comments.values(), Comparator.comparingLong(Comment::atMillis))
+                .writer;
+        thread.comments.values().stream()
+            .flatMap(it -> Stream.concat(Stream.of(it.writer), it.mentioned.stream()))
+            .filter(it -> !it.equals(last))
+            .limit(MAX_USERS)
+            .forEach(users::add);
+      }
+    }
+    return users;
+  }
+
+  private void addComment(Edit.Annotation annotation, JsonNode json) {
+    String id = StoryState.idOf(annotation);
+    Conversation thread =
+        threads.computeIfAbsent(textOf(json, "thread", id), _ -> new Conversation());
+    if (textOf(json, "comment", "").equals("resolve")) {
+      thread.resolvedWithReplies =
+          Math.max(thread.resolvedWithReplies, json.path("seen").intValue(0));
+    } else {
+      List<String> mentioned =
+          MENTION
+              .matcher(textOf(json, "text", ""))
+              .results()
+              .limit(MAX_MENTIONS)
+              .map(it -> it.group(1))
+              .toList();
+      thread.comments.put(
+          id, new Comment(annotation.author().user(), json.path("at").longValue(0), mentioned));
+    }
+  }
+
+  private static String textOf(JsonNode json, String name, String otherwise) {
+    return json.path(name).isString() ? json.path(name).stringValue() : otherwise;
+  }
+}

@@ -1,0 +1,76 @@
+package org.quillhouse.node.search.index;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.quillhouse.sync.DeskFields;
+import org.quillhouse.sync.PrivateIds;
+import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.node.env.Authenticator;
+
+/// The exact terms, besides its words, by which a story is found in the index.
+public final class Labels {
+  static final String RESTRICTED = "restricted";
+
+  /// Stands for the readers of more stories than were looked at.
+  static final String ANY_READER = "reader";
+
+  private Labels() {}
+
+  public static String desk(String name) {
+    return "desk " + DeskFields.folded(name);
+  }
+
+  public static String assignee(String user) {
+    return "assignee " + DeskFields.folded(user);
+  }
+
+  public static String language(String tag) {
+    return "language " + DeskFields.folded(tag);
+  }
+
+  public static String subject(String code) {
+    return "subject " + code;
+  }
+
+  /// Of a story that is assigned to the user, or has [Addressees] among whom they are.
+  public static String awaiting(String user) {
+    return "for " + DeskFields.folded(user);
+  }
+
+  /// A restricted story that the user may read has at least one of these. An admin's lists, too,
+  /// have only the stories that name them.
+  public static List<String> ofReader(Authenticator.Pass pass) {
+    return Stream.concat(
+            Stream.of(
+                ANY_READER, "user " + pass.user(), "owner " + PrivateIds.ownerTagOf(pass.user())),
+            pass.groups().stream().map(it -> "group " + it))
+        .toList();
+  }
+
+  static Set<String> ofReaders(StoryAccess access) {
+    var labels = new TreeSet<String>();
+    access.ownerTag().ifPresent(it -> labels.add("owner " + it));
+    access.standing().stream()
+        .flatMap(it -> it.lists().stream())
+        .forEach(list -> {
+          list.users().keySet().forEach(it -> labels.add("user " + it));
+          list.groups().keySet().forEach(it -> labels.add("group " + it));
+        });
+    return labels;
+  }
+
+  static Set<String> of(Routing routing) {
+    var labels =
+        new TreeSet<>(
+            List.of(
+                desk(routing.desk()), assignee(routing.assignee()), awaiting(routing.assignee())));
+    DeskFields.rangesOf(routing.language()).forEach(it -> labels.add(language(it)));
+    routing.subjects().forEach(it -> labels.add(subject(it)));
+    if (routing.restricted()) {
+      labels.add(RESTRICTED);
+    }
+    return labels;
+  }
+}

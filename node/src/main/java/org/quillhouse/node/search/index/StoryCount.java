@@ -1,0 +1,22 @@
+package org.quillhouse.node.search.index;
+
+import org.quillhouse.sync.Shards;
+
+/// How many stories there are in some set.
+///
+/// @param digest changes whenever the set does
+public record StoryCount(int count, int digest) {
+  /// The stories that match in one shard.
+  ///
+  /// @param desk in lower case. Only ready stories are counted by desk, and for others this is
+  ///   empty.
+  public record Part(int shard, String desk, StoryCount stories) {}
+
+  static int digestOf(String story) {
+    return (int) Shards.hash(story);
+  }
+
+  public StoryCount plus(StoryCount other) {
+    return new StoryCount(count + other.count, digest + other.digest);
+  }
+}

@@ -1,0 +1,51 @@
+package org.quillhouse.node.search.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.StoryState;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+
+final class AddresseesTest {
+  private final Addressees addressees = new Addressees();
+  private int steps;
+
+  @Test
+  void aThreadIsForThoseMentionedOrAnsweredUntilItIsResolved() {
+    String thread = comment("ana", "'comment':'start','text':'Ask @ben, not x@cy.example.'");
+    assertThat(addressees.users(Optional.empty())).containsExactly("ben");
+
+    comment("ben", "'comment':'reply','text':'Done','thread':'" + thread + "'");
+    assertThat(addressees.users(Optional.empty())).containsExactly("ana");
+
+    comment("ana", "'comment':'resolve','seen':1,'thread':'" + thread + "'");
+    comment("mallory", "'comment':null,'thread':null,'text':null");
+    comment("mallory", "'comment':");
+    assertThat(addressees.users(Optional.empty())).isEmpty();
+  }
+
+  @Test
+  void copyIsReturnedOnlyIfSomebodyElseTakesItsHandInBack() {
+    String takeBack = StoryState.takeBack(new Id(new Author("ana", 1), 0));
+    Function<String, Set<String>> by =
+        user ->
+            addressees.users(
+                Optional.of(
+                    new Edit.Field(new Author(user, 2), 0, null, StoryState.FIELD, takeBack)));
+
+    assertThat(by.apply("eve")).containsExactly("ana");
+    assertThat(by.apply("ana")).isEmpty();
+  }
+
+  private String comment(String user, String members) {
+    String body = ("{" + members + ",'at':" + ++steps + "}").replace('\'', '"');
+    var edit = new Edit.Annotation(new Author(user, 1), steps, null, false, body);
+    addressees.add(edit);
+    return StoryState.idOf(edit);
+  }
+}

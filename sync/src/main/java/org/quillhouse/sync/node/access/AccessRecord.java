@@ -1,0 +1,78 @@
+package org.quillhouse.sync.node.access;
+
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.quillhouse.sync.Names;
+import org.quillhouse.text.codec.ByteReader;
+import org.quillhouse.text.codec.ByteWriter;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+
+/// One change of who may use a story. It is a statement in the story itself, so whatever copies,
+/// reads or backs up the words has it too. It is the first step of its own author and refers to
+/// nothing, so a replica can take it ahead of any other edit (R20).
+///
+/// @param id the nonce of its author
+/// @param replaces the records that stood when it was made
+/// @param standsFor a record that a restore has lost, until which this one stands in; or 0
+/// @param lists a user must be on all of them. With none, the story is open.
+public record AccessRecord(
+    long id,
+    String by,
+    long epochMillis,
+    List<Long> replaces,
+    long standsFor,
+    List<AccessList> lists) {
+
+  private static final String PREFIX = "access ";
+
+  /// Restricts a story to `user`, whose laptop has the record `lost`.
+  public static AccessRecord standIn(long id, String user, long epochMillis, long lost) {
+    var list = new AccessList(Map.of(user, AccessLevel.MANAGE), Map.of());
+    return new AccessRecord(id, user, epochMillis, List.of(), lost, List.of(list));
+  }
+
+  public static boolean isOne(Edit edit) {
+    return edit instanceof Edit.SignOff it && it.statement().startsWith(PREFIX);
+  }
+
+  /// @param edit of which [#isOne] is true
+  public static AccessRecord in(Edit edit) {
+    return parse(((Edit.SignOff) edit).statement());
+  }
+
+  public static AccessRecord parse(String statement) {
+    var in = new ByteReader(Base64.getDecoder().decode(statement.substring(PREFIX.length())));
+    return new AccessRecord(
+        in.readLong(),
+        in.readString(),
+        in.readLong(),
+        Stream.generate(in::readLong).limit(in.readInt()).toList(),
+        in.readLong(),
+        Stream.generate(() -> AccessList.read(in)).limit(in.readInt()).toList());
+  }
+
+  public String statement() {
+    var out = new ByteWriter();
+    out.writeLong(id);
+    out.writeString(by);
+    out.writeLong(epochMillis);
+    out.writeVarint(replaces.size());
+    replaces.forEach(out::writeLong);
+    out.writeLong(standsFor);
+    out.writeVarint(lists.size());
+    lists.forEach(it -> it.write(out));
+    return PREFIX + Base64.getEncoder().encodeToString(out.toBytes());
+  }
+
+  public Edit.SignOff asEdit() {
+    return asCopy(Names.ACCESS_USER);
+  }
+
+  /// As the first step of an author of `user`.
+  public Edit.SignOff asCopy(String user) {
+    return new Edit.SignOff(new Author(user, id), 0, null, statement());
+  }
+}

@@ -1,0 +1,122 @@
+package org.quillhouse.sync.node.access;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.quillhouse.sync.PrivateIds;
+import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.node.env.Authenticator;
+import org.quillhouse.text.history.History;
+
+/// What one story's [AccessRecord]s add up to. Immutable, and the same in whatever order they came.
+///
+/// A record *stands* until another replaces it. A user gets the least that any standing record
+/// gives, so a removal beats a grant that was made unaware of it. A story with no record is open,
+/// unless it has one of the [PrivateIds].
+///
+/// The stand-ins for one lost record count as one, which admits all their users and any laptop that
+/// has the lost record. They end when that record is back.
+public final class StoryAccess {
+  public static final StoryAccess OPEN = new StoryAccess(Optional.empty(), List.of());
+
+  private final List<AccessRecord> standing;
+  private final Set<Long> accountedFor = new HashSet<>();
+  private final Optional<String> ownerTag;
+  private final boolean isRestricted;
+
+  private StoryAccess(Optional<String> ownerTag, Collection<AccessRecord> records) {
+    var replaced = new HashSet<Long>();
+    for (AccessRecord record : records) {
+      replaced.addAll(record.replaces());
+      accountedFor.add(record.id());
+    }
+    accountedFor.addAll(replaced);
+    standing =
+        records.stream()
+            .filter(it -> !replaced.contains(it.id()) && !accountedFor.contains(it.standsFor()))
+            .distinct()
+            .sorted(Comparator.comparingLong(AccessRecord::id))
+            .toList();
+    this.ownerTag = ownerTag.filter(_ -> standing.stream().allMatch(it -> it.standsFor() != 0));
+    isRestricted =
+        this.ownerTag.isPresent() || standing.stream().anyMatch(it -> !it.lists().isEmpty());
+  }
+
+  public static StoryAccess of(String story, Collection<AccessRecord> records) {
+    Optional<String> ownerTag = PrivateIds.ownerTagIn(story);
+    return ownerTag.isEmpty() && records.isEmpty() ? OPEN : new StoryAccess(ownerTag, records);
+  }
+
+  public static StoryAccess in(String story, History history) {
+    return of(
+        story,
+        history.signOffs().stream().filter(AccessRecord::isOne).map(AccessRecord::in).toList());
+  }
+
+  public boolean isRestricted() {
+    return isRestricted;
+  }
+
+  /// They alone give the same levels as all the records do.
+  public List<AccessRecord> standing() {
+    return standing;
+  }
+
+  /// Whose the story is, while it is private and has no list.
+  public Optional<String> ownerTag() {
+    return ownerTag;
+  }
+
+  /// The record that sets `lists` in place of all that stands.
+  public AccessRecord next(long id, String by, long epochMillis, List<AccessList> lists) {
+    List<Long> replaces =
+        standing.stream()
+            .flatMap(it -> Stream.of(it.id(), it.standsFor()))
+            .filter(it -> it != 0)
+            .distinct()
+            .toList();
+    return new AccessRecord(id, by, epochMillis, replaces, 0, lists);
+  }
+
+  /// Whether the record with this id is neither here nor replaced.
+  public boolean lacks(long id) {
+    return !accountedFor.contains(id);
+  }
+
+  public boolean hasStandIns() {
+    return standing.stream().anyMatch(it -> it.standsFor() != 0);
+  }
+
+  public boolean hasStandIn(long lost, String user) {
+    return standing.stream().anyMatch(it -> it.standsFor() == lost && it.by().equals(user));
+  }
+
+  public AccessLevel levelOf(Authenticator.Pass pass) {
+    return levelOf(pass, List.of());
+  }
+
+  /// Anybody may write in an open story, and an admin may manage any.
+  ///
+  /// @param held the ids of the records that the user's laptop has
+  public AccessLevel levelOf(Authenticator.Pass pass, List<Long> held) {
+    if (pass.role().includes(UserRole.ADMIN)) {
+      return AccessLevel.MANAGE;
+    } else if (!isRestricted) {
+      return AccessLevel.WRITE;
+    } else if (ownerTag.isPresent() && !ownerTag.get().equals(PrivateIds.ownerTagOf(pass.user()))) {
+      return AccessLevel.NONE;
+    }
+    return standing.stream()
+        .filter(it ->
+            it.standsFor() == 0
+                || !(held.contains(it.standsFor()) || hasStandIn(it.standsFor(), pass.user())))
+        .flatMap(it -> it.lists().stream())
+        .map(it -> it.levelOf(pass))
+        .min(Comparator.naturalOrder())
+        .orElse(AccessLevel.MANAGE);
+  }
+}

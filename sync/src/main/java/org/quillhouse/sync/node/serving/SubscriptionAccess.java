@@ -1,0 +1,146 @@
+package org.quillhouse.sync.node.serving;
+
+import java.util.List;
+import java.util.Map;
+import org.quillhouse.sync.Names;
+import org.quillhouse.sync.node.access.AccessLevel;
+import org.quillhouse.sync.node.access.AccessRecord;
+import org.quillhouse.sync.node.access.AppliedAccess;
+import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.node.access.UserAction;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.env.OpenRecorder;
+import org.quillhouse.text.edit.Author;
+
+/// Applies a story's access list to one laptop's subscription (R20). It decides when the
+/// subscription opens, and has it opened again if the answer would change. So a keystroke costs one
+/// comparison.
+final class SubscriptionAccess {
+  /// A laptop that names more lost records is not believed about the rest.
+  private static final int MAX_STAND_INS = 8;
+
+  private final LaptopSubscriber laptop;
+  private final LaptopSubscriber.LaptopCaller session;
+  private final ServedStory story;
+  private final NodeContext context;
+  private final AppliedAccess records;
+
+  /// The ids of the records that the laptop has.
+  private final List<Long> held;
+
+  private AccessLevel level;
+  private boolean isRestricted;
+  private boolean isAdmitted;
+
+  SubscriptionAccess(
+      LaptopSubscriber laptop,
+      LaptopSubscriber.LaptopCaller session,
+      ServedStory story,
+      NodeContext context) {
+    this.laptop = laptop;
+    this.session = session;
+    this.story = story;
+    this.context = context;
+    records = story.loaded().access();
+    held =
+        laptop.versionAtOpening().stream()
+            .map(Map.Entry::getKey)
+            .filter(it -> it.user().equals(Names.ACCESS_USER) && it.nonce() != 0)
+            .map(Author::nonce)
+            .toList();
+    level = records.applied().levelOf(session.pass(), held);
+    isRestricted = records.applied().isRestricted();
+  }
+
+  /// Until then, offers and presences wait. One home's word that the story is open is enough, so
+  /// the first key after a failover waits for no quorum.
+  boolean takesRequests() {
+    return isAdmitted
+        || ((story.loaded().isHome() || records.hasHeardFromHome())
+            && !isRestricted
+            && held.isEmpty());
+  }
+
+  void onHomeReported() {
+    laptop.handleEarlyRequests();
+  }
+
+  boolean mayWrite() {
+    return level.includes(AccessLevel.WRITE);
+  }
+
+  /// Runs `serve`, or ends the subscription. Call it with a read quorum (R10).
+  void admit(Runnable serve) {
+    StoryAccess access = records.applied();
+    if (access.levelOf(session.pass(), held) == AccessLevel.NONE) {
+      turnAway(access);
+      return;
+    }
+    level = access.levelOf(session.pass(), held);
+    isRestricted = access.isRestricted();
+    standInForLostRecords(access);
+    if (!laptop.isOpen()) {
+      return;
+    }
+    OpenRecorder recorder =
+        laptop.isStandby() && !isRestricted ? OpenRecorder.NONE : context.openRecorder();
+    recorder.record(
+        laptop.caller(),
+        laptop.storyId(),
+        isRestricted,
+        mayGoOn -> {
+          if (!mayGoOn) {
+            laptop.decline("the audit record could not be saved");
+          } else if (laptop.isOpen()) {
+            isAdmitted = true;
+            serve.run();
+            laptop.handleEarlyRequests();
+          }
+        });
+  }
+
+  /// The story's records, or the user's token, have changed.
+  void recheck() {
+    StoryAccess access = records.applied();
+    if (access.levelOf(session.pass(), held) != level || access.isRestricted() != isRestricted) {
+      laptop.reopen();
+    }
+  }
+
+  /// A copy is not erased on the word of a list that a restore may have taken back, nor if it may
+  /// be the last to have some saved edits.
+  private void turnAway(StoryAccess access) {
+    if (records.areAllSaved()) {
+      laptop.deny(
+          !access.hasStandIns()
+              && story.replica().saved().version().covers(laptop.versionAtOpening()));
+    } else {
+      laptop.decline("who may use the story is being changed");
+    }
+  }
+
+  /// Restricts the story before the laptop can bring back what was written under a lost list. A
+  /// reader could close any story by lying about that. But all that a reader brings has receipts,
+  /// and comes in the order in which it was saved, the list first.
+  private void standInForLostRecords(StoryAccess access) {
+    if (!session.pass().role().includes(UserAction.EDIT.leastRole()) || !mayWrite()) {
+      return;
+    }
+    held.stream()
+        .filter(access::lacks)
+        .limit(MAX_STAND_INS)
+        .filter(lost -> !access.hasStandIn(lost, laptop.caller()))
+        .map(lost ->
+            AccessRecord.standIn(
+                    context.random().nextLong(),
+                    laptop.caller(),
+                    context.clock().epochMillis(),
+                    lost)
+                .asEdit())
+        .forEach(edit -> {
+          session.charge(edit.weight());
+          session.chargeWritten(edit.weight());
+          story.saver().addOwn(edit);
+        });
+  }
+}

@@ -1,0 +1,172 @@
+package org.quillhouse.trials.bench;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.quillhouse.laptop.Laptop;
+import org.quillhouse.laptop.LaptopOptions;
+import org.quillhouse.laptop.LaptopPool;
+import org.quillhouse.laptop.Story;
+import org.quillhouse.sync.laptop.LaptopListener;
+import org.quillhouse.trials.bench.harness.BenchFailure;
+import org.quillhouse.trials.bench.harness.BoundedWaits;
+import org.quillhouse.trials.bench.harness.ClusterBenchmark;
+import org.quillhouse.trials.bench.harness.LatencyHistogram;
+import org.quillhouse.trials.bench.harness.Measurements;
+import org.quillhouse.trials.bench.harness.ResourceUsage;
+import org.quillhouse.trials.bench.harness.Testbed;
+import org.quillhouse.trials.cluster.ClusterDirectory;
+import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/// `quillhouse bench desks`. Each editor polls as the first page does when it is filtered by a
+/// desk. Stories are handed in meanwhile, and each is timed from its save until each editor of its
+/// desk has it in a list.
+@Command(name = "desks", description = "1,200 editors on 70 desks wait for hand-ins.")
+public final class DesksBench extends ClusterBenchmark {
+  private static final int DESKS = 70;
+  private static final int POLL_MILLIS = 1_000;
+  private static final int UNSHARED_POLLS_APART = 10;
+  private static final int HAND_IN_GAP_MILLIS = 500;
+
+  @Option(
+      names = "--unshared",
+      description = "Each page polls its own desk's list and count, as a simpler page would.")
+  boolean isUnshared;
+
+  private final Map<String, Long> handedInAtNanos = new ConcurrentHashMap<>();
+  private final LongAdder answers = new LongAdder();
+  private final LongAdder badAnswers = new LongAdder();
+  private int stories;
+
+  @Override
+  public String checked() {
+    return "Every editor saw every hand-in of their desk, and no story of another.";
+  }
+
+  @Override
+  public void run(Testbed testbed, Measurements measurements) {
+    ClusterDirectory cluster = testbed.cluster();
+    try (var pool = new LaptopPool(cluster.ca(), 1)) {
+      var login = LaptopOptions.of(cluster.token("ana", "reporter"), cluster.urls());
+      Laptop laptop =
+          pool.start(cluster.dir().resolve("laptop-" + stories), login, new LaptopListener() {})
+              .join();
+      while (stories < options.scaled(1_000)) {
+        handIn(laptop);
+      }
+      int editors = options.scaled(1_200);
+      var isOver = new AtomicBoolean();
+      var pages =
+          CompletableFuture.supplyAsync(
+              () ->
+                  BoundedWaits.inParallel(
+                      IntStream.range(0, editors).boxed().toList(),
+                      editors,
+                      it -> watch(cluster, it, editors, isOver)),
+              Thread::startVirtualThread);
+      BoundedWaits.sleepMillis(1_000L * options.warmUpSeconds());
+      handedInAtNanos.clear();
+      answers.reset();
+      badAnswers.reset();
+      ResourceUsage before = ResourceUsage.read(cluster);
+      for (int i = 0; i < 1_000 * options.seconds() / HAND_IN_GAP_MILLIS; i++) {
+        handIn(laptop);
+        BoundedWaits.sleepMillis(HAND_IN_GAP_MILLIS);
+      }
+      double cores =
+          ResourceUsage.read(cluster).since(before).stream()
+              .mapToDouble(ResourceUsage.Load::cores)
+              .sum();
+      BoundedWaits.sleepMillis(15_000);
+      isOver.set(true);
+      LatencyHistogram seen = latenciesIn(pages.join());
+      measurements.add("hand-in to list, median", "ms", seen.median());
+      measurements.atMost("hand-in to list, p99", "ms", seen.p99(), 2_000.0);
+      measurements.atMost("hand-in to list, worst", "ms", seen.worst(), 2_000.0);
+      measurements.add(
+          "answers that were 503 or partial", "%", 100.0 * badAnswers.sum() / answers.sum());
+      measurements.add("all nodes' CPU", "cores", cores);
+    }
+  }
+
+  private LatencyHistogram latenciesIn(List<Map<String, Long>> pages) {
+    var latencies = new LatencyHistogram();
+    for (int editor = 0; editor < pages.size(); editor++) {
+      for (Map.Entry<String, Long> handIn : handedInAtNanos.entrySet()) {
+        Long seenNanos = pages.get(editor).get(handIn.getKey());
+        if (handIn.getKey().startsWith(deskOf(editor) + "-") != (seenNanos != null)) {
+          throw new BenchFailure(
+              "editor "
+                  + editor
+                  + (seenNanos == null ? " never saw " : " was shown ")
+                  + handIn.getKey());
+        } else if (seenNanos != null) {
+          latencies.add((seenNanos - handIn.getValue()) / 1_000);
+        }
+      }
+    }
+    return latencies;
+  }
+
+  private void handIn(Laptop laptop) {
+    String desk = deskOf(stories);
+    try (Story story = laptop.open(desk + "-" + stories++).join()) {
+      story.insert(0, "The council voted on Tuesday. ".repeat(80));
+      story.setField("desk", desk);
+      story.setField("state", "ready");
+      story.saved().join();
+      handedInAtNanos.put(story.id(), System.nanoTime());
+    }
+  }
+
+  /// Returns when it first saw each story.
+  private Map<String, Long> watch(
+      ClusterDirectory cluster, int editor, int editors, AtomicBoolean isOver) {
+    String token = cluster.unlistedToken("editor-" + editor, "editor");
+    Node node = cluster.nodes().get(editor / DESKS % cluster.nodes().size());
+    Function<String, JsonNode> list =
+        query -> {
+          Answer answer =
+              cluster.send(cluster.request(node, "/api/stories?" + query), token).join();
+          JsonNode page =
+              JsonMapper.shared().readTree(answer.status() == 200 ? answer.body() : "{}");
+          answers.increment();
+          badAnswers.add(page.path("partial").asBoolean(true) ? 1 : 0);
+          return page;
+        };
+    var seen = new HashMap<String, Long>();
+    String desk = deskOf(editor);
+    BoundedWaits.sleepMillis((long) POLL_MILLIS * UNSHARED_POLLS_APART * editor / editors);
+    JsonNode shown = JsonMapper.shared().missingNode();
+    for (int poll = 0; !isOver.get(); poll++) {
+      JsonNode ready =
+          list.apply("state=ready&count=true&limit=1" + (isUnshared ? "&desk=" + desk : ""))
+              .path("desks")
+              .path(desk);
+      if (isUnshared || !ready.equals(shown) || poll % UNSHARED_POLLS_APART == 0) {
+        JsonNode page = list.apply("state=ready&count=true&desk=" + desk);
+        page.path("stories")
+            .findValuesAsString("id")
+            .forEach(id -> seen.putIfAbsent(id, System.nanoTime()));
+        shown = page.path("desks").path(desk);
+      }
+      BoundedWaits.sleepMillis(POLL_MILLIS);
+    }
+    return seen;
+  }
+
+  private static String deskOf(int number) {
+    return "desk" + number % DESKS;
+  }
+}

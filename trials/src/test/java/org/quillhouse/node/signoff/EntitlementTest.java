@@ -1,0 +1,84 @@
+package org.quillhouse.node.signoff;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.node.signoff.customer.Customer;
+import org.quillhouse.node.signoff.customer.Customer.Purchase;
+import org.quillhouse.node.signoff.customer.Entitlement;
+import org.quillhouse.node.signoff.item.SignOffKind;
+import org.quillhouse.node.signoff.item.SignOffSummary;
+import org.quillhouse.node.topics.MediaTopics;
+
+/// Which customers get a sign-off. `DeliveryTest` has real nodes.
+class EntitlementTest {
+  private static final Map<String, MediaTopics.Topic> TOPICS =
+      Map.of("20001065", new MediaTopics.Topic("20001065", "soccer", "15000000"));
+
+  private final FakeWire wire = new FakeWire();
+
+  @Test
+  void anItemMustPassEachKindOfFilterThatIsBought() {
+    FakeWire.Ask ask = wire.release("final");
+    ask.fields.putAll(Map.of("desk", "Sport ", "language", "pt-BR", "subject:20001065", "soccer"));
+    SignOffSummary item = wire.sign(ask);
+
+    assertThat(
+            gets(
+                buying(new Purchase(List.of("world", "sport"), List.of("pt"), List.of("15000000"))),
+                item))
+        .isTrue();
+    assertThat(gets(buying(new Purchase(List.of("sport"), List.of("pt-PT"), List.of())), item))
+        .isFalse();
+    assertThat(gets(buying(new Purchase(List.of(), List.of(), List.of("11000000"))), item))
+        .isFalse();
+    assertThat(gets(buying(desk("sport")), wire.sign(wire.release("no-desk")))).isFalse();
+  }
+
+  @Test
+  void whatAmendsAnItemFollowsItToThoseWhoHadItOnAnotherDesk() {
+    SignOffSummary first = sign(wire.release("riot"), "sport");
+    SignOffSummary update = sign(wire.next(SignOffKind.UPDATE, first), "world");
+    SignOffSummary correction = sign(wire.next(SignOffKind.CORRECTION, update), "world");
+    SignOffSummary hold = wire.sign(wire.next(SignOffKind.HOLD, correction));
+    SignOffSummary lift = sign(wire.next(SignOffKind.RELEASE, hold), "world");
+    SignOffSummary kill = wire.sign(wire.next(SignOffKind.KILL, lift));
+    List<SignOffSummary> all = List.of(first, update, correction, hold, lift, kill);
+
+    assertThat(all).filteredOn(it -> !gets(buying(desk("sport")), it)).containsExactly(update);
+    assertThat(all).filteredOn(it -> !gets(buying(desk("world")), it)).containsExactly(first);
+    assertThat(all).noneMatch(it -> gets(buying(desk("arts")), it));
+  }
+
+  @Test
+  void aCustomerThatHasDroppedADeskStillGetsTheKillsOfWhatItHad() {
+    SignOffSummary before = sign(wire.release("match"), "sport");
+    Customer customer =
+        buying(desk("world"), new Customer.Past(desk("sport"), wire.now.plusSeconds(1)));
+    wire.now = wire.now.plusSeconds(2);
+    SignOffSummary after = sign(wire.release("match"), "sport");
+
+    assertThat(gets(customer, wire.sign(wire.next(SignOffKind.KILL, before)))).isTrue();
+    assertThat(gets(customer, wire.sign(wire.next(SignOffKind.KILL, after)))).isFalse();
+  }
+
+  private SignOffSummary sign(FakeWire.Ask ask, String desk) {
+    ask.fields.put("desk", desk);
+    return wire.sign(ask);
+  }
+
+  private boolean gets(Customer customer, SignOffSummary item) {
+    return Entitlement.to(item.id(), wire.signOffsOf(item.story()), TOPICS).includes(customer);
+  }
+
+  private static Purchase desk(String name) {
+    return new Purchase(List.of(name), List.of(), List.of());
+  }
+
+  private static Customer buying(Purchase purchase, Customer.Past... earlier) {
+    return new Customer(
+        new Customer.Terms("times", purchase, "", "ninjs"), "", null, List.of(earlier));
+  }
+}

@@ -1,0 +1,71 @@
+package org.quillhouse.trials.e2e;
+
+import java.net.http.HttpRequest;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.LocalCluster;
+import org.quillhouse.trials.faults.history.Sha256;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
+
+/// One user's HTTP requests to a real node, each repeated until it gets an answer but "not now".
+record ApiUser(LocalCluster cluster, Node node, String token) {
+  /// Runs a command on the cluster's folder, and returns what it printed.
+  static String command(LocalCluster cluster, String... words) {
+    return Launcher.run(
+            Stream.concat(Stream.of(words), Stream.of("--dir", cluster.dir().toString()))
+                .toArray(String[]::new))
+        .orThrow();
+  }
+
+  Answer send(String method, String path, String body) {
+    return SignOffFixture.firstAnswer(() ->
+        cluster
+            .send(
+                cluster
+                    .request(node, "/api" + path)
+                    .method(method, HttpRequest.BodyPublishers.ofString(body)),
+                token)
+            .join());
+  }
+
+  int status(String path) {
+    return send("GET", path, "").status();
+  }
+
+  /// @param body JSON, with apostrophes in place of quotation marks
+  JsonNode json(String method, String path, String body) {
+    return SignOffFixture.json(send(method, path, body.replace('\'', '"')));
+  }
+
+  JsonNode json(String path) {
+    return json("GET", path, "");
+  }
+
+  /// The ids on one page of the story list.
+  List<String> listed(String query) {
+    return json("/stories?" + query).get("stories").findValuesAsString("id");
+  }
+
+  /// Signs off the whole saved story, and returns the sign-off's id.
+  String sign(String story, String kind, @Nullable String follows) {
+    ObjectNode request = SignOffFixture.request(kind).put("follows", follows);
+    if (!kind.matches("hold|kill")) {
+      JsonNode proof = json("/stories/" + story + "/proof");
+      String text = proof.get("text").asString();
+      request
+          .putObject("words")
+          .put("version", proof.get("version").asString())
+          .put("from", 0)
+          .put("to", text.codePointCount(0, text.length()))
+          .put("sha256", Sha256.of(text));
+    }
+    return json("POST", "/stories/" + story + "/sign-offs", request.toString())
+        .get("id")
+        .asString();
+  }
+}

@@ -1,0 +1,182 @@
+package org.quillhouse.trials.e2e;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.e2e.Eventually.eventually;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.LocalCluster;
+import tools.jackson.databind.json.JsonMapper;
+
+/// Customers' filters and pushes on real nodes, whose first rack is down.
+@Timeout(300)
+class DeliveryTest {
+  private static final LocalCluster cluster = LocalCluster.brief(3).start();
+
+  private record Post(String id, String timestamp, String signature, String body) {}
+
+  private final ApiUser eve = user("eve", "editor", "n2");
+  private final Map<String, List<Post>> taken = new ConcurrentHashMap<>();
+  private final Set<String> down = ConcurrentHashMap.newKeySet();
+
+  @BeforeAll
+  static void loseARack() {
+    cluster.kill(cluster.node("n1"));
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aCustomerPollsAndFetchesOnlyWhatItHasBoughtAndTheKillsOfWhatItHad() {
+    ApiUser gazette = user("gazette", "wire", "n3");
+    String early = release("opera", "{'desk':'arts'}");
+    String cursor = gazette.json("/wire").get("cursor").asString();
+    command("customer", "set", "gazette", "--desk", "courts");
+
+    var waiting =
+        CompletableFuture.supplyAsync(() -> gazette.json("/wire?wait=30&cursor=" + cursor));
+    String other = release("ballet", "{'desk':'arts'}");
+    String bought = release("trial", "{'desk':'courts'}");
+    assertThat(waiting.join().get("items").findValuesAsString("id")).containsExactly(bought);
+
+    eve.sign("ballet", "kill", other);
+    String kill = eve.sign("opera", "kill", early);
+    assertThat(gazette.json("/wire?cursor=" + cursor).get("items").findValuesAsString("id"))
+        .containsExactly(bought, kill);
+    assertThat(gazette.status("/stories/ballet/sign-offs/" + other + "/ninjs")).isEqualTo(404);
+    assertThat(gazette.status("/stories/trial/sign-offs/" + bought + "/newsml")).isEqualTo(200);
+  }
+
+  @Test
+  void aDeadCustomerDelaysNobodyAndMissesNoKillThoughItsDelivererDies() throws Exception {
+    HttpServer receiver =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::receive);
+    receiver.start();
+    String url = "http://127.0.0.1:" + receiver.getAddress().getPort();
+    command("provider", "The Agency");
+    String secret =
+        JsonMapper.shared()
+            .readTree(
+                command("customer", "set", "times", "--desk", "sport", "--push", url + "/times"))
+            .get("secret")
+            .asString();
+    command(
+        "customer",
+        "set",
+        "post",
+        "--desk",
+        "sport",
+        "--push",
+        url + "/post",
+        "--format",
+        "newsml");
+    down.add("/post");
+    var deliverers = new ArrayList<>(List.of(deliverer()));
+    try {
+      release("budget", "{'desk':'money'}");
+      String first = release("final", "{'desk':'sport','language':'en','subjects':['15000000']}");
+      String update = eve.sign("final", "update", first);
+      eventually(() -> assertThat(idsTakenBy("/times")).containsExactly(first, update));
+      deliverers.add(deliverer());
+      eventually(() ->
+          assertThat(
+                  cluster.metric(cluster.node("n2"), "quillhouse_delivery_lag_seconds")
+                      + cluster.metric(cluster.node("n3"), "quillhouse_delivery_lag_seconds"))
+              .isGreaterThan(3));
+
+      Launcher.kill(deliverers.getFirst());
+      String kill = eve.sign("final", "kill", update);
+      eventually(() -> assertThat(idsTakenBy("/times")).containsExactly(first, update, kill));
+      down.clear();
+
+      eventually(() -> assertThat(idsTakenBy("/post")).containsExactly(kill));
+      assertThat(postsTo("/post").getFirst().body()).contains("stat:canceled", "The Agency");
+      Post post = postsTo("/times").getFirst();
+      assertThat(post.body()).contains("\"language\":\"en\"", "mediatopic/15000000", "The Agency");
+      var mac = Mac.getInstance("HmacSHA256");
+      mac.init(
+          new SecretKeySpec(
+              Base64.getDecoder().decode(secret.substring("whsec_".length())), "HmacSHA256"));
+      byte[] signed = String.join(".", post.id, post.timestamp, post.body).getBytes(UTF_8);
+      assertThat(post.signature)
+          .isEqualTo("v1," + Base64.getEncoder().encodeToString(mac.doFinal(signed)));
+    } finally {
+      deliverers.forEach(Launcher::kill);
+      receiver.stop(0);
+    }
+  }
+
+  private void receive(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      String customer = exchange.getRequestURI().getPath();
+      UnaryOperator<String> header =
+          name -> exchange.getRequestHeaders().getFirst("webhook-" + name);
+      String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+      boolean isUp = !down.contains(customer);
+      if (isUp) {
+        postsTo(customer)
+            .add(
+                new Post(
+                    header.apply("id"),
+                    header.apply("timestamp"),
+                    header.apply("signature"),
+                    body));
+      }
+      exchange.sendResponseHeaders(isUp ? 204 : 503, -1);
+    }
+  }
+
+  private List<Post> postsTo(String customer) {
+    return taken.computeIfAbsent(customer, _ -> new CopyOnWriteArrayList<>());
+  }
+
+  private List<String> idsTakenBy(String customer) {
+    return postsTo(customer).stream().map(Post::id).distinct().toList();
+  }
+
+  private String release(String story, String fields) {
+    eve.json("PUT", "/stories/" + story + "/text", "Words.");
+    eve.json("PATCH", "/stories/" + story + "/fields", fields);
+    return eve.sign(story, "release", null);
+  }
+
+  private static Process deliverer() {
+    return Launcher.start(
+        Launcher.quillhouse(
+                List.of(Launcher.QUICK_START),
+                List.of("deliver", "--dir", cluster.dir().toString()))
+            .redirectError(ProcessBuilder.Redirect.DISCARD));
+  }
+
+  private static ApiUser user(String name, String role, String node) {
+    return new ApiUser(cluster, cluster.node(node), cluster.token(name, role));
+  }
+
+  private static String command(String... words) {
+    return ApiUser.command(cluster, words);
+  }
+}

@@ -1,0 +1,105 @@
+package org.quillhouse.trials.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.e2e.Eventually.eventually;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.trials.cluster.Launcher;
+import org.quillhouse.trials.cluster.LocalCluster;
+import tools.jackson.databind.JsonNode;
+
+/// The desks' fields, and the lists that go by them, on real nodes.
+@Timeout(300)
+class DesksTest {
+  private static final LocalCluster cluster = LocalCluster.brief(3).start();
+
+  private final ApiUser ana = user("ana", 0);
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void aDesksStoriesAreCountedAndPagedThroughOnAnyNodes() {
+    var sport = new ArrayList<String>();
+    for (int i = 0; i < 21; i++) {
+      write("match-" + i, i % 3 == 0 ? "{'desk':'World'}" : "{'desk':'Sport'}");
+      if (i % 3 != 0) {
+        sport.add("match-" + i);
+      }
+    }
+
+    eventually(() -> {
+      var listed = new ArrayList<String>();
+      String cursor = "";
+      for (int pages = 0; pages < 4; pages++) {
+        JsonNode page =
+            user("ana", pages % 3).json("/stories?desk=sport&limit=4&count=true&cursor=" + cursor);
+        assertThat(page.get("partial").asBoolean()).isFalse();
+        assertThat(page.get("count").asInt()).isEqualTo(14);
+        assertThat(page.get("cursor").isNull()).isEqualTo(pages == 3);
+        listed.addAll(page.get("stories").findValuesAsString("id"));
+        cursor = page.get("cursor").asString("");
+      }
+      assertThat(listed).containsExactlyInAnyOrderElementsOf(sport);
+    });
+    assertThat(ana.listed("desk=sport&before=2001-01-01")).isEmpty();
+    assertThat(
+            Stream.of("cursor=x", "order=oldest", "since=monday", "subject=sport", "dsek=sport")
+                .map(it -> ana.status("/stories?" + it)))
+        .containsOnly(400);
+  }
+
+  @Test
+  void aSubjectFindsItsNarrowerTopicsAndALanguageItsRegions(@TempDir Path dir) throws IOException {
+    Path topics =
+        Files.writeString(
+            dir.resolve("topics.json"),
+            """
+            {"conceptSet":[{"uri":"x/15000000","prefLabel":{"en":"sport"}},
+              {"uri":"x/20001065","prefLabel":{"en":"soccer"},"broader":["x/15000000"]}]}\
+            """);
+    Launcher.run("topics", topics.toString(), "--dir", cluster.dir().toString()).orThrow();
+
+    write("final", "{'subjects':['medtop:20001065'],'language':'pt-BR'}");
+    write("vote", "{'subjects':['11000000'],'language':'pt'}");
+
+    eventually(
+        () -> assertThat(ana.listed("subject=15000000&language=pt")).containsExactly("final"));
+    assertThat(ana.json("PATCH", "/stories/final/fields", "{'subjects':[]}").get("subjects"))
+        .isEmpty();
+    eventually(() -> assertThat(ana.listed("subject=15000000")).isEmpty());
+  }
+
+  @Test
+  void onlyAnEditorShortensAnEmbargo() {
+    write("rates", "{'embargo':'2999-01-01T00:00:00Z'}");
+
+    assertThat(ana.send("PATCH", "/stories/rates/fields", "{\"embargo\":null}").status())
+        .isEqualTo(403);
+    var eve = new ApiUser(cluster, ana.node(), cluster.token("eve", "editor"));
+    assertThat(
+            eve.json("PATCH", "/stories/rates/fields", "{'embargo':null}")
+                .get("embargo")
+                .asString())
+        .isEmpty();
+  }
+
+  private void write(String id, String fields) {
+    ana.json("PUT", "/stories/" + id + "/text", "Words.");
+    ana.json("PATCH", "/stories/" + id + "/fields", fields);
+  }
+
+  private static ApiUser user(String name, int node) {
+    return new ApiUser(cluster, cluster.nodes().get(node), cluster.token(name, "reporter"));
+  }
+}

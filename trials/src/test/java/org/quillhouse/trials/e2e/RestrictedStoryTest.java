@@ -1,0 +1,152 @@
+package org.quillhouse.trials.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.quillhouse.trials.e2e.Eventually.eventually;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.laptop.Story;
+import org.quillhouse.sync.PrivateIds;
+import org.quillhouse.sync.laptop.store.FolderIndex;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.LocalCluster;
+import tools.jackson.databind.json.JsonMapper;
+
+/// Restricted stories on real nodes, with one rack down throughout.
+@Timeout(300)
+class RestrictedStoryTest {
+  private static final LocalCluster cluster = LocalCluster.brief(3).start();
+  private static final Node node = cluster.node("n1");
+
+  private final ApiUser ana = user("ana", "editor");
+  private final ApiUser mallory =
+      new ApiUser(cluster, cluster.node("n2"), cluster.token("mallory", "editor"));
+  private final ApiUser admin = user("root", "admin");
+
+  @BeforeAll
+  static void loseARack() {
+    cluster.kill(cluster.node("n3"));
+  }
+
+  @AfterAll
+  static void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void anOutsiderGets404OnEveryPathAndTheAuditHasEverybodyElse() {
+    ana.json("PUT", "/stories/bribes/text", "The minister took kickbacks.");
+    String out = ana.sign("bribes", "release", null);
+    ana.json("PATCH", "/stories/bribes/fields", "{'embargo':'2999-01-01T00:00:00Z'}");
+    String embargoed = ana.sign("bribes", "release", null);
+    eventually(() -> assertThat(mallory.listed("q=kickbacks")).containsExactly("bribes"));
+    String token =
+        command("token", "--user", "gus", "--role", "reporter", "--group", "investigations")
+            .strip();
+    var gus = new ApiUser(cluster, node, token);
+
+    ana.json(
+        "PUT",
+        "/stories/bribes/access",
+        "{'users':{'ana':'manage'},'groups':{'investigations':'read'}}");
+
+    assertThat(mallory.listed("q=kickbacks")).isEmpty();
+    assertThat(mallory.listed("")).doesNotContain("bribes");
+    for (String path :
+        List.of(
+            "text",
+            "headline",
+            "fields",
+            "proof",
+            "homes",
+            "access",
+            "sign-offs",
+            "sign-offs/" + embargoed + "/text")) {
+      assertThat(mallory.status("/stories/bribes/" + path)).as(path).isEqualTo(404);
+    }
+    for (String write :
+        List.of("PUT text", "PATCH text", "PATCH fields", "DELETE access", "POST sign-offs")) {
+      String[] words = write.split(" ", 2);
+      assertThat(mallory.send(words[0], "/stories/bribes/" + words[1], "{}").status())
+          .as(write)
+          .isEqualTo(404);
+      assertThat(gus.send(words[0], "/stories/bribes/" + words[1], "{}").status())
+          .as(write)
+          .isEqualTo(403);
+    }
+    assertThat(user("customer", "wire").status("/stories/bribes/sign-offs/" + out + "/text"))
+        .isEqualTo(200);
+    eventually(() -> assertThat(gus.listed("q=kickbacks")).containsExactly("bribes"));
+    eventually(() ->
+        assertThat(mallory.json("/stories?q=kickbacks&count=true").get("count").asInt()).isZero());
+    assertThat(admin.status("/stories/bribes/text?copy=local")).isEqualTo(200);
+    assertThat(
+            command("audit", "--story", "bribes")
+                .lines()
+                .map(JsonMapper.shared()::readTree)
+                .map(it -> it.get("user").asString() + " " + it.get("action").asString()))
+        .contains("ana change", "ana read", "ana share", "ana sign-off", "gus read", "root read")
+        .noneMatch(it -> it.startsWith("mallory"));
+
+    ana.json("DELETE", "/stories/bribes/access", "");
+    assertThat(mallory.status("/stories/bribes/text")).isEqualTo(200);
+  }
+
+  @Test
+  void aRemovedUsersLaptopErasesItsCopy(@TempDir Path dir) {
+    try (var desk = new SignOffFixture(cluster, dir)) {
+      ana.json("PUT", "/stories/source/text", "Her name is Vera.");
+      Story copy = desk.laptop.open("source").join();
+      Path file = dir.resolve("eve").resolve(FolderIndex.fileOf("source"));
+      eventually(() -> assertThat(file).exists());
+
+      ana.json("PUT", "/stories/source/access", "{'users':{'ana':'manage'}}");
+
+      eventually(() -> assertThat(file).doesNotExist());
+      assertThatThrownBy(copy::text).hasMessageContaining("no access");
+      assertThatThrownBy(() -> desk.laptop.open("source").join()).hasMessageContaining("no access");
+    }
+  }
+
+  @Test
+  void aPrivateStoryIsClosedFromItsFirstKey(@TempDir Path dir) {
+    String id = "private-" + PrivateIds.ownerTagOf("eve") + "-notes";
+    try (var desk = new SignOffFixture(cluster, dir)) {
+      assertThat(mallory.send("PUT", "/stories/" + id + "/text", "Mine").status()).isEqualTo(404);
+
+      desk.write(id, "A tip.", Map.of());
+
+      assertThat(mallory.status("/stories/" + id + "/text")).isEqualTo(404);
+      eventually(() -> assertThat(user("eve", "editor").listed("q=tip")).containsExactly(id));
+      assertThat(mallory.listed("q=tip")).isEmpty();
+    }
+  }
+
+  @Test
+  void anArchivedStorysSuccessorHasItsList() {
+    ana.json("PUT", "/stories/ruined/text", "Secret.");
+    ana.json("PUT", "/stories/ruined/access", "{'users':{'ana':'manage'}}");
+
+    command("archive", "ruined");
+
+    String successor = "/stories/" + admin.json("/archive").get(0).get("successor").asString();
+    assertThat(ana.send("GET", successor + "/text", "").body()).isEqualTo("Secret.");
+    assertThat(mallory.status(successor + "/text")).isEqualTo(404);
+    assertThat(mallory.status(successor + "/sign-offs")).isEqualTo(404);
+  }
+
+  private static ApiUser user(String name, String role) {
+    return new ApiUser(cluster, node, cluster.token(name, role));
+  }
+
+  private static String command(String... words) {
+    return ApiUser.command(cluster, words);
+  }
+}

@@ -1,0 +1,217 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.quillhouse.sync.UserRole;
+import org.quillhouse.sync.laptop.OpenStory;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.access.AccessLevel;
+import org.quillhouse.sync.node.access.AccessList;
+import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.node.feature.ReadResult;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.history.History;
+import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
+import org.quillhouse.trials.simulator.UncheckedCluster.Server;
+import org.quillhouse.trials.simulator.world.SimHost;
+import org.quillhouse.trials.simulator.world.SimNetwork;
+
+/// Once a removal is acknowledged, that user is sent no later edit (promise 31, R20).
+/// `RestrictedStoryTest` has real nodes.
+class RemovedUserTest {
+  private static final String STORY = "leak";
+  private static final int SEEDS = Integer.getInteger("removal.seeds", 150);
+
+  private UncheckedCluster cluster = new UncheckedCluster(6, 64 << 20);
+
+  @Test
+  void whateverIsCutPausedOrRestartedMeanwhile() {
+    int removals = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      cluster = new UncheckedCluster(6, 64 << 20, seed);
+      removals += removeUnderFaults(seed) ? 1 : 0;
+    }
+    assertThat(removals).isGreaterThan(SEEDS / 3);
+  }
+
+  @Test
+  void aRemovedUserKeepsUnsentWordsAndSendsThemWhenAddedAgain() {
+    OpenStory ana = write("ana", "Sources say");
+    Laptop laptop = cluster.laptop("ben", cluster.servers.getLast(), true);
+    OpenStory ben = laptop.open(STORY);
+    laptop.machine.offline();
+    ben.insert(0, "Two ");
+    assertThat(restrictTo("ana")).isTrue();
+
+    laptop.machine.online();
+    cluster.pass(10_000);
+    assertThat(laptop.refusals).last().asString().contains("no access");
+    assertThat(ana.replica().text()).isEqualTo("Sources say");
+
+    assertThat(restrictTo("ana", "ben")).isTrue();
+    cluster.millisUntil(() -> ana.replica().text().equals("Two Sources say"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ana,true", "ana,false", "ben,true", "rui,true"})
+  void wordsWrittenUnderAListThatTheBackupLacksComeBackOnlyIntoARestrictedStory(
+      String returner, boolean hasKeys) {
+    cluster.roles.put("rui", UserRole.READER);
+    var laptops = new TreeMap<String, Laptop>();
+    Stream.of("ana", "ben", "rui")
+        .forEach(it -> laptops.put(it, cluster.laptop(it, cluster.servers.getFirst(), true)));
+    laptops.values().forEach(it -> it.open(STORY));
+    OpenStory ana = laptops.firstEntry().getValue().open(STORY);
+    ana.insert(0, "Sources say");
+    cluster.pass(1_000);
+    List<byte[]> backup = cluster.savedBatches(STORY);
+    assertThat(restrictTo("ana", "ben", "rui")).isTrue();
+    ana.insert(0, "§");
+    cluster.pass(1_000);
+    laptops.values().forEach(it -> it.machine.offline());
+    cluster.restore(STORY, backup, hasKeys);
+    cluster.pass(3_000);
+    List<Replica> outsiders = watchOnEveryNode("mallory");
+
+    Objects.requireNonNull(laptops.get(returner)).machine.online();
+    cluster.pass(10_000);
+
+    assertThat(TextSnapshot.of(History.of(cluster.savedBatches(STORY))).text())
+        .isEqualTo("§Sources say");
+    assertThat(outsiders).allMatch(it -> it.text().equals("Sources say"));
+    StoryAccess access = StoryAccess.in(STORY, History.of(cluster.savedBatches(STORY)));
+    assertThat(access.isRestricted()).isTrue();
+    assertThat(access.hasStandIns()).isEqualTo(!hasKeys);
+  }
+
+  @Test
+  void anEmbargoThatAReporterClearsIsPutBackAndHisWordsAreSaved() {
+    cluster.roles.put("ben", UserRole.REPORTER);
+    OpenStory eve = write("eve", "Rates");
+    eve.setField("embargo", "2999-01-01T00:00:00Z");
+    cluster.pass(1_000);
+    OpenStory ben = write("ben", "");
+
+    ben.setField("embargo", "");
+    ben.insert(5, " rise");
+    cluster.pass(1_000);
+    assertThat(eve.replica().text()).isEqualTo("Rates rise");
+    assertThat(eve.replica().history().fields()).containsEntry("embargo", "2999-01-01T00:00:00Z");
+
+    eve.setField("embargo", "");
+    cluster.pass(1_000);
+    assertThat(ben.replica().history().fields()).containsEntry("embargo", "");
+  }
+
+  /// Returns whether the removal was acknowledged.
+  private boolean removeUnderFaults(int seed) {
+    var random = new SplittableRandom(seed);
+    write("ana", "Sources say");
+    if (random.nextBoolean()) {
+      restrictTo("ana", "ben");
+    }
+    List<OpenStory> typists =
+        cluster.servers.stream().map(it -> cluster.laptop("ana", it, true).open(STORY)).toList();
+    List<Replica> removed = watchOnEveryNode("ben");
+    var heals = new ArrayList<Runnable>();
+    IntStream.range(0, random.nextInt(4)).forEach(_ -> heals.add(fault(random)));
+
+    boolean isAcknowledged = restrictTo("ana");
+    for (int round = 0; round < 12; round++) {
+      if (random.nextInt(4) == 0) {
+        heals.add(fault(random));
+      } else if (!heals.isEmpty()) {
+        heals.remove(random.nextInt(heals.size())).run();
+      }
+      typists.forEach(it -> it.insert(0, "§"));
+      cluster.pass(1 << random.nextInt(11));
+    }
+    heals.forEach(Runnable::run);
+    cluster.millisUntil(() -> typists.stream().allMatch(it -> it.unsaved() == 0));
+    cluster.pass(1_000);
+
+    assertThat(removed)
+        .as("seed %d", seed)
+        .noneMatch(it -> isAcknowledged && it.text().contains("§"));
+    return isAcknowledged;
+  }
+
+  /// Returns what ends it.
+  private Runnable fault(SplittableRandom random) {
+    Server server = cluster.servers.get(random.nextInt(6));
+    return switch (random.nextInt(5)) {
+      case 0 -> cluster.cutOff(server);
+      case 1 -> {
+        server.process().pause();
+        yield server.process()::resume;
+      }
+      case 2 -> {
+        cluster.restart(server);
+        yield () -> {};
+      }
+      default -> {
+        List<SimHost> others =
+            cluster.servers.stream()
+                .filter(_ -> random.nextBoolean())
+                .map(it -> it.process().host)
+                .toList();
+        var cut = new SimNetwork.Cut(others, List.of(server.process().host));
+        cluster.network.cut(cut);
+        yield () -> cluster.network.mend(cut);
+      }
+    };
+  }
+
+  private List<Replica> watchOnEveryNode(String user) {
+    return cluster.servers.stream()
+        .map(it -> cluster.laptop(user, it, true).open(STORY).replica())
+        .toList();
+  }
+
+  private OpenStory write(String user, String text) {
+    OpenStory story = cluster.laptop(user, cluster.servers.getFirst(), true).open(STORY);
+    if (!text.isEmpty()) {
+      story.insert(0, text);
+    }
+    cluster.millisUntil(() -> story.unsaved() == 0);
+    return story;
+  }
+
+  /// Says whether that was acknowledged, and returns in that very millisecond.
+  private boolean restrictTo(String... users) {
+    var list =
+        new AccessList(
+            Stream.of(users).collect(Collectors.toMap(it -> it, _ -> AccessLevel.WRITE)), Map.of());
+    Node node = cluster.servers.get(cluster.random.nextInt(6)).node;
+    var answers = new ArrayList<Boolean>();
+    node.reads()
+        .readAccess(
+            STORY,
+            read -> {
+              if (read instanceof ReadResult.Found<StoryAccess>(StoryAccess access)) {
+                node.statements()
+                    .add(
+                        STORY,
+                        access.next(cluster.random.nextLong(), "ana", 0, List.of(list)).asEdit(),
+                        answers::add);
+              }
+            });
+    for (int millis = 0; answers.isEmpty() && millis < 5_000; millis++) {
+      cluster.pass(1);
+    }
+    return answers.contains(true);
+  }
+}

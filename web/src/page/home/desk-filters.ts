@@ -1,0 +1,68 @@
+import { element } from "../element";
+import { fetchTopics, topicOptions } from "../topics";
+
+const LABELS = {
+  desk: "Desk",
+  assignee: "Assignee",
+  writer: "Writer",
+  language: "Language",
+  subject: "Subject",
+  since: "Since (UTC)",
+  before: "Before (UTC)",
+  order: "Order",
+};
+type Name = keyof typeof LABELS;
+
+/** The list's filters by desk, person, language, subject and date, and its order. */
+export class DeskFilters {
+  readonly element = element("div", { class: "desk-filters" });
+  readonly #controls = new Map<Name, HTMLInputElement | HTMLSelectElement>();
+
+  /** @param asked has them under the same names as the API does */
+  constructor(asked: URLSearchParams, onChange: () => void) {
+    for (const name of Object.keys(LABELS) as Name[]) {
+      const value = asked.get(name) ?? "";
+      const control = controlFor(name, value);
+      control.value = value;
+      control.addEventListener("input", onChange);
+      this.#controls.set(name, control);
+      this.element.append(
+        element("label", {}, element("span", { class: "eyebrow" }, LABELS[name]), control),
+      );
+    }
+  }
+
+  /** Those that are set. */
+  get values(): Partial<Record<Name, string>> {
+    const all = [...this.#controls].map(([name, { value }]) => [name, value.trim().toWellFormed()]);
+    return Object.fromEntries(all.filter(([, value]) => value));
+  }
+}
+
+function controlFor(name: Name, value: string): HTMLInputElement | HTMLSelectElement {
+  const option = (value: string, label: string) => element("option", { value }, label);
+  if (name === "order")
+    return element("select", {}, option("", "Latest first"), option("waiting", "Longest waiting"));
+  if (name !== "subject")
+    return element("input", { type: name === "since" || name === "before" ? "date" : "text" });
+  const select = element(
+    "select",
+    {},
+    option("", "Any"),
+    /^\d{8}$/.test(value) && option(value, value),
+  );
+  let isAsked = false;
+  const load = async () => {
+    if (isAsked) return;
+    isAsked = true;
+    const topics = await fetchTopics();
+    const chosen = select.value;
+    if (topics.some(({ code }) => code === value)) select.lastChild?.remove();
+    select.append(...topicOptions(topics));
+    select.value = chosen;
+  };
+  // There are over a thousand, and most visits need none.
+  for (const event of ["pointerenter", "focus"]) select.addEventListener(event, load);
+  if (value) void load();
+  return select;
+}

@@ -1,0 +1,79 @@
+import type { Story } from "../../laptop";
+import { openDialog } from "../dialog";
+import { button, element, fill, say } from "../element";
+import { fetchTopics, type Topic, topicOptions } from "../topics";
+
+const LINES = { desk: "Desk", assignee: "Assignee", language: "Language" } as const;
+type Line = keyof typeof LINES;
+const EXAMPLES = { desk: "sport", assignee: "A user’s name", language: "en, or pt-BR" };
+const NAMES = Object.keys(LINES) as Line[];
+
+/** Shows whose work the story is, and opens the dialog that changes that. */
+export function routingButton(story: Story, readOnly: boolean): HTMLElement {
+  const control = button({ class: "tool" }, () => showRouting(story, readOnly));
+  const show = () => {
+    const values = NAMES.map((name) => story.field(name)).filter(Boolean);
+    say(control, `Desk: ${values.join(" · ") || "none"}`);
+  };
+  story.onFields(show);
+  show();
+  return control;
+}
+
+/** A value is set when it is finished, so no desk's list gets a story for half a name. */
+function showRouting(story: Story, readOnly: boolean): void {
+  const lines = NAMES.map((name) => {
+    const input = element("input", { dir: "auto", placeholder: EXAMPLES[name] });
+    let shown = story.field(name);
+    input.value = shown;
+    const store = () => {
+      const value = input.value.trim().toWellFormed();
+      if (value !== shown.trim()) story.setField(name, value);
+      shown = value;
+    };
+    input.addEventListener("change", store);
+    return { store, label: element("label", { class: "reason" }, LINES[name], input) };
+  });
+  const subjects = element("div", { class: "subjects", role: "group", "aria-label": "Subjects" });
+  const choice = element("select", {}, element("option", { value: "" }, "Choose…"));
+  let topics: Topic[] = [];
+  const showSubjects = () =>
+    fill(
+      subjects,
+      ...subjectsOf(story).map((code) => {
+        const name = topics.find((it) => it.code === code)?.name ?? code;
+        const remove = () => story.setField(`subject:${code}`, "");
+        return button({ class: "button", "aria-label": `Remove ${name}` }, remove, `${name} ×`);
+      }),
+    );
+  const add = () => choice.value && story.setField(`subject:${choice.value}`, "yes");
+  const controls = element(
+    "fieldset",
+    { class: "routing-fields" },
+    ...lines.map(({ label }) => label),
+    element("label", { class: "reason" }, "Subject", choice),
+    button({ class: "button" }, add, "Add the subject"),
+    subjects,
+  );
+  controls.disabled = readOnly;
+  const stop = story.onFields(showSubjects);
+  openDialog("brief", "Desk and subjects", element("form", {}, controls)).addEventListener(
+    "close",
+    () => {
+      stop();
+      for (const { store } of lines) store();
+    },
+  );
+  showSubjects();
+  void fetchTopics().then((fetched) => {
+    topics = fetched;
+    choice.append(...topicOptions(topics));
+    showSubjects();
+  });
+}
+
+function subjectsOf(story: Story): string[] {
+  const changes = story.fieldChanges((name) => name.startsWith("subject:"));
+  const codes = new Set(changes.map(({ name }) => name.slice("subject:".length)));
+  return [...codes].filter((code) => story.field(`subject:${code}`) !== "");
+}

@@ -1,0 +1,61 @@
+import { expect, test } from "vitest";
+import { arrive, cluster, expectRefusal, Machine, story, tokenOf } from "./support/fixtures";
+import type { Tab } from "./support/tab";
+
+const NO_ACCESS = "You have no access to this story.";
+
+async function restrict(tab: Tab, label: string, ...others: string[]): Promise<void> {
+  await tab.button(label).click();
+  for (const name of others) {
+    await tab.button("Add a name").click();
+    await tab.page.keyboard.type(name);
+  }
+  await tab.button("Restrict to these").click();
+  await tab.page.getByRole("dialog").waitFor({ state: "detached" });
+}
+
+test("a colleague who is left off the list loses the story, and gets it back when added", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  await ana.type("The source is Vera.");
+  await ben.shows("The source is Vera.");
+
+  await restrict(ana, "All staff");
+
+  await ben.page.getByText("The source is Vera.").waitFor({ state: "detached" });
+  await ben.page.getByText(NO_ACCESS).waitFor();
+  await restrict(ana, "Restricted", "ben");
+  await ben.shows("The source is Vera.");
+  await ben.page.getByText(NO_ACCESS).waitFor({ state: "detached" });
+});
+
+test("the desk erases a stored story that its user has lost", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  await ben.type("A lead.");
+  await ben.says("Saved");
+  await ben.page.goto(`${cluster.node(1).url}/?view=laptop`);
+  await ben.page.getByText("A lead.").waitFor();
+
+  await restrict(ana, "All staff");
+  await ben.page.reload();
+
+  await ben.page.locator(`.stories a[href*="${story}"]`).waitFor();
+  await ben.page.getByText("A lead.").waitFor({ state: "detached" });
+  expectRefusal(404);
+});
+
+test("a private story is closed to others from its first key", async () => {
+  const ana = await (await Machine.start()).visit(
+    `${cluster.node(0).url}/#token=${tokenOf("ana")}`,
+  );
+  await ana.button("Private story").click();
+  await ana.button("Restricted").waitFor();
+  await ana.type("A tip.");
+  await ana.says("Saved");
+
+  const statusFor = async (user: string) => {
+    const url = `${ana.page.url().replace("/stories/", "/api/stories/")}/text`;
+    return (await fetch(url, { headers: { Authorization: `Bearer ${tokenOf(user)}` } })).status;
+  };
+  await expect.poll(() => statusFor("ana")).toBe(200);
+  expect(await statusFor("ben")).toBe(404);
+});
