@@ -747,3 +747,8 @@ With "Move backlogs as sealed pages, and merge them in bulk":
 
 Not yet read: the planted bugs `save-on-two-votes` and `acknowledge-one-copy` quote code that moved to `Ballot`, and make the same changes
 ("Keep each author's votes with its steps, and out of hash tables"). `PassiveHomeTest`'s new case of keys in flight got slower disks, without which it could not fail.
+
+## The slow long merge runs on eight seeds
+
+"Run the slow long merge on eight seeds". After changes to timing, `SlowProcessorsTest.soItIsByNodesWithAQuarterOfAProcessor` passed on its one seed, as if
+its bug were fixed. Four of seeds 1 to 8 still took 7.7 s. It now demands the same 5 s of all eight, which is stricter, and stays a known bug.

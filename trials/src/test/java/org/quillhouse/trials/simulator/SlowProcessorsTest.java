@@ -136,11 +136,15 @@ class SlowProcessorsTest {
   @Test
   @KnownBug("until the long merge is saved")
   void soItIsByNodesWithAQuarterOfAProcessor() {
-    writeOffline(1, 1_000, 4 * 500);
+    // About half of all seeds are quick enough.
+    for (int seed = 1; seed <= 8; seed++) {
+      startCluster(seed);
+      writeOffline(1, 1_000, 4 * 500);
 
-    assertThat(returnWhileTyping(1))
-        .as("the milliseconds until the long merge is saved")
-        .isLessThan(5_000);
+      assertThat(returnWhileTyping(1))
+          .as("the milliseconds until the long merge is saved")
+          .isLessThan(5_000);
+    }
   }
 
   /// The fault run's `flood` once it has healed: ten feeds bring one node 18 pastes for each of 320
