@@ -97,8 +97,34 @@ So two homes should hold about three quarters of what three do. We did not searc
 | Transparent huge pages, on each node in turn | No change, within 1% |
 | The JVM's own limits on inlining, likewise | No change, within 1% |
 | The serial collector, with 8 MB young | 6% more |
+| G1 with no concurrent refinement, twice | 0 to 2% less, which is within the noise |
+| G1 with regions of 8 MB, twice | 6% less, and then 2% more |
 
 ## What is left
+
+**We did not show a key of 160 µs, or of 6 KB.** With the disk's journal and the new turns as well, five runs took 340 to 495 µs a key, and the old code
+had taken 390 to 531. The noise hides the difference, and so does the node itself: one that has CPU to spare makes smaller batches, and so more packets and
+fsyncs for each key. Old and new clusters of 750 laptops each, at the same time on the same three cores, took 531 and 495 µs, and 30 and 21 KB. At 1,500
+laptops a key's garbage fell from 24 KB to 15 to 18. The cost on a *full* node needs more than one core of generator, and a quiet machine.
+
+| The last profile | CPU, % | Garbage, % |
+| --- | --: | --: |
+| The disk, with gathering | 25 | 20 |
+| Writes to sockets | 20 | 1 |
+| Peers' requests and replies | 17 | 30 |
+| The loop, ticks and the rest | 16 | 12 |
+| Laptops' offers, admitted and forwarded | 10 | 19 |
+| The collector | 4 | |
+| Voting | 4 | 5 |
+| Fan-out, with receipts | 4 | 12 |
+
+In the last runs passive homes woke again, 1 to 2.6 times in 100 keys. Stack traces showed why: laptops moved to them, hundreds within seconds,
+with no fault but starved cores. We did not find what began those moves.
+
+A key is still encoded five times: once for both peers, once for each of three logs, and once for the readers. The logs add it to a record that already
+names its author, so the forwarded bytes would not do.
+
+Three things are worth trying next:
 
 - `ThirdVoteTimeout` tunes itself until one wait in ten ends in pledges. With witnesses a round can cost nine more fsyncs, where the key had three.
   On 30 quiet nodes that may be 30% more fsyncs. One in thirty is worth timing, with `desk` and with `failover`'s slow disk.
