@@ -102,10 +102,19 @@ So two homes should hold about three quarters of what three do. We did not searc
 
 ## What is left
 
-**We did not show a key of 160 µs, or of 6 KB.** With the disk's journal and the new turns as well, five runs took 340 to 495 µs a key, and the old code
+**A key of 160 µs within a seen p99 of 100 ms is missed, and so is one of 6 KB.** With the disk's journal and the new turns as well, five runs took 340 to 495 µs a key, and the old code
 had taken 390 to 531. The noise hides the difference, and so does the node itself: one that has CPU to spare makes smaller batches, and so more packets and
 fsyncs for each key. Old and new clusters of 750 laptops each, at the same time on the same three cores, took 531 and 495 µs, and 30 and 21 KB. At 1,500
-laptops a key's garbage fell from 24 KB to 15 to 18. The cost on a *full* node needs more than one core of generator, and a quiet machine.
+laptops a key's garbage fell from 24 KB to 15 to 18. A *full* node needs more than one core of generator. These are three runs of fff25e02, before change 6,
+on the quiet machine, with the three sizes side by side on one disk:
+
+| Laptops | µs a key | KB a key | Seen p99, ms |
+| --: | --: | --: | --- |
+| 1,500 | 505 | 20 | 26 to 177 |
+| 3,750 | 226 | 15 | 177 to 248 |
+| 6,000 | 154 | 12 | 715 to 1,086 |
+
+At 6,000 the nodes are overloaded, so keys probably merge, which makes each look cheaper.
 
 | The last profile | CPU, % | Garbage, % |
 | --- | --: | --: |
