@@ -33,6 +33,10 @@ public final class AgedClusterBench extends ClusterBenchmark {
   @Option(names = "--stories", description = "How many to write first (default: 1,000,000).")
   int stories = 1_000_000;
 
+  public AgedClusterBench() {
+    options.seconds = OutageRun.DEFAULT_SECONDS;
+  }
+
   @Override
   public List<Measurements> runAll(Barrier barrier) throws IOException {
     return onCluster(

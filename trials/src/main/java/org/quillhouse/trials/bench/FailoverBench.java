@@ -5,6 +5,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.trials.bench.harness.Barrier;
 import org.quillhouse.trials.bench.harness.BenchFailure;
+import org.quillhouse.trials.bench.harness.BenchOptions;
 import org.quillhouse.trials.bench.harness.ClusterBenchmark;
 import org.quillhouse.trials.bench.harness.Measurements;
 import org.quillhouse.trials.bench.harness.Testbed;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "failover",
     description = {
-      "desk, while the busiest node fails and returns, and then a whole rack does (60 s).",
+      "desk, while the busiest node fails and returns, and then a whole rack does.",
       "With --dir, run each node under trials/outages, which causes the faults."
     })
 public final class FailoverBench extends ClusterBenchmark {
@@ -48,6 +49,13 @@ public final class FailoverBench extends ClusterBenchmark {
   int everySeconds = 90;
 
   private long faultsRun;
+
+  public FailoverBench() {
+    options.laptops = BenchOptions.Laptops.LIGHT;
+    options.nodes = 6;
+    options.coresPerNode = 2;
+    options.seconds = OutageRun.DEFAULT_SECONDS;
+  }
 
   @Override
   public List<Measurements> runAll(Barrier barrier) throws IOException {

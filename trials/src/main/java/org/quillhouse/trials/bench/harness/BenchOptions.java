@@ -16,8 +16,10 @@ public final class BenchOptions {
   @Option(names = "--runs", description = "Runs, each with new stories and laptops (default: 3).")
   int runs = 3;
 
-  @Option(names = "--seconds", description = "How long each run is measured (default: 30).")
-  int seconds = 30;
+  @Option(
+      names = "--seconds",
+      description = "How long each run is measured (default: ${DEFAULT-VALUE}).")
+  public int seconds = 30;
 
   @Option(names = "--warm-up", description = "Seconds of typing before that (default: 15).")
   int warmUpSeconds = 15;

@@ -36,8 +36,8 @@ public final class OutageRun {
     }
   }
 
-  /// How long the typing lasts on the run's own cluster, where a rack is slow to start.
-  private static final int LOCAL_SECONDS = 60;
+  /// How long the typing lasts by default. A rack that was killed is slow to start.
+  public static final int DEFAULT_SECONDS = 60;
 
   /// With `--dir`, the last outage ends this long after the typing. The audit must fit in between.
   private static final int AUDIT_SECONDS = 8;
@@ -62,7 +62,7 @@ public final class OutageRun {
     this.testbed = testbed;
     this.fault = fault;
     label = fault.name().toLowerCase(Locale.ROOT) + ": ";
-    seconds = testbed.options().dir == null ? LOCAL_SECONDS : testbed.options().seconds();
+    seconds = testbed.options().seconds();
     List<Node> nodes = testbed.cluster().nodes();
     List<String> racks = nodes.stream().map(Node::rack).distinct().toList();
     rack = nodes.stream().filter(node -> node.rack().equals(racks.get(1))).toList();
@@ -186,7 +186,7 @@ public final class OutageRun {
       Latencies down = latencies.of(dueIn(hotOnly, from, outage.back()));
       Latencies returning = latencies.of(dueIn(hotOnly, outage.back(), until));
       String where = hotOnly ? ", hot story, " : ", any story, ";
-      double target = testbed.isBehindBalancer() ? 1_000 : hotOnly ? 100 : 250;
+      double target = testbed.isBehindBalancer() ? 500 : fault.isLocal() ? 25 : 50;
       for (boolean seen : List.of(false, true)) {
         ToDoubleFunction<Latencies> worst = keys -> (seen ? keys.seen() : keys.saved()).worst();
         String what = where + (seen ? "seen" : "saved");
