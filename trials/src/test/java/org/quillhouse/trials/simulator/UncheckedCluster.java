@@ -207,6 +207,9 @@ final class UncheckedCluster {
     final List<String> refusals = new ArrayList<>();
     final List<String> delays = new ArrayList<>();
 
+    /// The nodes that have carried its stories, in order.
+    final List<String> links = new ArrayList<>();
+
     private Laptop(String user, Server server, boolean only) {
       host = new SimHost(user, true, 1_000 * laptopLatencyMillis, 50_000);
       var process = new SimProcess(host, time, random);
@@ -234,6 +237,13 @@ final class UncheckedCluster {
     @Override
     public void onDelayed(String story, String reason) {
       delays.add(reason);
+    }
+
+    @Override
+    public void onLink(@Nullable String node) {
+      if (node != null) {
+        links.add(node);
+      }
     }
   }
 

@@ -37,6 +37,12 @@ public final class SimHost {
   /// A machine without power drops packets silently, and sends no reset.
   public boolean powered = true;
 
+  /// Sites lie on a line, and a packet takes the difference between two machines' places.
+  public int siteMicros;
+
+  /// Its link loses one packet in so many, or none if this is 0.
+  public int losesOneIn;
+
   /// How much seems to be queued ahead on each connection to this machine.
   public long clogBytes;
 

@@ -17,6 +17,9 @@ public final class SimNetwork {
 
   private static final int MAX_STALL_MILLIS = 1_500;
 
+  /// The least time after which Linux sends a lost packet again.
+  private static final int RESEND_MILLIS = 200;
+
   final EventQueue time;
   final SeededRandom random;
 
@@ -78,7 +81,10 @@ public final class SimNetwork {
   long delayMicros(SimHost from, SimHost to) {
     int usual = from.latencyMicros + to.latencyMicros;
     boolean lost = stallOneIn > 0 && random.oneIn(stallOneIn);
+    int losesOneIn = Math.max(from.losesOneIn, to.losesOneIn);
     return usual
+        + Math.abs(from.siteMicros - to.siteMicros)
+        + (losesOneIn > 0 && random.oneIn(losesOneIn) ? RESEND_MILLIS * EventQueue.MILLI : 0)
         + (from.isLaptop || to.isLaptop ? 0 : serverDelayMicros)
         + random.nextInt(usual)
         + (lost ? random.scaled(5, MAX_STALL_MILLIS) * EventQueue.MILLI : 0);
