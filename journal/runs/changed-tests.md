@@ -743,6 +743,18 @@ With "Move backlogs as sealed pages, and merge them in bulk":
   Its limits are unchanged. It failed at 1,450 ms even so, and `UnsavedPages` is the fix.
 - `LaptopKeepsEditsTest.aWatchedDownload…` expects none of a long chunk before the merge, where it expected a slice. `OfflineEditThrottleTest` went with its class.
 
+## A standby stands in, and heartbeats come every 2 s
+
+In "Have a standby stand in, and leave only a dead node". The rules changed, and these tests with them.
+
+- **Deleted** with the counts that they tested: `WithheldCountsTest`, and the cases of `LaptopComparesNodesTest` (now `LaptopStandbyTest`) and
+  `standby.test.ts` that moved on a count or demanded that a standby acknowledge nothing. `StandInTest` and new cases in both replace them.
+- **Looser:** a silent node is left after 2.8 s, not 1.2, in `LaptopFailsOverTest`, `LaptopOnSlowLineTest`, `LaptopMergesKeysTest`, `failover.test.ts` and
+  `slow-line.test.ts`. After a stray heartbeat they allow 2.2 s, not 1.2 or 1. A dead standby is replaced within 15 s, not 3. No promise's limit changed.
+- **Looser:** a node that stops saving a backlog, with no suspicion, is left within 1.3 s, not 140 ms. Two cases of `cluster.test.ts` wait for the move, which now comes after the save.
+- **Stricter:** `MessageTap` checks a watch's edits and acknowledgements like any others, and `SimulationTest` demands that both occur.
+  `SlowProcessorsTest.soItIsByNodesWithAQuarterOfAProcessor` is no longer a known bug.
+
 ## Votes kept with each author
 
 Not yet read: the planted bugs `save-on-two-votes` and `acknowledge-one-copy` quote code that moved to `Ballot`, and make the same changes

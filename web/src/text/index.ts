@@ -7,6 +7,7 @@ export { ByteWriter } from "./codec/byte-writer";
 export { Author, compareAuthors } from "./edit/author";
 export {
   type Annotation,
+  arePrerequisitesMet,
   type Edit,
   type Field,
   MAX_SAW,

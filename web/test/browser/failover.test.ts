@@ -1,5 +1,5 @@
 import { expect, onTestFinished, test } from "vitest";
-import { ReplyTag } from "../../src/laptop/protocol/reply";
+import { RequestTag } from "../../src/laptop/protocol/request";
 import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/fixtures";
 
 const portOf = (node: number) => Number(new URL(cluster.node(node).url).port);
@@ -29,7 +29,7 @@ test("a reader whose node is paused goes on reading from her standby, without a 
   const ana = await machine.open(tokenOf("ana"), 1);
   const watched = new Promise<void>((resolve) => {
     ana.page.on("websocket", (socket) =>
-      socket.on("framereceived", ({ payload }) => payload[0] === ReplyTag.PROGRESS && resolve()),
+      socket.on("framesent", ({ payload }) => payload[0] === RequestTag.WATCH && resolve()),
     );
   });
   await ana.page.reload();

@@ -91,7 +91,7 @@ test.each([
 
   fixture.passWithHealthyOthers(3_000);
   first.say(pong, pongId);
-  fixture.passWithHealthyOthers(1_000);
+  fixture.passWithHealthyOthers(2_200);
 
   expect(first.isClosed).toBe(isLeft);
 });

@@ -23,7 +23,7 @@ test("requests are written byte for byte as Java writes them", () => {
     { kind: "offer", subscriptionId: 1, standalone: true, batch },
     { kind: "upload", subscriptionId: 1, fingerprint: "0000000000000007" },
     { kind: "here", subscriptionId: 1, presenceBytes: Uint8Array.of(1, 2, 3) },
-    { kind: "watch", subscriptionId: 1, story: "budget" },
+    { kind: "watch", subscriptionId: 1, story: "budget", node: "n1" },
     {
       kind: "showReceipts",
       subscriptionId: 1,
@@ -63,8 +63,7 @@ test("replies are read as Java means them", () => {
     { kind: "archived", subscriptionId: 1, successor: "a.2", readable: false },
     { kind: "members", members },
     { kind: "busy", gapMillis: 300 },
-    { kind: "progress", subscriptionId: 1, savedSteps: 300, withholding: false },
-    { kind: "progress", subscriptionId: 1, savedSteps: 300, withholding: true },
+    { kind: "suspected", subscriptionId: 1 },
     { kind: "lacks", subscriptionId: 1, firstLacked: [{ author: last, number: 300 }] },
     { kind: "fetch", subscriptionId: 1, from: [{ author: last, number: 300 }] },
     {

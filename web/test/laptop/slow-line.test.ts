@@ -175,7 +175,7 @@ test("after a slow paste a dead node is left as soon as ever", async () => {
   expect(line.opens).toBe(1);
 
   line.first.silentUntilMillis = Infinity;
-  await line.pass(1_300);
+  await line.pass(2_900);
 
   expect(line.opens).toBeGreaterThan(1);
 });

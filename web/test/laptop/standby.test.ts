@@ -1,14 +1,14 @@
 import { expect, test } from "vitest";
 import { ReplyTag } from "../../src/laptop/protocol/reply";
 import { RequestTag } from "../../src/laptop/protocol/request";
-import { Author, ByteWriter, encodeBatch } from "../../src/text";
+import { Author, ByteWriter, decodeRows, type Edit, encodeBatch } from "../../src/text";
 import { insertEdit } from "../../src/text/edit/edit";
 import { LaptopFixture } from "./support/laptop-fixture";
 import { Machine } from "./support/machine";
 
-const { CLOSE, MORE, OFFER_STANDALONE, WATCH } = RequestTag;
-const { REJECTED, HOMES, LIVE, EDITS, REFUSED, PROGRESS, BUSY } = ReplyTag;
-const { PONG, ELSEWHERE, NEARER, PROGRESS_WITHHOLDING } = ReplyTag;
+const { MORE, OFFER_STANDALONE, WATCH } = RequestTag;
+const { REJECTED, HOMES, LIVE, EDITS, REFUSED, SAVED, BUSY } = ReplyTag;
+const { PONG, ELSEWHERE, NEARER, SUSPECTED } = ReplyTag;
 
 /** A tab that reads from a1, of a story whose homes are a1, c1 and b1 in that order. */
 async function tabWithStandby() {
@@ -34,39 +34,64 @@ test("a tab watches its story on the first home in another rack", async () => {
   expect([fixture.dialled, standby.count(WATCH)]).toEqual([["a1", "c1"], 1]);
 });
 
-test("a reader moves when the standby has been ahead for forty milliseconds", async () => {
-  const { fixture, laptop, standby } = await tabWithStandby();
+const BEN = Author.of("ben", "0000000000000001");
+const FIRST = insertEdit(BEN, 0, undefined, undefined, "right", "Not");
+const SECOND = insertEdit(BEN, 3, undefined, { author: BEN, number: 2 }, "right", " guilty");
 
-  standby.say(PROGRESS, 1, 1);
-  fixture.pass(40);
-  expect(laptop.node).toBe("a1");
-  fixture.pass(2);
+const edits = (...some: Edit[]) =>
+  new ByteWriter().writeByte(EDITS).writeByte(1).writeBytes(encodeBatch(some)).toBytes();
 
-  expect([laptop.node, fixture.dialled.length]).toEqual(["c1", 2]);
+test("a reader takes each edit from whichever node sends it first", async () => {
+  const { fixture, laptop, story, current, standby } = await tabWithStandby();
+
+  standby.say(SUSPECTED, 1);
+  standby.say(...edits(FIRST));
+  fixture.pass(300);
+  expect(story.text()).toBe("Not");
+  current.say(...edits(FIRST, SECOND));
+  standby.say(...edits(SECOND));
+  current.answerPing();
+  fixture.passWithHealthyOthers(1_500);
+
+  expect([story.text(), laptop.node]).toEqual(["Not guilty", "a1"]);
 });
 
-test("a reader stays if the steps come in time", async () => {
-  const { fixture, laptop, current, standby } = await tabWithStandby();
-  const ben = Author.of("ben", "0000000000000001");
-  const batch = encodeBatch([insertEdit(ben, 0, undefined, undefined, "right", "x")]);
+test("a reader moves at once if the stand-in builds on edits that never came", async () => {
+  const { fixture, laptop, story, standby } = await tabWithStandby();
 
-  standby.say(PROGRESS, 1, 1);
-  fixture.pass(30);
-  current.say(...new ByteWriter().writeByte(EDITS).writeByte(1).writeBytes(batch).toBytes());
-  fixture.pass(500);
+  standby.say(SUSPECTED, 1);
+  standby.say(...edits(SECOND));
+  fixture.pass(45);
 
+  expect([story.text(), laptop.node]).toEqual(["", "c1"]);
+});
+
+test("a late key is saved by the standby, and so are the next without delay", async () => {
+  const { fixture, laptop, story, standby } = await tabWithStandby();
+  story.insert(0, "H");
+  fixture.pass(14);
+  expect(standby.count(OFFER_STANDALONE)).toBe(0);
+
+  for (let keys = 1; keys <= 4; keys++) {
+    fixture.pass(3);
+    const offer = standby.heard.findLast(([tag]) => tag === OFFER_STANDALONE) as Uint8Array;
+    const { author, end } = decodeRows(offer.slice(3), 1_000).edits().at(-1) as Edit;
+    standby.say(SAVED, 1, 1, ...new ByteWriter().writeLong(author.nonce).toBytes(), end);
+    expect(story.isAcknowledged).toBe(true);
+    story.insert(keys, "m");
+  }
   expect(laptop.node).toBe("a1");
 });
 
-test("an overdue edit is offered to the standby once, and a count does not acknowledge it", async () => {
+test("a tab insists if a timeout passes with no answer from either", async () => {
   const { fixture, story, standby } = await tabWithStandby();
 
-  story.insert(0, "R");
+  story.insert(0, "H");
+  fixture.pass(54);
+  expect(standby.count(MORE)).toBe(0);
   fixture.pass(500);
-  expect(standby.count(OFFER_STANDALONE)).toBe(1);
 
-  standby.say(PROGRESS, 1, 1);
-  expect(story.isAcknowledged).toBe(false);
+  expect([standby.count(OFFER_STANDALONE), standby.count(MORE)]).toEqual([1, 1]);
 });
 
 test("a node that refuses an edit for now is not left", async () => {
@@ -75,20 +100,20 @@ test("a node that refuses an edit for now is not left", async () => {
   story.insert(0, "R");
   fixture.pass(1);
   current.say(REFUSED, 1, 1, 0);
-  standby.say(PROGRESS, 1, 1);
-  fixture.pass(1_000);
+  fixture.passWithHealthyOthers(1_000);
 
   expect([laptop.node, standby.count(OFFER_STANDALONE)]).toEqual(["a1", 0]);
 });
 
-test("while its node is busy, a tab neither compares nor moves", async () => {
-  const { fixture, laptop, current, standby } = await tabWithStandby();
+test("a suspected node that answers no ping is left within two and a half seconds", async () => {
+  const { fixture, laptop, standby } = await tabWithStandby();
 
-  current.say(BUSY, 100);
-  standby.say(PROGRESS, 1, 1);
-  fixture.pass(1_000);
+  standby.say(SUSPECTED, 1);
+  fixture.passWithHealthyOthers(1_200);
+  expect(laptop.node).toBe("a1");
+  fixture.passWithHealthyOthers(1_300);
 
-  expect([laptop.node, standby.count(CLOSE)]).toEqual(["a1", 1]);
+  expect(laptop.node).toBe("c1");
 });
 
 test.each([
@@ -140,23 +165,6 @@ test.each([
   expect(laptop.node).toBe(node);
 });
 
-test("in a busy story a tab asks for the count only when its stream has stopped", async () => {
-  const { fixture, laptop, current, standby } = await tabWithStandby();
-
-  standby.say(PROGRESS_WITHHOLDING, 1, 0);
-  for (let batches = 0; batches < 10; batches++) {
-    fixture.pass(30);
-    current.say(PONG, 0);
-  }
-  expect(standby.count(MORE)).toBe(0);
-  fixture.pass(100);
-  expect(standby.count(MORE)).toBe(1);
-
-  standby.say(PROGRESS_WITHHOLDING, 1, 9);
-  fixture.pass(42);
-  expect(laptop.node).toBe("c1");
-});
-
 test("a tab does not dial because the node that has just taken over is slow to open", async () => {
   const { fixture, current } = await tabWithStandby();
 
@@ -176,10 +184,10 @@ test("sent to its standby's rack, a tab keeps the node that it left as the stand
   expect([laptop.node, current.isClosed, standby.isClosed]).toEqual(["c2", false, true]);
 });
 
-test("a silent standby is replaced by one in the third rack", async () => {
+test("a standby that answers no ping is replaced by one in the third rack", async () => {
   const { fixture, current } = await tabWithStandby();
 
-  for (let beats = 0; beats < 8; beats++) {
+  for (let beats = 0; beats < 37; beats++) {
     fixture.pass(400);
     current.answerPing();
   }
@@ -188,9 +196,11 @@ test("a silent standby is replaced by one in the third rack", async () => {
 });
 
 test("when its node dies, the standby takes over without a dial", async () => {
-  const { fixture, laptop, current } = await tabWithStandby();
+  const { fixture, laptop, current, standby } = await tabWithStandby();
 
   current.hangUp();
+  expect(standby.count(MORE)).toBe(1);
+  fixture.pass(1_001);
 
   expect([laptop.node, fixture.dialled.length]).toEqual(["c1", 2]);
 });
@@ -198,7 +208,7 @@ test("when its node dies, the standby takes over without a dial", async () => {
 test("a silent node is left for a standby that takes half a second to answer", async () => {
   const { fixture, laptop, standby } = await tabWithStandby();
 
-  fixture.pass(1_200);
+  fixture.pass(2_400);
   for (let answers = 0; answers < 5; answers++) {
     fixture.pass(500);
     standby.answerPing();

@@ -16,12 +16,10 @@ const LARGE_EDIT_STUCK_MILLIS = 750;
 const STALL_MILLIS = 25;
 
 /**
- * When a laptop stops waiting for a node. There are three deadlines:
+ * When a laptop stops waiting for a node. There are four deadlines:
  *
- * - An answer is overdue after one timeout, which follows the round trip. A node that the standby
- *   has been ahead of for as long is behind.
- * - A node that has kept a story waiting for seconds is stuck. This covers what cannot put the
- *   standby ahead: a catch-up, or an edit that is too large to offer twice.
+ * - An answer is late after two round trips, and overdue after one timeout.
+ * - A node that has kept a story waiting for seconds is stuck.
  * - A connection that is silent, or does not answer a ping, is dead.
  */
 export class Deadlines {
@@ -52,6 +50,11 @@ export class Deadlines {
     if (!this.#excused) return;
     const waitMillis = Math.min(lateMillis, this.#timeoutMillis(current));
     this.#excusedUntilMillis = this.#clock.nowMillis() + waitMillis;
+  }
+
+  /** When what `connection` has owed since `sinceMillis` will be late. */
+  lateAtMillis(connection: NodeConnection | undefined, sinceMillis: number): number {
+    return this.#excuse(sinceMillis + (connection?.isClosed ? 0 : this.#roundTrip.lateMillis));
   }
 
   /** When what `connection` has owed since `sinceMillis` will be overdue. */

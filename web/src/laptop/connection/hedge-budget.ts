@@ -2,19 +2,26 @@ const COST = 10;
 const MOST = 4 * COST;
 
 /**
- * Limits how often an overdue edit is also offered to the standby: four times in a row, and then
- * once for every ten acknowledgements. So when every node is slow, hedging adds a tenth at most.
+ * Limits how often a laptop insists in vain that its standby stand in: four times in a row, and
+ * then once for every ten acknowledgements. So when every node is slow, it adds a tenth at most.
  */
 export class HedgeBudget {
   #credit = MOST;
+
+  get hasCredit(): boolean {
+    return this.#credit >= COST;
+  }
 
   onAcknowledged(): void {
     this.#credit = Math.min(this.#credit + 1, MOST);
   }
 
-  trySpend(): boolean {
-    if (this.#credit < COST) return false;
+  spend(): void {
     this.#credit -= COST;
-    return true;
+  }
+
+  /** The standby answered first, so it was not in vain. */
+  refund(): void {
+    this.#credit = Math.min(this.#credit + COST, MOST);
   }
 }

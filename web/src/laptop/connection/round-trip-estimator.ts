@@ -1,4 +1,5 @@
 const SAMPLES = 5;
+const MIN_LATE_MILLIS = 15;
 const MIN_TIMEOUT_MILLIS = 40;
 /** Samples are capped at this, so that an outage cannot raise the timeout without limit. */
 const LONGEST_SAMPLE_MILLIS = 1_200;
@@ -13,6 +14,11 @@ export class RoundTripEstimator {
 
   get isKnown(): boolean {
     return this.#samples.length > 0;
+  }
+
+  /** After this long an acknowledgement is late, which is worth one packet to the standby. */
+  get lateMillis(): number {
+    return Math.max(MIN_LATE_MILLIS, 2 * this.usualMillis);
   }
 
   /** After this long an acknowledgement is overdue. */

@@ -27,10 +27,10 @@ export const Protocol = {
   /** No batch may decode to more than this. */
   MAX_BATCH_WEIGHT: 1 << 20,
   MAX_SUBSCRIPTIONS_PER_LAPTOP: 1024,
-  /** A node is never silent to a laptop for much longer than this. */
-  HEARTBEAT_MILLIS: 400,
-  /** The same from a Watch until the next Open, while the connection is only a standby. */
-  STANDBY_HEARTBEAT_MILLIS: 1_200,
+  /** A node is never silent to a laptop for longer than this, unless it is only that one's standby. */
+  HEARTBEAT_MILLIS: 2_000,
+  /** How long a standby stands in after a laptop has insisted. */
+  STAND_IN_MILLIS: 1_200,
   /** The slowest network that a transfer is given time for, until it proves slower: 1 Mbit/s. */
   SLOWEST_BYTES_PER_MILLI: 125,
 } as const;

@@ -67,7 +67,7 @@ export type SubscriptionReply =
   | { kind: "live"; authors: Author[] }
   | { kind: "edits"; batch: Uint8Array; tags: string[] }
   | { kind: "saved"; acks: { nonce: string; count: number }[] }
-  | { kind: "progress"; savedSteps: number; withholding: boolean }
+  | { kind: "suspected" }
   | ({ kind: "refused" } & Refusal)
   | { kind: "reopen" }
   | { kind: "elsewhere" }
@@ -104,8 +104,7 @@ export const ReplyTag = {
   LACKS: 18,
   ARCHIVED: 19,
   SIGNED_OFF: 20,
-  PROGRESS: 21,
-  PROGRESS_WITHHOLDING: 22,
+  SUSPECTED: 21,
   FETCH: 23,
   RETURNED: 24,
   DENIED: 30,
@@ -198,13 +197,8 @@ function readSubscriptionReply(tag: number, input: ByteReader): SubscriptionRepl
       return { kind: "denied", erase: input.readBoolean() };
     case ReplyTag.ARCHIVED:
       return { kind: "archived", successor: input.readString(), readable: input.readBoolean() };
-    case ReplyTag.PROGRESS:
-    case ReplyTag.PROGRESS_WITHHOLDING:
-      return {
-        kind: "progress",
-        savedSteps: input.readVarint(),
-        withholding: tag === ReplyTag.PROGRESS_WITHHOLDING,
-      };
+    case ReplyTag.SUSPECTED:
+      return { kind: "suspected" };
     default:
       throw new MalformedError(`unknown kind of reply: ${tag}`);
   }

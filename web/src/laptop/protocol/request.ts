@@ -7,7 +7,7 @@ export type Request =
   | { kind: "hello"; protocols: FormatRange; token: string }
   | { kind: "ping"; id: number }
   | { kind: "open"; subscriptionId: number; story: string; version: Version }
-  | { kind: "watch"; subscriptionId: number; story: string }
+  | { kind: "watch"; subscriptionId: number; story: string; node: string }
   | { kind: "close"; subscriptionId: number }
   | { kind: "more"; subscriptionId: number }
   | { kind: "offer"; subscriptionId: number; standalone: boolean; batch: Uint8Array }
@@ -50,7 +50,9 @@ function written(request: Request): ByteWriter {
         request.version,
       );
     case "watch":
-      return begin(RequestTag.WATCH, request.subscriptionId).writeString(request.story);
+      return begin(RequestTag.WATCH, request.subscriptionId)
+        .writeString(request.story)
+        .writeString(request.node);
     case "close":
       return begin(RequestTag.CLOSE, request.subscriptionId);
     case "more":

@@ -210,6 +210,21 @@ export function referencesOf(edit: Edit): Id[] {
   return steps.filter(({ author }) => author !== edit.author);
 }
 
+/** Whether each of `edits` needs only steps that are known, or come earlier in the list. */
+export function arePrerequisitesMet(
+  edits: readonly Edit[],
+  known: { count(author: Author): number },
+): boolean {
+  const ends = new Map<Author, number>();
+  const count = (author: Author) => Math.max(known.count(author), ends.get(author) ?? 0);
+  for (const edit of edits) {
+    if (edit.number > count(edit.author)) return false;
+    if (referencesOf(edit).some(({ author, number }) => number >= count(author))) return false;
+    ends.set(edit.author, edit.end);
+  }
+  return true;
+}
+
 /** About the bytes that an edit costs to keep or send. Limits on batches are stated in it. */
 export function weightOf(edit: Edit): number {
   return BASE_WEIGHT + (edit.stamp ? stampWeight(edit.stamp.saw.length) : 0) + contentWeight(edit);

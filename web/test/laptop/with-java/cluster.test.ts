@@ -305,7 +305,7 @@ test("a laptop whose node goes silent moves to another", async () => {
   editor.type(" fall");
 
   await saved(editor);
-  expect(tab.laptop.node).not.toBe(cluster.node(0).name);
+  await until(() => expect(tab.laptop.node).not.toBe(cluster.node(0).name));
   expect(await savedText()).toBe("Markets fall");
 });
 
@@ -341,7 +341,8 @@ test("behind a load balancer it dials the same address until a node answers", as
   editor.type(" fall");
 
   await saved(editor);
-  expect([tab.laptop.node, await savedText()]).toEqual([cluster.node(2).name, "Markets fall"]);
+  expect(await savedText()).toBe("Markets fall");
+  await until(() => expect(tab.laptop.node).toBe(cluster.node(2).name));
 });
 
 test("a tab whose timers sleep stays on its node, and still saves and follows", async () => {

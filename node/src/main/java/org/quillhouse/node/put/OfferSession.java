@@ -42,7 +42,7 @@ final class OfferSession implements Receiver, AutoCloseable {
   OfferSession(CoreLoop core, Function<Connection, Receiver> accept, WriteCaller caller) {
     connection = new InProcessConnection(core, accept, caller.user(), deliveries::add, this);
     send(new Request.Hello(Formats.PROTOCOL, caller.token()));
-    send(new Request.Watch(SUBSCRIPTION, caller.story()));
+    send(new Request.Watch(SUBSCRIPTION, caller.story(), ""));
   }
 
   /// Sends each part of a long transaction once the node has the one before, and leaves out those

@@ -310,6 +310,17 @@ final class LocalStory {
     }
   }
 
+  /// Applies a standalone batch of whole, saved transactions, if all that it builds on is here.
+  boolean applyIfReady(byte[] batch, List<Long> tags) {
+    List<Edit> edits = Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT);
+    boolean isReady =
+        stored.assembler().isEmpty() && stored.replica().history().hasAllNeededBy(edits);
+    if (isReady) {
+      onDelivery(new Delivery(batch, tags));
+    }
+    return isReady;
+  }
+
   /// Says whether saved `edits` have other content than this laptop's own under the same ids. Then
   /// they must not be applied: the subscription has been replaced, and the next one will bring them
   /// again.

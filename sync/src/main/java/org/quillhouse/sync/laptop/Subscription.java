@@ -10,9 +10,7 @@ import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.EditLists;
-import org.quillhouse.sync.laptop.connection.HedgeBudget;
 import org.quillhouse.sync.laptop.connection.NodeConnection;
-import org.quillhouse.sync.laptop.connection.StandbyWatch;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.ReplicationReply;
 import org.quillhouse.sync.protocol.Reply;
@@ -112,8 +110,6 @@ final class Subscription implements NodeConnection.Stream {
   private @Nullable Offer opening;
 
   private @Nullable AuthorTable editsTable;
-  private @Nullable StandbyWatch watch;
-  private long hedgedSinceMillis = NodeConnection.NEVER;
   private Reply.@Nullable Archived archived;
   private List<Id> firstLacked = List.of();
   private @Nullable String permanentRefusal;
@@ -230,53 +226,43 @@ final class Subscription implements NodeConnection.Stream {
   }
 
   @Override
-  public void watchOn(NodeConnection standby) {
-    if (whyClosed() == null && (watch == null || !watch.isGoodFor(standby))) {
-      unwatch();
-      watch = new StandbyWatch(clock, standby, localStory.story(), this::savedSteps);
-    }
+  public String story() {
+    return localStory.story();
   }
 
   @Override
-  public long countsWithheldSinceMillis() {
-    return watch == null ? NodeConnection.NEVER : watch.withheldSinceMillis();
+  public boolean needsOwnNode() {
+    return !isOrdinary() || inFlightWeight >= BULK_WEIGHT;
   }
 
   @Override
-  public void askForCount() {
-    if (watch != null) {
-      watch.askForCount();
+  public List<Edit> unacknowledgedKeys() {
+    boolean areKeys = !inFlight.isEmpty() && inFlightWeight < BULK_WEIGHT;
+    return areKeys && refusals == 0 && isOrdinary() ? oldestUnacknowledged() : List.of();
+  }
+
+  /// The offers stay in flight, since this subscription's own node still owes its answer.
+  @Override
+  public void onSavedByStandby(List<Reply.Ack> acks) {
+    for (Reply.Ack ack : acks) {
+      var author = new Author(context.settings().user(), ack.nonce());
+      localStory.stored().unsavedEdits().onAcknowledged(author, ack.count());
     }
+    localStory.settle();
   }
 
   @Override
-  public void hedge(HedgeBudget budget) {
-    long since = waitingSinceMillis();
-    if (watch != null
-        && refusals == 0
-        && !inFlight.isEmpty()
-        && since != hedgedSinceMillis
-        && budget.trySpend()) {
-      hedgedSinceMillis = since;
-      watch.offerOverdue(oldestUnacknowledged());
-    }
+  public boolean applyFromStandby(byte[] batch, List<Long> tags) {
+    return isOrdinary() && localStory.applyIfReady(batch, tags);
   }
 
-  /// A node that has refused an edit is answering, and is not left for being behind.
-  @Override
-  public long behindSinceMillis(NodeConnection standby) {
-    if (download.hasWaiting()) {
-      // The standby's steps may be among those that wait.
-      return NodeConnection.NEVER;
-    }
-    return watch != null && watch.isGoodFor(standby) && refusals == 0 && whyClosed() == null
-        ? watch.aheadSinceMillis()
-        : NodeConnection.NEVER;
+  /// Whether it is live, and no restore has set this copy apart from the cluster's.
+  private boolean isOrdinary() {
+    return localStory.isLive() && !localStory.isReturning() && firstLacked.isEmpty();
   }
 
   void end(boolean tellNode) {
     ended = true;
-    unwatch();
     download.abandon();
     connection.remove(number);
     if (tellNode) {
@@ -309,6 +295,7 @@ final class Subscription implements NodeConnection.Stream {
 
   void offer() {
     offerScheduled = false;
+    connection.failover().onKeys();
     if (archived != null) {
       refuseUnsaved(archived);
       return;
@@ -366,7 +353,7 @@ final class Subscription implements NodeConnection.Stream {
       case Reply.Returned returned -> onReturned(returned);
       case Reply.Live(_, var authors) -> onLive(authors);
       case Reply.Homes(_, var names) -> connection.onHomes(names);
-      case Reply.Progress _ -> throw new MalformedException("a reply that is meant for a watch");
+      case Reply.Suspected _ -> throw new MalformedException("a reply that is meant for a watch");
       case Reply.Refused(_, boolean retryable, String reason) -> onRefused(retryable, reason);
       case Reply.Forked(_, long nonce, int step) ->
           localStory.rebase(new Id(new Author(context.settings().user(), nonce), step));
@@ -385,7 +372,6 @@ final class Subscription implements NodeConnection.Stream {
         refused = true;
         permanentRefusal = LocalStory.DENIED;
         forgetOffers();
-        unwatch();
         localStory.onDenied(erase);
       }
       case Reply.Nearer(_, String node) -> connection.onNearer(node);
@@ -401,10 +387,6 @@ final class Subscription implements NodeConnection.Stream {
           ReplicationReply.OverLimit _ ->
           throw new MalformedException("a reply that is meant for nodes");
     }
-  }
-
-  private long savedSteps() {
-    return history().steps() - localStory.stored().unsavedEdits().unacknowledgedSteps();
   }
 
   /// Whole transactions, and no more than one offer.
@@ -468,15 +450,6 @@ final class Subscription implements NodeConnection.Stream {
         && clock.nowMillis() - toldBusyAtMillis >= REMINDER_MILLIS) {
       toldBusyAtMillis = clock.nowMillis();
       context.listener().onDelayed(localStory.story(), BUSY);
-    }
-  }
-
-  @Override
-  public void unwatch() {
-    if (watch != null) {
-      watch.end();
-      watch = null;
-      hedgedSinceMillis = NodeConnection.NEVER;
     }
   }
 

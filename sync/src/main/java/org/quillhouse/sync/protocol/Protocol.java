@@ -49,11 +49,11 @@ public final class Protocol {
   public static final int MAX_SUBSCRIPTIONS_PER_LAPTOP = 1024;
   public static final int MAX_PRESENCE_BYTES = 400;
 
-  /// A node is never silent to a laptop for longer than this, plus its gap if it is busy.
-  public static final int HEARTBEAT_MILLIS = 400;
+  /// A node is never silent to a laptop for longer than this, unless it is only that one's standby.
+  public static final int HEARTBEAT_MILLIS = 2_000;
 
-  /// The same from a Watch until the next Open, while the connection is only a standby.
-  public static final int STANDBY_HEARTBEAT_MILLIS = 1_200;
+  /// How long a standby stands in after a laptop has insisted.
+  public static final int STAND_IN_MILLIS = 1_200;
 
   /// A node hangs up on a laptop that has been silent for this long.
   public static final int LAPTOP_SILENCE_MILLIS = 120_000;

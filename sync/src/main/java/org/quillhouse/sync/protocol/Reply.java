@@ -73,13 +73,8 @@ public sealed interface Reply {
   /// @param tags of a [Receipt] for each author in `batch`, in their order. A node gets none.
   record Edits(int subscriptionId, byte[] batch, List<Long> tags) implements OnSubscription {}
 
-  /// Answers a [Request.Watch], now and after each change: how many steps of the story this node
-  /// knows to be saved. It is only for comparing nodes, and acknowledges nothing.
-  ///
-  /// @param withholding whether the story is so busy that the next count may be a heartbeat away,
-  ///   unless the laptop asks for it with [Request.More]
-  record Progress(int subscriptionId, long savedSteps, boolean withholding)
-      implements OnSubscription {}
+  /// On a [Request.Watch]: the laptop's own node seems to have failed, so this one is standing in.
+  record Suspected(int subscriptionId) implements OnSubscription {}
 
   /// The acknowledgement: how far authors of the laptop's own user are saved.
   record Saved(int subscriptionId, List<Ack> acks) implements OnSubscription {}

@@ -26,13 +26,13 @@ import org.quillhouse.sync.protocol.Reply.Members;
 import org.quillhouse.sync.protocol.Reply.Nearer;
 import org.quillhouse.sync.protocol.Reply.Pong;
 import org.quillhouse.sync.protocol.Reply.Presences;
-import org.quillhouse.sync.protocol.Reply.Progress;
 import org.quillhouse.sync.protocol.Reply.Refused;
 import org.quillhouse.sync.protocol.Reply.Rejected;
 import org.quillhouse.sync.protocol.Reply.Reopen;
 import org.quillhouse.sync.protocol.Reply.Returned;
 import org.quillhouse.sync.protocol.Reply.Saved;
 import org.quillhouse.sync.protocol.Reply.SignedOff;
+import org.quillhouse.sync.protocol.Reply.Suspected;
 import org.quillhouse.sync.protocol.Reply.Uploaded;
 import org.quillhouse.sync.protocol.Reply.Welcome;
 import org.quillhouse.text.codec.ByteReader;
@@ -62,8 +62,7 @@ public final class ReplyCodec {
   private static final int LACKS = 18;
   private static final int ARCHIVED = 19;
   private static final int SIGNED_OFF = 20;
-  private static final int PROGRESS = 21;
-  private static final int PROGRESS_WITHHOLDING = 22;
+  private static final int SUSPECTED = 21;
   private static final int FETCH = 23;
   private static final int RETURNED = 24;
   private static final int DENIED = 30;
@@ -105,10 +104,7 @@ public final class ReplyCodec {
         begin(out, SAVED, subscriptionId);
         writeList(out, acks, ReplyCodec::writeAck);
       }
-      case Progress(int subscriptionId, long savedSteps, boolean withholding) -> {
-        begin(out, withholding ? PROGRESS_WITHHOLDING : PROGRESS, subscriptionId);
-        out.writeVarint(savedSteps);
-      }
+      case Suspected(int subscriptionId) -> begin(out, SUSPECTED, subscriptionId);
       case Welcome(
               int protocol,
               String node,
@@ -269,8 +265,7 @@ public final class ReplyCodec {
       case DENIED -> new Reply.Denied(in.readInt(), in.readBoolean());
       case ARCHIVED -> new Archived(in.readInt(), in.readString(), in.readBoolean());
       case SIGNED_OFF -> new SignedOff(in.readInt());
-      case PROGRESS -> new Progress(in.readInt(), in.readVarint(), false);
-      case PROGRESS_WITHHOLDING -> new Progress(in.readInt(), in.readVarint(), true);
+      case SUSPECTED -> new Suspected(in.readInt());
       case INCOMPATIBLE -> new Incompatible(ValueCodecs.readRange(in));
       default -> throw new MalformedException("unknown kind of reply: " + tag);
     };

@@ -30,9 +30,12 @@ public sealed interface Request {
   /// Asks for the saved edits that `version` lacks, and then for each one as it is saved.
   record Open(int subscriptionId, String story, Version version) implements OnSubscription {}
 
-  /// Opens a subscription that is sent no edits and no acknowledgements, only [Reply.Progress]. It
-  /// takes offers like any other.
-  record Watch(int subscriptionId, String story) implements OnSubscription {}
+  /// Opens a subscription that is silent until this node stands in for `node`, where the laptop has
+  /// the story open. It does so while it suspects that node, and for a while after a [More].
+  ///
+  /// @param node empty for a subscription that only offers edits, which are taken at once and never
+  ///   acknowledged
+  record Watch(int subscriptionId, String story, String node) implements OnSubscription {}
 
   record Close(int subscriptionId) implements OnSubscription {}
 

@@ -56,9 +56,10 @@ public final class RequestCodec {
         out.writeString(story);
         version.write(out);
       }
-      case Watch(int subscriptionId, String story) -> {
+      case Watch(int subscriptionId, String story, String node) -> {
         begin(out, WATCH, subscriptionId);
         out.writeString(story);
+        out.writeString(node);
       }
       case Close(int subscriptionId) -> begin(out, CLOSE, subscriptionId);
       case More(int subscriptionId) -> begin(out, MORE, subscriptionId);
@@ -113,7 +114,7 @@ public final class RequestCodec {
       case OFFER, OFFER_STANDALONE ->
           new Offer(in.readInt(), tag == OFFER_STANDALONE, in.readBytes());
       case HERE -> new Here(in.readInt(), in.readBytes());
-      case WATCH -> new Watch(in.readInt(), in.readString());
+      case WATCH -> new Watch(in.readInt(), in.readString(), in.readString());
       case SHOW_RECEIPTS ->
           new ShowReceipts(in.readInt(), in.readBoolean(), ValueCodecs.readList(in, Receipt::read));
       case RETURN -> new Return(in.readInt(), in.readBytes());

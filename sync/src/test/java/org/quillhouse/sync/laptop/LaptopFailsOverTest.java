@@ -9,13 +9,14 @@ import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.laptop.LaptopFixture.Call;
-import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Reply;
 
 /// When a laptop leaves its node, and where it goes. The story's homes are a2, b2 and c2.
 class LaptopFailsOverTest {
   /// What a healthy node in the fixture takes to welcome a laptop and to answer its ping.
   private static final int HANDSHAKE_MILLIS = 2;
+
+  private static final int BEAT_MILLIS = 400;
 
   private static final Reply ALL_REPLACED = new Reply.Members(List.of(new Member("b3", "b", "b3")));
 
@@ -78,27 +79,23 @@ class LaptopFailsOverTest {
   }
 
   @Test
-  void anOverdueAcknowledgementMovesItWithoutLosingItsConnection() {
+  void aNodeThatNeitherSavesNorHearsIsLeftWithoutLosingTheConnection() {
     story.insert(0, "Hello");
-    fixture.passWithHealthyOthers(50);
 
-    Call second = saveOnTheStandby();
+    fixture.passWithHealthyOthers(1_700);
 
-    assertThat(fixture.events).containsExactly("link a1", "link " + second.node);
+    assertThat(fixture.events).containsExactly("link a1", "link b2");
   }
 
   @Test
   void anEditThatBothNodesAcknowledgeIsSavedOnce() {
     story.insert(0, "Hello");
     fixture.passWithHealthyOthers(50);
-    Call second = saveOnTheStandby();
 
-    // The node that was left speaks of a subscription that is closed, so it is not believed (R8).
+    fixture.calls.getLast().acknowledge();
     first.acknowledge();
-    assertThat(story.unsaved()).isEqualTo(1);
-    second.say(new Reply.Saved(2, List.of(new Reply.Ack(nonce(), 5))));
 
-    assertThat(fixture.events).containsExactly("link a1", "link " + second.node, "saved 1");
+    assertThat(fixture.events).containsExactly("link a1", "saved 1");
   }
 
   @Test
@@ -113,17 +110,15 @@ class LaptopFailsOverTest {
     assertThat(fixture.links()).containsExactly("a1");
     assertThat(fixture.calls.getLast().offered).isEmpty();
 
-    fixture.passWithHealthyOthers(40);
-    assertThat(fixture.calls.getLast().offered).isNotEmpty();
-    saveOnTheStandby();
+    fixture.passWithHealthyOthers(1_300);
     assertThat(fixture.links()).hasSize(2);
   }
 
   @Test
-  void afterGoingOfflineItDoesNotReturnToTheNodeThatWasJustBehind() {
-    story.insert(0, "Hello");
-    fixture.passWithHealthyOthers(50);
-    saveOnTheStandby();
+  void afterGoingOfflineItDoesNotReturnToTheNodeThatWasJustSuspected() {
+    story.insert(0, "x".repeat(1_000));
+    fixture.passWithHealthyOthers(100);
+    fixture.calls.getLast().say(new Reply.Suspected(1));
 
     laptop.offline();
     assertThat(fixture.calls).allMatch(call -> call.closed);
@@ -134,7 +129,7 @@ class LaptopFailsOverTest {
 
   @Test
   void afterGoingOfflineItDoesNotReturnToTheNodeThatJustFailedIt() {
-    fixture.passWithHealthyOthers(1_300);
+    fixture.passWithHealthyOthers(2_900);
 
     laptop.offline();
     laptop.online();
@@ -205,8 +200,8 @@ class LaptopFailsOverTest {
   }
 
   @Test
-  void aWatcherLeavesASilentNodeAfterThreeHeartbeats() {
-    fixture.passWithHealthyOthers(1_199);
+  void aWatcherLeavesASilentNodeWithinThreeSeconds() {
+    fixture.passWithHealthyOthers(2_799);
     assertThat(fixture.links()).containsExactly("a1");
     fixture.passWithHealthyOthers(3);
     assertThat(fixture.links()).containsExactly("a1", "b2");
@@ -218,7 +213,7 @@ class LaptopFailsOverTest {
 
     fixture.pass(3_000);
     first.say(new Reply.Pong(0));
-    fixture.passWithHealthyOthers(1_202);
+    fixture.passWithHealthyOthers(2_202);
 
     assertThat(first.closed).isTrue();
   }
@@ -381,19 +376,11 @@ class LaptopFailsOverTest {
 
     first.say(new Reply.Reopen(1));
     for (int beats = 0; beats < 7; beats++) {
-      fixture.passWithHealthyOthers(Protocol.HEARTBEAT_MILLIS);
+      fixture.passWithHealthyOthers(BEAT_MILLIS);
       answerThePing();
     }
 
     assertThat(fixture.links()).containsExactly("a1");
-  }
-
-  /// The standby reports what it was offered as saved, and 100 ms go by.
-  private Call saveOnTheStandby() {
-    Call standby = fixture.calls.getLast();
-    standby.say(new Reply.Progress(1, standby.offered.getLast().end(), false));
-    fixture.pass(100);
-    return standby;
   }
 
   private long nonce() {
@@ -417,7 +404,7 @@ class LaptopFailsOverTest {
 
   private void hearHeartbeats(int count, LongConsumer pass) {
     for (int beats = 0; beats < count; beats++) {
-      pass.accept(Protocol.HEARTBEAT_MILLIS);
+      pass.accept(BEAT_MILLIS);
       first.say(new Reply.Pong(0));
     }
   }

@@ -93,11 +93,11 @@ class LaptopMergesKeysTest {
   }
 
   @Test
-  void aBusyNodeMayBeSilentForOneGapLonger() {
+  void aBusyNodeMayBeSilentForLongerThanItsGap() {
     node.answerPing();
-    node.say(new Reply.Busy(1_000));
+    node.say(new Reply.Busy(1_500));
 
-    fixture.pass(2_100);
+    fixture.pass(2_700);
     assertThat(fixture.calls).hasSize(1);
 
     fixture.pass(200);

@@ -101,7 +101,7 @@ class LaptopOnSlowLineTest {
     assertThat(fixture.links()).containsExactly("a1");
 
     Objects.requireNonNull(nodes.get(fixture.calls.getFirst())).silentUntilMillis = Long.MAX_VALUE;
-    pass(1_300);
+    pass(2_900);
 
     assertThat(fixture.links()).startsWith("a1", "b2");
   }

@@ -34,7 +34,7 @@ class GoldenMessagesTest {
             new Request.Offer(1, true, EMPTY_BATCH),
             new Request.Upload(1, 7),
             new Request.Here(1, new byte[] {1, 2, 3}),
-            new Request.Watch(1, "budget"),
+            new Request.Watch(1, "budget", "n1"),
             new Request.ShowReceipts(
                 1, true, List.of(new Receipt(7, new Author("ana", -1), 300, 9))),
             new Request.Return(1, EMPTY_BATCH));
@@ -78,8 +78,7 @@ class GoldenMessagesTest {
             new Reply.Archived(1, "a.2", false),
             new Reply.Members(List.of(new Member("n1", "a", "http://h:1"))),
             new Reply.Busy(300),
-            new Reply.Progress(1, 300, false),
-            new Reply.Progress(1, 300, true),
+            new Reply.Suspected(1),
             new Reply.Lacks(1, steps),
             new Reply.Fetch(1, steps),
             new Reply.Returned(1, steps, List.of(new Author("ana", -1))));

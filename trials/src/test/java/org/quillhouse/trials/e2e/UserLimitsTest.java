@@ -106,7 +106,7 @@ final class UserLimitsTest {
     String token = cluster.token("eve", "reporter");
     try (var _ = RawSocket.signedIn(strict, token);
         var standby = RawSocket.signedIn(strict, token)) {
-      standby.send(new Request.Watch(RawSocket.SUBSCRIPTION_ID, "verdict"));
+      standby.send(new Request.Watch(RawSocket.SUBSCRIPTION_ID, "verdict", "n1"));
 
       assertThat(standby.await(Reply.Rejected.class).retryable()).isTrue();
     }

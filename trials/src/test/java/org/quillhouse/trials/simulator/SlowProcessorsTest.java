@@ -134,7 +134,6 @@ class SlowProcessorsTest {
   }
 
   @Test
-  @KnownBug("until the long merge is saved")
   void soItIsByNodesWithAQuarterOfAProcessor() {
     // About half of all seeds are quick enough.
     for (int seed = 1; seed <= 8; seed++) {

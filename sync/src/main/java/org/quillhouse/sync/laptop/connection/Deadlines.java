@@ -5,12 +5,10 @@ import static org.quillhouse.sync.laptop.connection.NodeConnection.NEVER;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 
-/// When a laptop stops waiting for a node. There are three deadlines:
+/// When a laptop stops waiting for a node. There are four deadlines:
 ///
-/// - An answer is *overdue* after one timeout, which follows the round trip. A node that the
-///   standby has been ahead of for as long is *behind*.
-/// - A node that has kept a story waiting for seconds is *stuck*. This covers what cannot put the
-///   standby ahead: a catch-up, or an edit that is too large to offer twice.
+/// - An answer is *late* after two round trips, and *overdue* after one timeout.
+/// - A node that has kept a story waiting for seconds is *stuck*.
 /// - A connection that is silent, or does not answer a ping, is *dead*.
 final class Deadlines {
   /// Each move within this of the last doubles the timeout: moving is evidently not helping.
@@ -56,6 +54,12 @@ final class Deadlines {
     if (excused) {
       excusedUntilMillis = clock.nowMillis() + Math.min(lateMillis, roundTrip.timeoutMillis());
     }
+  }
+
+  /// When what `connection` has owed since `sinceMillis` will be late.
+  long lateAtMillis(@Nullable NodeConnection connection, long sinceMillis) {
+    return after(
+        sinceMillis, connection != null && connection.isClosed() ? 0 : roundTrip.lateMillis());
   }
 
   /// When what `connection` has owed since `sinceMillis` will be overdue.

@@ -1,8 +1,8 @@
 package org.quillhouse.sync.laptop.connection;
 
-/// Limits how often an overdue edit is also offered to the standby: four times in a row, and then
-/// once for every ten acknowledgements. So when every node is slow, hedging adds a tenth at most.
-public final class HedgeBudget {
+/// Limits how often a laptop insists in vain that its standby stand in: four times in a row, and
+/// then once for every ten acknowledgements. So when every node is slow, it adds a tenth at most.
+final class HedgeBudget {
   private static final int COST = 10;
   private static final int MOST = 4 * COST;
 
@@ -12,11 +12,16 @@ public final class HedgeBudget {
     credit = Math.min(credit + 1, MOST);
   }
 
-  public boolean trySpend() {
-    if (credit < COST) {
-      return false;
-    }
+  boolean hasCredit() {
+    return credit >= COST;
+  }
+
+  void spend() {
     credit -= COST;
-    return true;
+  }
+
+  /// The standby answered first, so it was not in vain.
+  void refund() {
+    credit = Math.min(credit + COST, MOST);
   }
 }

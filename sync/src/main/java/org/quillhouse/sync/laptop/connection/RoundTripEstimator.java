@@ -8,6 +8,7 @@ import java.util.Arrays;
 /// one answer that sat out an outage would stretch the wait for the next twenty.
 final class RoundTripEstimator {
   private static final int SAMPLES = 5;
+  private static final long MIN_LATE_MILLIS = 15;
   private static final long MIN_TIMEOUT_MILLIS = 40;
 
   /// Slower answers count as this, so that a laptop never gets used to an outage.
@@ -30,6 +31,11 @@ final class RoundTripEstimator {
 
   long usualMillis() {
     return usualMillis;
+  }
+
+  /// After this long an acknowledgement is late, which is worth one packet to the standby.
+  long lateMillis() {
+    return Math.max(MIN_LATE_MILLIS, 2 * usualMillis);
   }
 
   /// After this long an acknowledgement is overdue.

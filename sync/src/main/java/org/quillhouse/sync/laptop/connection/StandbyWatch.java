@@ -1,96 +1,152 @@
 package org.quillhouse.sync.laptop.connection;
 
+import static org.quillhouse.sync.laptop.connection.NodeConnection.NEVER;
+
 import java.util.List;
-import java.util.function.LongSupplier;
 import org.quillhouse.sync.Clock;
-import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Edit;
 
-/// One story on the standby connection: how many steps that node has saved, compared with how many
-/// the laptop has been given by its current node.
+/// One story on the standby connection, which is silent until that node *stands in* for the current
+/// one. It then acknowledges keys and streams saved edits, and the story takes whichever node's
+/// come first.
 ///
-/// Nothing that the standby says changes the replica or acknowledges an edit. An overdue edit that
-/// is offered here only puts the standby ahead. The laptop then moves there, and is acknowledged on
-/// an ordinary subscription, so R8 has no second case.
-public final class StandbyWatch {
+/// A key whose acknowledgement is late is *hedged*: offered here too. That costs one packet, since
+/// the standby reads it only if it suspects the current node. If a whole timeout then passes, the
+/// laptop *insists* that it stand in, within a [HedgeBudget].
+final class StandbyWatch {
   private static final int REOPEN_MILLIS = 1_000;
 
-  /// @param dueAtMillis when the count came, plus the time to download what the laptop then lacked
-  private record Count(long savedSteps, long dueAtMillis) {}
+  /// The standby keeps an offer that it has not read for a little longer than this.
+  private static final int KEPT_MILLIS = 400;
 
   private final Clock clock;
-  private final NodeConnection connection;
-  private final LongSupplier savedStepsHere;
+  private final NodeConnection current;
+  private final NodeConnection standby;
+  private final NodeConnection.Stream stream;
+  private final HedgeBudget budget;
   private final int number;
 
-  /// The count that the laptop is timed against, until it has reached that.
-  private Count awaited = new Count(0, 0);
+  /// Each of these two names a wait for the current node by when it began.
+  private long hedgedSinceMillis = NEVER;
 
-  private Count latest = awaited;
-  private long withheldSinceMillis = NodeConnection.NEVER;
-  private long refusedAtMillis = NodeConnection.NEVER;
+  private long insistedSinceMillis = NEVER;
+  private long hedgedAtMillis = Long.MIN_VALUE / 2;
+  private long suspectedAtMillis = Long.MIN_VALUE;
+  private long gapAtMillis = Long.MIN_VALUE;
+  private long refusedAtMillis = NEVER;
 
-  public StandbyWatch(
-      Clock clock, NodeConnection connection, String story, LongSupplier savedStepsHere) {
+  StandbyWatch(
+      Clock clock,
+      NodeConnection current,
+      NodeConnection standby,
+      NodeConnection.Stream stream,
+      HedgeBudget budget) {
     this.clock = clock;
-    this.connection = connection;
-    this.savedStepsHere = savedStepsHere;
-    number = connection.addWatch(this::onReply);
-    connection.send(new Request.Watch(number, story));
+    this.current = current;
+    this.standby = standby;
+    this.stream = stream;
+    this.budget = budget;
+    number = standby.addWatch(this::onReply);
+    standby.send(new Request.Watch(number, stream.story(), current.node()));
   }
 
-  /// Whether this watch can go on serving on `standby`. One that was refused is soon replaced.
-  public boolean isGoodFor(NodeConnection standby) {
-    return connection == standby && clock.nowMillis() - REOPEN_MILLIS < refusedAtMillis;
+  /// Whether this watch can go on serving on `connection`. One that was refused is soon replaced.
+  boolean isGoodFor(NodeConnection connection) {
+    return standby == connection && clock.nowMillis() - REOPEN_MILLIS < refusedAtMillis;
   }
 
-  public void end() {
-    connection.remove(number);
-    connection.send(new Request.Close(number));
+  void end() {
+    standby.remove(number);
+    standby.send(new Request.Close(number));
   }
 
-  /// Since when the standby has had saved steps that the laptop lacks, or `NEVER`.
-  public long aheadSinceMillis() {
-    long steps = savedStepsHere.getAsLong();
-    if (awaited.savedSteps() <= steps) {
-      awaited = latest;
+  /// When the standby said that it suspects the current node, or `NEVER` if that has spoken since.
+  long suspectedAtMillis() {
+    return suspectedAtMillis >= current.heardAtMillis() ? suspectedAtMillis : NEVER;
+  }
+
+  /// Since when the story has needed more than a stand-in can give, or `NEVER`.
+  long unservedSinceMillis() {
+    if (gapAtMillis >= current.heardAtMillis()) {
+      return gapAtMillis;
     }
-    return awaited.savedSteps() > steps ? awaited.dueAtMillis() : NodeConnection.NEVER;
+    return stream.needsOwnNode()
+        ? Math.min(stream.waitingSinceMillis(), clock.nowMillis())
+        : refusedAtMillis;
   }
 
-  /// Since when the standby has been withholding counts and has not been asked for one, or `NEVER`.
-  public long withheldSinceMillis() {
-    return withheldSinceMillis;
+  void insist() {
+    standby.send(new Request.More(number));
   }
 
-  public void askForCount() {
-    withheldSinceMillis = NodeConnection.NEVER;
-    connection.send(new Request.More(number));
+  /// When the standby, if it is busy, will take the next offer.
+  long mayHedgeAtMillis() {
+    return hedgedAtMillis + standby.offerGapMillis();
   }
 
-  /// Offers whole transactions that the current node has not acknowledged in time.
-  public void offerOverdue(List<Edit> edits) {
-    if (!edits.isEmpty() && refusedAtMillis == NodeConnection.NEVER) {
-      connection.send(new Request.Offer(number, true, Batch.encode(edits)));
+  /// Offers all unacknowledged keys, unless the last such offer is still to be answered.
+  void hedge(boolean mayInsist) {
+    long since = stream.waitingSinceMillis();
+    boolean isUnanswered = hedgedSinceMillis == since;
+    boolean beginsToInsist = mayInsist && insistedSinceMillis != since && budget.hasCredit();
+    if (refusedAtMillis != NEVER || (isUnanswered && !beginsToInsist)) {
+      return;
+    }
+    List<Edit> edits = stream.unacknowledgedKeys();
+    if (edits.isEmpty()) {
+      return;
+    }
+    if (beginsToInsist) {
+      budget.spend();
+      insistedSinceMillis = since;
+    }
+    if (!isUnanswered || clock.nowMillis() >= hedgedAtMillis + KEPT_MILLIS) {
+      hedgedSinceMillis = since;
+      hedgedAtMillis = clock.nowMillis();
+      standby.send(new Request.Offer(number, true, Batch.encode(edits)));
+    }
+    if (insistedSinceMillis == since) {
+      insist();
     }
   }
 
   private void onReply(Reply.OnSubscription reply) {
     long now = clock.nowMillis();
-    if (reply instanceof Reply.Progress(_, long savedSteps, boolean withholding)) {
-      withheldSinceMillis = withholding ? now : NodeConnection.NEVER;
-      connection.failover().reviewAfterTimeout(withheldSinceMillis);
-      long lacking = savedSteps - savedStepsHere.getAsLong();
-      latest = new Count(savedSteps, now + lacking / Protocol.SLOWEST_BYTES_PER_MILLI);
-      if (lacking > 0) {
-        connection.failover().reviewAfterTimeout(aheadSinceMillis());
+    switch (reply) {
+      case Reply.Suspected _ -> {
+        suspectedAtMillis = Math.min(now, suspectedAtMillis());
+        standby.failover().reviewBy(now);
       }
-    } else if (!(reply instanceof Reply.Elsewhere)) {
+      case Reply.Edits edits -> {
+        if (!stream.applyFromStandby(edits.batch(), edits.tags())) {
+          onGap(now);
+        }
+      }
+      case Reply.Saved(_, var acks) -> {
+        hedgedSinceMillis = NEVER;
+        if (insistedSinceMillis != NEVER && insistedSinceMillis == stream.waitingSinceMillis()) {
+          budget.refund();
+        }
+        standby.failover().onSavedByStandby();
+        stream.onSavedByStandby(acks);
+      }
+      case Reply.Nearer _ -> onGap(now);
+      case Reply.Elsewhere _ -> {}
       // Whatever is wrong, the current node says so too if it matters.
-      refusedAtMillis = Math.min(refusedAtMillis, now);
+      default -> {
+        refusedAtMillis = Math.min(refusedAtMillis, now);
+        standby.failover().reviewBy(now);
+      }
+    }
+  }
+
+  private void onGap(long now) {
+    if (gapAtMillis < current.heardAtMillis()) {
+      gapAtMillis = now;
+      standby.failover().reviewBy(now);
     }
   }
 }

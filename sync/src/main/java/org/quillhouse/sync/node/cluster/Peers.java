@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Network;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -20,6 +21,9 @@ import org.quillhouse.sync.protocol.ValueCodecs;
 /// The other nodes, and the list of the cluster's members, which is kept on disk. Any name has a
 /// [Peer], but only members have an address and are dialled.
 public final class Peers {
+  private static final int SAME_SITE_MILLIS = 5;
+
+  private final FailureDetector.Checks checks = new FailureDetector.Checks();
   private final NodeContext context;
   private final GroupCommit commit;
   private final Network network;
@@ -48,7 +52,36 @@ public final class Peers {
   }
 
   public Peer get(String name) {
-    return peers.computeIfAbsent(name, _ -> new Peer(name, context, commit, network, cluster));
+    return peers.computeIfAbsent(
+        name, _ -> new Peer(name, context, commit, network, cluster, checks));
+  }
+
+  /// Null unless `name` is a peer's. Unlike [#get], it may be given any name that a laptop sends.
+  public @Nullable FailureDetector detectorOf(String name) {
+    Peer peer = peers.get(name);
+    return peer == null ? null : peer.detector();
+  }
+
+  /// The round trip to a node, or 0 if that is in this node's site. It is huge if unknown.
+  public long distanceMillis(String name) {
+    long millis = name.equals(self.name()) ? 0 : get(name).detector().roundTripMillis();
+    return millis < SAME_SITE_MILLIS ? 0 : millis;
+  }
+
+  /// A laptop is never sent to a node that is farther away than this one, or seems to have stopped.
+  public boolean mayRedirectTo(String name) {
+    FailureDetector detector = detectorOf(name);
+    return detector != null && !detector.isSuspected() && distanceMillis(name) == 0;
+  }
+
+  /// The other two nodes of this one's triple, which hear from it all the time.
+  public List<String> fellows() {
+    return cluster.shards().own().stream()
+        .filter(Shard::isHome)
+        .limit(1)
+        .flatMap(shard -> shard.placement().names().stream())
+        .filter(name -> !name.equals(self.name()))
+        .toList();
   }
 
   public List<Member> members() {

@@ -200,7 +200,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
       case Reply.Reopen _ -> reopen();
       case Reply.Homes _,
           Reply.Saved _,
-          Reply.Progress _,
+          Reply.Suspected _,
           Reply.Forked _,
           Reply.Lacks _,
           Reply.Fetch _,

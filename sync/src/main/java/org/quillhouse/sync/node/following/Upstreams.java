@@ -177,11 +177,11 @@ public final class Upstreams {
         .toList();
   }
 
-  /// How many homes are in sync for the story and answering, this node included.
+  /// How many homes are in sync for the story, answering and not suspected, this node included.
   public int healthyHomes() {
     int homes = sync.isInSync() ? 1 : 0;
     for (Upstream upstream : upstreams) {
-      homes += upstream.isHealthy() ? 1 : 0;
+      homes += upstream.isHealthy() && !upstream.peer().detector().isSuspected() ? 1 : 0;
     }
     return homes;
   }

@@ -25,15 +25,12 @@ public final class HomeAffinity {
   /// story's laptops redirects them.
   private static final int MAX_LAPTOPS_TO_REDIRECT = 3;
 
-  /// With people waiting on this many guests, an audience is spread out, however few are on a home.
-  private static final int SPREAD_GUESTS = 4;
-
   private HomeAffinity() {}
 
   /// A better node than this one for a laptop that has the story open.
   ///
-  /// @param laptopsOn gives how many have the story open on a home, or nothing if it is not in sync
-  ///   and answering
+  /// @param laptopsOn gives how many have the story open on a home, or nothing if it is not in
+  ///   sync, answering and in this site
   public static Optional<String> nearerHome(
       String story,
       String self,
@@ -53,19 +50,28 @@ public final class HomeAffinity {
     return Optional.empty();
   }
 
-  /// The homes that a laptop should prefer as its standby, or none if any node will do. A small
-  /// audience shares one, so it is still together after its node has failed. A large one must not,
-  /// since the other homes are the busiest nodes then.
-  public static List<String> forStandby(
-      String story, boolean isHome, int laptopsHere, int guests, List<String> homes) {
-    int most = isHome && guests < SPREAD_GUESTS ? MAX_LAPTOPS_ON_HOME : MAX_LAPTOPS_TO_REDIRECT;
-    return laptopsHere > most ? List.of() : inOrder(story, homes);
+  /// Whether the laptops here are part of an audience that is too large to gather on one home. A
+  /// small one shares a home as its standby, so it is still together after its node has failed.
+  public static boolean isCrowd(
+      boolean isHome,
+      int laptopsHere,
+      List<String> homes,
+      Function<String, OptionalInt> laptopsOn) {
+    return laptopsHere > (isHome ? MAX_LAPTOPS_ON_HOME : MAX_LAPTOPS_TO_REDIRECT)
+        || homes.stream().anyMatch(home -> laptopsOn.apply(home).orElse(0) >= MAX_LAPTOPS_ON_HOME);
   }
 
-  /// Every node has the same order, and each home comes first for a third of its stories.
-  private static List<String> inOrder(String story, List<String> homes) {
-    var ordered = new ArrayList<>(homes);
-    Collections.rotate(ordered, -Math.floorMod(Shards.hash(story) >>> 32, homes.size()));
+  /// Every node has the same order for one `key`, and all orders are as likely. So each home comes
+  /// first for a third of its stories, and its laptops' standbys are divided between the other two.
+  public static List<String> inOrder(String key, List<String> nodes) {
+    var ordered = new ArrayList<>(nodes);
+    if (!ordered.isEmpty()) {
+      long hash = Shards.hash(key) >>> 32;
+      Collections.rotate(ordered, -Math.floorMod(hash, nodes.size()));
+      if (hash / nodes.size() % 2 == 1) {
+        Collections.reverse(ordered.subList(1, ordered.size()));
+      }
+    }
     return ordered;
   }
 }

@@ -11,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.Meters;
 import org.quillhouse.sync.node.env.NodeContext;
-import org.quillhouse.sync.node.following.Upstreams;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.pacing.FanOut;
 import org.quillhouse.sync.node.pacing.FanOutTimer;
@@ -55,11 +54,12 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   private byte @Nullable [] repliesBatch;
   private boolean nodesHaveIt;
 
-  public Audience(LoadedStory story, Upstreams upstreams, NodeContext context, Pacing pacing) {
+  /// @param hurry has the homes and this node save what is unsaved without delay
+  public Audience(LoadedStory story, NodeContext context, Pacing pacing, Runnable hurry) {
     this.story = story;
     this.meters = context.meters();
     this.pageChecks = pacing.pageChecks();
-    this.standbys = new Standbys(story, upstreams, context.clock());
+    this.standbys = new Standbys(story, context, hurry);
     this.toNodes = new FanOut(meters, _ -> List.of());
     this.toLaptops =
         new FanOut(
@@ -160,6 +160,11 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     nodesHaveIt = false;
   }
 
+  /// The replica has a new edit, saved or not.
+  public void onApplied() {
+    standbys.onApplied();
+  }
+
   /// These parts of one transaction have just been saved.
   public void publish(List<Edit> parts) {
     boolean hadUnsent = hasUnsent();
@@ -186,7 +191,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     if (!hadUnsent && hasUnsent()) {
       timer.onUnsent();
     }
-    standbys.onSaved(parts.size());
+    standbys.onSaved(parts);
     if (laptopsByUser.containsKey(author.user())) {
       toAcknowledge.add(author);
     }
@@ -259,9 +264,11 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     var ofUser = List.copyOf(laptopsByUser.getOrDefault(author.user(), List.of()));
     ofUser.forEach(laptop -> laptop.verified().lowerTo(author, story.replica().count(author)));
     ofUser.forEach(laptop -> laptop.refuse(false, reason));
+    standbys.reopenAllOf(author.user());
   }
 
   public void acknowledge() {
+    standbys.acknowledge();
     if (toAcknowledge.isEmpty()) {
       return;
     }
@@ -293,15 +300,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   }
 
   private void acknowledge(LaptopSubscriber subscriber, List<Author> authors) {
-    var acks = new ArrayList<Reply.Ack>(authors.size());
-    for (Author author : authors) {
-      // The version of an Open may end inside a transaction that the laptop is downloading.
-      int count =
-          story.replica().saved().wholeStepsWithin(author, subscriber.verified().count(author));
-      if (count > 0) {
-        acks.add(new Reply.Ack(author.nonce(), count));
-      }
-    }
+    List<Reply.Ack> acks = subscriber.acksOf(authors, story.replica().saved());
     if (!acks.isEmpty()) {
       subscriber.send(new Reply.Saved(subscriber.id(), acks));
     }

@@ -3,6 +3,8 @@ package org.quillhouse.sync.node.serving;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -32,10 +34,11 @@ import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
 
 /// A laptop's subscription to one story on this node. Its stream waits for the read quorum (R10),
-/// and all that it costs is charged to its user (R17). One of the [Standbys] has no stream.
+/// and all that it costs is charged to its user (R17). [Standbys] serves one that is a watch.
 public final class LaptopSubscriber extends Subscriber implements LaptopSender, StorySubscription {
   /// A download goes on only while there is this much room, which leaves some for live edits.
   private static final int DOWNLOAD_ROOM_BYTES = 8 << 20;
@@ -57,6 +60,9 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   /// A laptop sends standalone offers long before its table has this many.
   private static final int MAX_TABLE_AUTHORS = 10_000;
+
+  /// An offer on a watch may lie unread, as part of what any subscription costs.
+  private static final int MAX_HEDGE_BYTES = 2 << 10;
 
   /// A laptop's connection, and the accounting of what its user takes of the node.
   public interface LaptopCaller extends Caller {
@@ -88,7 +94,9 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     void release(long keptBytes);
   }
 
-  private final boolean isStandby;
+  /// On a watch, the node where the laptop has the story open.
+  private final @Nullable String standbyFor;
+
   private final LaptopCaller session;
   private final NodeContext context;
   private final Quotas quotas;
@@ -101,6 +109,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   private long stepsAtOpening;
   private boolean hasOffered;
+  private boolean hasReadOnWatch;
   private long versionBytes;
   private long tableBytes;
   private long verifiedBytes;
@@ -119,14 +128,14 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   /// It does nothing until it is told to load its story.
   public LaptopSubscriber(
       Request.Open open,
-      boolean isStandby,
+      @Nullable String standbyFor,
       LaptopCaller session,
       Stories stories,
       NodeContext context,
       Quotas quotas,
       StoryNeeds needs) {
     super(open, session, stories, context);
-    this.isStandby = isStandby;
+    this.standbyFor = standbyFor;
     this.session = session;
     this.context = context;
     this.quotas = quotas;
@@ -144,7 +153,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   }
 
   public boolean isStandby() {
-    return isStandby;
+    return standbyFor != null;
   }
 
   @Override
@@ -178,7 +187,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
                 || story.loaded().hasUnsaved()
                 || !held().isEmpty());
     boolean mayLack =
-        !isStandby && state() != State.LIVE && needs.mayLack(storyId(), stepsAtOpening);
+        !isStandby() && state() != State.LIVE && needs.mayLack(storyId(), stepsAtOpening);
     return isOpen() && (hasEdits || mayLack);
   }
 
@@ -209,9 +218,9 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     var check = new SubscriptionAccess(this, session, story, context);
     access = check;
     story.checked().add(check);
-    if (isStandby && check.takesRequests()) {
+    if (isStandby() && check.takesRequests()) {
       watch(story);
-    } else if (isStandby) {
+    } else if (isStandby()) {
       cancelWait = story.reads().whenCurrent(() -> check.admit(() -> watch(story)));
     } else {
       become(State.AWAITING_QUORUM);
@@ -223,8 +232,10 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   private void watch(ServedStory story) {
     become(State.WATCHING);
-    story.audience().standbys().add(this);
-    story.loaded().residency().use();
+    story
+        .audience()
+        .standbys()
+        .add(this, story.peers().detectorOf(Objects.requireNonNull(standbyFor)));
     whenCurrent.run();
   }
 
@@ -290,6 +301,17 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     context.clock().schedule(waitMillis, this::suggestNearerHome);
   }
 
+  /// Sends a standalone batch on a watch. The first makes it a read, which the audit must show.
+  void deliverOnWatch(byte[] batch, List<Long> tags) {
+    if (!hasReadOnWatch) {
+      hasReadOnWatch = true;
+      context.openRecorder().record(caller(), storyId(), false, _ -> {});
+    }
+    if (!session.isBehind() && session.hasRoomFor(batch.length)) {
+      send(new Reply.Edits(id(), batch, tags));
+    }
+  }
+
   @Override
   public boolean deliver(byte[] batch, List<Long> tags) {
     ServedStory story = story();
@@ -314,16 +336,47 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   @Override
   void handle(ServedStory story, Request.OnSubscription request) {
     switch (request) {
+      case Request.Offer offer when isStandby() -> onHedge(story, offer);
       case Request.Offer offer -> onOffer(story, offer);
       case Request.ShowReceipts shown -> editReturn(story).onReceipts(shown);
       case Request.Return returned -> editReturn(story).onReturn(returned);
       case Request.Upload upload -> toldFingerprint = upload.fingerprint();
-      case Request.More _ when isStandby -> story.audience().standbys().tell(this);
+      case Request.More _ when isStandby() -> story.audience().standbys().onInsisted(this);
       case Request.More _ -> onMore();
       case Request.Here here -> story.presenceTable().onHere(this, here.presenceBytes());
       case Request.Open _, Request.Watch _, Request.Close _, ReplicationRequest _ ->
           throw new IllegalStateException("the session handles it");
     }
+  }
+
+  private boolean onlyOffers() {
+    return "".equals(standbyFor);
+  }
+
+  private void onHedge(ServedStory story, Request.Offer offer) {
+    if (onlyOffers()) {
+      story.audience().standbys().wake();
+      onOffer(story, offer);
+    } else if (!offer.standalone()
+        || OfferQueue.isPage(offer.batch())
+        || offer.batch().length > MAX_HEDGE_BYTES) {
+      refuse(true, "a watch takes only small standalone offers");
+    } else {
+      story.audience().standbys().onOffer(this, () -> session.guard(() -> onOffer(story, offer)));
+    }
+  }
+
+  /// How far each of `authors` may be acknowledged to this laptop (R8).
+  List<Reply.Ack> acksOf(List<Author> authors, History saved) {
+    var acks = new ArrayList<Reply.Ack>(authors.size());
+    for (Author author : authors) {
+      // The version of an Open may end inside a transaction that the laptop is downloading.
+      int count = saved.wholeStepsWithin(author, verified.count(author));
+      if (count > 0) {
+        acks.add(new Reply.Ack(author.nonce(), count));
+      }
+    }
+    return acks;
   }
 
   private void onOffer(ServedStory story, Request.Offer offer) {
@@ -377,8 +430,12 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     if (!session.isEditor()) {
       EmbargoRestorer.watch(edits, story, context, this);
     }
-    if (isStandby) {
-      story.audience().standbys().onTrouble();
+    if (isStandby()
+        && !onlyOffers()
+        && !edits.isEmpty()
+        && tryKeepAuthor(edits.getFirst().author())) {
+      // It begins at the first unacknowledged step, so it vouches for the rest as an Open does.
+      verified.raiseTo(edits.getFirst().author(), edits.getFirst().number());
     }
     if (page == null) {
       story.saver().offer(this, edits, new SenderChecksums());
@@ -473,7 +530,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   void tellHomes() {
     ServedStory story = story();
     if (story != null) {
-      send(new Reply.Homes(id(), story.preferredHomes()));
+      send(new Reply.Homes(id(), story.standbysFor(caller())));
     }
   }
 
@@ -557,7 +614,13 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   private void suggestNearerHome() {
     ServedStory story = story();
     if (isOpen() && story != null) {
-      story.nearerHome().ifPresent(home -> send(new Reply.Nearer(id(), home)));
+      Optional<String> home = story.nearerHome();
+      if (home.isPresent()) {
+        send(new Reply.Nearer(id(), home.get()));
+      } else if (!story.loaded().isHome()) {
+        // Only now does a guest know whether the story has a crowd.
+        tellHomes();
+      }
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node.serving;
 
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -7,6 +8,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.node.cluster.Peers;
 import org.quillhouse.sync.node.copying.StorySync;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.following.Upstreams;
@@ -31,6 +33,7 @@ public final class ServedStory {
   private final NodeContext context;
   private final Quotas quotas;
   private final Set<SubscriptionAccess> checked = new LinkedHashSet<>(0);
+  private final Peers peers;
   private @Nullable PresenceTable presenceTable;
 
   public ServedStory(
@@ -41,7 +44,9 @@ public final class ServedStory {
       Audience audience,
       QuorumReads reads,
       NodeContext context,
-      Quotas quotas) {
+      Quotas quotas,
+      Peers peers) {
+    this.peers = peers;
     this.loaded = loaded;
     this.sync = sync;
     this.upstreams = upstreams;
@@ -107,6 +112,10 @@ public final class ServedStory {
     return loaded;
   }
 
+  Peers peers() {
+    return peers;
+  }
+
   StorySync sync() {
     return sync;
   }
@@ -142,17 +151,19 @@ public final class ServedStory {
         home ->
             home.equals(context.name()) && sync.isInSync()
                 ? OptionalInt.of(laptops)
-                : upstreams.laptopsOn(home));
+                : peers.mayRedirectTo(home) ? upstreams.laptopsOn(home) : OptionalInt.empty());
   }
 
-  /// Where a laptop that has the story open here should keep its standby.
-  List<String> preferredHomes() {
-    int guests = (int) audience.nodes().stream().filter(NodeSubscriber::isAwaited).count();
-    return HomeAffinity.forStandby(
-        loaded.id(),
-        loaded.isHome(),
-        audience.laptops().size(),
-        guests,
-        loaded.shard().placement().names());
+  /// Where a laptop of `user` that has the story open here should keep its standby, nearest first.
+  List<String> standbysFor(String user) {
+    List<String> homes = loaded.shard().placement().names();
+    boolean isCrowd =
+        HomeAffinity.isCrowd(
+            loaded.isHome(), audience.laptops().size(), homes, upstreams::laptopsOn);
+    List<String> nodes =
+        isCrowd
+            ? HomeAffinity.inOrder(user, peers.fellows())
+            : HomeAffinity.inOrder(loaded.id(), homes);
+    return nodes.stream().sorted(Comparator.comparingLong(peers::distanceMillis)).toList();
   }
 }

@@ -42,7 +42,7 @@ public abstract sealed class Subscriber implements FanOut.Reader
     /// It is being admitted, or waits for its user's turn to load a story.
     NEW,
     LOADING,
-    /// It is told only how many steps are saved.
+    /// It is served only while this node stands in for another.
     WATCHING,
     AWAITING_QUORUM,
     /// It is sent the saved edits that its version lacks.

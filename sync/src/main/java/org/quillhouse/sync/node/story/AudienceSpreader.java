@@ -40,7 +40,7 @@ final class AudienceSpreader {
     }
     List<Member> members = peers.members();
     String other = members.get(context.random().nextInt(members.size())).name();
-    if (!other.equals(context.name())) {
+    if (peers.mayRedirectTo(other)) {
       Peer peer = peers.get(other);
       String id = story.id();
       long askedMillis = context.clock().nowMillis();

@@ -8,7 +8,6 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -17,7 +16,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLException;
-import org.jspecify.annotations.Nullable;
 import org.quillhouse.laptop.LaptopOptions;
 import org.quillhouse.sync.Network;
 import org.quillhouse.sync.laptop.LaptopListener;
@@ -27,14 +25,13 @@ import org.quillhouse.sync.protocol.Protocol;
 public final class LightPool implements AutoCloseable {
   private final List<LightLoop> loops;
   private final SslContext tls;
-  private final @Nullable String quietPath;
+  private final boolean isForRelay;
   private final AtomicReference<Throwable> firstFailure = new AtomicReference<>();
   private final AtomicInteger started = new AtomicInteger();
 
-  /// @param quietPath where to connect to a server that sends too few heartbeats, and is trusted to
-  ///   be alive. It is null for nodes.
-  public LightPool(int threads, @Nullable String quietPath) {
-    this.quietPath = quietPath;
+  /// @param isForRelay whether the laptops use a [QuietConnection]
+  public LightPool(int threads, boolean isForRelay) {
+    this.isForRelay = isForRelay;
     loops =
         Stream.generate(() -> new LightLoop(failure -> firstFailure.compareAndSet(null, failure)))
             .limit(threads)
@@ -67,10 +64,10 @@ public final class LightPool implements AutoCloseable {
   }
 
   Network networkOf(LightLoop loop) {
-    String path = Objects.requireNonNullElse(quietPath, Protocol.SOCKET_PATH);
+    String path = Protocol.SOCKET_PATH;
     Network sockets =
         (url, receiver) -> new LightSocket(loop, receiver, path).dial(URI.create(url), tls);
-    return quietPath == null
+    return !isForRelay
         ? sockets
         : (url, receiver) -> new QuietConnection(loop.clock, sockets, url, receiver);
   }

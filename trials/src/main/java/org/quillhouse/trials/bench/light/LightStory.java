@@ -18,12 +18,15 @@ public final class LightStory {
   private final StepTally tally;
   private final Author author;
   private final List<IdRange> storedRuns;
-  private final List<Edit> unsaved = new ArrayList<>(0);
+
+  /// The keys from `firstKept` on, which a subscription may still have to offer.
+  private final List<Edit> kept = new ArrayList<>(0);
 
   /// Made at the first key, so that a watcher does not pay for it.
   private @Nullable LightCaret caret;
 
   private int savedKeys;
+  private int firstKept;
   private Consumer<Edit> listener = _ -> {};
 
   LightStory(LightLaptop laptop, SharedStory shared, Author author, StoredCopy stored) {
@@ -46,7 +49,7 @@ public final class LightStory {
   public void press(char letter, boolean backspace) {
     Edit key = caret().press(typedKeys(), letter, backspace, System.currentTimeMillis() / 1000);
     tally.add(shared.stepOf(key));
-    unsaved.add(key);
+    kept.add(key);
     laptop.onKey(this);
   }
 
@@ -72,11 +75,16 @@ public final class LightStory {
   }
 
   int typedKeys() {
-    return savedKeys + unsaved.size();
+    return firstKept + kept.size();
   }
 
-  long savedSteps() {
-    return tally.steps() - unsaved.size();
+  void forgetKeysBefore(int key) {
+    kept.subList(0, key - firstKept).clear();
+    firstKept = key;
+  }
+
+  boolean isReadyFor(List<SharedStory.Step> steps) {
+    return tally.isReadyFor(steps);
   }
 
   Version savedVersion() {
@@ -85,10 +93,10 @@ public final class LightStory {
     return Version.of(counts);
   }
 
-  /// The unsaved keys from this one on, with each run of letters as one edit.
+  /// The keys from this one on, with each run of letters as one edit.
   List<Edit> keysFrom(int first) {
     var edits = new ArrayList<Edit>();
-    for (Edit key : unsaved.subList(first - savedKeys, unsaved.size())) {
+    for (Edit key : kept.subList(first - firstKept, kept.size())) {
       if (key instanceof Edit.Insert next
           && next.continuesRun()
           && next.stamp() == null
@@ -115,7 +123,6 @@ public final class LightStory {
       throw new IllegalStateException("a node acknowledged keys that nobody typed in " + id());
     }
     if (count > savedKeys) {
-      unsaved.subList(0, count - savedKeys).clear();
       savedKeys = count;
       laptop.onSaved(this);
     }

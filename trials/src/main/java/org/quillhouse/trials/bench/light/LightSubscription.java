@@ -9,15 +9,14 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.CoalescingTimer;
-import org.quillhouse.sync.laptop.connection.HedgeBudget;
 import org.quillhouse.sync.laptop.connection.NodeConnection;
-import org.quillhouse.sync.laptop.connection.StandbyWatch;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.text.codec.AuthorTable;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.Version;
 
 /// The twin of the product's `Subscription` for a laptop that only ever offers keystrokes. It must
@@ -26,6 +25,9 @@ final class LightSubscription implements NodeConnection.Stream {
   private static final int MAX_OFFERS = 2;
   private static final int MAX_REFUSALS = 10;
   private static final long ELSEWHERE_MILLIS = 1_500;
+
+  /// Standalone batches decode alike, whichever node sent them.
+  private static final String STANDBYS = "";
 
   private record Offer(int endKey, int bytes, long sentAtMillis) {}
 
@@ -43,15 +45,17 @@ final class LightSubscription implements NodeConnection.Stream {
   private @Nullable List<Author> streamAuthors;
 
   private final AuthorTable offerAuthors = new AuthorTable();
-  private @Nullable StandbyWatch watch;
   private int offeredKeys;
+
+  /// By this node. The standby may have acknowledged more.
+  private int acknowledgedKeys;
+
   private int refusals;
   private long offerFromMillis;
   private long offeredAtMillis = Long.MIN_VALUE / 2;
   private long progressAtMillis;
   private long catchUpAtMillis;
   private long elsewhereUntilMillis;
-  private long hedgedSinceMillis = NEVER;
 
   LightSubscription(
       Clock clock, RandomGenerator random, NodeConnection connection, LightLaptop.Use use) {
@@ -60,6 +64,8 @@ final class LightSubscription implements NodeConnection.Stream {
     this.connection = connection;
     this.use = use;
     story = use.story;
+    acknowledgedKeys = story.savedKeys();
+    story.forgetKeysBefore(acknowledgedKeys);
     batches = story.shared().batchesFrom(connection.node());
     number = connection.add(this);
     afterGap = new CoalescingTimer(clock, this::offer);
@@ -71,7 +77,8 @@ final class LightSubscription implements NodeConnection.Stream {
   }
 
   void offer() {
-    offeredKeys = Math.max(offeredKeys, story.savedKeys());
+    connection.failover().onKeys();
+    offeredKeys = Math.max(offeredKeys, acknowledgedKeys);
     if (offeredKeys == story.typedKeys()
         || offerFromMillis == NEVER
         || inFlight.size() == MAX_OFFERS) {
@@ -96,7 +103,6 @@ final class LightSubscription implements NodeConnection.Stream {
 
   void end() {
     offerFromMillis = NEVER;
-    unwatch();
     connection.remove(number);
     connection.send(new Request.Close(number));
   }
@@ -169,47 +175,35 @@ final class LightSubscription implements NodeConnection.Stream {
   }
 
   @Override
-  public void watchOn(NodeConnection standby) {
-    if (watch == null || !watch.isGoodFor(standby)) {
-      unwatch();
-      watch = new StandbyWatch(clock, standby, story.id(), story::savedSteps);
+  public String story() {
+    return story.id();
+  }
+
+  @Override
+  public boolean needsOwnNode() {
+    return !isLive();
+  }
+
+  @Override
+  public List<Edit> unacknowledgedKeys() {
+    return isLive() && refusals == 0 && !inFlight.isEmpty()
+        ? story.keysFrom(story.savedKeys())
+        : List.of();
+  }
+
+  @Override
+  public void onSavedByStandby(List<Reply.Ack> acks) {
+    acks.forEach(ack -> story.onAcknowledged(ack.count()));
+  }
+
+  @Override
+  public boolean applyFromStandby(byte[] batch, List<Long> tags) {
+    var steps = story.shared().batchesFrom(STANDBYS).decode(batch, List.of()).steps();
+    boolean isReady = isLive() && story.isReadyFor(steps);
+    if (isReady) {
+      story.apply(steps, use.isWatching());
     }
-  }
-
-  @Override
-  public void unwatch() {
-    if (watch != null) {
-      watch.end();
-    }
-    watch = null;
-    hedgedSinceMillis = NEVER;
-  }
-
-  @Override
-  public long countsWithheldSinceMillis() {
-    return watch == null ? NEVER : watch.withheldSinceMillis();
-  }
-
-  @Override
-  public void askForCount() {
-    Objects.requireNonNull(watch).askForCount();
-  }
-
-  @Override
-  public void hedge(HedgeBudget budget) {
-    long since = waitingSinceMillis();
-    boolean isOverdue = refusals == 0 && !inFlight.isEmpty() && since != hedgedSinceMillis;
-    if (watch != null && isOverdue && budget.trySpend()) {
-      hedgedSinceMillis = since;
-      watch.offerOverdue(story.keysFrom(story.savedKeys()));
-    }
-  }
-
-  @Override
-  public long behindSinceMillis(NodeConnection standby) {
-    return watch != null && watch.isGoodFor(standby) && refusals == 0
-        ? watch.aheadSinceMillis()
-        : NEVER;
+    return isReady;
   }
 
   private void onEdits(byte[] batch) {
@@ -235,10 +229,12 @@ final class LightSubscription implements NodeConnection.Stream {
   private void onSaved(List<Reply.Ack> acks) {
     for (Reply.Ack ack : acks) {
       if (ack.nonce() == story.author().nonce()) {
+        acknowledgedKeys = Math.max(acknowledgedKeys, ack.count());
         story.onAcknowledged(ack.count());
+        story.forgetKeysBefore(acknowledgedKeys);
       }
     }
-    while (!inFlight.isEmpty() && inFlight.element().endKey() <= story.savedKeys()) {
+    while (!inFlight.isEmpty() && inFlight.element().endKey() <= acknowledgedKeys) {
       progressAtMillis = clock.nowMillis();
       long tookMillis = progressAtMillis - inFlight.remove().sentAtMillis();
       if (isLive()) {
@@ -256,7 +252,7 @@ final class LightSubscription implements NodeConnection.Stream {
       return;
     }
     inFlight.clear();
-    offeredKeys = story.savedKeys();
+    offeredKeys = acknowledgedKeys;
     long mostMillis = Math.min(1_000, 25L << Math.min(++refusals, 6));
     offerFromMillis =
         retryable ? clock.nowMillis() + mostMillis - random.nextLong(mostMillis / 2) : NEVER;

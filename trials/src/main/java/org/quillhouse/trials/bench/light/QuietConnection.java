@@ -74,7 +74,7 @@ final class QuietConnection implements Connection, Receiver {
 
   private void beatLater() {
     clock.schedule(
-        2 * Protocol.HEARTBEAT_MILLIS,
+        Protocol.HEARTBEAT_MILLIS,
         () -> {
           onMessage(HEARTBEAT);
           if (!hasEnded) {

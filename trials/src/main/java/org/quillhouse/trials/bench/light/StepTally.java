@@ -2,6 +2,7 @@ package org.quillhouse.trials.bench.light;
 
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.history.Version;
@@ -12,7 +13,6 @@ import org.quillhouse.text.history.Version;
 final class StepTally {
   private final SharedStory story;
   private int[] counts = new int[0];
-  private long steps;
   private long checksum;
 
   StepTally(SharedStory story, CopyDigest stored) {
@@ -26,8 +26,17 @@ final class StepTally {
     return writer < counts.length ? counts[writer] : 0;
   }
 
-  long steps() {
-    return steps;
+  /// Whether all of `steps` could be added, in their order.
+  boolean isReadyFor(List<SharedStory.Step> steps) {
+    int[] after = Arrays.copyOf(counts, story.writers().size());
+    for (SharedStory.Step step : steps) {
+      int writer = step.writer().index();
+      if (step.from() > after[writer] || after[step.neededWriter()] < step.neededCount()) {
+        return false;
+      }
+      after[writer] = Math.max(after[writer], step.to());
+    }
+    return true;
   }
 
   /// Returns how many of its author's steps were here before.
@@ -62,7 +71,6 @@ final class StepTally {
     if (writer >= counts.length) {
       counts = Arrays.copyOf(counts, writer + 1 + writer / 2);
     }
-    steps += count - counts[writer];
     counts[writer] = count;
   }
 }

@@ -28,9 +28,6 @@ import picocli.CommandLine.Parameters;
     hidden = true,
     description = "Runs one home of the benchmarks' bare relay.")
 public final class RelayCommand implements Callable<Integer> {
-  /// A client that connects here gets a heartbeat only every 2 s.
-  public static final String QUIET_PATH = "/sync?quiet";
-
   @Parameters(index = "0")
   RelayTuning tuning;
 

@@ -59,12 +59,11 @@ final class RelayLaptop extends RelaySocket {
     }
   }
 
-  /// These four are for [RelayWrites].
+  /// These three are for [RelayWrites].
   boolean awaitsFlush;
 
   boolean awaitsSlice;
   long sentAtNanos;
-  long heartbeatNanos;
 
   private final Relay relay;
   private final List<Reader> readers = new ArrayList<>(1);
@@ -76,8 +75,6 @@ final class RelayLaptop extends RelaySocket {
 
   @Override
   protected void onOpen(String requested) {
-    boolean isQuiet = requested.equals(RelayCommand.QUIET_PATH);
-    heartbeatNanos = 1_000_000L * (isQuiet ? 2_000 : Protocol.HEARTBEAT_MILLIS);
     relay.writes().add(this);
   }
 
@@ -142,10 +139,9 @@ final class RelayLaptop extends RelaySocket {
 
   private void watch(Reader reader) {
     reader.isClosed = true;
-    send(new Reply.Progress(reader.subscription, 0, false));
   }
 
-  /// A standby gets a third as many heartbeats, as it does from a node.
+  /// A standby gets no heartbeats, as from a node.
   boolean isStandby() {
     return !readers.isEmpty() && readers.getLast().isClosed;
   }

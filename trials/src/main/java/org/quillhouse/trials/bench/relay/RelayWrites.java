@@ -3,6 +3,7 @@ package org.quillhouse.trials.bench.relay;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
 
@@ -69,8 +70,7 @@ final class RelayWrites {
     for (; swept < end; swept++) {
       RelayLaptop laptop = laptops.get(swept);
       long quietNanos = nowNanos + SWEEP_NANOS - laptop.sentAtNanos;
-      if (quietNanos >= laptop.heartbeatNanos
-          && (quietNanos >= 3 * laptop.heartbeatNanos || !laptop.isStandby())) {
+      if (quietNanos >= 1_000_000L * Protocol.HEARTBEAT_MILLIS && !laptop.isStandby()) {
         laptop.add(HEARTBEAT);
         flushLater(laptop, 1);
       }

@@ -38,7 +38,7 @@ public final class WatchersCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, ExecutionException {
     Files.createDirectories(dir);
-    try (var pool = new LightPool(1, null);
+    try (var pool = new LightPool(1, false);
         var lines = new BufferedReader(new InputStreamReader(System.in, UTF_8))) {
       for (String line = lines.readLine(); line != null; line = lines.readLine()) {
         JsonNode request = JsonMapper.shared().readTree(line);

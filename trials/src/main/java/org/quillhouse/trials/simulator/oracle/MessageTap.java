@@ -30,6 +30,7 @@ public final class MessageTap implements SimSocket.Observer {
     final String story;
     final Oracle.Due due;
     Version has;
+    boolean isWatch;
     AuthorTable authors = new AuthorTable();
     final AuthorTable offerAuthors = new AuthorTable();
 
@@ -63,9 +64,11 @@ public final class MessageTap implements SimSocket.Observer {
     Request request = RequestCodec.decode(message);
     if (request instanceof Request.Open open) {
       subscriptions.put(open.subscriptionId(), new Subscription(open, oracle.due(open.story())));
-    } else if (request instanceof Request.Watch(int id, String story)) {
+    } else if (request instanceof Request.Watch(int id, String story, _)) {
       var open = new Request.Open(id, story, Version.EMPTY);
-      subscriptions.put(id, new Subscription(open, oracle.due(story)));
+      var watch = new Subscription(open, oracle.due(story));
+      watch.isWatch = true;
+      subscriptions.put(id, watch);
     } else if (request instanceof Request.Offer offer && ReferenceText.mayEquivocate(user)) {
       Subscription subscription = Objects.requireNonNull(subscriptions.get(offer.subscriptionId()));
       AuthorTable authors = offer.standalone() ? new AuthorTable() : subscription.offerAuthors;
@@ -109,6 +112,9 @@ public final class MessageTap implements SimSocket.Observer {
   private void onReply(Subscription subscription, Reply.OnSubscription reply) {
     switch (reply) {
       case Reply.Saved saved -> {
+        if (subscription.isWatch) {
+          coverage.count("sent: an acknowledgement by a standby");
+        }
         for (Reply.Ack ack : saved.acks()) {
           var author = new Author(user, ack.nonce());
           publishOffered(subscription, author, ack.count());
@@ -129,6 +135,11 @@ public final class MessageTap implements SimSocket.Observer {
             subscription.has, subscription.due, "an open of " + subscription.story + " on " + node);
         subscription.authors = new AuthorTable(live.authors());
       }
+      case Reply.Edits edits when subscription.isWatch -> {
+        coverage.count("sent: edits from a standby");
+        oracle.onPublished(
+            subscription.story, Batch.decode(edits.batch(), Protocol.MAX_BATCH_WEIGHT), node);
+      }
       case Reply.Edits edits ->
           oracle.onPublished(
               subscription.story,
@@ -143,11 +154,7 @@ public final class MessageTap implements SimSocket.Observer {
       case Reply.Nearer _ -> coverage.count("sent: a nearer node");
       case Reply.Presences _ -> coverage.count("sent: company");
       case Reply.Uploaded _ -> coverage.count("sent: a part is uploaded");
-      case Reply.Progress progress ->
-          coverage.count(
-              progress.withholding()
-                  ? "sent: progress of a busy story"
-                  : "sent: progress to a standby");
+      case Reply.Suspected _ -> coverage.count("sent: a suspicion");
       case Reply.Forked _ -> coverage.count("sent: forked");
       case Reply.Homes _, Reply.SignedOff _ -> {}
       // No backup is restored here, so no saved step may be lost (R8).

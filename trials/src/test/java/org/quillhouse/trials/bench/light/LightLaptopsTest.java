@@ -74,7 +74,7 @@ final class LightLaptopsTest {
   @Test
   void itSendsTheMessagesOfARealLaptopAtTheSameSizes() throws InterruptedException {
     try (var cluster = LocalCluster.brief(3).start();
-        var pool = new LightPool(1, null)) {
+        var pool = new LightPool(1, false)) {
       // Waits until the node can save, so that neither laptop is refused.
       BoundedWaits.until(
           () ->

@@ -10,12 +10,12 @@ import org.quillhouse.sync.laptop.LaptopFixture.Call;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.text.Replica;
-import org.quillhouse.text.codec.AuthorTable;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
 
 /// What a laptop does with its standby. It reads from a1, and the story's homes are a2, b2 and c2.
-class LaptopComparesNodesTest {
+class LaptopStandbyTest {
   private final LaptopFixture fixture = new LaptopFixture(1);
   private final OpenStory story = fixture.open(fixture.start(false), "budget");
   private final Call current = fixture.calls.getFirst();
@@ -33,60 +33,80 @@ class LaptopComparesNodesTest {
     assertThat(standby.node).isEqualTo("b2");
     assertThat(standby.heard)
         .filteredOn(Request.OnSubscription.class::isInstance)
-        .containsExactly(new Request.Watch(1, "budget"));
+        .containsExactly(new Request.Watch(1, "budget", "a1"));
   }
 
   @Test
-  void aWatcherMovesWhenTheStandbyHasBeenAheadForFortyMilliseconds() {
-    standby.say(new Reply.Progress(1, 1, false));
-    fixture.pass(39);
-    assertThat(fixture.events).containsExactly("link a1");
+  void aReaderTakesEachEditFromWhicheverNodeSendsItFirst() {
+    var ben = new Replica();
+    Edit first = ben.insert(new Author("ben", 1), 0, "Not", 0);
+    Edit second = ben.insert(new Author("ben", 1), 3, " guilty", 0);
 
-    fixture.pass(1);
+    standby.say(new Reply.Suspected(1));
+    standby.say(edits(first));
+    assertThat(story.replica().text()).isEqualTo("Not");
+    fixture.pass(300);
+    current.say(edits(first, second));
+    standby.say(edits(second));
+    hearHeartbeats();
+    fixture.passWithHealthyOthers(1_500);
 
-    assertThat(fixture.events).containsExactly("link a1", "link b2");
-    assertThat(standby.heard).anyMatch(Request.Open.class::isInstance);
-    assertThat(current.heard).contains(new Request.Close(1));
-    assertThat(fixture.calls).hasSize(2);
+    assertThat(story.replica().text()).isEqualTo("Not guilty");
+    assertThat(fixture.links()).containsExactly("a1");
   }
 
   @Test
-  void aWatcherStaysIfTheStepsComeInTime() {
-    var ben = new Replica().insert(new Author("ben", 1), 0, "Hi", 0);
-    standby.say(new Reply.Progress(1, ben.end(), false));
-    fixture.pass(30);
-    current.say(new Reply.Edits(1, Batch.encode(List.of(ben), new AuthorTable()), List.of()));
+  void aReaderMovesAtOnceIfTheStandInBuildsOnEditsThatNeverCame() {
+    var ben = new Replica();
+    ben.insert(new Author("ben", 1), 0, "Not", 0);
+
+    standby.say(new Reply.Suspected(1));
+    standby.say(edits(ben.insert(new Author("cleo", 1), 3, " guilty", 0)));
+    fixture.pass(40);
+
+    assertThat(story.replica().text()).isEmpty();
+    assertThat(fixture.links()).containsExactly("a1", "b2");
+  }
+
+  @Test
+  void soDoesALaptopThatIsUploading() {
+    story.insert(0, "x".repeat(1_000));
+    fixture.pass(100);
+    assertThat(standby.offered).isEmpty();
+
+    standby.say(new Reply.Suspected(1));
+
+    assertThat(fixture.links()).containsExactly("a1", "b2");
+  }
+
+  @Test
+  void aLateKeyIsSavedByTheStandbyAndSoAreTheNextWithoutDelay() {
+    story.insert(0, "H");
+    fixture.pass(14);
+    assertThat(standby.offered).isEmpty();
+
+    for (int keys = 1; keys <= 4; keys++) {
+      fixture.pass(2);
+      standby.acknowledge();
+      assertThat(story.unsaved()).isZero();
+      story.insert(keys, "m");
+    }
+    assertThat(fixture.links()).containsExactly("a1");
+  }
+
+  @Test
+  void itInsistsIfATimeoutPassesWithNoAnswerFromEither() {
+    story.insert(0, "H");
+    fixture.pass(54);
+    assertThat(standby.heard).doesNotContain(new Request.More(1));
 
     fixture.pass(500);
 
-    assertThat(fixture.events).containsExactly("link a1");
+    assertThat(standby.heard).containsOnlyOnce(new Request.More(1));
   }
 
   @Test
-  void aLargePasteIsGivenTimeToComeDownASlowLine() {
-    standby.say(new Reply.Progress(1, 100_000, false));
-
-    fixture.pass(800);
-
-    assertThat(fixture.events).containsExactly("link a1");
-  }
-
-  @Test
-  void anOverdueEditIsOfferedToTheStandbyWhichCannotAcknowledgeIt() {
-    story.insert(0, "Hello");
-    fixture.pass(39);
-    assertThat(standby.offered).isEmpty();
-    fixture.pass(1);
-    assertThat(standby.offered).isEqualTo(current.offered);
-
-    // R8: a count does not say whose words were saved, so it must not count as an acknowledgement.
-    standby.say(new Reply.Progress(1, current.offered.getLast().end(), false));
-    standby.acknowledge();
-    assertThat(story.unsaved()).isEqualTo(1);
-  }
-
-  @Test
-  void whenBothNodesAreSlowItStaysAndSoonStopsOfferingTwice() {
+  void whenBothNodesAreSlowItStaysAndSoonStopsInsisting() {
     for (int keys = 0; keys < 30; keys++) {
       story.insert(0, "x");
       // Two saves in five are slow, which leaves the median and so the timeout low.
@@ -95,8 +115,8 @@ class LaptopComparesNodesTest {
       hearHeartbeats();
     }
 
-    assertThat(fixture.events).filteredOn(event -> event.startsWith("link")).hasSize(1);
-    assertThat(standby.offered).hasSizeBetween(4, 7);
+    assertThat(fixture.links()).hasSize(1);
+    assertThat(standby.heard).filteredOn(Request.More.class::isInstance).hasSizeBetween(4, 7);
   }
 
   @Test
@@ -104,25 +124,22 @@ class LaptopComparesNodesTest {
     story.insert(0, "Hello");
     fixture.pass(1);
     current.say(new Reply.Refused(1, true, "busy"));
-    standby.say(new Reply.Progress(1, 1, false));
 
-    fixture.pass(1_000);
+    fixture.passWithHealthyOthers(1_000);
 
     assertThat(fixture.events).containsExactly("link a1", "refused: busy");
     assertThat(standby.offered).isEmpty();
   }
 
   @Test
-  void whileItsNodeIsBusyItNeitherComparesNorMoves() {
-    current.say(new Reply.Busy(100));
-    standby.say(new Reply.Progress(1, 1, false));
-    fixture.pass(1_000);
+  void aSuspectedNodeThatAnswersNoPingIsLeftWithinTwoAndAHalfSeconds() {
+    standby.say(new Reply.Suspected(1));
+    fixture.passWithHealthyOthers(1_200);
+    assertThat(fixture.links()).containsExactly("a1");
 
-    assertThat(fixture.events).containsExactly("link a1");
-    assertThat(standby.heard).contains(new Request.Close(1));
+    fixture.passWithHealthyOthers(1_300);
 
-    current.say(new Reply.Busy(0));
-    assertThat(standby.heard).contains(new Request.Watch(2, "budget"));
+    assertThat(fixture.links()).containsExactly("a1", "b2");
   }
 
   @Test
@@ -139,23 +156,6 @@ class LaptopComparesNodesTest {
   }
 
   @Test
-  void inABusyStoryItAsksForTheCountOnlyWhenItsStreamHasStopped() {
-    standby.say(new Reply.Progress(1, 0, true));
-    for (int batches = 0; batches < 10; batches++) {
-      fixture.pass(39);
-      current.say(new Reply.Pong(0));
-    }
-    assertThat(standby.heard).doesNotContain(new Request.More(1));
-    fixture.pass(100);
-    assertThat(standby.heard).containsOnlyOnce(new Request.More(1));
-
-    standby.say(new Reply.Progress(1, 9, true));
-    fixture.pass(40);
-
-    assertThat(fixture.links()).containsExactly("a1", "b2");
-  }
-
-  @Test
   void itDoesNotDialBecauseTheNodeThatHasJustTakenOverIsSlowToOpen() {
     current.laptop.onClosed();
 
@@ -167,19 +167,25 @@ class LaptopComparesNodesTest {
   @Test
   void whenItsNodeDiesTheStandbyTakesOverWithoutADial() {
     current.laptop.onClosed();
+    story.insert(0, "H");
+    fixture.pass(0);
+    assertThat(standby.heard).contains(new Request.More(1));
+    assertThat(standby.offered).hasSize(1);
+
+    fixture.pass(1_000);
 
     assertThat(fixture.events).containsExactly("link a1", "link b2");
     assertThat(fixture.awaitStandby().node).isEqualTo("c2");
   }
 
   @Test
-  void aStandbyWithSlowHeartbeatsIsKeptAndTakesOver() {
-    for (int beats = 0; beats < 4; beats++) {
+  void aStandbyWithNoHeartbeatsIsKeptAndTakesOver() {
+    for (int beats = 0; beats < 20; beats++) {
       fixture.pass(400);
       current.answerPing();
     }
     current.laptop.onClosed();
-    fixture.pass(1);
+    fixture.pass(1_000);
 
     assertThat(fixture.links()).containsExactly("a1", "b2");
     assertThat(standby.closed).isFalse();
@@ -212,8 +218,8 @@ class LaptopComparesNodesTest {
   }
 
   @Test
-  void aSilentStandbyIsReplacedByOneInTheThirdRack() {
-    for (int beats = 0; beats < 8; beats++) {
+  void aStandbyThatAnswersNoPingIsReplacedByOneInTheThirdRack() {
+    for (int beats = 0; beats < 37; beats++) {
       fixture.pass(400);
       current.answerPing();
     }
@@ -224,7 +230,7 @@ class LaptopComparesNodesTest {
 
   @Test
   void aSilentNodeIsLeftForAStandbyThatTakesHalfASecondToAnswer() {
-    fixture.pass(1_200);
+    fixture.pass(2_400);
     for (int answers = 0; answers < 5; answers++) {
       fixture.pass(500);
       standby.answerPing();
@@ -251,10 +257,14 @@ class LaptopComparesNodesTest {
 
   @Test
   void onceItsOwnNodeIsSilentItBelievesARejectionFromAnother() {
-    fixture.pass(1_300);
+    fixture.pass(2_900);
     standby.say(new Reply.Rejected(false, "the token is revoked"));
 
     assertThat(fixture.calls).allMatch(call -> call.closed);
+  }
+
+  private static Reply edits(Edit... edits) {
+    return new Reply.Edits(1, Batch.encode(List.of(edits)), List.of());
   }
 
   private static Call awaitDialWhileAnswering(LaptopFixture fixture) {

@@ -1,0 +1,145 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.ReplyCodec;
+import org.quillhouse.trials.simulator.UncheckedCluster.Server;
+import org.quillhouse.trials.simulator.world.SimHost;
+import org.quillhouse.trials.simulator.world.SimNetwork;
+import org.quillhouse.trials.simulator.world.SimSocket;
+
+/// What a failure costs a key, and what being ready for one costs, in simulated time.
+class StandInTest {
+  enum Fault {
+    KILL,
+    PAUSE,
+    POWER_CUT,
+    CUT_FROM_PEERS
+  }
+
+  private final UncheckedCluster cluster = new UncheckedCluster(6, 512L << 20);
+  private final TimedDesk desk = new TimedDesk(cluster);
+
+  @ParameterizedTest
+  @EnumSource
+  void aRackThatFailsCostsNoKeyOverFiftyMilliseconds(Fault fault) {
+    TimedDesk.Worst calm = settle(cluster.servers);
+
+    cluster.time.after(300_000, () -> rack(1).forEach(server -> inflict(fault, server)));
+    TimedDesk.Worst worst = desk.type(4_000);
+
+    assertThat(worst.savedMillis()).isLessThan(calm.savedMillis() + 50);
+    assertThat(worst.seenMillis()).isLessThan(calm.seenMillis() + 50);
+    assertThat(desk.laptops).noneMatch(laptop -> isIn(1, laptop.links.getLast()));
+  }
+
+  @Test
+  void aRackThatStallsAgainAndAgainIsStoodInForAndNotLeft() {
+    settle(cluster.servers);
+    int moves = desk.moves();
+
+    for (int stalls = 0; stalls < 4; stalls++) {
+      rack(1).forEach(server -> server.process().pause());
+      cluster.time.after(500_000, () -> rack(1).forEach(server -> server.process().resume()));
+      assertThat(desk.type(1_500).seenMillis()).isLessThan(150);
+    }
+
+    assertThat(desk.moves()).isEqualTo(moves);
+  }
+
+  @Test
+  void aRackThatOnlyItsLaptopsCannotReachIsStoodInForOnTheirWord() {
+    settle(cluster.servers);
+    List<SimHost> laptops = desk.laptops.stream().map(laptop -> laptop.host).toList();
+    List<SimHost> nodes = rack(1).stream().map(server -> server.process().host).toList();
+
+    cluster.network.cut(new SimNetwork.Cut(laptops, nodes));
+    cluster.network.cut(new SimNetwork.Cut(nodes, laptops));
+
+    assertThat(desk.type(1_000).seenMillis()).isLessThan(100);
+  }
+
+  @Test
+  void whileAllIsWellNoStandbyDoesAnything() {
+    settle(cluster.servers);
+
+    for (Server server : cluster.servers) {
+      assertThat(server.node.meter(Meter.STANDBY_DELIVERIES_TOTAL)).isZero();
+      assertThat(server.node.meter(Meter.STANDBY_OFFERS_TOTAL)).isZero();
+    }
+  }
+
+  @Test
+  void anIdleLaptopIsSentFewerThanTwoMessagesInThreeSeconds() {
+    settle(cluster.servers);
+    var replies = new ArrayList<Reply>();
+    cluster.observe((caller, _) ->
+        new SimSocket.Observer() {
+          @Override
+          public void onRequest(byte[] message) {}
+
+          @Override
+          public void onReply(byte[] message) {
+            if (caller.equals("user0")) {
+              replies.add(ReplyCodec.decode(message));
+            }
+          }
+        });
+
+    cluster.pass(60_000);
+
+    assertThat(replies).hasSizeBetween(30, 40);
+  }
+
+  @Test
+  void withRacksInThreeSitesNoLaptopIsSentToAnother() {
+    rack(1).forEach(server -> server.process().host.siteMicros = 15_000);
+    rack(2).forEach(server -> server.process().host.siteMicros = 40_000);
+    // Distance is measured anew on each connection.
+    List<Runnable> mends = cluster.servers.stream().map(cluster::cutOff).toList();
+    cluster.pass(6_000);
+    mends.forEach(Runnable::run);
+    cluster.pass(6_000);
+    desk.seat("crowded", 80, rack(0));
+
+    settle(rack(0));
+
+    assertThat(desk.moves()).isPositive();
+    assertThat(desk.laptops).flatMap(laptop -> laptop.links).allMatch(node -> isIn(0, node));
+  }
+
+  /// Lets the laptops find their homes and their standbys, and then type for a while.
+  private TimedDesk.Worst settle(List<Server> firstDialled) {
+    for (int story = 0; story < 15; story++) {
+      desk.seat("story" + story, 2 + story % 3, firstDialled);
+    }
+    cluster.pass(8_000);
+    return desk.type(2_000);
+  }
+
+  private void inflict(Fault fault, Server server) {
+    switch (fault) {
+      case KILL, POWER_CUT -> {
+        server.process().end();
+        server.process().host.onDeath(fault == Fault.POWER_CUT);
+      }
+      case PAUSE -> server.process().pause();
+      case CUT_FROM_PEERS -> cluster.cutOff(server);
+    }
+  }
+
+  private List<Server> rack(int number) {
+    return cluster.servers.stream().filter(it -> it.member.rack().equals("rack" + number)).toList();
+  }
+
+  private boolean isIn(int rack, String node) {
+    return rack(rack).stream().anyMatch(server -> server.member.name().equals(node));
+  }
+}
