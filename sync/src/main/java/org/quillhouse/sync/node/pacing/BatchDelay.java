@@ -18,11 +18,22 @@ public final class BatchDelay {
   /// With the thread full, the delay grows by a quarter at each sample.
   private static final double GAIN_PER_PERCENT = 0.01;
 
+  private static final int BUSY_FROM_PERCENT = 60;
+  private static final int BUSY_UNTIL_PERCENT = 25;
+
   private double offersASecond;
+  private double usualDemandPercent;
+  private boolean isBusy;
   private double delayMillis;
 
   public int millis() {
     return (int) delayMillis;
+  }
+
+  /// Whether laptops should be told not to take the node's slowness for a fault. Their pings and
+  /// repeated offers would add to its load. It outlasts the saving that batching makes.
+  public boolean isBusy() {
+    return isBusy;
   }
 
   /// Called ten times a second.
@@ -33,6 +44,11 @@ public final class BatchDelay {
     double leastMillis = Math.min(offersASecond / OFFERS_A_SECOND_PER_MILLI, MAX_MILLIS);
     double wantedMillis =
         delayMillis * (1 + GAIN_PER_PERCENT * (demandPercent - TARGET_DEMAND_PERCENT));
-    delayMillis = leastMillis < 1 ? 0 : Math.clamp(wantedMillis, leastMillis, MAX_MILLIS);
+    // Slow saves make laptops merge their offers, which must not end the batching.
+    boolean hasManyOffers = leastMillis >= (delayMillis > 0 ? 0.5 : 1);
+    delayMillis = hasManyOffers ? Math.clamp(wantedMillis, leastMillis, MAX_MILLIS) : 0;
+    usualDemandPercent += (demandPercent - usualDemandPercent) / 5;
+    isBusy =
+        hasManyOffers && usualDemandPercent > (isBusy ? BUSY_UNTIL_PERCENT : BUSY_FROM_PERCENT);
   }
 }

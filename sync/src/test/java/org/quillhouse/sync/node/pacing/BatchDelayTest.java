@@ -37,6 +37,19 @@ class BatchDelayTest {
     assertThat(batching.millis()).isZero();
   }
 
+  @Test
+  void neitherTheSavingNorMergedOffersEndBeingBusy() {
+    sampleFor(2_000, 30, 600);
+    assertThat(batching.isBusy()).isFalse();
+
+    sampleFor(2_000, 70, 600);
+    sampleFor(10_000, 40, 300);
+    assertThat(batching.isBusy()).isTrue();
+
+    sampleFor(2_000, 10, 300);
+    assertThat(batching.isBusy()).isFalse();
+  }
+
   private void sampleFor(int millis, int demandPercent, int offersASecond) {
     for (int passed = 0; passed < millis; passed += 100) {
       batching.onSample(demandPercent, offersASecond);
