@@ -47,7 +47,9 @@ export {
   encodeComment,
   MAX_COMMENT_LENGTH,
   MAX_QUOTE_LENGTH,
+  MAX_SUGGESTION_LENGTH,
   type Passage,
+  type Replaced,
 } from "./comment-codec";
 export { type Network, webSockets } from "./connection/network";
 export { Laptop, type LaptopOptions } from "./laptop";

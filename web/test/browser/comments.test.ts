@@ -137,7 +137,8 @@ test("a comment goes nowhere that the words go", async () => {
   await comment(ana, "minister", "SECRET source");
   await ana.button("Wire").click();
   await ana.button("Sign off…").click();
-  const dialog = (await ana.page.getByRole("dialog").locator("*").allTextContents()).join();
+  await ana.page.getByText("1 open comment.").waitFor();
+  const dialog = (await ana.page.locator(".to-send, .to-send .cm-line").allTextContents()).join();
   await ana.button("Send to the wire").click();
   await ana.button("Kill").waitFor();
 

@@ -2,6 +2,7 @@ import { StateEffect, StateField } from "@codemirror/state";
 import { Decoration, type DecorationSet, EditorView } from "@codemirror/view";
 import { redraw } from "../editor/unreported-selection";
 import { highlights } from "../review/highlights";
+import { drawn, type SuggestedChange } from "../suggestions/suggested-change";
 import type { Range } from "./passages";
 
 const COMMENTED = Decoration.mark({ class: "commented" });
@@ -17,12 +18,18 @@ export const commentHighlights = StateField.define<DecorationSet>({
   provide: (field) => EditorView.decorations.from(field),
 });
 
-export function highlightComments(view: EditorView, all: Range[], current: Range | undefined) {
+export function highlightComments(
+  view: EditorView,
+  all: Range[],
+  current: Range | undefined,
+  suggested: SuggestedChange[],
+) {
   const isSome = ({ from, to }: Range) => from < to;
   const wanted = Decoration.set(
     [
       ...highlights(view, all.filter(isSome), COMMENTED),
       ...highlights(view, current && isSome(current) ? [current] : [], CURRENT),
+      ...suggested.flatMap(drawn),
     ],
     true,
   );
@@ -34,6 +41,6 @@ export function highlightComments(view: EditorView, all: Range[], current: Range
 function spelled(set: DecorationSet): string {
   const parts: string[] = [];
   for (const each = set.iter(); each.value; each.next())
-    parts.push(`${each.from} ${each.to} ${each.value.spec.class}`);
+    parts.push(`${each.from} ${each.to} ${each.value.spec.class ?? each.value.spec.text}`);
   return parts.join();
 }

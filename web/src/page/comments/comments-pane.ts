@@ -1,14 +1,18 @@
 import type { Extension } from "@codemirror/state";
 import { EditorView, ViewPlugin } from "@codemirror/view";
-import type { Laptop, Passage, Story } from "../../laptop";
+import { type Id, type Laptop, type Passage, type Story, spellId } from "../../laptop";
 import { button, element, say } from "../element";
 import { figure, quoted } from "../format";
 import { icon } from "../icons";
+import type { Notices } from "../notices";
 import type { Pane, SidePanel } from "../story/side-panel";
+import { accept } from "../suggestions/accept";
+import { changeOf } from "../suggestions/suggested-change";
 import { throttle } from "../throttle";
 import { commentHighlights, highlightComments } from "./comment-highlights";
 import { Composer } from "./composer";
 import { findPassage, passageAt, quoteOf, type Range } from "./passages";
+import { announceReplies } from "./reply-notice";
 import { ThreadCard } from "./thread-card";
 import { type Thread, Threads } from "./threads";
 
@@ -56,12 +60,14 @@ export class CommentsPane implements Pane {
   #which: "open" | "resolved" = "open";
   #limit = PAGE;
   #current: Thread | undefined;
+  /** The key of the suggestion that the user is still typing, which the editor draws itself. */
+  #unfinished: string | undefined;
   /** What a new comment would be about. */
   #passage: Passage | undefined;
   /** Whether the user was last in the body. It keeps its selection while they are in a field. */
   #isInBody = true;
 
-  constructor(laptop: Laptop, story: Story, panel: SidePanel) {
+  constructor(laptop: Laptop, story: Story, panel: SidePanel, notices: Notices) {
     this.#story = story;
     this.#panel = panel;
     this.#readOnly = laptop.role === "reader";
@@ -84,6 +90,15 @@ export class CommentsPane implements Pane {
     );
     this.opener.ariaKeyShortcuts = "Control+Alt+M Meta+Alt+M";
     panel.add(this);
+    announceReplies(laptop.user, story, notices, {
+      isShown: () => this.element.isConnected,
+      show: (key) => {
+        this.#which = "open";
+        this.#current = this.#threads.inTurn("open").find(({ comment }) => comment.key === key);
+        panel.show(this);
+        if (this.#current) this.#cards.get(this.#current)?.element.focus();
+      },
+    });
     this.opener.addEventListener("click", () => {
       if (this.element.isConnected && this.#passage) box.focus();
     });
@@ -119,7 +134,16 @@ export class CommentsPane implements Pane {
         },
       };
     });
-    return [commentHighlights, plugin];
+    // On a narrow screen the pane would cover the words that were tapped.
+    const click = ({ target }: MouseEvent, { state }: EditorView) => {
+      const isOnThread = target instanceof Element && target.closest(".commented, .suggested");
+      if (!isOnThread || !state.selection.main.empty || !matchMedia("(width >= 60rem)").matches)
+        return;
+      this.#which = "open";
+      this.#panel.show(this);
+      this.#followCaret();
+    };
+    return [commentHighlights, plugin, EditorView.domEventObservers({ click })];
   }
 
   refresh(): void {
@@ -140,10 +164,19 @@ export class CommentsPane implements Pane {
       this.#showCards(view, this.#lists[this.#which]);
     }
     const current = isShown ? (this.#current?.passage ?? this.#passageBeingWritten) : undefined;
-    const ranges = open
+    const drawn = open
       .slice(0, MAX_HIGHLIGHTED)
-      .flatMap(({ passage }) => this.#find(passage) ?? []);
-    highlightComments(view, ranges, this.#find(current));
+      .filter(({ comment }) => comment.key !== this.#unfinished);
+    const ranges = drawn.flatMap(
+      ({ passage, replaces }) => (!replaces && this.#find(passage)) || [],
+    );
+    const suggested = drawn.flatMap((thread) => changeOf(this.#story, thread) ?? []);
+    highlightComments(view, ranges, this.#find(current), suggested);
+  }
+
+  onSuggested(unfinished: Id | undefined): void {
+    this.#unfinished = unfinished && spellId(unfinished);
+    this.#onWritten();
   }
 
   onHidden(): void {
@@ -208,7 +241,11 @@ export class CommentsPane implements Pane {
       const card = this.#cardOf(thread);
       const there = this.#cardList.children[index] ?? null;
       if (there !== card.element) this.#cardList.insertBefore(card.element, there);
-      card.refresh(range && quoteOf(state.doc, range), thread === this.#current);
+      card.refresh(
+        range && quoteOf(state.doc, range),
+        thread === this.#current,
+        !!changeOf(this.#story, thread),
+      );
     });
     // Moving a card takes the focus out of it.
     if (focused instanceof HTMLElement && this.#cardList.contains(focused))
@@ -229,6 +266,7 @@ export class CommentsPane implements Pane {
         this.#which = "open";
         this.#onWritten();
       },
+      onAccept: () => accept(this.#story, thread),
       onResolve: (seen) => {
         this.#threads.resolve(thread, seen);
         this.#current = undefined;

@@ -1,5 +1,5 @@
 import { avatar } from "../avatar";
-import { button, type Child, element, fill } from "../element";
+import { button, type Child, element, fill, say } from "../element";
 import { count, moment } from "../format";
 import { Composer } from "./composer";
 import type { Message, Thread } from "./threads";
@@ -13,6 +13,8 @@ export interface ThreadActions {
   /** `seen` is how many replies the card has shown, which may be fewer than have arrived. */
   onReply(seen: number, text: string): void;
   onResolve(seen: number): void;
+  /** Resolves with why it failed, if it did. */
+  onAccept(): Promise<string | undefined>;
 }
 
 /** One thread in the pane. A half-written reply and the focus survive all that colleagues do. */
@@ -23,6 +25,7 @@ export class ThreadCard {
   readonly #fate = element("p", { class: "remark fate", dir: "auto" });
   readonly #messages = element("div");
   readonly #outcome = element("div", { class: "outcome" });
+  readonly #failure = element("p", { class: "remark failed", role: "status" });
   readonly #composer: Composer;
   #limit = FIRST_REPLIES;
   #seen = 0;
@@ -32,17 +35,22 @@ export class ThreadCard {
     this.#thread = thread;
     this.#actions = actions;
     this.#composer = new Composer("Reply", "Reply", (text) => actions.onReply(this.#seen, text));
-    const { passage, comment } = thread;
+    const { passage, comment, replaces } = thread;
     const quote = { class: "quote", dir: "auto", title: "Show it in the text" };
     this.element = element(
       "article",
-      { class: "card thread", tabindex: "-1", "aria-label": `Comment by ${comment.user}` },
+      {
+        class: "card thread",
+        tabindex: "-1",
+        "aria-label": `${replaces ? "Suggestion" : "Comment"} by ${comment.user}`,
+      },
       passage
-        ? button(quote, actions.onVisit, element("span", {}, passage.quote.trim() || "(a space)"))
+        ? button(quote, actions.onVisit, element("span", {}, ...quoteOf(thread, passage.quote)))
         : element("p", { class: "eyebrow" }, "The whole story"),
       this.#fate,
       this.#messages,
       element("div", { class: "foot" }, !actions.readOnly && this.#composer.element, this.#outcome),
+      replaces && this.#failure,
     );
   }
 
@@ -51,14 +59,18 @@ export class ThreadCard {
   }
 
   /** @param wordsNow how the passage reads now, if this replica has it */
-  refresh(wordsNow: string | undefined, isCurrent: boolean): void {
-    const { passage, comment, replies, resolved } = this.#thread;
+  refresh(wordsNow: string | undefined, isCurrent: boolean, canBeAccepted: boolean): void {
+    const { passage, comment, replies, resolved, replaces } = this.#thread;
     this.element.ariaCurrent = isCurrent ? "true" : null;
-    this.element.classList.toggle("gone", wordsNow === "");
-    const fate = passage ? fateOf(passage.quote, wordsNow) : "";
+    this.element.classList.toggle("gone", wordsNow === "" && !replaces);
+    const staleness =
+      canBeAccepted || resolved
+        ? ""
+        : "These words have changed since, so this cannot be accepted.";
+    const fate = replaces ? staleness : passage ? fateOf(passage.quote, wordsNow) : "";
     if (this.#fate.textContent !== fate) fill(this.#fate, fate !== "" && fate);
 
-    const shows = `${replies.length} ${resolved?.key} ${this.#limit}`;
+    const shows = `${replies.length} ${resolved?.key} ${this.#limit} ${canBeAccepted}`;
     if (shows === this.#shown) return;
     this.#shown = shows;
     this.#seen = replies.length;
@@ -66,17 +78,41 @@ export class ThreadCard {
     const hidden = replies.length - this.#limit;
     const showEarlier = () => {
       this.#limit += MORE_REPLIES;
-      this.refresh(wordsNow, isCurrent);
+      this.refresh(wordsNow, isCurrent, canBeAccepted);
     };
     fill(
       this.#messages,
-      row(comment),
+      row(replaces ? { ...comment, text: "Suggested this." } : comment),
       hidden > 0 && button({ class: "tool" }, showEarlier, count(hidden, "earlier message")),
       ...replies.slice(-this.#limit).map(row),
     );
-    fill(this.#outcome, ...this.#outcomeOf(resolved));
+    fill(
+      this.#outcome,
+      ...(replaces ? this.#verdictOn(resolved, canBeAccepted) : this.#outcomeOf(resolved)),
+    );
     this.element.classList.toggle("resolved", resolved !== undefined);
     if (hadFocus && !this.element.contains(document.activeElement)) this.element.focus();
+  }
+
+  #verdictOn(resolved: Message | undefined, canBeAccepted: boolean): Child[] {
+    const { readOnly, onReply, onResolve, onAccept } = this.#actions;
+    const { accepted } = this.#thread;
+    if (resolved)
+      return [
+        element(
+          "span",
+          { class: "remark" },
+          `${accepted ? "Accepted" : "Rejected"} by ${resolved.user}`,
+        ),
+        !readOnly &&
+          !accepted &&
+          button({ class: "button" }, () => onReply(this.#seen, ""), "Reopen"),
+      ];
+    const accept = async () => say(this.#failure, (await onAccept()) ?? "");
+    return [
+      !readOnly && canBeAccepted && button({ class: "button primary" }, accept, "Accept"),
+      !readOnly && button({ class: "button" }, () => onResolve(this.#seen), "Reject"),
+    ];
   }
 
   #outcomeOf(resolved: Message | undefined): Child[] {
@@ -88,6 +124,20 @@ export class ThreadCard {
       !readOnly && button({ class: "button" }, () => onReply(this.#seen, ""), "Reopen"),
     ];
   }
+}
+
+function quoteOf({ replaces, comment }: Thread, quote: string): Child[] {
+  if (!replaces) return [quote.trim() || "(a space)"];
+  const [old, words] = [quote, comment.text].map((text) => text.replaceAll("\n", "¶")) as [
+    string,
+    string,
+  ];
+  return [
+    old.slice(0, replaces.from),
+    element("del", {}, old.slice(replaces.from, replaces.to)),
+    element("ins", {}, words),
+    old.slice(replaces.to),
+  ];
 }
 
 function fateOf(quote: string, wordsNow: string | undefined): string {

@@ -6,6 +6,7 @@ import {
   type Id,
   isRemake,
   type Passage,
+  type Replaced,
   type Story,
   spellId,
 } from "../../laptop";
@@ -29,6 +30,7 @@ class Discussion {
   readonly resolves = new Map<number, Message>();
   /** Whether the comment that starts the thread is here. */
   hasComment = false;
+  accepted: Message | undefined;
 
   addResolve(message: Message): void {
     const rival = this.resolves.get(message.seen);
@@ -60,6 +62,8 @@ export class Thread {
     /** Undefined for a comment on the whole story. */
     readonly passage: Passage | undefined,
     discussion: Discussion,
+    /** Only for a suggestion, whose comment's text is then the new words. */
+    readonly replaces?: Replaced,
   ) {
     this.#own = discussion;
     this.#discussion = discussion;
@@ -85,7 +89,22 @@ export class Thread {
   }
 
   get resolved(): Message | undefined {
-    return this.#discussion.resolves.get(this.replyCount);
+    return this.accepted ?? this.#discussion.resolves.get(this.replyCount);
+  }
+
+  /** Nothing reopens a suggestion that is accepted. To resolve one is to reject it. */
+  get accepted(): Message | undefined {
+    return this.replaces && this.#own.accepted;
+  }
+
+  /** Whether it is a suggestion that its writer took back, or went on typing, before anybody answered. */
+  get isWithdrawn(): boolean {
+    return (
+      !!this.replaces &&
+      !this.accepted &&
+      this.replyCount === 0 &&
+      this.resolved?.user === this.comment.user
+    );
   }
 }
 
@@ -140,7 +159,8 @@ export class Threads {
    * so many, and in this order one user's flood pushes nobody else's out. O(threads).
    */
   inTurn(which: "open" | "resolved"): Thread[] {
-    const isWanted = ({ resolved }: Thread) => (resolved === undefined) === (which === "open");
+    const isWanted = ({ resolved, isWithdrawn }: Thread) =>
+      !isWithdrawn && (resolved === undefined) === (which === "open");
     let queues = [...this.#byUser.values()].map((own) => own.filter(isWanted));
     const all: Thread[] = [];
     while (queues.length > 0) {
@@ -150,8 +170,9 @@ export class Threads {
     return all;
   }
 
-  start(text: string, passage: Passage | undefined): void {
-    this.#write({ kind: "start", atMillis: Date.now(), text, passage });
+  start(text: string, passage: Passage | undefined, replaces?: Replaced): Id {
+    this.#write({ kind: "start", atMillis: Date.now(), text, passage, replaces });
+    return this.#story.annotations.at(-1) as Id;
   }
 
   /** @param seen how many replies the user has been shown */
@@ -159,7 +180,7 @@ export class Threads {
     this.#write({ kind: "reply", atMillis: Date.now(), text, thread: id, seen });
   }
 
-  resolve({ id }: Thread, seen: number): void {
+  resolve({ id }: Pick<Thread, "id">, seen: number): void {
     this.#write({ kind: "resolve", atMillis: Date.now(), thread: id, seen });
   }
 
@@ -192,10 +213,13 @@ export class Threads {
     if (event.kind === "start") {
       discussion.hasComment = true;
       const own = this.#byUser.get(user) ?? [];
-      own.push(new Thread(id, message, event.passage, discussion));
+      own.push(new Thread(id, message, event.passage, discussion, event.replaces));
       this.#byUser.set(user, own);
     } else if (event.kind === "reply") {
       discussion.replies.push(message);
+    } else if (event.kind === "accept") {
+      if (!discussion.accepted || inOrder(message, discussion.accepted) < 0)
+        discussion.accepted = message;
     } else {
       discussion.addResolve(message);
     }

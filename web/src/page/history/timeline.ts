@@ -32,6 +32,8 @@ export interface Revision {
   added: number;
   cut: number;
   isFormatting: boolean;
+  /** Whose suggestion it accepted. */
+  suggester?: string;
   /** The fields that it set, and their values. */
   readonly fields: Map<FieldName, string>;
   /** Which of the headline and the note it changed. */
@@ -72,7 +74,7 @@ export class Timeline {
   readonly #lifetimes: Lifetime[];
   readonly #revisionOfBurst = new Map<number, number>();
 
-  constructor(story: Source) {
+  constructor(story: Source, suggesters: ReadonlyMap<number, string> = new Map()) {
     const stretches = SECTIONS.flatMap((section) => {
       const part = story.section(section);
       return part
@@ -109,6 +111,10 @@ export class Timeline {
       const died = Math.min(...stretch.deleted.map(indexOf));
       return { section, stretch, text, born: indexOf(stretch.typed), died };
     });
+    for (const [burst, user] of suggesters) {
+      const accepting = this.revisions[this.#revisionOfBurst.get(burst) ?? -1];
+      if (accepting) accepting.suggester = user;
+    }
     for (const { section, text, born, died } of this.#lifetimes) {
       if (born === died) continue;
       const [came, went] = [revision(born), this.revisions[died]];

@@ -1,5 +1,6 @@
 import { htmlOf, type Span, type Story, spansBetween } from "../../laptop";
 import { FIELD_NAMES } from "../fields";
+import { versionName } from "../saved-version";
 import type { Words } from "./sign-offs";
 
 /** A story's text, formatting, fields and version, all taken in one moment. Later edits do not change it. */
@@ -7,13 +8,13 @@ export class VersionedText {
   readonly text: string;
   readonly spans: readonly Span[];
   readonly fields: Record<string, string>;
-  readonly #version: Uint8Array;
+  readonly #version: string;
 
   constructor(story: Story) {
     this.text = story.text();
     this.spans = story.formatting.spansOf(this.text);
     this.fields = Object.fromEntries(FIELD_NAMES.map((name) => [name, story.field(name)]));
-    this.#version = story.versionBytes();
+    this.#version = versionName(story);
   }
 
   /** Names the words between two positions of the editor. The hash is of the text as it is shown. */
@@ -22,9 +23,7 @@ export class VersionedText {
     const isFormatted = spansBetween(this.spans, from, to).length > 0;
     const start = codePoints(this.text.slice(0, from));
     return {
-      version: btoa(Array.from(this.#version, (byte) => String.fromCharCode(byte)).join(""))
-        .replaceAll("+", "-")
-        .replaceAll("/", "_"),
+      version: this.#version,
       from: start,
       to: start + codePoints(part),
       sha256: await sha256Of(part),

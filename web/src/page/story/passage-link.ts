@@ -17,7 +17,7 @@ const COPIED_MILLIS = 4_000;
 /** Copies a link to the selection, or else to the paragraph that the caret is in. */
 export function copyLinkButton(story: Story, view: EditorView, notices: Notices): HTMLElement {
   let fading: ReturnType<typeof setTimeout> | undefined;
-  return iconButton("link", "Copy a link to this passage", async () => {
+  return iconButton("passage", "Copy a link to this passage", async () => {
     clearTimeout(fading);
     const { main } = view.state.selection;
     const { from, to } = main.empty ? view.state.doc.lineAt(main.head) : main;

@@ -22,6 +22,7 @@ import { spellOutPastesInBoxes } from "../paste/paste";
 import { reportLargeDeletes } from "../review/large-deletes";
 import { Review } from "../review/review";
 import { SignOffPane } from "../sign-off/sign-off-pane";
+import { Suggesting } from "../suggestions/suggesting";
 import { topBar } from "../top-bar";
 import { wasBegunHere } from "../urls";
 import { followIfArchived } from "./archived-story";
@@ -87,7 +88,13 @@ export async function showStory(laptop: Laptop, story: Story): Promise<SectionVi
   };
   const header = storyHeader(laptop.user, story, setIfAllowed, readOnly, hosts, onRefused);
   const review = new Review(laptop, story, header, notices, panel);
-  const comments = new CommentsPane(laptop, story, panel);
+  const comments = new CommentsPane(laptop, story, panel, notices);
+  const suggesting = new Suggesting(story, {
+    editor: () => view,
+    undoOrder,
+    onRefused,
+    onWritten: (unfinished) => comments.onSuggested(unfinished),
+  });
   const title = element("h1", { class: "unseen" });
   const tools = element("div", { class: "tools" });
   const sheet = element("div", { class: "sheet" }, element("p", { class: "opening" }, "Opening…"));
@@ -117,10 +124,12 @@ export async function showStory(laptop: Laptop, story: Story): Promise<SectionVi
   warnIfNew(story, readOnly, notices);
   printWhole(story);
   const formatBar = new FormatBar(story, readOnly, () => view);
+  if (!readOnly) formatBar.element.append(...suggesting.elements);
   fill(sheet, header, formatBar.element);
   const optionsFor = (text: Story, ...extensions: Extension[]): EditorOptions => ({
     readOnly,
     extensions: [
+      text === story ? suggesting.extension : suggesting.guard,
       remoteCarets(text),
       authorship(text),
       review.extensionFor(text.sectionName),

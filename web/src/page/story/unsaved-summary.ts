@@ -24,7 +24,12 @@ export function describeUnsavedEdits(story: Story): string[] {
 function describeComments(story: Story): string[] {
   return story.annotations.flatMap(({ author, number, body }) => {
     const event = number >= story.firstUnsaved(author) && decodeComment(body);
-    if (!event || event.kind === "resolve" || event.text === "") return [];
+    if (!event || !("text" in event)) return [];
+    if (event.kind === "start" && event.replaces) {
+      const quote = event.passage?.quote ?? "";
+      return `Suggested that “${quote}” should read:\n${quote.slice(0, event.replaces.from)}${event.text}${quote.slice(event.replaces.to)}`;
+    }
+    if (event.text === "") return [];
     if (event.kind === "reply") return `Replied to a comment:\n${event.text}`;
     return `Commented on ${event.passage ? `“${event.passage.quote}”` : "the story"}:\n${event.text}`;
   });

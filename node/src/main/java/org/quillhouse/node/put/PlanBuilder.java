@@ -2,6 +2,7 @@ package org.quillhouse.node.put;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.sync.PutField;
@@ -41,14 +42,18 @@ final class PlanBuilder {
   }
 
   /// @param splices from the end backwards, as [TextDiff] gives them
-  List<Edit> build(List<Splice> splices) {
-    begin(splices.stream().mapToInt(it -> it.deleted() + it.insertedLength()).sum());
+  /// @param lastSteps each makes one more step, given its number
+  List<Edit> build(List<Splice> splices, List<IntFunction<Edit>> lastSteps) {
+    begin(
+        lastSteps.size()
+            + splices.stream().mapToInt(it -> it.deleted() + it.insertedLength()).sum());
     for (Splice splice : withOneForEachGap(splices)) {
       delete(splice.at(), splice.at() + splice.deleted());
       if (!splice.inserted().isEmpty()) {
         add(story.draftInsert(new Id(author, number()), section, splice.at(), splice.inserted()));
       }
     }
+    lastSteps.forEach(step -> add(step.apply(number())));
     return edits;
   }
 

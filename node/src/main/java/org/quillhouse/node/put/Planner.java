@@ -21,6 +21,6 @@ record Planner(Author author, long epochSeconds, PutMemory memory) {
 
   /// @param splices from the end backwards
   List<Edit> plan(FrozenStory story, List<Splice> splices, WriteRecord record) {
-    return new PlanBuilder(story, record, this).build(splices);
+    return new PlanBuilder(story, record, this).build(splices, List.of());
   }
 }

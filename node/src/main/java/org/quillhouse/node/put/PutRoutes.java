@@ -41,7 +41,8 @@ import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
 import tools.jackson.databind.JsonNode;
 
-/// The HTTP routes with which a script writes a story's text or its headline.
+/// The HTTP routes with which a script writes a story's text or its headline, and a user accepts a
+/// suggestion.
 public final class PutRoutes implements Feature {
   /// Each may keep a processor busy for a second or two. One user gets at most half.
   private static final int MAX_PUTS = 4;
@@ -90,6 +91,10 @@ public final class PutRoutes implements Feature {
         Route.patch(FIELDS, UserAction.EDIT, fields.serving(this::setFields)),
         Route.put(text, UserAction.EDIT, replacing(Section.BODY)),
         Route.patch(text, UserAction.EDIT, writing(Section.BODY, PutRoutes::patch)),
+        Route.post(
+            "/api/stories/{story}/acceptances",
+            UserAction.EDIT,
+            writing(Section.BODY, PutRoutes::accept)),
         Route.put("/api/stories/{story}/headline", UserAction.EDIT, replacing(Section.HEADLINE)));
   }
 
@@ -190,6 +195,12 @@ public final class PutRoutes implements Feature {
     }
     var patch = new Patch(request.json(PatchBody.MAPPER, PatchBody.class), planner);
     return ApiResponse.json(new Saved(turns.land(patch).changed()));
+  }
+
+  private static ApiResponse accept(ApiRequest request, Planner planner, TurnTaker turns)
+      throws InterruptedException {
+    var acceptance = new Acceptance(request.json(Acceptance.Request.class), planner);
+    return ApiResponse.json(new Saved(turns.land(acceptance).changed()));
   }
 
   /// A write walks the whole story, which is too long a computation for a virtual thread.

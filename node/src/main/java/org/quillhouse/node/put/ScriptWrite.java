@@ -6,7 +6,7 @@ import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 
 /// One try of a script's request to change a text.
-sealed interface ScriptWrite permits Replacement, Patch {
+sealed interface ScriptWrite permits Replacement, Patch, Acceptance {
   /// Judges the request by `story`, and returns its *plan*: the one transaction that does what it
   /// asks. The list is empty if that is done already. The plan is made once, and later calls only
   /// judge again.

@@ -72,6 +72,8 @@ class OpenApiTest {
     var changes = List.of(Map.of("at", 0, "deleted", 1, "inserted", "Not g"));
     call("patch /api/stories/{story}/text", Map.of("version", version, "changes", changes), 200);
     call("put /api/stories/{story}/text", "Not guilty.", 200);
+    var nothing = Map.of("suggestion", "none", "version", version);
+    call("post /api/stories/{story}/acceptances", nothing, 404);
     call("put /api/stories/{story}/headline", "Verdict", 200);
     call("put /api/stories/{story}/access", "{\"users\":{\"ana\":\"read\"}}", 200);
     call("delete /api/stories/{story}/access", "", 200);

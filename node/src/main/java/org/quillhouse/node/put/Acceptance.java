@@ -1,0 +1,119 @@
+package org.quillhouse.node.put;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.api.VersionName;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.sync.PutField;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.format.FormattedText;
+import org.quillhouse.text.format.Mark;
+import org.quillhouse.text.format.Span;
+import org.quillhouse.text.history.History;
+import org.quillhouse.text.history.Version;
+
+/// Makes a [Suggestion]'s change. It takes a turn like a script's write, and does nothing if the
+/// story has any user's record of it. So two acceptances through two nodes insert the words once.
+///
+/// The edit is made on the version that its user saw, so a card opens if it meets another. It is
+/// refused if the passage has changed, in that version or since.
+final class Acceptance implements ScriptWrite {
+  record Request(@Nullable String suggestion, @Nullable String version) {}
+
+  private final String id;
+  private final Version version;
+  private final Planner planner;
+  private final WriteRecord record;
+  private List<Edit> plan = List.of();
+
+  Acceptance(Request request, Planner planner) {
+    String suggestion = request.suggestion();
+    String seen = request.version();
+    if (suggestion == null || seen == null) {
+      throw HttpProblem.badRequest("It needs a suggestion and a version.");
+    }
+    id = suggestion;
+    version = VersionName.parse(seen);
+    this.planner = planner;
+    record = new WriteRecord(Section.BODY, WriteRecord.hashOfRequest(Stream.of("accept", id)), "");
+  }
+
+  @Override
+  public List<Edit> planFor(History history) {
+    String done = record.spelled();
+    if (history.fieldChanges().stream()
+        .anyMatch(it -> it.name().equals(PutField.NAME) && it.value().equals(done))) {
+      return List.of();
+    }
+    Suggestion suggestion =
+        Suggestion.find(id, history)
+            .orElseThrow(() -> HttpProblem.notFound("There is no such suggestion."));
+    TextSnapshot now = TextSnapshot.of(history).borrowingFrom(planner.memory()::reserveForOrder);
+    if (suggestion.placedIn(now).isEmpty()) {
+      throw changed();
+    }
+    if (plan.isEmpty()) {
+      TextSnapshot then =
+          Optional.of(version)
+              .filter(now.version()::covers)
+              .flatMap(now::at)
+              .orElseThrow(
+                  () -> new HttpProblem(409, "That version has edits that are not saved yet."));
+      Splice change = suggestion.placedIn(then).orElseThrow(Acceptance::changed);
+      List<IntFunction<Edit>> lastSteps = marksFor(change, then);
+      lastSteps.add(this::annotation);
+      plan =
+          new PlanBuilder(planner.view(history, version), record, planner)
+              .build(List.of(change), lastSteps);
+    }
+    return plan;
+  }
+
+  /// The new words get the styles of those that they replace, or a raised 6 would become a plain 7.
+  private List<IntFunction<Edit>> marksFor(Splice change, TextSnapshot story) {
+    var steps = new ArrayList<IntFunction<Edit>>();
+    if (change.deleted() == 0
+        || change.inserted().isEmpty()
+        || FormattedText.marksIn(story).isEmpty()) {
+      return steps;
+    }
+    Author author = planner.author();
+    for (Span span : FormattedText.of(story).spans()) {
+      if (span.from() <= change.at() && change.end() <= span.to()) {
+        int marksBefore = steps.size();
+        steps.add(number -> {
+          var first = new Id(author, number - marksBefore - change.insertedLength());
+          var last = new Id(author, number - marksBefore - 1);
+          String mark = new Mark(span.style(), span.value(), first, last, false, null).spelled();
+          return new Edit.Field(author, number, null, Mark.FIELD, mark);
+        });
+      }
+    }
+    return steps;
+  }
+
+  private Edit annotation(int number) {
+    String body =
+        Json.MAPPER
+            .createObjectNode()
+            .put("comment", "accept")
+            .put("at", 1000 * planner.epochSeconds())
+            .put("thread", id)
+            .put("seen", 0)
+            .toString();
+    return new Edit.Annotation(planner.author(), number, null, false, body);
+  }
+
+  private static HttpProblem changed() {
+    return new HttpProblem(409, "Those words have changed since this was suggested.");
+  }
+}

@@ -1,0 +1,24 @@
+import { type Story, spellId } from "../../laptop";
+import { askCluster } from "../api";
+import type { Thread } from "../comments/threads";
+import { versionName, waitUntilSynced } from "../saved-version";
+
+const TIMEOUT_MILLIS = 30_000;
+
+/** Has a node make the change, so that it is made once. Resolves with why it was not, if it was not. */
+export async function accept(story: Story, { id }: Thread): Promise<string | undefined> {
+  if (!story.live) return "Accepting needs a connection.";
+  const body = JSON.stringify({ suggestion: spellId(id), version: versionName(story) });
+  await waitUntilSynced(story);
+  try {
+    const answer = await askCluster(`/api/stories/${story.id}/acceptances`, {
+      method: "POST",
+      body,
+      headers: { "Content-Type": "application/json" },
+      signal: AbortSignal.timeout(TIMEOUT_MILLIS),
+    });
+    return answer.ok ? undefined : (await answer.json()).detail;
+  } catch {
+    return "The desk did not answer. It is safe to accept it again.";
+  }
+}
