@@ -6,6 +6,7 @@ import { button, element } from "./element";
 import { showHome } from "./home/home-page";
 import { hideInputMethodKeys } from "./input-method-keys";
 import { renew } from "./laptop-notices";
+import { fetchAhead } from "./offline/fetch-ahead";
 import { passThroughSignIn, SIGN_IN_PATH, signOutAtProviderIfPlanned } from "./oidc-provider";
 import { askToSignIn } from "./sign-in";
 import { followSignInLink } from "./sign-in-link";
@@ -54,6 +55,7 @@ async function start(): Promise<void> {
   if (id === undefined)
     showHome(laptop, (idPrefix) => startNewStory(laptop, idPrefix).catch(showFailure));
   else await showStory(laptop, await laptop.open(id));
+  fetchAhead(laptop);
 
   // Both are missing on plain HTTP to another machine, where the page needs a network to load.
   await navigator.serviceWorker?.register("/service-worker.js").catch(console.warn);

@@ -2,12 +2,14 @@
  * Signing out removes a user's stories from this browser, except those with unsaved edits. Those
  * stay, and are sent when that user next signs in here.
  */
+
 import { IndexedDbStorage, type Laptop } from "../laptop";
 import { issuerOf } from "../laptop/token";
 import { ask } from "./confirm-dialog";
 import type { Leaver } from "./durable-token";
 import { element } from "./element";
 import { count } from "./format";
+import { forgetCopies } from "./offline/copies";
 import { planSignOutAtProvider } from "./oidc-provider";
 import { forgetReadingPositions } from "./story/reading-position";
 import { currentToken, currentUser, describeLeaverWith, keepToken, onTokenChange } from "./token";
@@ -128,6 +130,7 @@ function coverPage(user: string): () => void {
 
 /** It is safe to repeat until that user signs in again, and each page does, in case of a crash. */
 export async function eraseSavedStories({ user, savedAt }: Leaver): Promise<void> {
+  forgetCopies(user);
   await withStorage(user, (storage) => storage.eraseSaved(savedAt));
 }
 

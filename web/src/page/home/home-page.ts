@@ -6,6 +6,7 @@ import { button, type Child, element, say } from "../element";
 import { icon } from "../icons";
 import { reportLaptopTrouble } from "../laptop-notices";
 import { Notices } from "../notices";
+import { ownStoriesSwitch } from "../offline/fetch-ahead";
 import { signOut } from "../sign-out";
 import { themeButton } from "../theme";
 import { topBar } from "../top-bar";
@@ -66,6 +67,7 @@ export function showHome(laptop: Laptop, onNewStory: (idPrefix: string) => void)
         laptop.role !== "reader" && start,
       ),
       finder.element,
+      ownStoriesSwitch(),
     ),
     notices.element,
   );

@@ -1,6 +1,7 @@
 import { avatar } from "../avatar";
 import { type Child, element, fill } from "../element";
 import { count, moment } from "../format";
+import { keepButton } from "../offline/keep-button";
 import { termsOf } from "../search-terms";
 import { stateTag } from "../state-tag";
 import { storyAddress } from "../urls";
@@ -68,7 +69,7 @@ export class StoryList {
     const old = this.#drawn.get(row.id);
     const link = old?.link ?? element("a");
     link.setAttribute("href", storyAddress(row.id, searched));
-    const item = old?.item ?? element("li", {}, link);
+    const item = old?.item ?? element("li", {}, link, keepButton(row.id));
     const when = ago(row.changedAtMillis);
     const shows = JSON.stringify([{ ...row, changedAtMillis: when }, searched]);
     if (old?.shows !== shows) fill(link, ...contents(row, when, termsOf(searched)));

@@ -18,6 +18,7 @@ import { showHistory } from "../history/history-dialog";
 import { iconButton } from "../icons";
 import { reportLaptopTrouble, whereEditsWait } from "../laptop-notices";
 import { Notices } from "../notices";
+import { keepButton, noteWhileLive } from "../offline/keep-button";
 import { spellOutPastesInBoxes } from "../paste/paste";
 import { reportLargeDeletes } from "../review/large-deletes";
 import { Review } from "../review/review";
@@ -164,6 +165,8 @@ export async function showStory(laptop: Laptop, story: Story): Promise<SectionVi
   const signOffPane = new SignOffPane(laptop, { story, views, setField, review }, notices);
   tools.before(signOffPane.tags);
   status.element.prepend(signOffPane.narrowTags);
+  status.element.append(keepButton(story.id));
+  noteWhileLive(laptop.user, story);
   panel.add(signOffPane);
   header.prepend(new StateControls(laptop, story, signOffPane.history, notices).element);
   const openHistory = () => showHistory(story, views);

@@ -1,0 +1,110 @@
+import type { Laptop, Story } from "../../laptop";
+import { askCluster } from "../api";
+import { element } from "../element";
+import { recall, remember } from "../preferences";
+import { storyIdIn } from "../urls";
+import { copies, noteCopy, onCopies } from "./copies";
+
+/** Each round costs the cluster an unshared search, so 4,200 laptops make about 14 a second. */
+const ROUND_MILLIS = 300_000;
+const TICK_MILLIS = 5_000;
+/** Loading a story takes this tab's one thread, so a story's page does it only while nobody types. */
+const IDLE_MILLIS = 30_000;
+const PATIENCE_MILLIS = 30_000;
+const LATEST_STORIES = 30;
+const OWN_STORIES = "fetch-own-stories";
+
+/** Keeps the user's own latest stories, and any that they have chosen, up to date on this laptop. */
+export function fetchAhead(laptop: Laptop): void {
+  let keyMillis = performance.now();
+  let listedMillis = 0;
+  let listed = new Map<string, number>();
+  let isBusy = false;
+  const triedMillis = new Map<string, number>();
+  const mayWork = () =>
+    laptop.node !== undefined &&
+    (!shownStory() || document.hidden || performance.now() - keyMillis > IDLE_MILLIS);
+  const isOld = (millis = 0) => Math.abs(Date.now() - millis) >= ROUND_MILLIS;
+
+  const work = async () => {
+    if (recall(OWN_STORIES) === "no") listed = new Map();
+    else if (isOld(listedMillis)) {
+      const own = await ownStories();
+      listed = own.listed;
+      listedMillis = Date.now() - (own.isWhole ? 0 : ROUND_MILLIS - PATIENCE_MILLIS);
+    }
+    const kept = [...copies()].filter(([, copy]) => copy.isKept && isOld(copy.checkedMillis));
+    const changed = [...listed].filter(
+      ([id, millis]) => copies().get(id)?.changedMillis !== millis,
+    );
+    for (const [id] of [...kept, ...changed]) {
+      if (!mayWork() || id === shownStory() || !isOld(triedMillis.get(id))) continue;
+      const isFetched = await fetchStory(laptop, id);
+      if (laptop.node !== undefined) triedMillis.set(id, Date.now());
+      if (isFetched)
+        noteCopy(laptop.user, id, { checkedMillis: Date.now(), changedMillis: listed.get(id) });
+    }
+  };
+  const tick = async () => {
+    if (isBusy || !mayWork()) return;
+    isBusy = true;
+    await work().catch(console.warn);
+    isBusy = false;
+  };
+  addEventListener(
+    "keydown",
+    () => {
+      keyMillis = performance.now();
+    },
+    true,
+  );
+  setInterval(tick, TICK_MILLIS);
+  laptop.onStatus(tick);
+  onCopies(tick);
+}
+
+/** For a shared computer, or a costly connection. */
+export function ownStoriesSwitch(): HTMLElement {
+  const box = element("input", { type: "checkbox" });
+  box.checked = recall(OWN_STORIES) !== "no";
+  box.addEventListener("change", () => remember(OWN_STORIES, box.checked ? undefined : "no"));
+  return element(
+    "label",
+    { class: "remark fetch-own" },
+    box,
+    "Fetch my latest stories, for when there is no network",
+  );
+}
+
+function shownStory(): string | undefined {
+  return storyIdIn(location.pathname);
+}
+
+/** Each with the time of its last change. */
+async function ownStories(): Promise<{ listed: Map<string, number>; isWhole: boolean }> {
+  const signal = AbortSignal.timeout(PATIENCE_MILLIS);
+  const path = `/api/stories?mine=true&limit=${LATEST_STORIES}`;
+  const answer = await askCluster(path, { signal }).catch(() => undefined);
+  const { stories = [], partial = true } = answer?.ok ? await answer.json() : {};
+  const listed = new Map<string, number>();
+  for (const { id, changedAtMillis } of stories) listed.set(id, changedAtMillis);
+  return { listed, isWhole: !partial };
+}
+
+async function fetchStory(laptop: Laptop, id: string): Promise<boolean> {
+  const story = await laptop.open(id);
+  await untilLive(story);
+  const isFetched = story.live && laptop.storageFailure === undefined;
+  story.close();
+  return isFetched;
+}
+
+function untilLive(story: Story): Promise<void> {
+  return new Promise((resolve) => {
+    const check = () =>
+      (story.live || story.archived || story.refusal?.retryable === false) && resolve();
+    setTimeout(resolve, PATIENCE_MILLIS);
+    story.onStatus(check);
+    check();
+  });
+}

@@ -1,0 +1,47 @@
+import { expect, test } from "vitest";
+import { expectNothingFromAxe } from "./support/accessibility";
+import { cluster, Machine, story, tokenOf } from "./support/fixtures";
+
+test("a reporter's own stories, and one that they keep, can be read offline though they were never opened", async () => {
+  const [token = ""] = cluster.tokens([`court-${story}`], "--role", "reporter");
+  const { url } = cluster.node(0);
+  const word = `w${story.replaceAll("-", "")}`;
+  for (const [name, writer] of Object.entries({
+    own: token,
+    kept: tokenOf("ana"),
+    other: tokenOf("ana"),
+  })) {
+    const headers = { Authorization: `Bearer ${writer}` };
+    await fetch(`${url}/api/stories/${name}-${story}/text`, {
+      method: "PUT",
+      headers,
+      body: `${name} ${word}`,
+    });
+  }
+  const listed = () =>
+    fetch(`${url}/api/stories?mine=true&limit=30`, {
+      headers: { Authorization: `Bearer ${token}` },
+    });
+  await expect.poll(async () => (await (await listed()).json()).stories).toHaveLength(1);
+  const machine = await Machine.start();
+  machine.fetchesAhead = true;
+  const desk = await machine.visit(`${url}/#token=${token}`);
+  await desk.page.getByRole("searchbox").fill(word);
+  const keep = (name: string) => desk.page.locator(`.keep[data-story="${name}-${story}"]`);
+
+  await keep("kept").click();
+
+  for (const name of ["own", "kept"])
+    await expect.poll(() => keep(name).getAttribute("title")).toContain("Copy from");
+  expect(await keep("other").getAttribute("title")).toContain("not been fetched");
+  await expectNothingFromAxe(desk);
+  await desk.button("On this laptop").click();
+  await keep("other").waitFor({ state: "detached" });
+  for (const name of ["own", "kept"]) await keep(name).waitFor();
+  await desk.readyForOffline();
+  machine.proxy.cut();
+  for (const name of ["own", "kept"]) {
+    await desk.page.goto(`${url}/stories/${name}-${story}`);
+    await desk.shows(`${name} ${word}`);
+  }
+});
