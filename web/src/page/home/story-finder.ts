@@ -64,6 +64,7 @@ export class StoryFinder {
   readonly #first = button({ class: "button" }, () => this.#turnTo(""), "First page");
   #cursor = "";
   #nextCursor = "";
+  readonly #laptop: Laptop;
   readonly #stopReadingLocal: () => void;
   #typing: ReturnType<typeof setTimeout> | undefined;
   #view: View;
@@ -74,6 +75,7 @@ export class StoryFinder {
   #local: StorySummary[] = [];
 
   constructor(laptop: Laptop) {
+    this.#laptop = laptop;
     const asked = new URLSearchParams(location.search);
     const view = asked.get("view") ?? "";
     this.#view = Object.hasOwn(VIEWS, view) ? (view as View) : "all";
@@ -199,7 +201,7 @@ export class StoryFinder {
     const listing = this.#view === "laptop" ? "laptop" : this.#listing;
     if (listing === undefined) return;
     const rows = typeof listing === "string" ? this.#localRows() : this.#listedRows(listing);
-    say(this.#caveat, caveatFor(listing));
+    say(this.#caveat, caveatFor(listing, this.#laptop.rejection !== undefined));
     this.#list.show(rows, this.#words);
     if (rows.length === 0) {
       fill(this.#foot, this.#nothing(typeof listing === "string"));
@@ -295,10 +297,10 @@ const NOTHING = {
   localSearch: ["No story matches", "On this laptop, only headlines and openings are searched."],
 } as const;
 
-function caveatFor(listing: Listing | "unreachable" | "laptop"): string {
+function caveatFor(listing: Listing | "unreachable" | "laptop", isSignedOut: boolean): string {
   if (listing === "laptop") return "";
   if (listing === "unreachable") {
-    return "The desk cannot be reached. These are the stories on this laptop.";
+    return `${isSignedOut ? "You are signed out" : "The desk cannot be reached"}. These are the stories on this laptop.`;
   }
   return listing.partial
     ? "Some stories may be missing: part of the cluster is out of reach, or catching up."

@@ -100,7 +100,8 @@ export class SignOffPane implements Pane {
       this.#limit = Infinity;
       this.#showItems();
     };
-    fill(this.#actions, ...(this.#maySign ? this.#mainActions(items) : []));
+    const whyNot = element("p", { class: "remark" }, "Only an editor can sign a story off.");
+    fill(this.#actions, ...(this.#maySign ? this.#mainActions(items) : [whyNot]));
     fill(
       this.#list,
       ...items.slice(0, this.#limit).map((item) => this.#card(item)),

@@ -1,9 +1,14 @@
 import { type FieldName, isSection, type Story } from "../../laptop";
 import { FIELD_NAMES } from "../fields";
 
+const NAME_LENGTH = 80;
+
 /** Saves the story as it is on screen to a file. It needs no network or storage. */
 export function download(story: Story): void {
-  saveFile(`${story.id}.txt`, asPlainText(story));
+  saveFile(
+    `${story.field("slug").trim().slice(0, NAME_LENGTH) || story.id}.txt`,
+    asPlainText(story),
+  );
 }
 
 /** The fields, and then the text. */

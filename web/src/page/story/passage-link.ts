@@ -78,7 +78,9 @@ export function followPassageLink(story: Story, view: EditorView, notices: Notic
   tell(
     notices,
     "The linked passage is not on this laptop yet.",
-    "It will be shown when it arrives.",
+    story.live
+      ? "Nor is it saved. Its writer may be offline, or the link may be damaged."
+      : "It will be shown when it arrives.",
   );
   // Moving the caret of somebody who is typing would put their next keys in the passage.
   let isAtWork = false;

@@ -23,7 +23,7 @@ export class StatusLine {
 
   constructor(laptop: Laptop, story: Story) {
     const showConnection = () => {
-      const role = laptop.role === "reader" ? "Read only · " : "";
+      const role = laptop.role === "reader" ? "Read only · " : `${laptop.user}, ${laptop.role} · `;
       say(
         this.#connection,
         `${role}${story.id}${laptop.node === undefined ? "" : ` · ${laptop.node}`}`,

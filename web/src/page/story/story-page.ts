@@ -160,6 +160,10 @@ export async function showStory(laptop: Laptop, story: Story): Promise<SectionVi
     note: mountNote(hosts.note, note, optionsFor(note)),
   };
   undoOrder.listenOnPage(header);
+  if (readOnly)
+    view.contentDOM.addEventListener("beforeinput", () =>
+      onRefused("Your role is reader. Ask an operator for one that may write."),
+    );
   const people = new PeoplePane(laptop.user, story, views, new Following(story, views, notices));
   panel.add(people);
   const signOffPane = new SignOffPane(laptop, { story, views, setField, review }, notices);
