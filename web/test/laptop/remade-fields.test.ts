@@ -1,6 +1,15 @@
 import { expect, test } from "vitest";
 import { stateOf, takeBack } from "../../src/laptop/story-state";
-import { Author, Replica } from "../../src/text";
+import {
+  Author,
+  Formatting,
+  MARK_FIELD,
+  markFor,
+  ON,
+  Replica,
+  type Span,
+  spellMark,
+} from "../../src/text";
 import { rebaseInPlace } from "./support/rebase";
 
 const authorOf = (user: string, nonce = 1) => Author.of(user, String(nonce).padStart(16, "0"));
@@ -63,4 +72,19 @@ test("a hand-in that its own author set to draft stays replaced", () => {
   rebase(clone, ANA, 1);
 
   expect(stateOf(clone.history)).toBe("draft");
+});
+
+test("every mark is made again, on the new ids of its words", () => {
+  const clone = new Replica();
+  clone.insert(ANA, 0, "He is guilty.", 0);
+  clone.insert(ANA, 6, "not ", 0);
+  const spans: Span[] = [
+    { from: 0, to: 2, style: "italic", value: ON },
+    { from: 6, to: 9, style: "bold", value: ON },
+  ];
+  for (const span of spans) clone.setField(ANA, MARK_FIELD, spellMark(markFor(clone, span)), 0);
+
+  rebase(clone, ANA, 13);
+
+  expect(Formatting.of(copyOf(clone)).spansOf(clone.text())).toEqual(spans);
 });

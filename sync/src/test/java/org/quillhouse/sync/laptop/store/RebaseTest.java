@@ -9,9 +9,15 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.format.FormattedText;
+import org.quillhouse.text.format.Formatter;
+import org.quillhouse.text.format.Html;
+import org.quillhouse.text.format.Restyle;
+import org.quillhouse.text.format.Style;
 
 class RebaseTest {
   private static final Author CLONED = new Author("ana", 1);
@@ -29,6 +35,21 @@ class RebaseTest {
     redoInto(cluster);
 
     assertThat(cluster.text()).isEqualTo("He is not guilty.");
+  }
+
+  @Test
+  void formattingIsMadeAgainOnTheNewIds() {
+    laptop.insert(CLONED, 0, "He is guilty.", 0);
+    Replica cluster = Replica.load(List.of(laptop.snapshot()));
+    laptop.insert(CLONED, 6, "not ", 0);
+    var formatter = new Formatter(laptop, CLONED, 0);
+    formatter.format(new Restyle(6, 9, Style.BOLD, Style.ON));
+    formatter.format(new Restyle(0, 2, Style.ITALIC, Style.ON));
+
+    redoInto(cluster);
+
+    assertThat(Html.of(FormattedText.of(TextSnapshot.of(cluster.history()))))
+        .isEqualTo("<p><em>He</em> is <strong>not</strong> guilty.</p>");
   }
 
   @Test
