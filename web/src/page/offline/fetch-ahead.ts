@@ -29,7 +29,7 @@ export function fetchAhead(laptop: Laptop): void {
   const work = async () => {
     if (recall(OWN_STORIES) === "no") listed = new Map();
     else if (isOld(listedMillis)) {
-      const own = await ownStories();
+      const own = await ownStories(laptop.user);
       listed = own.listed;
       listedMillis = Date.now() - (own.isWhole ? 0 : ROUND_MILLIS - PATIENCE_MILLIS);
     }
@@ -81,14 +81,23 @@ function shownStory(): string | undefined {
 }
 
 /** Each with the time of its last change. */
-async function ownStories(): Promise<{ listed: Map<string, number>; isWhole: boolean }> {
-  const signal = AbortSignal.timeout(PATIENCE_MILLIS);
-  const path = `/api/stories?mine=true&limit=${LATEST_STORIES}`;
-  const answer = await askCluster(path, { signal }).catch(() => undefined);
-  const { stories = [], partial = true } = answer?.ok ? await answer.json() : {};
+async function ownStories(
+  user: string,
+): Promise<{ listed: Map<string, number>; isWhole: boolean }> {
   const listed = new Map<string, number>();
-  for (const { id, changedAtMillis } of stories) listed.set(id, changedAtMillis);
-  return { listed, isWhole: !partial };
+  let isWhole = true;
+  for (const filter of ["mine=true", `assignee=${encodeURIComponent(user)}`]) {
+    const signal = AbortSignal.timeout(PATIENCE_MILLIS);
+    const answer = await askCluster(`/api/stories?${filter}&limit=${LATEST_STORIES}`, {
+      signal,
+    }).catch(() => undefined);
+    const { stories = [], partial = true } = answer?.ok ? await answer.json() : {};
+    // Nobody should find a secret on a laptop where they never opened it.
+    for (const { id, changedAtMillis, restricted } of stories)
+      if (!restricted) listed.set(id, changedAtMillis);
+    isWhole &&= !partial;
+  }
+  return { listed, isWhole };
 }
 
 async function fetchStory(laptop: Laptop, id: string): Promise<boolean> {
