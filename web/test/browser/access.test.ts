@@ -46,11 +46,11 @@ test("the keyboard alone reaches every control, and the text is no trap", async 
     addEventListener("focusin", () => elements.add(document.activeElement));
     return elements;
   });
-  await ana.press("Shift+Tab", 40);
+  await ana.press("Shift+Tab", 60);
 
   const missed = await reached.evaluate((elements) =>
     [...document.querySelectorAll("a, button, input, select, textarea")]
-      .filter((control) => !elements.has(control))
+      .filter((control) => !elements.has(control) && !control.hasAttribute("hidden"))
       .map((control) => control.outerHTML),
   );
   expect(missed).toEqual([]);

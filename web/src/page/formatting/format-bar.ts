@@ -25,7 +25,7 @@ const TOOLS: { style: Style; label: string; key: string }[] = [
 export class FormatBar {
   readonly element = element("div", {
     class: "format-bar",
-    role: "toolbar",
+    role: "group",
     "aria-label": "Formatting",
   });
   readonly extension: Extension;
@@ -56,7 +56,6 @@ export class FormatBar {
     this.element.append(...this.#buttons.values(), this.#address);
     // The selection stays in sight, and a phone keeps its keyboard up.
     this.element.addEventListener("mousedown", (event) => event.preventDefault());
-    moveByArrows([...this.#buttons.values()]);
 
     let drawn = story.formatting.count;
     story.onArrival(() => story.formatting.count !== drawn && redraw(editor()));
@@ -91,15 +90,4 @@ export class FormatBar {
     say(this.#address, address);
     Object.assign(this.#address, { href: address, hidden: address === "" });
   }
-}
-
-/** The buttons are one stop for Tab, as in any toolbar. */
-function moveByArrows(buttons: HTMLElement[]): void {
-  buttons.forEach((each, index) => {
-    if (index > 0) each.tabIndex = -1;
-    each.addEventListener("keydown", ({ key }) => {
-      const by = Number(key === "ArrowRight") - Number(key === "ArrowLeft");
-      if (by !== 0) buttons.at((index + by) % buttons.length)?.focus();
-    });
-  });
 }
