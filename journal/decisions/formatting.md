@@ -50,6 +50,17 @@ A key needs the styles of one screen: about 60 runs, each three look-ups in the 
 A line break shortens a mark after it was laid down, and uncovers older ones. Keeping a stack of marks in each segment was quadratic for that
 robot. Each mark instead remembers those that it hides where it may have grown, and lays them down again if it shrinks. That happens when a reader looks, not when the key is typed.
 
+These are CPU times in Node, for 2 million characters in 166,000 scattered bursts, with 20,000 random marks. The machine's load was about 150, so they are rough.
+
+| Work | No marks | Marks | Marks, placing each character once and not twice |
+| --- | --: | --: | --: |
+| A key, and the styles of 3,000 characters, µs | 4 | 74 to 92 | 49 to 51 |
+| Reading all marks when the story opens, ms | 0 | 554 to 671 | 364 to 467 |
+| The whole HTML, ms | | 293 | 308 |
+
+So a key is not slowed, but **opening such a story is**, by a large part of its one second. Half of that is placing 55,000 characters in the piece tree, one cache miss at a time.
+One walk of the tree could place them all, as Java does, and is the next thing to try. `bench browser` now has these marks, and `--marks 0` leaves them out. It has not been run with them.
+
 ## Facts in plain text
 
 Customers still get plain text, so a paste uses a mark only where the text is true without it. "10⁶" stays in raised figures, and "4th" gets a superscript.
