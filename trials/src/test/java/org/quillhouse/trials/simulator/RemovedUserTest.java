@@ -48,6 +48,25 @@ class RemovedUserTest {
   }
 
   @Test
+  void norByAStandbyThatStandsInForTheirOwnNode() {
+    write("ana", "Sources say");
+    Laptop ben = cluster.laptop("ben", cluster.servers.getFirst(), false);
+    Replica removed = ben.open(STORY).replica();
+    OpenStory ana = cluster.laptop("ana", cluster.servers.getFirst(), false).open(STORY);
+    cluster.pass(10_000);
+    assertThat(restrictTo("ana")).isTrue();
+
+    cluster.servers.stream()
+        .filter(server -> server.member.name().equals(ben.links.getLast()))
+        .forEach(server -> server.process().pause());
+    ana.insert(0, "§");
+    cluster.pass(500);
+
+    assertThat(ana.unsaved()).isZero();
+    assertThat(removed.text()).doesNotContain("§");
+  }
+
+  @Test
   void aRemovedUserKeepsUnsentWordsAndSendsThemWhenAddedAgain() {
     OpenStory ana = write("ana", "Sources say");
     Laptop laptop = cluster.laptop("ben", cluster.servers.getLast(), true);

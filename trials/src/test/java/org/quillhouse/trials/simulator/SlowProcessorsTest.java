@@ -135,7 +135,6 @@ class SlowProcessorsTest {
 
   @Test
   void soItIsByNodesWithAQuarterOfAProcessor() {
-    // About half of all seeds are quick enough.
     for (int seed = 1; seed <= 8; seed++) {
       startCluster(seed);
       writeOffline(1, 1_000, 4 * 500);

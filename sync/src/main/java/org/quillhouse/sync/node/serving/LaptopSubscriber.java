@@ -218,9 +218,10 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     var check = new SubscriptionAccess(this, session, story, context);
     access = check;
     story.checked().add(check);
-    if (isStandby() && check.takesRequests()) {
+    if (onlyOffers() && check.takesRequests()) {
       watch(story);
     } else if (isStandby()) {
+      // It may be sent edits, so its access is decided as a reader's is (R20).
       cancelWait = story.reads().whenCurrent(() -> check.admit(() -> watch(story)));
     } else {
       become(State.AWAITING_QUORUM);
@@ -241,7 +242,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   @Override
   boolean takesRequests() {
-    return access != null && access.takesRequests();
+    return access != null && access.takesRequests() && (!isStandby() || state() == State.WATCHING);
   }
 
   /// Whether the story's access list lets the user write.

@@ -28,8 +28,8 @@ import org.quillhouse.text.edit.Edit;
 /// While all is well they are sent nothing, and their offers lie unread. This node *stands in* for
 /// a laptop's own while its [FailureDetector] suspects that one, or the laptop insists. It then
 /// takes the offers and acknowledges them, and streams what is saved, starting with the
-/// [RecentSaves]. That needs no message from the laptop and no read quorum, since the stream never
-/// claims to be complete.
+/// [RecentSaves]. That needs no message from the laptop and no new read quorum, since the stream
+/// never claims to be complete.
 ///
 /// A passive home wakes only if it is standing in and the story is changing.
 final class Standbys {
