@@ -128,7 +128,7 @@ At 6,000 the nodes are overloaded, so keys probably merge, which makes each look
 | Fan-out, with receipts | 4 | 12 |
 
 In the last runs passive homes woke again, 1 to 2.6 times in 100 keys. Stack traces showed why: laptops moved to them, hundreds within seconds,
-with no fault but starved cores. We did not find what began those moves.
+with no fault but starved cores. We did not find what began those moves. One run at 494d8f57, with the new standbys, had 0.6.
 
 A key is still encoded five times: once for both peers, once for each of three logs, and once for the readers. The logs add it to a record that already
 names its author, so the forwarded bytes would not do.
