@@ -29,8 +29,8 @@ The roofline of a write is its system call. The relay took 93 µs a key at 3,000
 
 | Change | What it gained alone |
 | --- | --- |
-| `DirectWriter` | A write to a laptop fell from 1.80 to 1.49 times its system call, in profiles. That is about 2.5% of a key, where the prototype had shown 8 to 11. Garbage fell from 23.6 to 21.2 kB a key at 1,500 laptops, and from 30.2 to about 28.4 at 600. |
-| `BatchDelay` | It spends CPU to save time. Side by side at 600 laptops on starved cores, the two runs were within 8% in CPU and in p99. Its gain on a quiet machine was not timed alone. |
+| `DirectWriter` | A write to a laptop fell from 1.80 to 1.49 times its system call, in profiles. Side by side at 600 laptops, a key fell from 767 to 727 µs, and from 31.3 to 29.3 kB. That is one pair of runs; the prototype had shown 8 to 11%. |
+| `BatchDelay` | It spends CPU to save time. Side by side at 600 laptops on starved cores, its first form raised a key from 737 to 794 µs, and seen p99 from 324 to 351 ms. Its gain on a quiet machine was not timed alone. |
 | `CrowdWrites`, one encoding for all readers, and a period that counts readers on all nodes | Not timed alone: both runs of `desk` passed their time limit. By the formula, the desk's hot story on 30 nodes is sent every 15 ms, where it was 3 ms or 1.5 saves. |
 | `TickWheel`, and sweeps in slices | Not timed alone. An idle session is visited about once a second in place of ten times. Stories are all still visited each second, 256 at a time. |
 | At most 50,000 broadcasts a second | Not timed. It should halve the hot stories' packets in `election`, for the generator too. |
@@ -44,6 +44,9 @@ On a quiet machine, fff25e02 had these figures in three runs each, after 20 s of
 | 6,000 | 146 to 259 | 715 to 1,086 | 2.8 | 154 | 11.7 |
 
 [The release](yardsticks.md) took 1.5 cores at 1,500 laptops, with a seen p99 of 48 ms. So at that load short turns cost half as much CPU again.
+
+`saturation --laptops light --holds 500` at 494d8f57, on starved cores, saved all of 9,000 keys a second at four times the load. The worst wait was 1.3 s, and no hold or
+kill failed. That is less than four times a quiet node's capacity. `overload` passed its time limit while it was still making its story, and `election` was not run.
 
 ## What failed, and wrong guesses
 
