@@ -24,7 +24,23 @@ The figures include the JIT's warm-up, and leave out RocksDB's own threads.
 
 **Neither change gains anything alone.** With a new key for each log record, the journal writes everything twice.
 Warm and with no fsync between commits, planning and applying 128 keys takes 82 to 146 µs, and gives RocksDB 8 entries and 6 kB in place of 385 entries.
-So most of the 935 is cold caches and cold code.
+So most of the 935 is probably cold caches and cold code. It is still four times the roofline, and I did not profile it.
+
+## On real nodes
+
+`bench capacity --only 1500` at c7979d98, with and without both changes, in alternating runs. The machine's load was about 230, which voids
+the latencies and blurs the rest. Threads' CPU is summed over three nodes, for some 15 s of the run.
+
+| Run | The writer and RocksDB's threads, s | The core threads, s | Their ratio | All CPU for a key, µs |
+| --- | --: | --: | --: | --: |
+| Without | 7.4 | 20.3 | 0.37 | 476 |
+| With | 3.4 | 17.5 | 0.19 | 450 |
+| Without | 5.2 | 17.2 | 0.30 | 499 |
+| With | 4.4 | 21.3 | 0.21 | 481 |
+
+RocksDB's flushes and compactions fell below what was measured. A key gains about 5%, where I had hoped for 10.
+Three small changes are in both builds, and were not timed: a story keeps its keys, the set of unsettled stories is no longer sorted,
+and `GroupCommit` sets no timer while a write is under way. A commit still wakes the disk's thread and then the core.
 
 ## What was tried
 

@@ -22,6 +22,9 @@ A restore built and encoded it again on one thread, and all of it passed through
 The price of the fourth row is that one triple with two homes down stops the whole folder, and raises the alarm.
 A home that hangs between a poll and its fetch delays one round by 15 s. A restart of the follower lists all digests again, at about 45 bytes a story from each home.
 
+With 210 light laptops on three nodes, over loopback, the lag was read once a second. It was 0.5 to 1.0 s in calm, and at most 1.5 s while one node
+was paused and resumed, and another killed. All 133 stories then had the same digests as in a whole backup. What following costs a key was not measured.
+
 **Wrong guesses.** I first took a version to say what the folder has. But a cloned laptop's edits can be replaced by others under the same ids,
 and the folder would have kept the wrong ones for ever, under the right digest. So a request also has the checksum of what is held.
 I also meant to store digests in the backup. They are sums under a key that must stay secret, so it stores a SHA-256 of each.
@@ -45,5 +48,8 @@ The last row was a surprise: RocksDB's pools belong to the process, and not to a
 Gzip stays as the frame, for its checksum and for old backups, but no longer compresses.
 A backup reads by id, and not in the refill's ranges, since it must compare two homes' listings anyway and ranges leave out stories with a log.
 The changes were not timed one by one.
+
+`bench backup --stories 100000` took 62 s to back up, 26 s to restore and 380 s with search, at low priority under a load of 160, before the last tuning.
+The full size has not been run.
 
 Search is not in the backup. Indexing took ten times as long as the restore itself, so that alone decides the time "with search".

@@ -12,13 +12,17 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.TestConfigs;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.sync.node.storage.ShardDigests;
 
 final class RocksDiskTest {
   private final NodeConfig config;
@@ -44,6 +48,29 @@ final class RocksDiskTest {
 
     assertThatThrownBy(() -> DataFolder.inspect(newer, new byte[0], RocksDiskTest::keys))
         .hasMessageContaining("use a newer release");
+  }
+
+  @Test
+  void aBackupFindsTheSignOffsInASmallShardAndInALargeOne(@TempDir Path dir) {
+    var shards = new Shards(16);
+    try (RocksStore store = RocksStore.open(dir)) {
+      for (int count : List.of(200, 4_000)) {
+        List<String> ids =
+            IntStream.range(0, count)
+                .boxed()
+                .flatMap(it -> Stream.of("Brief-" + it, "_signoffs@" + it, "_wire." + it))
+                .filter(it -> shards.of(it) == 15)
+                .toList();
+        store.commit(
+            ids.stream().<Disk.Change>map(it -> DiskLayout.digest(shards, it, 1)).toList());
+
+        assertThat(ShardDigests.list(store, shards, 15, "_signoffs"))
+            .extracting(it -> it.story())
+            .isNotEmpty()
+            .containsExactlyInAnyOrderElementsOf(
+                ids.stream().filter(it -> it.startsWith("_s")).toList());
+      }
+    }
   }
 
   @Test
