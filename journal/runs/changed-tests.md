@@ -725,7 +725,7 @@ In "Copy quiet stories in ranges":
 - Six runs in ten now begin with up to six stories on the founders' disks, which the oracle checks like any other. Without them few runs would
   send a range. No check was removed.
 - `RefillTimeTest.aDiskIsRefilledWithinFiveSecondsThoughItsProcessorIsSlow` is no longer expected to fail. It charged 10 ms for each story that was
-  copied singly, and ranges would have escaped that. So it now also charges 1 ms for each story in a range, which is the measured ratio on a real node.
+  copied singly, and ranges would have escaped that. So it now also charges 1 ms for each story in a range, which is about the measured ratio on a real node.
 - Its two tests of a restart waited 30 s first, so their stories would now come in ranges. They no longer wait, and so still test stories that are in use.
   They end when all shards are in sync, and not at a count of repairs. The one with a slow processor is still expected to fail.
 - `BigStoriesTest.aStoryThatNoNodeCanLoad…` began to pass, because its text repeats and so packs into one range. That case is now an ordinary test,

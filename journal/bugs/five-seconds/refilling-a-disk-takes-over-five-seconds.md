@@ -28,7 +28,7 @@ took 6.9 s just after every node had restarted ([the run](../../runs/promise-che
 One cause of such a delay has since been [staged and fixed](big-stories-slowed-a-refill.md). Whether it was
 that run's is not known.
 
-**Test.** `RefillTimeTest`. Its case with a slow processor is expected to fail.
+**Test.** `RefillTimeTest`. Its case with a slow processor passes since quiet stories come [in ranges](../../decisions/ranges.md).
 
 **Cost.** A refill or a move takes more of the processors while it lasts, and so more from keystrokes.
 Not measured.

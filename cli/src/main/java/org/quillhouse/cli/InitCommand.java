@@ -23,7 +23,7 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "init", description = "Writes a new cluster's keys and each node's configuration.")
 final class InitCommand implements Runnable {
-  static final Duration REPLACE_AFTER = Duration.ofMinutes(5);
+  static final Duration REPLACE_AFTER = Duration.ofMinutes(2);
 
   @Spec CommandSpec spec;
 
@@ -57,7 +57,7 @@ final class InitCommand implements Runnable {
       names = "--replace-after",
       paramLabel = "TIME",
       converter = DurationConverter.class,
-      description = "How long a node may be dead before others take its shards (5m).")
+      description = "How long a node may be dead before others take its shards (2m).")
   Duration replaceAfter = REPLACE_AFTER;
 
   @Option(
