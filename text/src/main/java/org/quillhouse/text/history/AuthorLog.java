@@ -235,7 +235,7 @@ public final class AuthorLog {
   }
 
   /// The span's place among all of the story's spans. Whatever it refers to came earlier.
-  int arrival(int span) {
+  public int arrival(int span) {
     return spans[span * STRIDE + ARRIVAL];
   }
 

@@ -74,7 +74,7 @@ public final class PieceTree {
   static PieceTree of(AuthorLogs logs) {
     var tree = new PieceTree();
     var appending = tree.new Appending(logs);
-    TreeWalk.visit(logs, new Tombstones(logs), appending);
+    TreeRanking.visit(logs, new Tombstones(logs), appending);
     appending.fillIndex();
     tree.buildBranches();
     return tree;

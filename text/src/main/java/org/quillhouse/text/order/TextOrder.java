@@ -39,7 +39,8 @@ public final class TextOrder {
   /// A newcomer steps over this many siblings, one by one, before their tie gets a sorted set.
   private static final int LONG_TIE = 8;
 
-  /// A [TreeWalk] of everything is quicker once this many spans wait, if they are a quarter of all.
+  /// A [TreeRanking] of everything is quicker once this many spans wait, if they are a quarter of
+  /// all.
   private static final int LONG_BACKLOG = 64;
 
   /// Where R1 hangs a new character.

@@ -52,6 +52,12 @@ public final class Tombstones {
     return !isDeleted(author, from) && stretchEnd(author, from, to) == to;
   }
 
+  /// The longest [Piece] from `slot` on that ends by `limit`.
+  long pieceFrom(int author, int slot, int limit) {
+    int end = stretchEnd(author, slot, Math.min(limit, slot + Piece.roomInBlock(slot)));
+    return Piece.of(Piece.key(author, slot), end - slot, isDeleted(author, slot));
+  }
+
   boolean isDeleted(int author, int slot) {
     return (bits[author][slot / Long.SIZE] & (1L << slot)) != 0;
   }
