@@ -14,19 +14,29 @@ import org.quillhouse.trials.bench.harness.LatencyHistogram;
 import org.quillhouse.trials.bench.harness.Measurements;
 import org.quillhouse.trials.bench.harness.Testbed;
 import org.quillhouse.trials.bench.load.HotStoryWriter;
+import org.quillhouse.trials.bench.load.LoadRun;
+import org.quillhouse.trials.bench.load.LoadShape;
+import org.quillhouse.trials.bench.load.RunLatencies;
 import org.quillhouse.trials.bench.text.BigStory;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /// `quillhouse bench open`. An open is timed from the laptop's start, with no connection and an
 /// empty folder, until its text is in order and can be edited.
 @Command(
     name = "open",
-    description = "A new laptop opens an ordinary story; the big story; 600 open that at once.")
+    description =
+        "A new laptop opens an ordinary story; the big story; 600 open that at once, also while hot runs.")
 public final class OpenBench extends ClusterBenchmark {
   private static final String USER = "newcomer";
   private static final int ORDINARY_CHARACTERS = 5_000;
   private static final int ALONE = 10;
   private static final int CROWD = 600;
+
+  @Option(
+      names = "--typists",
+      description = "How many type while the last 600 open (default: 150).")
+  int typists = BigStory.TYPISTS;
 
   record Latencies(List<Double> millis) {}
 
@@ -47,6 +57,31 @@ public final class OpenBench extends ClusterBenchmark {
     LatencyHistogram crowd = open(testbed, big, options.scaled(CROWD), CROWD);
     measurements.add("600 at once, the median", "ms", crowd.median());
     measurements.atMost("600 at once, the last", "ms", crowd.worst(), 3_000.0);
+    openWhileTyping(testbed, measurements);
+  }
+
+  /// The newcomers stay until the typing ends, and must then have the typists' text.
+  private void openWhileTyping(Testbed testbed, Measurements measurements) {
+    var hot = new LoadShape.Hot(1, BigStory.CHARACTERS, typists, 0, false, 6);
+    var shape = new LoadShape(hot, LoadShape.Ordinary.NOBODY);
+    try (var run = new LoadRun(testbed, shape.scaled(options.scale()))) {
+      run.arrive();
+      run.begin(options.seconds());
+      run.sleepUntil(options.seconds() / 10.0);
+      double began = run.second();
+      List<Opened> opened = openAll(testbed, run.hotStory(0), options.scaled(CROWD), CROWD);
+      LatencyHistogram crowd = latenciesOf(testbed.barrier(), opened);
+      RunLatencies keys = run.end();
+      checkAndStop(run.answerCheck(), opened);
+      double until = began + crowd.worst() / 1000 + 1;
+      var others = keys.of(key -> began <= key.second() && key.second() < until);
+      String label = "600 while hot runs, ";
+      measurements.add(label + "the median", "ms", crowd.median());
+      measurements.atMost(label + "the last", "ms", crowd.worst(), 5_000.0);
+      measurements.add(label + "typists' saved p99", "ms", others.saved().p99());
+      measurements.atMost(label + "typists' seen p99", "ms", others.seen().p99(), 50.0);
+      keys.addCosts(measurements, label, null);
+    }
   }
 
   private static void add(
@@ -56,6 +91,13 @@ public final class OpenBench extends ClusterBenchmark {
   }
 
   private static LatencyHistogram open(Testbed testbed, String story, int count, int atOnce) {
+    List<Opened> opened = openAll(testbed, story, count, atOnce);
+    LatencyHistogram latencies = latenciesOf(testbed.barrier(), opened);
+    checkAndStop(new AnswerCheck(testbed), opened);
+    return latencies;
+  }
+
+  private static List<Opened> openAll(Testbed testbed, String story, int count, int atOnce) {
     Barrier barrier = testbed.barrier();
     List<Integer> mine =
         IntStream.range(0, count)
@@ -65,21 +107,25 @@ public final class OpenBench extends ClusterBenchmark {
     testbed.say("%d laptops open %s, %d at a time".formatted(count, story, atOnce));
     barrier.awaitOthers();
     long togetherNanos = System.nanoTime();
-    List<Opened> opened =
-        BoundedWaits.forEach(
-            mine,
-            atOnce,
-            i -> open(testbed, story, i, atOnce == 1 ? System.nanoTime() : togetherNanos));
+    return BoundedWaits.forEach(
+        mine,
+        atOnce,
+        i -> open(testbed, story, i, atOnce == 1 ? System.nanoTime() : togetherNanos));
+  }
+
+  private static LatencyHistogram latenciesOf(Barrier barrier, List<Opened> opened) {
     var latencies = new LatencyHistogram();
     barrier
         .gather(new Latencies(opened.stream().map(Opened::millis).toList()), Latencies.class)
         .forEach(part -> part.millis().forEach(millis -> latencies.add((long) (1000 * millis))));
     barrier.awaitOthers();
-    var answerCheck = new AnswerCheck(testbed);
+    return latencies;
+  }
+
+  private static void checkAndStop(AnswerCheck answerCheck, List<Opened> opened) {
     opened.forEach(one -> answerCheck.expectEqual(one.story()));
     answerCheck.checkAll();
     BoundedWaits.forEach(opened, CROWD, one -> one.laptop().stop().thenApply(_ -> true));
-    return latencies;
   }
 
   private static CompletableFuture<Opened> open(
