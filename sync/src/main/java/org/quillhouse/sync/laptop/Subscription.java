@@ -89,6 +89,7 @@ final class Subscription implements NodeConnection.Stream {
   private final Download download;
   private final LostEdits lostEdits;
   private final CoalescingTimer afterGap;
+  private final Runnable onUploadTurn;
   private final StallMeter stalls;
   private final AuthorTable offerTable = new AuthorTable();
   private final ArrayDeque<Offer> inFlight = new ArrayDeque<>();
@@ -138,6 +139,7 @@ final class Subscription implements NodeConnection.Stream {
     download = new Download(context, connection, number, localStory);
     lostEdits = new LostEdits(context.settings().user(), this::history, number, connection::send);
     afterGap = new CoalescingTimer(clock, this::offer);
+    onUploadTurn = afterGap::runSoon;
     stalls = new StallMeter(clock, this::remindIfBusy);
     progressAtMillis = clock.nowMillis();
     catchUpAtMillis = progressAtMillis;
@@ -264,6 +266,7 @@ final class Subscription implements NodeConnection.Stream {
   void end(boolean tellNode) {
     ended = true;
     download.abandon();
+    connection.uploadTurns().leave(onUploadTurn);
     connection.remove(number);
     if (tellNode) {
       connection.send(new Request.Close(number));
@@ -296,6 +299,13 @@ final class Subscription implements NodeConnection.Stream {
   void offer() {
     offerScheduled = false;
     connection.failover().onKeys();
+    offerWhatFits();
+    if (!refused && (transactionEnds.isEmpty() || !isInsideTransaction())) {
+      connection.uploadTurns().giveBack(onUploadTurn);
+    }
+  }
+
+  private void offerWhatFits() {
     if (archived != null) {
       refuseUnsaved(archived);
       return;
@@ -327,6 +337,12 @@ final class Subscription implements NodeConnection.Stream {
         edits = edits.stream().takeWhile(edit -> !lostEdits.holdsUp(edit)).toList();
       }
       if (edits.isEmpty() || (isSmall(edits) && mustHoldSmallOffer())) {
+        return;
+      }
+      boolean opens =
+          edits.getFirst().needsSequel()
+              && !Transactions.isWhole(edits.subList(0, Transactions.endIndex(edits, 0)));
+      if (opens && !connection.uploadTurns().tryTake(onUploadTurn)) {
         return;
       }
       send(edits);
@@ -673,6 +689,9 @@ final class Subscription implements NodeConnection.Stream {
       long mostMillis = Math.min(1_000, 25L << Math.min(++refusals, 6));
       long backOffMillis = mostMillis - context.random().nextLong(mostMillis / 2);
       clock.schedule(Math.max(backOffMillis, connection.bookRetry(retryBytes)), this::offerAgain);
+    }
+    if (!retryable || refusals >= MAX_REFUSALS) {
+      connection.uploadTurns().leave(onUploadTurn);
     }
     context.listener().onRefused(localStory.story(), retryable, reason);
   }

@@ -8,7 +8,6 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.laptop.OpenStory;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 
 /// One feed of the fault run's `flood`, when neither processors nor network are short. Its rate
@@ -50,7 +49,6 @@ class BulkUploadTest {
 
   /// The rate limit needs 15 s for these 24 MB. Each paste takes several offers.
   @Test
-  @KnownBug("the stories that are not saved")
   void hundredsOfLargePastesAreSavedInTwiceTheTimeThatTheirRateNeeds() {
     var random = new SplittableRandom(1);
 
