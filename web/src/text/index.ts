@@ -1,7 +1,7 @@
 /** The CRDT: the twin of the Java module `text`, with the same rules and the same bytes. */
 
 export { AuthorTable } from "./codec/author-table";
-export { decodeBatch, decodeRows, encodeBatch, packBatch } from "./codec/batch";
+export { decodeBatch, decodeRows, encodeBatch, isPacked, packBatch } from "./codec/batch";
 export { ByteReader } from "./codec/byte-reader";
 export { ByteWriter } from "./codec/byte-writer";
 export { Author, compareAuthors } from "./edit/author";

@@ -64,6 +64,11 @@ export function decodeBatch(
   return decodeRows(bytes, maxWeight, table).edits();
 }
 
+/** Whether `batch` is in the packed form, which always stands alone. */
+export function isPacked(batch: Uint8Array): boolean {
+  return batch[0] === PACKED;
+}
+
 /** As `decodeBatch`. The answer may refer to `bytes`. */
 export function decodeRows(
   bytes: Uint8Array,
