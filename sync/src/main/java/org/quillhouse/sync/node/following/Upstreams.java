@@ -177,6 +177,11 @@ public final class Upstreams {
         .toList();
   }
 
+  /// Whether so many homes have a queue ahead of them that no two could save a keystroke promptly.
+  public boolean areCongested() {
+    return upstreams.stream().filter(it -> it.isHome() && it.peer().hasQueue()).count() >= 2;
+  }
+
   /// How many homes are in sync for the story, answering and not suspected, this node included.
   public int healthyHomes() {
     int homes = sync.isInSync() ? 1 : 0;

@@ -19,6 +19,9 @@ import org.quillhouse.text.edit.Edit;
 /// unsaved a moment later, and relays it.
 final class EditForwarder {
 
+  /// After a paste has had to wait, so long goes by before it is relayed. It is still on its way.
+  private static final int DRAIN_MILLIS = 2_000;
+
   private final StoryReplica replica;
   private final Upstreams upstreams;
   private final SavedNotices savedNotices;
@@ -26,6 +29,7 @@ final class EditForwarder {
   private final List<Edit> outbox = new ArrayList<>();
   private final CoalescingTimer forwarding;
   private long relayedBeforeMillis = Long.MIN_VALUE;
+  private long congestedUntilMillis = Long.MIN_VALUE;
 
   EditForwarder(
       StoryReplica replica, Upstreams upstreams, SavedNotices savedNotices, NodeContext context) {
@@ -59,6 +63,9 @@ final class EditForwarder {
 
   /// Relays what has stayed unsaved for too long, once. Says whether more may need it.
   boolean relayOverdue() {
+    if (context.clock().nowMillis() < congestedUntilMillis) {
+      return true;
+    }
     long from = relayedBeforeMillis;
     long to =
         Math.max(
@@ -76,6 +83,11 @@ final class EditForwarder {
 
   private void forward() {
     List<Edit> round = EditLists.round(outbox);
+    if (round.size() < outbox.size() && upstreams.areCongested()) {
+      congestedUntilMillis = context.clock().nowMillis() + DRAIN_MILLIS;
+      forwarding.runWithin(EditLists.ROUND_MILLIS);
+      return;
+    }
     // Some may have been saved or taken back while they waited.
     var unsaved = new ArrayList<>(round);
     unsaved.removeIf(edit -> !replica.awaitsSave(edit));
