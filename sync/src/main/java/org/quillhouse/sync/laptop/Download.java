@@ -88,11 +88,15 @@ final class Download {
     bytes += chunk.batch().length;
     // Before the chunk is applied, so that the next one travels meanwhile.
     connection.askToCatchUp(new Request.More(subscriptionId));
-    var delivery = new Delivery(chunk.batch(), chunk.tags());
-    if (hasWaiting() || Batch.countOf(chunk.batch()) >= backlogEdits) {
-      add(delivery);
+    boolean isRead = localStory.isWatched() || localStory.stored().isWhole();
+    if (hasWaiting() || (isRead && Batch.countOf(chunk.batch()) >= backlogEdits)) {
+      add(new Delivery(chunk.batch(), chunk.tags()));
+    } else if (isRead) {
+      localStory.onDelivery(new Delivery(chunk.batch(), chunk.tags()));
     } else {
-      localStory.onDelivery(delivery);
+      // Nobody has the text yet, so it is put in order only once, at the end.
+      localStory.applyPage(chunk.batch(), chunk.tags());
+      history().expect(chunk.remainingWeight());
     }
   }
 

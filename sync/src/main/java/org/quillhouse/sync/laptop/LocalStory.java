@@ -196,6 +196,10 @@ final class LocalStory {
     watcher = newWatcher;
   }
 
+  boolean isWatched() {
+    return watcher != null;
+  }
+
   void here(byte[] newPresenceBytes) {
     presenceBytes = newPresenceBytes;
     if (subscription != null) {
@@ -403,6 +407,17 @@ final class LocalStory {
   private void onDurable(long edit) {
     unsavedEdits.onDurable(edit);
     settle();
+  }
+
+  /// Quicker than [#apply], for a story that nobody watches.
+  void applyPage(byte[] batch, List<Long> tags) {
+    if (unsavedEdits.unsavedCount() > 0
+        && rebaseIfForked(Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT))) {
+      return;
+    }
+    long steps = stored.replica().history().steps();
+    stored.applyPage(batch, cluster().issuer(), tags);
+    noteChangeSince(steps);
   }
 
   private void noteChangeSince(long steps) {

@@ -33,16 +33,9 @@ public record BulkMerge(
     var assembler = new TransactionAssembler(frozen);
     parts.forEach(assembler::add);
     var ends = new ArrayList<SortedMap<Author, Integer>>();
-    boolean isFirstDownload = frozen.steps() == 0;
-    double allBytes = deliveries.stream().mapToLong(delivery -> delivery.batch().length).sum();
-    long doneBytes = 0;
     try {
       for (Delivery delivery : deliveries) {
         ends.add(frozen.applyPage(delivery.batch(), Protocol.MAX_BATCH_WEIGHT, assembler));
-        doneBytes += delivery.batch().length;
-        if (isFirstDownload) {
-          frozen.expect((long) (frozen.weight() * (allBytes / doneBytes - 1)));
-        }
       }
     } catch (MalformedException _) {
       return Optional.empty();

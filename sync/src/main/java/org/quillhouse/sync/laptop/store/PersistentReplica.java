@@ -228,6 +228,16 @@ public final class PersistentReplica {
     record(new StoryFileEntry.Page(batch), SOON_MILLIS);
   }
 
+  public void applyPage(byte[] batch, long issuer, List<Long> tags) {
+    try {
+      var ends = replica.history().applyPage(batch, Protocol.MAX_BATCH_WEIGHT, assembler);
+      receipts.expect(Receipt.allOf(issuer, ends, tags));
+    } finally {
+      // Even a bad page may have applied in part.
+      recordPage(batch);
+    }
+  }
+
   /// Returns work for another thread.
   public Supplier<Optional<BulkMerge>> prepareMerge(List<Delivery> deliveries) {
     History frozen = replica.history().frozen();
