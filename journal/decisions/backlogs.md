@@ -4,6 +4,8 @@ While many people are typing in a story, a node takes in a long offline backlog 
 live keys get in between. We also built a way for live keys to overtake the backlog on each laptop,
 and removed it, because it made the last screen at least twice as late.
 
+[Sealed pages](sealed-pages.md) have since replaced the slices.
+
 **The targets are still missed.** With [40,000 scattered edits](#scattered-backlogs) a reporter, the
 others' seen p99 is about 800 ms against a target of 50, and fifty reporters take about 30 s
 against 5. The sections before that one used backlogs a twentieth of the size.

@@ -764,3 +764,12 @@ Not yet read: the planted bugs `save-on-two-votes` and `acknowledge-one-copy` qu
 
 "Run the slow long merge on eight seeds". After changes to timing, `SlowProcessorsTest.soItIsByNodesWithAQuarterOfAProcessor` passed on its one seed, as if
 its bug were fixed. Four of seeds 1 to 8 still took 7.7 s. It now demands the same 5 s of all eight, which is stricter, and stays a known bug.
+
+## Backlogs and pastes that now pass
+
+In "Upload eight large pastes at a time":
+
+- `BulkUploadTest.hundredsOfLargePastes…` is no longer expected to fail, and is otherwise unchanged.
+- Nor is `SlowProcessorsTest.fiftyAreSavedWithinFiveSeconds`. **Its cost for an edit fell from 5 µs to 1**, which is what a real home
+  [now takes](../decisions/sealed-pages.md). Its limit is unchanged.
+- Nor is `twentyBacklogsDoNotHoldUp…`, at its old cost and limit. Both scale a page down by as much as an edit stands for.
