@@ -29,3 +29,9 @@ older items. So a user's first poll without a record leaves a mark.
 | Two deliverers? | A turn in one node's memory. Losing it costs only repeats. | Both push. Every item would come twice, and old revisions after new ones. A lease in a ledger would add three statements a second for ever. |
 | Where are the cursors? | One statement for all customers, at most every 5 s | One for each customer and item, which is 200 writes for a flash |
 | What does a retry send? | The item, fetched again | The bytes of the first try. After an hour they may be killed words. |
+
+## A flash to 200 customers
+
+`bench delivery` has run once, with three nodes, the deliverer and the customers on four cores of a machine whose load average was 230.
+The last customer had a flash after 293 ms in the median and 436 ms at worst, against a target of 250 ms. The sign-off itself took 131 ms.
+It has yet to run on a quiet machine.

@@ -19,3 +19,23 @@ With 1,000 ready stories, a18607f3's one queue said "99+" and stopped at the new
 
 Each home dates a change by its own clock, so two homes order stories that were written milliseconds apart differently. A cursor of only a time and an id
 could then miss a story when the next page came from another home. The cursor therefore has two bits for each shard, which say who answered.
+
+## A hand-in on the desk's list within 2 s
+
+This target has not been shown to hold. `bench desks` has run once, with three nodes and all 1,200 editors on four cores of a machine whose load
+average was over 110. The median was 9.9 s, the worst 35 s, and 46% of the answers were 503 or partial. Nobody missed a story or saw another desk's.
+
+A node answers all lists on one thread, so what counts is how many different questions it gets. These figures are worked out for three nodes.
+
+| Option | Scatter-gathers a second | Measured |
+| --- | --: | --- |
+| Each page polls its desk's list each second (`--unshared`) | Over 400 | No |
+| All share one poll with a digest for each desk. A page fetches its list when that changes, and every 10 s. | About 130 | The run above |
+| **The same, with a desk's pages polling at the same moments of the clock** | About 40 | No |
+
+The 10 s refresh looked harmless, but it was most of the work: 17 editors who ask at random moments hardly ever share an answer that lives 300 ms.
+A laptop with a wrong clock only loses the sharing.
+
+## IPTC's own file did not load
+
+It repeats a key, which our strict JSON reader refused. The hand-written sample in the test did not. `SignOffTest` now loads the real file.

@@ -42,6 +42,8 @@ export interface ListQuery {
   limit: number;
   /** Any other parameters of `GET /api/stories`. */
   more: Record<string, string>;
+  /** The desk whose editors this is polled together with, if not the one that it asks for. */
+  inStepWith?: string;
 }
 
 /**
@@ -95,10 +97,18 @@ export class ListPoller {
       const troubled = listing === "unreachable" || listing.partial;
       await new Promise<void>((wake) => {
         this.#wake = wake;
-        setTimeout(wake, troubled ? RETRY_MILLIS : usualMillis);
+        setTimeout(wake, troubled ? RETRY_MILLIS : untilNextPoll(query, usualMillis));
       });
     }
   }
+}
+
+/** A desk's editors poll at the same moments, so that the nodes can give them all one answer. Each desk has its own. */
+function untilNextPoll(query: ListQuery, periodMillis: number): number {
+  const desk = query.inStepWith ?? query.more.desk;
+  if (!desk) return periodMillis;
+  const phase = [...desk].reduce((sum, it) => ((sum + it.charCodeAt(0)) * 7_919) % periodMillis, 0);
+  return periodMillis - ((Date.now() + phase) % periodMillis);
 }
 
 async function ask(query: ListQuery, ended: AbortSignal): Promise<Listing> {

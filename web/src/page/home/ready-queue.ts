@@ -38,7 +38,7 @@ export class ReadyQueue {
     if (desk === this.#desk) return;
     this.#desk = desk;
     this.#known = this.#digest = undefined;
-    this.#allDesks.follow(desk ? readyOn("", 1) : undefined);
+    this.#allDesks.follow(desk ? { ...readyOn("", 1), inStepWith: desk } : undefined);
     this.#ownDesk.follow(readyOn(desk, WATCHED));
   }
 

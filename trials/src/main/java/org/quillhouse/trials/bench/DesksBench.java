@@ -148,8 +148,10 @@ public final class DesksBench extends ClusterBenchmark {
     var seen = new HashMap<String, Long>();
     String desk = deskOf(editor);
     BoundedWaits.sleepMillis((long) POLL_MILLIS * UNSHARED_POLLS_APART * editor / editors);
+    long phaseMillis = (long) POLL_MILLIS * UNSHARED_POLLS_APART * (editor % DESKS) / DESKS;
     JsonNode shown = JsonMapper.shared().missingNode();
-    for (int poll = 0; !isOver.get(); poll++) {
+    while (!isOver.get()) {
+      long poll = (System.currentTimeMillis() + phaseMillis) / POLL_MILLIS;
       JsonNode ready =
           list.apply("state=ready&count=true&limit=1" + (isUnshared ? "&desk=" + desk : ""))
               .path("desks")
@@ -161,7 +163,8 @@ public final class DesksBench extends ClusterBenchmark {
             .forEach(id -> seen.putIfAbsent(id, System.nanoTime()));
         shown = page.path("desks").path(desk);
       }
-      BoundedWaits.sleepMillis(POLL_MILLIS);
+      BoundedWaits.sleepMillis(
+          POLL_MILLIS - (System.currentTimeMillis() + phaseMillis) % POLL_MILLIS);
     }
     return seen;
   }
