@@ -24,7 +24,7 @@ final class TopicsCommand implements Runnable {
   @Override
   public void run() {
     List<MediaTopics.Topic> topics =
-        Json.read(file, JsonNode.class)
+        Json.readPublished(file)
             .path("conceptSet")
             .valueStream()
             .map(it ->

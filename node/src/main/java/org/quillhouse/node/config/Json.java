@@ -7,6 +7,8 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.core.StreamReadFeature;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.ObjectReader;
 import tools.jackson.databind.json.JsonMapper;
 
 /// The JSON that operators read and write. Strict, so that a misspelled or repeated setting is not
@@ -22,8 +24,17 @@ public final class Json {
   private Json() {}
 
   public static <T> T read(Path file, Class<T> type) {
+    return type.cast(read(file, MAPPER.readerFor(type)));
+  }
+
+  /// Reads a file that somebody else publishes, and that may repeat a key.
+  public static JsonNode readPublished(Path file) {
+    return (JsonNode) read(file, JsonMapper.shared().readerFor(JsonNode.class));
+  }
+
+  private static Object read(Path file, ObjectReader reader) {
     try {
-      T value = MAPPER.readValue(Files.readAllBytes(file), type);
+      Object value = reader.readValue(Files.readAllBytes(file));
       if (value == null) {
         throw new SetupException(file + " is not valid: it is empty");
       }

@@ -65,7 +65,7 @@ class DesksTest {
         Files.writeString(
             dir.resolve("topics.json"),
             """
-            {"conceptSet":[{"uri":"x/15000000","prefLabel":{"en":"sport"}},
+            {"conceptSet":[{"uri":"x/15000000","prefLabel":{"en":"sport","en":"sport"}},
               {"uri":"x/20001065","prefLabel":{"en":"soccer"},"broader":["x/15000000"]}]}\
             """);
     Launcher.run("topics", topics.toString(), "--dir", cluster.dir().toString()).orThrow();

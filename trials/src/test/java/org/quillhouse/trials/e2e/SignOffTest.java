@@ -15,6 +15,7 @@ import com.networknt.schema.SchemaRegistry;
 import com.networknt.schema.SchemaRegistryConfig;
 import com.networknt.schema.SpecificationVersion;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -26,6 +27,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import javax.xml.transform.stream.StreamSource;
+import javax.xml.validation.SchemaFactory;
+import javax.xml.validation.Validator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,6 +40,7 @@ import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
 import org.quillhouse.trials.faults.history.Sha256;
+import org.xml.sax.SAXException;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -433,7 +438,7 @@ final class SignOffTest {
   }
 
   @Test
-  void everyKindOfSignOffIsValidNinjs() throws IOException {
+  void everyKindOfSignOffIsValidNinjsAndNewsMl() throws IOException, SAXException {
     Path file =
         Path.of(System.getProperty("quillhouse.root"), "test-data/iptc/ninjs-schema_3.1.json");
     assumeTrue(Files.exists(file), "skipped, since IPTC's schema is not at " + file);
@@ -446,7 +451,16 @@ final class SignOffTest {
                         .schemaRegistryConfig(
                             SchemaRegistryConfig.builder().formatAssertionsEnabled(true).build()))
             .getSchema(Files.readString(file));
+    Validator newsMl =
+        SchemaFactory.newDefaultInstance()
+            .newSchema(file.resolveSibling("newsml-g2/NewsML-G2_2.36-spec-All-Power.xsd").toFile())
+            .newValidator();
+    ApiUser.command(cluster, "provider", "The Agency");
+    ApiUser.command(
+        cluster, "topics", file.resolveSibling("media-topics/cptall-en-GB.json").toString());
     Story story = desk.write("ninjs", "Words", FIELDS);
+    desk.write(
+        "ninjs", " fly", Map.of("desk", "world", "language", "en-GB", "subject:11000000", "1"));
     desk.write("ninjs", ".", Map.of("embargo", "2020-01-01T00:00:00Z"));
 
     var items = new ArrayList<JsonNode>();
@@ -461,6 +475,8 @@ final class SignOffTest {
             request("kill"))) {
       last = desk.sign(one, "ninjs", request.put("follows", last));
       items.add(json(desk.fetch(other, "ninjs", last, "ninjs")));
+      String xml = desk.fetch(other, "ninjs", last, "newsml").body();
+      newsMl.validate(new StreamSource(new StringReader(xml)));
     }
 
     assertThat(items).allSatisfy(item -> assertThat(schema.validate(item)).isEmpty());
