@@ -62,12 +62,14 @@ class RestrictedStoryTest {
     for (String path :
         List.of(
             "text",
+            "html",
             "headline",
             "fields",
             "proof",
             "homes",
             "access",
             "sign-offs",
+            "sign-offs/" + embargoed + "/html",
             "sign-offs/" + embargoed + "/text")) {
       assertThat(mallory.status("/stories/bribes/" + path)).as(path).isEqualTo(404);
     }

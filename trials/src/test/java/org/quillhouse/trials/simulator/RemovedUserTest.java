@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
@@ -36,9 +37,12 @@ class RemovedUserTest {
   private static final int SEEDS = Integer.getInteger("removal.seeds", 150);
 
   private UncheckedCluster cluster = new UncheckedCluster(6, 64 << 20);
+  private boolean hasStandbys;
 
-  @Test
-  void whateverIsCutPausedOrRestartedMeanwhile() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whateverIsCutPausedOrRestartedMeanwhile(boolean withStandbys) {
+    hasStandbys = withStandbys;
     int removals = 0;
     for (int seed = 0; seed < SEEDS; seed++) {
       cluster = new UncheckedCluster(6, 64 << 20, seed);
@@ -145,6 +149,9 @@ class RemovedUserTest {
     List<OpenStory> typists =
         cluster.servers.stream().map(it -> cluster.laptop("ana", it, true).open(STORY)).toList();
     List<Replica> removed = watchOnEveryNode("ben");
+    if (hasStandbys) {
+      cluster.pass(1 << random.nextInt(12));
+    }
     var heals = new ArrayList<Runnable>();
     IntStream.range(0, random.nextInt(4)).forEach(_ -> heals.add(fault(random)));
 
@@ -196,7 +203,7 @@ class RemovedUserTest {
 
   private List<Replica> watchOnEveryNode(String user) {
     return cluster.servers.stream()
-        .map(it -> cluster.laptop(user, it, true).open(STORY).replica())
+        .map(it -> cluster.laptop(user, it, !hasStandbys).open(STORY).replica())
         .toList();
   }
 
