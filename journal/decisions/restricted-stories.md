@@ -64,3 +64,9 @@ change what stored stories show. So clients refuse it, and a node that gets it a
 - I first had a guest hold offers until its read quorum. `BigStoriesTest` then took 10.5 s for a key where 5 are allowed, and a scene of `CopyingHomeTest` could not be staged.
   One home's word is now enough, as it is on the home itself.
 - `archive` compares two readings of a story, and I had put a class without `equals` into them. It archived a restricted story again and again.
+
+## How to close the standby's gap
+
+A `Watch` carries no version, so after a restore the standby cannot tell that the laptop holds a lost list. `Watch` should carry the access records'
+part of the laptop's version. `SubscriptionAccess` would then treat it as it does an `Open`. Having the laptop hedge only after its own node's first
+acknowledgement is not enough, since that may date from before the restore.

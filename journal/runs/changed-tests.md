@@ -773,3 +773,8 @@ In "Upload eight large pastes at a time":
 - Nor is `SlowProcessorsTest.fiftyAreSavedWithinFiveSeconds`. **Its cost for an edit fell from 5 µs to 1**, which is what a real home
   [now takes](../decisions/sealed-pages.md). Its limit is unchanged.
 - Nor is `twentyBacklogsDoNotHoldUp…`, at its old cost and limit. Both scale a page down by as much as an edit stands for.
+
+## Removals also run with standbys
+
+"Test removals with standbys, and list the gaps in access rules". Standbys now stream edits without a read quorum, and `RemovedUserTest` tied each of the
+removed user's laptops to one node. Its 150 seeds run as before, and then again with laptops that may use any node. Nobody else has checked the change.
