@@ -59,7 +59,8 @@ These are CPU times in Node, for 2 million characters in 166,000 scattered burst
 | The whole HTML, ms | | 293 | 308 |
 
 So a key is not slowed, but **opening such a story is**, by a large part of its one second. Half of that is placing 55,000 characters in the piece tree, one cache miss at a time.
-One walk of the tree could place them all, as Java does, and is the next thing to try. `bench browser` now has these marks, and `--marks 0` leaves them out. It has not been run with them.
+One walk of the tree could place them all, as Java does, and is the next thing to try. `bench browser` now has these marks, and `--marks 0` leaves them out. It has been run once, at a scale of 0.1 and a load of 220.
+Every copy was equal, and it **missed** every target: 2,720 ms to open, and a p99 of 267 ms from key to paint. Its own keys were 55 ms late, so that run is void as a timing.
 
 ## Facts in plain text
 
@@ -79,3 +80,4 @@ only random paragraphs were looked at. Java gave the same edits and HTML after e
 - Undoing a restored version left a bullet plain: the rule "a paragraph keeps its style" undid the patch in the same step.
 - I blamed the diff when a PUT's new line became a bullet. It was the rule: the list had once covered the paragraph above too, so the new line lay inside that old mark. The editor corrects this as one types, and a script does not.
 - On a phone, sharing a row by the cells' lengths broke "Dead" in two beside a long note. A column now counts for at most 20 characters.
+- The toolbar was at first one stop for Tab, with arrows inside it. That failed the test that Tab reaches every control, which I had not run before landing.
