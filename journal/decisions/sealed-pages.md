@@ -4,8 +4,8 @@ A node checks a laptop's packed offer once, off its core thread, and then logs, 
 while keystrokes pass the pages that wait. A Java laptop merges many pages into a copy of its history on another thread, and
 reports one difference; the throttle of [the earlier design](backlogs.md) is gone.
 
-**Every figure here is from a shared machine at a load average of 20 to 230, and most are single runs.** CPU times compare
-with each other. Waits are rough, and the full-size targets were not measured here.
+**But for the last table, every figure here is from a shared machine at a load average of 20 to 230, and most are single runs.** CPU times compare
+with each other. Waits are rough.
 
 ## The problem, and the roofline
 
@@ -88,11 +88,28 @@ their chunks paused, so that each was merged several times. Merging a first down
 
 `bench open` now has 600 opens while 150 people type. One run at a quarter of the size took 6.9 s with and without the typing, and had 31 moves, before standbys stood in.
 
+## At full size
+
+`bench reconnect` on a quiet machine, three runs of each. The later commit does not yet have `TreeRanking`. Times are in ms.
+
+| | Before (71ee7eca) | After (84e0c135) | Target |
+| --- | --- | --- | --- |
+| One reporter saved | 582 to 889 | 113 to 187 | 200, met |
+| The others meanwhile, saved p99 | 22 to 81 | 168 to 244 | 50, missed |
+| The others meanwhile, seen p99 | 39 to 96 | 241 to 324 | 50, missed |
+| Fifty saved | 10,500 to 14,700 | 4,300 to 5,000 | 1,500, missed |
+| Fifty on every screen | 25,000 to 32,000 | 9,200 to 10,900 | 3,000, missed |
+| The others meanwhile, seen p99 | 15,000 to 20,000 | 6,400 to 6,900 | 50, missed |
+
+**One reporter now disturbs the others more**, and we have not found why. The first suspect is that these are the first pages that each node has
+seen, so its core runs them uncompiled, four in a turn. A backlog in the rehearsal, and one page a turn, are the things to try.
+
 ## Wrong guesses
 
 - We thought that a bound in bytes on unsaved pages would do. On slow processors 8 MB is seconds of work, so the window must follow the delay.
 - We counted pages as large transactions, which typing need not wait for. That let a user's next page pass the bound on unsaved edits.
   `HostileWriterTest` caught it.
+- We dropped the offers that were waiting when a laptop's connection ended. A broken upload then sent up to a window again, so they are now taken first.
 - We expected pastes of 15,000 characters to gain as backlogs do. For 48 MB the core took 4.4 s against 4.9. On full processors their votes come late, so they are relayed the old way.
 - We expected to halve an open. Its profile is flat: inflating is 18%, and no other method is over 7%. Most is cache misses among 150 authors' logs.
 

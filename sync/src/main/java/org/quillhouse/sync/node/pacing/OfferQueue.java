@@ -85,6 +85,12 @@ public final class OfferQueue {
     add(new Offer(null, bytes, () -> new PageChecks.Checked(edits, null), take));
   }
 
+  public void takeAllNow() {
+    while (!isEmpty()) {
+      takeFirstNow();
+    }
+  }
+
   public void clear() {
     waiting.forEach(offer -> owner.holdBudget().giveBack(offer.bytes()));
     waiting.clear();
@@ -112,9 +118,7 @@ public final class OfferQueue {
   private void add(Offer offer) {
     if (!owner.holdBudget().tryTake(offer.bytes())) {
       waiting.add(new Offer(null, 0, offer.now(), offer.take()));
-      while (!isEmpty()) {
-        takeFirstNow();
-      }
+      takeAllNow();
       return;
     }
     waiting.add(offer);

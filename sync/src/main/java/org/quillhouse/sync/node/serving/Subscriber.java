@@ -258,6 +258,13 @@ public abstract sealed class Subscriber implements FanOut.Reader
     return offers != null && !offers.isEmpty();
   }
 
+  /// Only a laptop's: what a node has said ends with its connection (R15).
+  public void takeWaitingOffers() {
+    if (offers != null && this instanceof LaptopSubscriber) {
+      offers.takeAllNow();
+    }
+  }
+
   void dropWaitingOffers() {
     if (offers != null) {
       offers.clear();
