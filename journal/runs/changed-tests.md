@@ -779,3 +779,4 @@ In "Upload eight large pastes at a time":
 "Test removals with standbys, and list the gaps in access rules". Standbys now stream edits without a read quorum, and `RemovedUserTest` tied each of the
 removed user's laptops to one node. Its 150 seeds run as before, and then again with laptops that may use any node. Nobody else has checked the change.
 - `differential.test.ts` and `quillhouse twin` also compare HTML after every move, and run a second script with marks, since formatting must agree in both languages. Nothing was loosened. "Add formatting, as marks beside the plain text".
+The wire's judge now knows a repeated stop that has no reason by its story's list ([seed 3101](promise-checks.md#seed-3101-at-52b8e570)). No second reader yet.

@@ -734,3 +734,16 @@ These rounds have not run since the ledger and the witnesses came: `kill`, `paus
 
 An upgrade between two releases, near-simultaneous changes for promise 27, any browser but Chromium and Firefox,
 and the full size. [The check's README](../../trials/promises/README.md#what-it-cannot-see) has the whole list.
+
+## Seed 3101, at 52b8e570
+
+This was the first run of all 51 rounds since the ledger, and came before any work on speed. It had 444,772 edits and 3,323 sign-offs.
+**Promises 7, 18 and 19 were reported broken.** No saved edit was lost. The machine was full of other work, at a load average of 160 to 190.
+
+- **7, 974 times.** The slowest match took 17 s. The cores were 100% busy in calm, so this says little about the product.
+- **19, twice.** A poll 100 ms after an embargo's end lacked the item, and said `delayed: 0`. The judge allows 50 ms. A node dates the other
+  nodes' clocks from when their readings arrive, so its median is late by their delay. We think that this is the cause, and have not confirmed it.
+- **18, six times, was the judge's mistake.** A returned disk brought two kills, which a node repeated under new ids, as documented. The judge knew a repeat
+  by its reason, and these now had none. It now finds the reason in the story's list. We did not check that those two were right to have none.
+
+The poll that missed a sign-off after a cut, in seed 3007, did not recur. Nor did the needless `partial` of seed 3009.

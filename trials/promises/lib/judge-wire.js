@@ -40,8 +40,8 @@ function study(book) {
     taken, items, last, firstListed, after, mayHaveEnded, mayStillHold, isWithdrawn, mayBeWithdrawn, staysIn, goesOut, wordsBefore,
     byId: new Map(taken.map(entry => [entry.id, entry])),
     byReason: new Map(book.signOffs.map(entry => [entry.reason, entry])),
-    /** After a loss, a stop of an item that is not known to be out is listed without its reason. */
-    bareStop: item => taken.find(entry => entry.id === item.id && isStop(entry) && item.reason === ''),
+    /** After a loss, a stop of an item that is not known to be out is listed without its reason. A node may repeat it under a new id. */
+    bareStop: item => taken.find(entry => (entry.id === item.id || entry.reason === last.get(item.id)?.reason) && isStop(entry) && item.reason === ''),
     killOf: entry => lineOf(entry).find(other => other.kind === 'kill'),
     isSecret: entry => isStop(entry) && Boolean(entry.id) && wordsBefore(entry).every(staysIn),
   };
