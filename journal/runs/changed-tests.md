@@ -780,3 +780,5 @@ In "Upload eight large pastes at a time":
 removed user's laptops to one node. Its 150 seeds run as before, and then again with laptops that may use any node. Nobody else has checked the change.
 - `differential.test.ts` and `quillhouse twin` also compare HTML after every move, and run a second script with marks, since formatting must agree in both languages. Nothing was loosened. "Add formatting, as marks beside the plain text".
 The wire's judge now knows a repeated stop that has no reason by its story's list ([seed 3101](promise-checks.md#seed-3101-at-52b8e570)). No second reader yet.
+
+`ZooKeeperSecurityTest` failed once on a full machine, when a connection ended before its reason came. It now asks until it hears the reason, and every try must be refused. No second reader yet.

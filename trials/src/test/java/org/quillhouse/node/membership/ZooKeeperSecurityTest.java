@@ -1,7 +1,7 @@
 package org.quillhouse.node.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -34,15 +34,22 @@ class ZooKeeperSecurityTest {
       client.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
       client.setProperty(
           ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
-      assertTurnedAway(keeper, client, KeeperException.ConnectionLossException.class);
+      assertThat(refusalOf(keeper, client))
+          .isInstanceOf(KeeperException.ConnectionLossException.class);
 
       client.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
       client.setProperty("zookeeper.ssl.trustStore.location", "" + cluster.ca());
-      assertTurnedAway(keeper, client, KeeperException.ConnectionLossException.class);
+      assertThat(refusalOf(keeper, client))
+          .isInstanceOf(KeeperException.ConnectionLossException.class);
 
       Path keyStore = keeper.data().resolve("zookeeper.pem");
       client.setProperty("zookeeper.ssl.keyStore.location", keyStore.toString());
-      assertTurnedAway(keeper, client, KeeperException.SessionClosedRequireAuthException.class);
+      // The connection can end before its reason arrives. Every try must be refused all the same.
+      ProcessWaits.until(
+          "a refusal for want of the secret",
+          () ->
+              refusalOf(keeper, client)
+                  instanceof KeeperException.SessionClosedRequireAuthException);
 
       assertOneAddressCannotTakeEveryFile(cluster, keeper);
     }
@@ -77,14 +84,21 @@ class ZooKeeperSecurityTest {
     }
   }
 
-  private static void assertTurnedAway(Node keeper, ZKClientConfig client, Class<?> refusal)
-      throws IOException, InterruptedException {
+  private static Throwable refusalOf(Node keeper, ZKClientConfig client) {
     var address = ZooKeeperSettings.clientAddress(NodeConfig.read(keeper.config()).self());
-    var stranger = new ZooKeeper(address.toString(), 10_000, _ -> {}, client);
-    try {
-      assertThatThrownBy(() -> stranger.getData("/roster", false, null)).isInstanceOf(refusal);
-    } finally {
-      stranger.close();
-    }
+    Throwable refusal =
+        catchThrowable(() -> {
+          var stranger = new ZooKeeper(address.toString(), 10_000, _ -> {}, client);
+          try {
+            stranger.getData("/roster", false, null);
+          } finally {
+            stranger.close();
+          }
+        });
+    assertThat(refusal)
+        .isInstanceOfAny(
+            KeeperException.ConnectionLossException.class,
+            KeeperException.SessionClosedRequireAuthException.class);
+    return refusal;
   }
 }
