@@ -4,7 +4,7 @@ A laptop keeps a standby connection in another rack, is told there only how many
 and moves when that node has been ahead for 40 ms. In a paused or cut-off rack, the worst wait to
 see a key in any story fell from 1.2 s above calm to 0.15 s, for 0 to 16% more CPU.
 
-[What a failure costs](failover-costs.md) and [the balancer](balancer.md) have the later work, and the
+**[Standing in](standing-in.md) has replaced this design.** [What a failure costs](failover-costs.md) and [the balancer](balancer.md) have the later work, and the
 causes of the misses below.
 
 ## The problem

@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 import org.quillhouse.trials.simulator.world.SimHost;
 import org.quillhouse.trials.simulator.world.SimNetwork;
@@ -64,6 +65,24 @@ class StandInTest {
     cluster.network.cut(new SimNetwork.Cut(nodes, laptops));
 
     assertThat(desk.type(1_000).seenMillis()).isLessThan(100);
+  }
+
+  @Test
+  @KnownBug("that the reader waited")
+  void aReaderWhoAloneLosesHerNodeIsStoodInForToo() {
+    desk.seat("verdict", 2, cluster.servers);
+    cluster.pass(8_000);
+    desk.type(2_000);
+    var reader = desk.laptops.getLast();
+    List<SimHost> node =
+        cluster.servers.stream()
+            .map(server -> server.process().host)
+            .filter(host -> host.name.equals(reader.links.getLast()))
+            .toList();
+
+    cluster.network.cut(new SimNetwork.Cut(node, List.of(reader.host)));
+
+    assertThat(desk.type(2_000).seenMillis()).as("the time that the reader waited").isLessThan(100);
   }
 
   @Test
