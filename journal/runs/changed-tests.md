@@ -782,3 +782,54 @@ removed user's laptops to one node. Its 150 seeds run as before, and then again 
 The wire's judge now knows a repeated stop that has no reason by its story's list ([seed 3101](promise-checks.md#seed-3101-at-52b8e570)). No second reader yet.
 
 `ZooKeeperSecurityTest` failed once on a full machine, when a connection ended before its reason came. It now asks until it hears the reason, and every try must be refused. No second reader yet.
+
+## The reading of the changes from 53bbe53e to 3b465e6e
+
+Somebody who wrote none of them read the diffs, so this is the second reading of every section from "A late write's test" on. They ran no test.
+No seed was replaced. The model and the fault run's checker are unchanged, so the model has nothing of ranges, sealed pages or standbys that stand in.
+
+### Looser
+
+| Change | Verdict |
+| --- | --- |
+| `SlowProcessorsTest.fiftyAreSavedWithinFiveSeconds` | **Looser: it passes because its workload fell**, from 10 s of work to 2. The cost is the test's own input, so it had to follow the product. But 1 µs comes from one profile, and real nodes on a quiet machine [take 4.3 to 5.0 s](../decisions/sealed-pages.md#at-full-size). The cost should match that, and the known issue should not have been closed. |
+| `bareStop` in `judge-wire.js` | **Looser than the rule needs.** In a rebuild's round or a restored cluster, any hold or kill may lack its reason, even that of an item that was surely out. It was widened after seed 3101 failed, with no check that those two kills were right. It should demand the doubt, and have a spoiling. |
+| `ScriptFaultsTest.norBesideKeys…` | **Looser: its timing changed.** It types only once the write is cancelled. That is a real fix, and the last check is now of the whole text. But no test is left here for a key within the 30 s, which was the known bug's scene. |
+| The failover tests of both clients | **Looser, because the system is weaker there**: 2.8 s to leave a silent node, not 1.2, and 15 s to replace a standby, not 3. Nearly free idle laptops were asked for. `StandInTest` bounds a key's wait instead, and has the lone reader's 2.8 s as a known bug. |
+| The same, not listed | A node that hangs up may be left after 1 s, where it was at once. `anEditThatBothNodesAcknowledge…` lost its check that an acknowledgement on a closed subscription is not believed (R8), and we found no successor. |
+| The fault run's light watchers | As strict about what each is sent, and about the five seconds: it needs the same steps and checksum as a replica whose text matches the homes'. **Looser in reach and load**, as was asked. 1,050 laptops do not merge pages. They resume from the last probe's copy, not from their own last write. Faults that kill one process, or harm its disks, skip them. |
+| `bench capacity` holds a size that misses once (not listed) | **Looser.** The next two tries must pass, and all servers get that rule. But a size that passes half its tries is now held five times in eight, and a lucky first try is never repeated. That favours whoever has the most uneven tail. Do not compare its figures with earlier ones. Two of three tries for every size would be even. |
+| `OfflineEditThrottleTest`, deleted | Its class is gone, and `SlowProcessorsTest` still bounds the keys' wait. **A little looser:** we found no successor to its cases of a budget that is full, or that is given back. |
+| `BusyBatchingTest`, now `BatchDelayTest` (not listed) | **A little looser**, for the new rule: a short burst may leave a delay of 4 ms, where it left none. |
+| The browser's fixture (not listed) | **Looser in reach.** It turns off fetching ahead, which is on for users. So the tests of crashes, cuts and storage do not run the default. |
+| `paste.test.ts` (not listed) | **A little looser.** Links' addresses and lists' numbers have moved into marks, which these cases do not read. `formatting.test.ts` reads them for fewer inputs. |
+| `access.test.ts` and `comments.test.ts` (not listed) | **A little looser**, as the new page needs: 60 presses of Tab, not 40, with hidden controls left out, and a comment is sought only in the words to send. |
+| `ZooKeeperSecurityTest` | **A little looser** about the reason, for which it now retries. As strict about access, since every try must be refused. |
+
+### As strict, or stricter
+
+| Change | Verdict |
+| --- | --- |
+| Smaller pages in three cases of `SlowProcessorsTest` | The workload changed, but soundly: a page shrinks by as much as an edit stands for. The limits are the same. |
+| `soItIsByNodesWithAQuarterOfAProcessor`, `BulkUploadTest` and `SecondRestoreTest` | Stricter. They must now pass with the old loads and limits, the first on eight seeds. |
+| `RefillTimeTest` | As strict. The refill's scene is the same, and a range's tenth of the cost agrees with the measured 16 s against 196. The restarts' scene got harder. No case refills stories in use on a slow processor. |
+| `BigStoriesTest`, `ClonedLaptopTest` and `ListOrderTest` | As strict. Their scenes changed so that they still happen, and no assertion did. |
+| `WithheldCountsTest`, deleted | Sound. Its messages are gone, and `StandInTest` demands silence of a standby. |
+| The simulator: quiet stories, late background work, `MessageTap` and `SimulationTest` | Stricter. Each seed is another run. The disk's new journal lies below the simulated disk, so the simulator never crashes it. `JournalTest` does. |
+| The planted bugs | As strict: three quote moved code and make the same change, and six are new. `acknowledge-uncompared` had gone stale, and was mended after this reading. Each quote of all 69 is now in the code once. |
+| `ArchivingOracleTest`, `FakeWire`, `WireAfterLossTest`, `FeedLanesTest`, `RemovedUserTest` and `differential.test.ts` | Stricter. The first still asks the product whether a story is frozen. |
+| `cluster.test.ts` and the browser's `failover.test.ts` | As strict about saving and reading. Only their waits for a move or a watch changed. |
+| The other tests on real processes | Stricter, or changed only for new names and formats. |
+| `bench failover` (not listed) | Stricter targets. Its default load is now light laptops on six nodes, so its figures do not compare with earlier ones. |
+
+### The limits that were added to the promises
+
+| Promise | Was it asked for? |
+| --- | --- |
+| 18: a refused body that is sent again after a loss | Its rewording was. The limit is narrower than before, and its proof holds. |
+| 19: a stop of an item that was never out may be listed after a loss | **Not by name**, though the promise could be reworded for the ledger. It trades the secrecy of that story's id for a kill that customers may need, which is the right way round. |
+| 21: a late write merges with what is typed for 30 s | **Doubtful.** A write was to land late "only on the very text that it named". This was a known wrong answer, and is now a limit with no proof. |
+| 22: a machine whose clocks stood still | **No.** It went back to the known issues after this reading. |
+| 31: counts, lists, an outsider's edit and a guessed id. 34: a suggestion that is only marked as accepted | **No.** They too are now known issues. |
+| 31: copies on laptops, admins, backups and `cluster.key` | Yes. Backups were never encrypted, as promise 24 says. |
+| 33: formatting opens no card. 34: an offline change after an acceptance | They follow from the designs that were asked for. But two addresses given to one link are an exemption from the rule for cards, which was to have none. |
