@@ -1,5 +1,6 @@
 package org.quillhouse.node.access;
 
+import java.util.stream.Stream;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
@@ -83,11 +84,16 @@ public record StoryGuard(AccessLists lists, AuditLog audit, ArchivedStories arch
     return response;
   }
 
-  /// A successor shows its line's sign-offs from before it has any record of its own.
+  /// A line of archived stories shares its sign-offs, so its latest list governs them under every
+  /// id. A successor shows them from before it has any list of its own.
   private StoryAccess withoutTheDraft(String story) throws InterruptedException, CoreBusyException {
-    StoryAccess own = lists.copied(story);
-    String origin = archived.originOf(story);
-    return own.standing().isEmpty() && !origin.equals(story) ? lists.copied(origin) : own;
+    var ids =
+        Stream.of(archived.latestOf(story), story, archived.originOf(story)).distinct().iterator();
+    StoryAccess access = lists.copied(ids.next());
+    while (access.standing().isEmpty() && ids.hasNext()) {
+      access = lists.copied(ids.next());
+    }
+    return access;
   }
 
   private static ApiRequest allowed(ApiRequest request, UserAction action, StoryAccess access) {

@@ -138,10 +138,35 @@ class RestrictedStoryTest {
 
     command("archive", "ruined");
 
-    String successor = "/stories/" + admin.json("/archive").get(0).get("successor").asString();
+    String successor = "/stories/" + successorOf("ruined");
     assertThat(ana.send("GET", successor + "/text", "").body()).isEqualTo("Secret.");
     assertThat(mallory.status(successor + "/text")).isEqualTo(404);
     assertThat(mallory.status(successor + "/sign-offs")).isEqualTo(404);
+  }
+
+  @Test
+  void aSuccessorsListGovernsItsSignOffsUnderTheArchivedIdToo() {
+    ana.json("PUT", "/stories/spoilt/text", "Rates rise.");
+    command("archive", "spoilt");
+    String successor = successorOf("spoilt");
+    ana.json("PUT", "/stories/" + successor + "/access", "{'users':{'ana':'manage'}}");
+    ana.json("PATCH", "/stories/" + successor + "/fields", "{'embargo':'2999-01-01T00:00:00Z'}");
+
+    String embargoed = ana.sign(successor, "release", null);
+
+    assertThat(mallory.status("/stories/spoilt/sign-offs/" + embargoed + "/text")).isEqualTo(404);
+    assertThat(mallory.status("/stories/spoilt/sign-offs")).isEqualTo(404);
+  }
+
+  private String successorOf(String story) {
+    return admin
+        .json("/archive")
+        .valueStream()
+        .filter(it -> it.get("story").asString().equals(story))
+        .findAny()
+        .orElseThrow()
+        .get("successor")
+        .asString();
   }
 
   private static ApiUser user(String name, String role) {
