@@ -833,3 +833,5 @@ No seed was replaced. The model and the fault run's checker are unchanged, so th
 | 31: counts, lists, an outsider's edit and a guessed id. 34: a suggestion that is only marked as accepted | **No.** They too are now known issues. |
 | 31: copies on laptops, admins, backups and `cluster.key` | Yes. Backups were never encrypted, as promise 24 says. |
 | 33: formatting opens no card. 34: an offline change after an acceptance | They follow from the designs that were asked for. But two addresses given to one link are an exemption from the rule for cards, which was to have none. |
+
+The test that drags words to the headline now scrolls to it first. The new toolbar had pushed it under the top bar.

@@ -615,6 +615,7 @@ describe("dragging", () => {
     const [ana, ben] = await twoWith(DRAFT);
     const box = ({ page }: Tab) => page.getByRole("textbox", { name });
     await ana.select(VERDICT);
+    await box(ana).evaluate((box) => box.scrollIntoView({ block: "center" }));
     await pickUp(ana);
     await addNot(ben);
     await ana.shows(ACQUITTED);
