@@ -6,6 +6,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ## Decisions
 
+- [What a key costs between the homes](decisions/a-key-between-homes.md)
 - [A restore is a merge](decisions/a-restore-is-a-merge.md)
 - [Anti-entropy: how homes find what they missed](decisions/anti-entropy.md)
 - [Archives across backups and restores](decisions/archives-across-restores.md)
@@ -18,13 +19,16 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Cards on changes](decisions/cards.md)
 - [A laptop that is cloned with its memory](decisions/cloned-laptops.md)
 - [The collector](decisions/collector.md)
+- [One journal record for each commit](decisions/commit-journal.md)
 - [What the compiler costs](decisions/compiling.md)
 - [Copied data folders](decisions/copied-folders.md)
 - [Cost follows characters and pieces, not steps](decisions/cost.md)
 - [A refill is covered after its first round](decisions/covered-refills.md)
 - [A node that is cut off must not trap people](decisions/cut-off-nodes.md)
 - [Keeping the text in order](decisions/data-structure.md)
+- [Delivery to customers](decisions/delivery.md)
 - [The desk's latency: ideas that were not kept](decisions/desk-latency.md)
+- [Desks, and lists that stay shared](decisions/desks.md)
 - [Two homes settle a dispute](decisions/disputes.md)
 - [Three additions to the format of edits](decisions/edit-format.md)
 - [The editor](decisions/editor.md)
@@ -36,8 +40,10 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [What features are handed, and who decides access](decisions/feature-ports.md)
 - [Spare lanes for the feed](decisions/feed-lanes.md)
 - [Find is loose, and Replace all changes what looks the same](decisions/find-by-look.md)
+- [A backup that follows the cluster, and one that keeps its bytes](decisions/following-backup.md)
 - [One id with two contents](decisions/forged-ids.md)
 - [Formats: a range for each, and an upgrade that is tested forwards](decisions/formats.md)
+- [Formatting is marks on characters, stored as changes to one field](decisions/formatting.md)
 - [When the whole desk comes back at once](decisions/healing.md)
 - [One budget for the whole heap](decisions/heap-budget.md)
 - [The bound on held edits](decisions/held-edits.md)
@@ -45,6 +51,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Holes in the rules, and how they were closed](decisions/holes-in-the-rules.md)
 - [Writing over HTTP](decisions/http-put.md)
 - [The independent check, after the last fixes](decisions/independent-check.md)
+- [A story is kept offline by opening it and closing it](decisions/keep-offline.md)
 - [The laptop's store, and when it leaves a node](decisions/laptop.md)
 - [A large transaction's turn on the core](decisions/large-transactions.md)
 - [A sign-out leaves no address and no provider's session](decisions/leaving-a-shared-computer.md)
@@ -55,6 +62,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Keeping a node inside its heap](decisions/memory.md)
 - [Review after a merge, by words](decisions/merge-review.md)
 - [A model of the rules](decisions/model.md)
+- [News that is newer than the request: built, and removed](decisions/news-after-the-request.md)
 - [One gesture makes one action, by rules at the top of the page](decisions/one-action-for-each-gesture.md)
 - [What a laptop costs: opening the big story, and watching it](decisions/opening.md)
 - [A crowd that a node could not catch up with](decisions/overload.md)
@@ -65,28 +73,34 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [One protocol, for laptops and for nodes](decisions/protocol.md)
 - [Which speed tricks earn their place](decisions/pruning.md)
 - [Sharing a node among users](decisions/quotas.md)
+- [Refills and moves copy ranges of keys](decisions/ranges.md)
 - [The read quorum](decisions/read-quorum.md)
 - [Replication: who decides that an edit is saved, and what a node keeps](decisions/replication.md)
 - [Restarting a rack on a starved machine](decisions/restarting.md)
 - [Restore selection never deletes a wholly new sentence](decisions/restore-beside-new-sentences.md)
+- [Restricted stories](decisions/restricted-stories.md)
 - [Saturation: fewer, larger offers](decisions/saturation.md)
 - [A script's write names its text, and takes the story's turn](decisions/script-writes.md)
+- [Backlogs as sealed pages](decisions/sealed-pages.md)
 - [The desk's list, and search](decisions/search.md)
 - [All nodes send a busy story's batch together](decisions/sending-together.md)
 - [Marking sentences that nobody has read](decisions/sentence-marks.md)
 - [The headline is shared text](decisions/shared-headline.md)
+- [Short turns, and a crowd in slices](decisions/short-turns.md)
 - [Signing in, and being shut out](decisions/sign-in.md)
 - [A sign-off that sends only what was meant](decisions/sign-off-dialog.md)
 - [Sign-off, and a feed that misses nothing](decisions/sign-off.md)
 - [What the simulator allows, and why](decisions/simulator-allowances.md)
 - [The simulator](decisions/simulator.md)
 - [Stale votes: what a peer said ends with its connection](decisions/stale-words.md)
+- [A standby stands in, and a laptop leaves only a dead node](decisions/standing-in.md)
 - [States and comments: a field and annotations](decisions/states-and-comments.md)
 - [Laptops stay where they land, or are steered to a home](decisions/steering.md)
 - [Browser storage that only grows](decisions/storage-that-only-grows.md)
 - [Storage](decisions/storage.md)
 - [Splitting a story by job, and messages by family](decisions/story-packages.md)
 - [Each user has a share of a story, and the homes judge it](decisions/story-shares.md)
+- [A suggestion is a comment, and accepting it is a script's write](decisions/suggestions.md)
 - [The suite on two cores](decisions/suite.md)
 - [Threads](decisions/threads.md)
 - [The tie rule: own-first Fugue](decisions/tie-rule.md)
@@ -111,6 +125,10 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A first try at breaking the editor](runs/first-try-at-the-editor.md)
 - [The limits, checked](runs/limits-checked.md)
 - [Checks of the promises](runs/promise-checks.md)
+
+## Unfinished work
+
+- [Each author gets its own time for repeating a request for pledges](unfinished/overdue-pledges.md)
 
 ## Bugs
 
@@ -366,6 +384,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [`cluster recover` went on without a former home that was switched off](bugs/replication/recover-went-on-without-a-former-home.md)
 - [A node that rejoined with a quarantine needed an operator after one lost disk](bugs/replication/rejoining-with-a-quarantine-stalls.md)
 - [A home that took its slot back dropped saved steps](bugs/replication/returning-home-dropped-saved-steps.md)
+- [Small overdue pledges kept a large one from being passed on](bugs/replication/small-pledges-starved-a-large-one.md)
 - [An old pledge came back, and a clone's words were saved twice](bugs/replication/stale-pledge-doubled-words.md)
 - [After `cluster recover`, new sign-offs never reached customers](bugs/replication/the-feed-split-after-a-recovery.md)
 - [Two complete copies needed an operator when a newcomer and a home were lost](bugs/replication/two-copies-need-an-operator.md)
@@ -382,7 +401,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A story of different words killed all its homes](bugs/search/indexer-ran-out-of-memory.md)
 - [The desk's list showed old headlines, and said that it was whole](bugs/search/list-showed-old-headlines.md)
 - [Search cut a large story short, and said that it was whole](bugs/search/search-cut-large-stories-short.md)
-- [Search says `partial` for a while after a blackout (open)](bugs/search/search-is-partial-after-a-blackout.md)
+- [Search said `partial` for 20 s after a blackout](bugs/search/search-is-partial-after-a-blackout.md)
 - [Search lagged by over 3 s, and said that it was whole](bugs/search/search-lagged-and-said-whole.md)
 - [Search missed "UN's" and "AT&T's", and called its answer whole](bugs/search/search-missed-a-name-with-a-possessive.md)
 - [Search missed Greek, Cyrillic and combining accents](bugs/search/search-missed-accents.md)

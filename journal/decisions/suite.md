@@ -57,3 +57,14 @@ on 32 cores. The two runs overlapped for three minutes, and the suite has not be
 
 Nearly all of the quick suite's time goes on compiling every module again with Error Prone. Its Java tests take
 seconds, and its 300 seeds 34 s.
+
+## Lint beside the build
+
+Error Prone now runs in `./quillhouse lint`, which shares the files among several compilers and needs no build. All files took 55 s and 7.7 CPU
+minutes, at a load average of 80. One file takes 13 s. The tests no longer wait for it.
+
+We had also been fooled by the old way. After a quick build, Maven took the classes as up to date, so the checked build that followed checked nothing.
+
+One run of the suite at 53bbe53e failed one test, and only the end of its log was kept, which did not name it. Another run of that commit passed. The suite now
+repeats its failures last. We suspect the late write in `ScriptFaultsTest`, or `ZooKeeperSecurityTest`, and changed both. At a load average of 230,
+`BadDisksTest.aNodeWhoseDiskFailsHasLeftHelix…` failed once too. A node gives up leaving after a few seconds, and we left that as it is.
