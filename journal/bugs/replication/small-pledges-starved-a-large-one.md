@@ -1,7 +1,6 @@
 # Small overdue pledges kept a large one from being passed on
 
-This bug is open. It stops one story's saves and reads, and loses nothing.
-[A fix](../../unfinished/overdue-pledges.md) is ready.
+This bug is fixed. It stopped one story's saves and reads, and lost nothing.
 
 **How it showed.** At 84e0c135, `./quillhouse simulate --seed 583` ends with copies that differ after five seconds.
 Home A had pledged steps of seven authors, B had restarted, and C had an empty disk. Neither B nor C is in sync
@@ -20,5 +19,9 @@ which an edit of that size gets only as a page.
 dispute, and a refill cannot be covered while B is out of sync (R19). The stall also looked endless, so the first test waited
 a minute, and passed. In that scene the stall ends when a repair times out after 30 s: with `CopyProof.REPAIR_MILLIS` at 2 s, the test passes.
 How the timeout frees it was not traced, and seed 583 was not run for that long.
+
+**The fix.** Each author's `Ballot` has the time of its own last request. Authors that became overdue at different ticks are no longer
+asked for together, so a stalled story can send a request every 100 ms instead of every 400 ms. One shared time, with the grace only
+before the first request, was not tried, since it would send a huge edit again every 400 ms.
 
 **The test.** `OverduePledgesTest.soTheyAreIfOneIsForALargePaste`. The same scene passes with two small edits.

@@ -66,6 +66,22 @@ test("a reader moves at once if the stand-in builds on edits that never came", a
   expect([story.text(), laptop.node]).toEqual(["", "c1"]);
 });
 
+test("so does a clone if the stand-in builds on ids that it has used itself", async () => {
+  const { fixture, laptop, story, standby } = await tabWithStandby();
+  story.insert(0, "Now");
+  fixture.pass(20);
+  const offer = standby.heard.findLast(([tag]) => tag === OFFER_STANDALONE) as Uint8Array;
+  const { author } = decodeRows(offer.slice(3), 1_000).edits().at(-1) as Edit;
+
+  standby.say(SUSPECTED, 1);
+  standby.say(
+    ...edits(insertEdit(author, 3, undefined, { author, number: 2 }, "right", " guilty")),
+  );
+  fixture.pass(45);
+
+  expect([story.text(), laptop.node]).toEqual(["Now", "c1"]);
+});
+
 test("a late key is saved by the standby, and so are the next without delay", async () => {
   const { fixture, laptop, story, standby } = await tabWithStandby();
   story.insert(0, "H");

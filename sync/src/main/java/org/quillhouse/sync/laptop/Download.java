@@ -116,7 +116,7 @@ final class Download {
     } else {
       List<Edit> edits = localStory.stored().decodeOutOfTurn(batch, table);
       var typing = new Delivery(isPage ? batch : Batch.encode(edits), tags);
-      if (isCaughtUp && beforeTyping == 0 && history().hasAllNeededBy(edits)) {
+      if (isCaughtUp && beforeTyping == 0 && localStory.stored().mayApplyOutOfTurn(edits)) {
         localStory.onDelivery(typing);
         localStory.stored().recordCaughtUp(0);
       } else {

@@ -313,8 +313,7 @@ final class LocalStory {
   /// Applies a standalone batch of whole, saved transactions, if all that it builds on is here.
   boolean applyIfReady(byte[] batch, List<Long> tags) {
     List<Edit> edits = Batch.decode(batch, Protocol.MAX_BATCH_WEIGHT);
-    boolean isReady =
-        stored.assembler().isEmpty() && stored.replica().history().hasAllNeededBy(edits);
+    boolean isReady = stored.assembler().isEmpty() && stored.mayApplyOutOfTurn(edits);
     if (isReady) {
       onDelivery(new Delivery(batch, tags));
     }

@@ -69,6 +69,22 @@ class LaptopStandbyTest {
   }
 
   @Test
+  void soDoesACloneIfTheStandInBuildsOnIdsThatItHasUsedItself() {
+    story.insert(0, "Now");
+    fixture.pass(1);
+    Author shared = current.offered.getFirst().author();
+    var twin = new Replica();
+    twin.insert(shared, 0, "Not", 0);
+
+    standby.say(new Reply.Suspected(1));
+    standby.say(edits(twin.insert(shared, 3, " guilty", 0)));
+    fixture.pass(40);
+
+    assertThat(story.replica().text()).isEqualTo("Now");
+    assertThat(fixture.links()).containsExactly("a1", "b2");
+  }
+
+  @Test
   void soDoesALaptopThatIsUploading() {
     story.insert(0, "x".repeat(1_000));
     fixture.pass(100);

@@ -158,9 +158,13 @@ public final class History implements KnownSteps {
   }
 
   /// Whether none of `edits` would have to wait, if they were applied in this order.
-  public boolean hasAllNeededBy(List<Edit> edits) {
+  ///
+  /// @param limits for some authors, the most steps that may be relied on
+  public boolean hasAllNeededBy(List<Edit> edits, Map<Author, Integer> limits) {
     return Prerequisites.needsOf(edits).entrySet().stream()
-        .allMatch(need -> count(need.getKey()) >= need.getValue());
+        .allMatch(need ->
+            need.getValue() <= count(need.getKey())
+                && need.getValue() <= limits.getOrDefault(need.getKey(), Integer.MAX_VALUE));
   }
 
   /// How many steps there are, of all authors. It grows with every edit, as the weight may not.

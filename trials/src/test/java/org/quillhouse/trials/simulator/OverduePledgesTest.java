@@ -7,7 +7,6 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.text.edit.Author;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.actors.HostileClient;
 import org.quillhouse.trials.simulator.oracle.DurableState;
 
@@ -23,7 +22,6 @@ class OverduePledgesTest {
   }
 
   @Test
-  @KnownBug(STALLED)
   void soTheyAreIfOneIsForALargePaste() {
     assertThatBothPledgesAreSaved("x".repeat(200_000));
   }

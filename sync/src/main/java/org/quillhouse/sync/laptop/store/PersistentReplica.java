@@ -128,6 +128,12 @@ public final class PersistentReplica {
     return assembler.isEmpty() ? count : Math.max(count, assembler.reach().count(author));
   }
 
+  /// Whether saved `edits` build only on saved steps that are here. Unacknowledged ones do not
+  /// count, since the edits that are passed may be a clone's, with the same ids (R8).
+  public boolean mayApplyOutOfTurn(List<Edit> edits) {
+    return replica.history().hasAllNeededBy(edits, unsavedEdits.firstUnacknowledged());
+  }
+
   /// The first unacknowledged step of this laptop for which saved `edits` have other content.
   public @Nullable Id findFork(List<Edit> edits) {
     for (Edit edit : unsavedEdits.unsavedCount() == 0 ? List.<Edit>of() : edits) {

@@ -16,6 +16,7 @@ public final class Ballot {
   private static final int CONFIRMED = 2 * Placement.HOMES;
 
   private final int[] counts = new int[3 * Placement.HOMES];
+  private long askedMillis = Long.MIN_VALUE;
 
   /// @param provisional whether a plain vote is too weak to be one of three
   public void add(int slot, int count, boolean pledged, boolean provisional) {
@@ -38,6 +39,15 @@ public final class Ballot {
 
   public int confirmedBy(int slot) {
     return counts[CONFIRMED + slot];
+  }
+
+  /// When this node last asked for pledges because the steps were overdue.
+  public long askedMillis() {
+    return askedMillis;
+  }
+
+  public void onAsked(long nowMillis) {
+    askedMillis = nowMillis;
   }
 
   public void forget(int slot) {

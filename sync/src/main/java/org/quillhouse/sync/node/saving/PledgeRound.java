@@ -37,7 +37,6 @@ final class PledgeRound {
   private final Clock clock;
   private final ThirdVoteWaits waits;
   private final NodeContext context;
-  private long repeatAtMillis = Long.MIN_VALUE;
 
   PledgeRound(
       Upstreams upstreams, FollowedStory followed, NodeContext context, ThirdVoteWaits waits) {
@@ -83,14 +82,15 @@ final class PledgeRound {
       if (count > progress.saved()) {
         any = true;
         AuthorProgress.Unsaved next = progress.next();
-        long dueMillis = Math.max(repeatAtMillis, next.arrivedMillis() + OVERDUE_MILLIS);
-        if (now >= dueMillis + next.graceMillis() + context.slackMillis()) {
+        // Each author has its own time, or asking for a small edit would put off a large one.
+        long sinceMillis = Math.max(progress.ballot().askedMillis(), next.arrivedMillis());
+        if (now >= sinceMillis + OVERDUE_MILLIS + next.graceMillis() + context.slackMillis()) {
+          progress.ballot().onAsked(now);
           overdue.add(progress.voteAt(count));
         }
       }
     }
     if (!overdue.isEmpty()) {
-      repeatAtMillis = now + OVERDUE_MILLIS;
       ask(overdue);
       overdue.forEach(this::sendSteps);
     }
