@@ -1,6 +1,7 @@
 package org.quillhouse.cli.cluster;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.cli.common.Plurals;
@@ -46,12 +47,17 @@ final class RetireCommand implements Callable<Integer> {
         snapshot = nodes.snapshot();
         retiring = handOver(member, snapshot);
       }
-      if (snapshot.roster().zooKeeperHosts().contains(member)) {
-        retiring.zooKeeperHosts().stream()
-            .filter(host -> host.rack().equals(member.rack()))
-            .forEach(host -> progress.say(name + "'s member of ZooKeeper moves to " + host.name()));
-      }
+      boolean hostsZooKeeper = snapshot.roster().zooKeeperHosts().contains(member);
+      Optional<Member> heir =
+          retiring.zooKeeperHosts().stream()
+              .filter(host -> hostsZooKeeper && host.rack().equals(member.rack()))
+              .findAny();
+      heir.ifPresent(host -> progress.say(name + "'s member of ZooKeeper moves to " + host.name()));
       awaitMoves(nodes, member, retiring, progress);
+      // Until then, ZooKeeper would not survive the loss of another host.
+      while (heir.filter(nodes::isZooKeeperBehindOn).isPresent()) {
+        progress.sayAndPause("Waiting for the new member of ZooKeeper to catch up");
+      }
       while (!nodes.tell(retiring.with(member, Standing.RETIRED), nodes.snapshot())) {
         progress.sayAndPause("Telling the others that " + name + " has left");
       }

@@ -10,6 +10,10 @@ public record ZxidReport(long toldZxid, Part part, long heldZxid, boolean copied
   /// The member has nothing, and may once have had something.
   static final long LOST = -1;
 
+  public boolean serves() {
+    return part == Part.SERVING;
+  }
+
   enum Part {
     /// This node has no member, or has not read its files yet.
     NONE,
