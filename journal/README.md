@@ -126,10 +126,6 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The limits, checked](runs/limits-checked.md)
 - [Checks of the promises](runs/promise-checks.md)
 
-## Unfinished work
-
-- [Each author gets its own time for repeating a request for pledges](unfinished/overdue-pledges.md)
-
 ## Bugs
 
 - [Bugs that were found before commit dde8ae29](bugs/earlier.md)
@@ -315,6 +311,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Nodes could start after `restore` was killed while it opened their disks](bugs/membership/nodes-could-start-while-restore-opened-their-disks.md)
 - [`cluster recover` kept an archiving and lost its successor](bugs/membership/recover-lost-a-successor.md)
 - [Restarts of a ZooKeeper host put off a dead node's replacement for ever](bugs/membership/restarts-put-off-a-replacement.md)
+- [`retire` returned before ZooKeeper was whole](bugs/membership/retire-returned-before-zookeeper-was-whole.md)
 - [A new node at a retired node's address could not be reached](bugs/membership/reused-address-could-not-be-reached.md)
 - [`status` passed while no dead node could be replaced](bugs/membership/status-passed-without-zookeeper.md)
 - [Adding nodes at once left one out of `cluster.json`](bugs/membership/two-additions-lost-a-node.md)
@@ -361,6 +358,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 ### Replication
 
 - [A backup that was taken during the repair of the wire let killed words out](bugs/replication/a-backup-missed-the-repair.md)
+- [A clone took its twin's words for its own](bugs/replication/a-clone-took-its-twins-words-for-its-own.md)
 - [A disk that was given up brought back a kill that customers never got](bugs/replication/a-given-up-disk-brings-half-a-kill.md)
 - [After `cluster recover`, a guest went on serving lost edits as saved](bugs/replication/a-guest-outlived-a-recovery.md)
 - [A command that had been given up was carried out later](bugs/replication/a-late-recovery-gave-up-disks.md)
@@ -446,6 +444,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A kill from an earlier build withdrew a release that customers had](bugs/wire-scripts-and-backups/an-old-kill-withdrew-what-had-gone-out.md)
 - [An older backup replaced a newer one](bugs/wire-scripts-and-backups/an-older-backup-replaced-a-newer.md)
 - [An overdue retry sent stale words after a newer correction or a kill](bugs/wire-scripts-and-backups/an-overdue-retry-sent-stale-words.md)
+- [Archiving can open a restricted story](bugs/wire-scripts-and-backups/archiving-opens-a-restricted-story.md)
 - [A backup exited with 0 and lacked every archiving](bugs/wire-scripts-and-backups/backup-lacked-every-archiving.md)
 - [A backup could leave a gap in the feed](bugs/wire-scripts-and-backups/backup-left-a-gap-in-the-feed.md)
 - [A backup during a fault could take unsaved edits for saved](bugs/wire-scripts-and-backups/backup-took-unsaved-edits.md)
