@@ -67,3 +67,17 @@ generator's twelve threads were full.
 
 The CPU agrees within 8%. The latency did not, below 1,500. Real laptops fsync each key on the nodes' own disk here, which no real
 desk does.
+
+## The desk after the first work on speed
+
+`bench desk --warm-up 20 --seconds 20` ran on 71ee7eca and 54ef046c in turn, with 30 nodes and 4,200 real laptops on one machine. **Every run is void**, since
+its generator was over 5 ms late. The host withheld processors in the first two pairs. The moves fell sevenfold, and **the nodes' cores did not fall at all**.
+
+| Pair | Commit | Hot saved p99, ms | Hot seen p99, ms | Nodes' cores | Moves | Generator late at p99, ms |
+| --: | --- | --: | --: | --: | --: | --: |
+| 1 | 71ee7eca | Timed out | | | | |
+| 1 | 54ef046c | 594 | 1,162 | 13.1 | 672 | 203 |
+| 2 | 71ee7eca | 543 | 1,218 | 12.2 | 4,158 | 107 |
+| 2 | 54ef046c | 426 | 901 | 13.0 | 590 | 190 |
+| 3 | 71ee7eca | 221 | 836 | 14.1 | 5,184 | 45 |
+| 3 | 54ef046c | 65 | 143 | 14.1 | 617 | 23 |

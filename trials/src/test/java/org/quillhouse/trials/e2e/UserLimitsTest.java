@@ -287,19 +287,32 @@ final class UserLimitsTest {
 
   @Test
   void theCoresTimeIsChargedEvenForOffersThatWriteNothing() throws IOException {
-    var edit =
-        new Edit.Insert(new Author("mallory", 1), 0, null, null, Side.RIGHT, "x".repeat(100_000));
-    var offer = new Request.Offer(RawSocket.SUBSCRIPTION_ID, true, Batch.pack(List.of(edit)));
-    try (var _ = RawSocket.signedIn(slow, cluster.token("dara", "reader"));
-        var raw = RawSocket.reading(slow, cluster.token("mallory", "reporter"), "again")) {
-      raw.send(offer);
-      raw.await(Reply.Saved.class);
-      // Within what a user may send, by weight.
-      for (int i = 0; i < 70; i++) {
-        raw.send(offer);
+    String refusals = "quillhouse_quota_refusals_total{limit=\"core_millis_per_second\"";
+    try (var _ = RawSocket.signedIn(slow, cluster.token("dara", "reader"))) {
+      // A cold node can spend a user's whole budget on opening, so each try has a new user.
+      for (int tries = 1; ; tries++) {
+        String user = "mallory" + tries;
+        var edit =
+            new Edit.Insert(new Author(user, 1), 0, null, null, Side.RIGHT, "x".repeat(100_000));
+        var offer = new Request.Offer(RawSocket.SUBSCRIPTION_ID, true, Batch.pack(List.of(edit)));
+        boolean isSaved = false;
+        try (var raw = RawSocket.reading(slow, cluster.token(user, "reporter"), "again" + tries)) {
+          raw.send(offer);
+          raw.await(Reply.Saved.class);
+          isSaved = true;
+          var before = cluster.metric(slow, refusals);
+          // Within what a user may send, by weight.
+          for (int i = 0; i < 70; i++) {
+            raw.send(offer);
+          }
+          eventually(() -> assertThat(cluster.metric(slow, refusals)).isGreaterThan(before));
+          return;
+        } catch (AssertionError e) {
+          if (isSaved || tries == 10 || !e.toString().contains("causing more work")) {
+            throw e;
+          }
+        }
       }
-      String refusals = "quillhouse_quota_refusals_total{limit=\"core_millis_per_second\"";
-      eventually(() -> assertThat(cluster.metric(slow, refusals)).isPositive());
     }
   }
 
