@@ -72,6 +72,22 @@ It took 34 s in its first run, so there the staging held.
 
 A misspelled guard, such as `only_own`, was passed over. Each route could have listed its parameters, but `openapi.yaml` already does, so a node refuses any other.
 
+## Why the thirty seconds stay open
+
+We looked again for a simple rule by which an unanswered write lands only on the very text that it named, and found none. `LateWriteTest` shows the case.
+
+A node cannot tell that a write is unanswered, since the answer may be lost on its way. So the rule would have to hold for every PUT: none is saved after a key
+that it did not see. That puts a write and a key in an order, and each home sees them in its own.
+
+| Option, none built | Why not |
+| --- | --- |
+| A home refuses a plan if it has a key that the plan's stamps lack | It is exact, and no key waits. But the first node has voted already, so every race with a key is a dispute, which raises the alarm. With one home down it stops the story's scripts. |
+| A restarted node cancels the undecided writes on its disk | It may have voted for them, and a vote cannot be taken back alone. A node that was only paused or cut off never restarts. |
+| Homes cancel as soon as they suspect the write's node | It shortens the time to a second or so, and closes nothing. A false suspicion fails a healthy write. |
+| Readers ignore a write that has a concurrent key | A reporter who returns hours later would then undo a write that was answered with 200. |
+
+The first is the one to build if a dispute ever becomes cheap.
+
 ## Wrong guesses
 
 - We first listed that open case as a limit of any system. A second reader showed that it is not.
