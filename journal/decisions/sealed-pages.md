@@ -104,6 +104,27 @@ their chunks paused, so that each was merged several times. Merging a first down
 **One reporter now disturbs the others more**, and we have not found why. The first suspect is that these are the first pages that each node has
 seen, so its core runs them uncompiled, four in a turn. A backlog in the rehearsal, and one page a turn, are the things to try.
 
+## A user's own bytes reach browsers
+
+If a node took a page that a browser refuses, no browser could open that story again. So we gave both decoders 240,000 batches.
+
+| Batches | Both read the same edits | Both refuse | Only the browser reads it | Only Java reads it |
+| --- | --: | --: | --: | --: |
+| Valid streams with odd blocks and codes | 40,000 | 0 | 0 | 0 |
+| The same with one bit changed, or a byte more or less | 7,982 | 26,518 | 5,500 | 0 |
+| Changed columns, such as padded and huge varints | 39,427 | 120,573 | 0 | 0 |
+
+So what we feared was not there, but reading the inflater showed something like it. For each block with a code of 15 bits, fflate fills two tables of 32,768 entries, and
+such a block can be empty and take 28 bytes. A hundred padded pages would have stopped every browser in the story for over a minute, at every open.
+
+| Inflater, under Node | 62 kB of such blocks, ms | 3.6 MB of prose, cold, ms | Warm, ms |
+| --- | --: | --: | --: |
+| zlib | 7 | 21 | 21 |
+| fflate | 772 to 782 | 107 to 113 | 46 to 49 |
+| **pako**, a port of zlib | 23 to 37 | 70 to 76 | 41 to 48 |
+
+The browser now uses pako, with the node's three checks after it. `odd.hex` holds both to one case of each refusal that we met.
+
 ## Wrong guesses
 
 - We thought that a bound in bytes on unsaved pages would do. On slow processors 8 MB is seconds of work, so the window must follow the delay.
@@ -120,4 +141,3 @@ seen, so its core runs them uncompiled, four in a turn. A backlog in the rehears
 - An open would halve only if pages were sorted by author, or the ordered text were sent before the history.
 - The difference is worked out on the laptop's own thread: 70 ms for fifty backlogs.
 - A relay sends a page's edits in rows, and a page that is offered twice takes the slow path.
-- A user's own bytes now reach browsers. The two decoders must accept exactly the same batches, and no test feeds them odd deflate streams.

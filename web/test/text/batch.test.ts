@@ -1,3 +1,4 @@
+import { inflateRawSync } from "node:zlib";
 import fc from "fast-check";
 import { expect, test } from "vitest";
 import {
@@ -15,6 +16,7 @@ import {
   writeVersion,
 } from "../../src/text";
 import { golden, toHex } from "./support/golden";
+import { deflateOddly, drawsFrom } from "./support/odd-deflate";
 import { pages } from "./support/random-writers";
 
 const only = (file: string) => golden("text", file)[0] as Uint8Array;
@@ -88,6 +90,35 @@ test("bad batches are refused, and leave the table of authors as it was", () => 
     expect(() => decodeBatch(batch, 1 << 20, table), toHex(batch)).toThrow(MalformedError);
     expect(table.size).toBe(0);
   }
+});
+
+test("an odd batch is read or refused exactly as by a node, which passes on those very bytes", () => {
+  const cases = golden("text", "odd.hex");
+
+  for (let at = 0; at < cases.length; at += 2) {
+    const [batch, rows] = cases.slice(at, at + 2) as [Uint8Array, Uint8Array];
+    const read = () => encodeBatch(decodeBatch(batch, 1 << 20));
+    if (toHex(rows) === "00") expect(read, toHex(batch)).toThrow(MalformedError);
+    else expect(read(), toHex(batch)).toEqual(rows);
+  }
+});
+
+test("any valid deflate stream is read, however odd", () => {
+  const packed = only("packed.hex");
+  const input = new ByteReader(packed);
+  // The form, the count of edits, and the columns' lengths.
+  const head = Array.from({ length: 13 }, () => input.readInt());
+  const columns = inflateRawSync(input.readBytes());
+  fc.assert(
+    fc.property(fc.nat(), (seed) => {
+      const odd = new ByteWriter();
+      for (const number of head) odd.writeVarint(number);
+      odd.writeBytes(deflateOddly(columns, drawsFrom(seed)));
+
+      expect(encodeBatch(decodeBatch(odd.toBytes(), 2_000))).toEqual(only("rows.hex"));
+    }),
+    { numRuns: 100 },
+  );
 });
 
 test("a damaged batch is refused, or leaves a sound replica", () => {

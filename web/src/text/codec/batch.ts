@@ -2,7 +2,7 @@
  * A list of edits as bytes, on the wire and in storage. `docs/encoding.md` is the specification.
  * The row form is for live typing, and the packed form for pages.
  */
-import { deflateSync, inflateSync } from "fflate";
+import { deflateRaw, Z_FINISH, Z_STREAM_END, ZStream, zlibInflate, zlibInflateInit2 } from "pako";
 import { BASE_WEIGHT, type Edit, totalWeight } from "../edit/edit";
 import type { EditRows } from "../edit/edit-rows";
 import { MalformedError } from "../edit/preconditions";
@@ -22,6 +22,8 @@ const LEAST_PACKED_WEIGHT = 512;
 const BEST_DEFLATE_RATIO = 1032;
 /** What a packed batch may inflate to, for each unit of its weight. */
 const INFLATED_BYTES_PER_WEIGHT = 4;
+/** How zlib is asked for a window of 32 KiB and no header. */
+const RAW_WINDOW_BITS = -15;
 
 /** The row form. It spells out only the authors that are new to `table`, and adds them to it. */
 export function encodeBatch(edits: readonly Edit[], table = new AuthorTable()): Uint8Array {
@@ -48,7 +50,7 @@ export function packBatch(edits: readonly Edit[]): Uint8Array {
   }
   // This happens with many long user names. A reader would refuse it as a decompression bomb.
   if (joined.size > INFLATED_BYTES_PER_WEIGHT * weight) return encodeBatch(edits);
-  return out.writeBytes(deflateSync(joined.toBytes())).toBytes();
+  return out.writeBytes(deflateRaw(joined.toBytes())).toBytes();
 }
 
 /**
@@ -121,16 +123,24 @@ function inflate(input: ByteReader, maxWeight: number): Columns<ByteReader> {
   if (total > BEST_DEFLATE_RATIO * deflated.length) {
     throw new MalformedError("the columns are shorter than stated");
   }
-  let inflated: Uint8Array;
-  try {
-    // The spare byte shows a stream that runs on.
-    inflated = inflateSync(deflated, { out: new Uint8Array(total + 1) });
-  } catch (cause) {
-    throw new MalformedError("the columns do not inflate", { cause });
-  }
-  if (inflated.length !== total) throw new MalformedError("the columns are not as long as stated");
-  const all = new ByteReader(inflated);
+  const all = new ByteReader(inflateExactly(deflated, total));
   return columnsFrom(() => new ByteReader(all.readRaw(sizes.shift() as number)));
+}
+
+/** Nodes pass on a laptop's own bytes, so this is a port of the zlib with which they check them. */
+function inflateExactly(deflated: Uint8Array, length: number): Uint8Array {
+  const stream = new ZStream();
+  zlibInflateInit2(stream, RAW_WINDOW_BITS);
+  stream.input = deflated;
+  stream.avail_in = deflated.length;
+  // One spare byte reveals a stream that is too long, and lets a correct one reach its end.
+  stream.output = new Uint8Array(length + 1);
+  stream.avail_out = length + 1;
+  const hasEnded = zlibInflate(stream, Z_FINISH) === Z_STREAM_END;
+  if (!hasEnded || stream.total_out !== length || stream.avail_in > 0) {
+    throw new MalformedError("the columns do not inflate to their stated length");
+  }
+  return stream.output;
 }
 
 function tooHeavy(maxWeight: number): MalformedError {

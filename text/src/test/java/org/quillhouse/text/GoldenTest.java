@@ -107,6 +107,21 @@ class GoldenTest {
     }
   }
 
+  /// A node passes on these very bytes, so the browser's decoder is held to the same file.
+  @Test
+  void oddBatchesAreReadOrRefusedAsRecorded() throws IOException {
+    for (var cases = read("odd.hex").iterator(); cases.hasNext(); ) {
+      byte[] batch = cases.next();
+      byte[] rows = cases.next();
+      if (rows.length == 1) {
+        assertThatThrownBy(() -> Batch.decode(batch, 1 << 20))
+            .isInstanceOf(MalformedException.class);
+      } else {
+        assertThat(Batch.encode(Batch.decode(batch, 1 << 20))).isEqualTo(rows);
+      }
+    }
+  }
+
   /// One item a line, in hex. Spaces mean nothing, and `#` starts a comment.
   static List<byte[]> read(String file) throws IOException {
     return Files.readAllLines(FOLDER.resolve(file)).stream()
