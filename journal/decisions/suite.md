@@ -68,3 +68,14 @@ We had also been fooled by the old way. After a quick build, Maven took the clas
 One run of the suite at 53bbe53e failed one test, and only the end of its log was kept, which did not name it. Another run of that commit passed. The suite now
 repeats its failures last. We suspect the late write in `ScriptFaultsTest`, or `ZooKeeperSecurityTest`, and changed both. At a load average of 230,
 `BadDisksTest.aNodeWhoseDiskFailsHasLeftHelix…` failed once too. A node gives up leaving after a few seconds, and we left that as it is.
+
+## Tests that failed by chance
+
+Each of four runs in a row failed one or two of 2,900 tests, nearly always different ones, and mostly in the browser.
+
+| Test | Cause | How we knew |
+| --- | --- | --- |
+| A long paste is there after a reload | It waited for "edits on this laptop", which "0 edits on this laptop" also matches, and reloaded before the paste was stored. | A log of the top bar showed the zero for 115 ms. |
+| Tab reaches every control | It relied on the focus coming back from the browser's own controls. | By reading: the control that it missed was always the page's last. |
+
+The Java tests and the linter now run at a lower priority than the browser's, since the simulator and the model fill every core for minutes.

@@ -838,3 +838,6 @@ The test that drags words to the headline now scrolls to it first. The new toolb
 
 Two tests failed by timing at 54ef046c. `UserLimitsTest` now repeats its set-up with a new user if a cold node refuses that, and demands a rise in the refusals.
 `sign-out.test.ts` no longer demands exactly one 401, which is **looser**. Neither has had a second reader.
+
+Three browser tests had races ("Take three races out of the browser's tests"). In `offline.test.ts` and `upgrade.test.ts`, the wait for stored edits also matched "0 edits on this laptop", and now demands the exact count.
+`access.test.ts` went round the page through the browser's own controls. It now goes back to the first control and forward to the last.

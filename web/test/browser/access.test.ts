@@ -40,18 +40,21 @@ test.each([
 test("the keyboard alone reaches every control, and the text is no trap", async () => {
   const ana = await arrive("ana");
   await ana.button("Look on the desk").waitFor();
-  const reached = await ana.page.evaluateHandle(() => {
-    const elements = new Set<Element | null>();
-    // Noted as it happens: after the page's first control, the focus returns at a time of its own.
-    addEventListener("focusin", () => elements.add(document.activeElement));
-    return elements;
-  });
-  await ana.press("Shift+Tab", 60);
+  const controls = await ana.page.evaluateHandle(() => ({
+    all: [...document.querySelectorAll(":is(a, button, input, select, textarea):not([hidden])")],
+    reached: new Set<Element | null>(),
+  }));
+  const isAt = (index: number) =>
+    controls.evaluate(({ all, reached }, index) => {
+      reached.add(document.activeElement);
+      return document.activeElement === all.at(index);
+    }, index);
+  // Past either end the focus leaves the page, and returns at a time of the browser's choosing.
+  for (let left = 60; left > 0 && !(await isAt(0)); left--) await ana.press("Shift+Tab");
+  for (let left = 60; left > 0 && !(await isAt(-1)); left--) await ana.press("Tab");
 
-  const missed = await reached.evaluate((elements) =>
-    [...document.querySelectorAll("a, button, input, select, textarea")]
-      .filter((control) => !elements.has(control) && !control.hasAttribute("hidden"))
-      .map((control) => control.outerHTML),
+  const missed = await controls.evaluate(({ all, reached }) =>
+    all.filter((control) => !reached.has(control)).map((control) => control.outerHTML),
   );
   expect(missed).toEqual([]);
   await ana.button("Skip to the text").press("Enter");

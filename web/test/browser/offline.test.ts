@@ -237,7 +237,7 @@ test("a long text that is pasted offline is there after a reload", async () => {
   ana.proxy.cut();
   const text = Array.from({ length: 40_000 }, (_, row) => `Ward ${row * 7919}\n`).join("");
   await ana.paste(text);
-  await ana.says(/edits on this laptop$/);
+  await ana.says("Offline, 585,964 edits on this laptop");
 
   await ana.page.reload();
 

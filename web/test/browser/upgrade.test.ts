@@ -15,7 +15,7 @@ test("a tab that is too old for the desk says so, and keeps its edits for the ne
   await ana.page.getByRole("alert").getByText("this tab is too old").waitFor();
   await ana.editor.focus();
   await ana.type("Typed in the old editor");
-  await ana.says(/on this laptop/i);
+  await ana.says(/ 23 edits on this laptop/);
 
   ana.page.once("framenavigated", () => {
     isTooOld = false;
