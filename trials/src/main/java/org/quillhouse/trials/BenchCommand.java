@@ -4,6 +4,7 @@ import org.quillhouse.trials.bench.AgedClusterBench;
 import org.quillhouse.trials.bench.BackupBench;
 import org.quillhouse.trials.bench.BrowserBench;
 import org.quillhouse.trials.bench.CapacityBench;
+import org.quillhouse.trials.bench.CatchUpBench;
 import org.quillhouse.trials.bench.DeliveryBench;
 import org.quillhouse.trials.bench.DeskBench;
 import org.quillhouse.trials.bench.DesksBench;
@@ -41,6 +42,7 @@ import picocli.CommandLine.Command;
       SaturationBench.class,
       AgedClusterBench.class,
       RefillBench.class,
+      CatchUpBench.class,
       BackupBench.class,
       SearchBench.class,
       DesksBench.class,

@@ -1,0 +1,165 @@
+package org.quillhouse.trials.bench;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.quillhouse.laptop.Laptop;
+import org.quillhouse.laptop.Story;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.laptop.LaptopListener;
+import org.quillhouse.trials.bench.harness.BenchFailure;
+import org.quillhouse.trials.bench.harness.BenchOptions;
+import org.quillhouse.trials.bench.harness.BoundedWaits;
+import org.quillhouse.trials.bench.harness.ClusterBenchmark;
+import org.quillhouse.trials.bench.harness.Measurements;
+import org.quillhouse.trials.bench.harness.Testbed;
+import org.quillhouse.trials.bench.load.LoadRun;
+import org.quillhouse.trials.bench.load.LoadShape;
+import org.quillhouse.trials.bench.load.RunLatencies;
+import org.quillhouse.trials.cluster.ClusterDirectory;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.LocalCluster;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/// `quillhouse bench catch-up`. Three nodes stand for one triple of thirty. In each run one of them
+/// is away while people type and begin new stories, and is timed from when it is back. All those
+/// stories are still in use, unlike those of [RefillBench].
+@Command(name = "catch-up", description = "A node returns, and has missed edits in 2,000 stories.")
+public final class CatchUpBench extends ClusterBenchmark {
+  private static final int TYPISTS = 420;
+  private static final int STORIES_A_WRITER = 100;
+  private static final int PATIENCE_SECONDS = 120;
+  private static final int POLL_MILLIS = 100;
+  private static final int TEXTS_POLLED = 50;
+
+  /// How the node is away.
+  enum Fault {
+    PAUSE,
+    RESTART,
+    /// It restarts in a copy of its folder, and so proves what a rebooted node must.
+    COPY,
+    EMPTY
+  }
+
+  @Option(names = "--stories", description = "How many are begun meanwhile (default: 2,000).")
+  int count = 2_000;
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      description = "Some of pause, restart, copy and empty (default: all).")
+  List<Fault> faults = List.of(Fault.values());
+
+  public CatchUpBench() {
+    options.nodes = Placement.HOMES;
+    options.laptops = BenchOptions.Laptops.LIGHT;
+    options.seconds = 15;
+  }
+
+  @Override
+  public String checked() {
+    return "The returned node's disk had every story's text, and nothing saved was lost.";
+  }
+
+  @Override
+  public void run(Testbed testbed, Measurements measurements) {
+    if (!(testbed.cluster() instanceof LocalCluster cluster)
+        || options.nodes() != Placement.HOMES
+        || testbed.barrier().parts() > 1) {
+      throw new BenchFailure("this benchmark runs three nodes of its own, from one process");
+    }
+    faults.forEach(fault -> run(testbed, cluster, fault, measurements));
+  }
+
+  private void run(Testbed testbed, LocalCluster cluster, Fault fault, Measurements measurements) {
+    Node away = cluster.nodes().getLast();
+    try (var run = new LoadRun(testbed, LoadShape.rivalsDesk(options.scaled(TYPISTS)))) {
+      List<String> ids =
+          IntStream.range(0, count).mapToObj(i -> testbed.story("new-" + i)).toList();
+      run.arrive();
+      run.begin(options.seconds());
+      takeAway(cluster, away, fault);
+      write(testbed, ids);
+      if (fault == Fault.PAUSE) {
+        cluster.resume(away);
+      } else {
+        cluster.start(away);
+        cluster.awaitListening(away);
+      }
+      double from = run.second();
+      var polled = new ArrayList<>(ids.subList(Math.max(0, count - TEXTS_POLLED), count));
+      BoundedWaits.until(
+          () -> {
+            BoundedWaits.sleepMillis(POLL_MILLIS);
+            while (!polled.isEmpty() && hasText(cluster, away, polled.getLast())) {
+              polled.removeLast();
+            }
+            return polled.isEmpty() && isInSync(cluster, away);
+          },
+          PATIENCE_SECONDS,
+          "the node has not caught up");
+      double to = run.second();
+      RunLatencies latencies = run.end();
+      run.answerCheck().checkAll();
+      if (!ids.stream().allMatch(id -> hasText(cluster, away, id))) {
+        throw new BenchFailure("the node's disk lacks a story");
+      }
+      String name = fault.name().toLowerCase(Locale.ROOT);
+      measurements.atMost(name + ": caught up", "s", to - from, 5.0);
+      measurements.add(
+          name + ": saved p99 meanwhile",
+          "ms",
+          latencies.of(key -> from <= key.second() && key.second() < to).saved().p99());
+    }
+  }
+
+  private static void takeAway(LocalCluster cluster, Node node, Fault fault) {
+    if (fault == Fault.PAUSE) {
+      cluster.pause(node);
+      return;
+    }
+    cluster.kill(node);
+    if (fault == Fault.EMPTY) {
+      cluster.wipe(node);
+    } else if (fault == Fault.COPY) {
+      Path copy = cluster.dir().resolve("copy-" + System.nanoTime());
+      cluster.copyData(node, copy);
+      cluster.restoreData(node, copy);
+    }
+  }
+
+  /// Each story's text is its id.
+  private static void write(Testbed testbed, List<String> ids) {
+    var writers = new ArrayList<Laptop>();
+    var opening = new ArrayList<CompletableFuture<Story>>();
+    for (String id : ids) {
+      if (opening.size() % STORIES_A_WRITER == 0) {
+        String user = "writer" + writers.size();
+        writers.add(testbed.start(user, writers.size() % 2, new LaptopListener() {}).join());
+      }
+      opening.add(writers.getLast().open(id));
+    }
+    List<Story> stories = opening.stream().map(CompletableFuture::join).toList();
+    stories.forEach(story -> story.insert(0, story.id()));
+    BoundedWaits.until(
+        () -> stories.stream().allMatch(story -> story.unsaved() == 0),
+        PATIENCE_SECONDS,
+        "the new stories are not saved");
+    writers.stream().map(Laptop::stop).toList().forEach(CompletableFuture::join);
+  }
+
+  private static boolean hasText(LocalCluster cluster, Node node, String id) {
+    return cluster.localText(node, id).body().equals(id);
+  }
+
+  private static boolean isInSync(LocalCluster cluster, Node node) {
+    String metrics = cluster.get(node, "/metrics").join().body();
+    return ClusterDirectory.sumOf(metrics, "quillhouse_shards_vouched") == Shards.DEFAULT.count()
+        && ClusterDirectory.sumOf(metrics, "quillhouse_repairs_waiting") == 0;
+  }
+}
