@@ -1,7 +1,7 @@
 # Archiving can open a restricted story
 
-`archive --again`, and a restore that repeats an archiving, can each give outsiders a restricted story's words. Both are open, and have no test.
-A third such way is fixed. The smaller finds below are open too.
+`archive --again`, and a restore that repeats an archiving, could each give outsiders a restricted story's words. Both are fixed,
+as is a third such way.
 
 **Found by** a tester who wrote none of the code, with ordinary tokens on three real nodes, at f3a97f68, 3b465e6e and ee8be83d.
 Paths are under `/api/stories`. The causes come from reading the code.
@@ -16,6 +16,10 @@ Paths are under `/api/stories`. The causes come from reading the code.
 **Cause.** `SuccessorText.of` takes the list from the archived story, and not from the latest in its line.
 An outside editor's `PUT s/access` also succeeds after step 2, so that editor could probably choose the list that step 3 uses.
 
+**Fix.** A successor takes the list of the story that it replaces, whichever story its text is from. A replaced story with no list may have been left
+empty by a command that stopped, so it stands for those that it replaced in its turn. Intersecting every list of the line was rejected: a story that had
+been handed from one user to another would have been closed to both. **Test:** `RestrictedStoryTest.archivingAgainKeepsTheList…`.
+
 ## After a restore, a successor's sign-offs are open
 
 1. Write the open story `s`, with an embargo, and run `backup`.
@@ -28,6 +32,10 @@ An outside editor's `PUT s/access` also succeeds after step 2, so that editor co
 **Likely cause.** `restore` writes the successor straight to the disks, so `AccessLists.onSaved` never makes the copy of its list that
 those routes go by. A folder of `backup --follow` that had the archiving was restored correctly.
 
+**Fix.** The cause was wider than archiving. A backup reads the copies of lists before it reads the stories, so any story that was restricted in between
+came back in the same state. Now a restore works the copy out from every story that it writes (`RestoredLists`), while it adds up the digest.
+**Test:** `RestoredRestrictionTest`.
+
 ## Smaller finds
 
 - **A restricted story's archiving is told to outsiders.** Restrict `s` and archive it. An outsider's `GET s/text` gives 403, "It carries on as …",
@@ -38,6 +46,7 @@ those routes go by. A folder of `backup --follow` that had the archiving was res
   once just after a start on an empty disk. The route goes by the node's own disk.
 - **The audit shows a `share` that nobody made.** Back up an open story. Restrict it with `bob` at `write`, have his laptop open it and go offline, and remove him.
   Restore, and connect his laptop. `audit` has `bob`, `share`, `{"users":{"bob":"manage"}}`, with or without receipt keys. It is the node's stand-in for the lost list.
+  Fixed: the audit now calls that `lost-list` (`RestoredRestrictionTest`).
 
 ## Fixed: the archived id gave away the successor's sign-offs
 

@@ -1,13 +1,19 @@
 package org.quillhouse.cli.archive;
 
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
 import org.quillhouse.cli.backup.ArchivingRecords;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.node.access.AccessRecord;
+import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
@@ -34,10 +40,15 @@ record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
   String archive(String story, KeptSteps kept, boolean again)
       throws InterruptedException, IOException {
     long frozenAt = cluster.freeze(story);
-    SuccessorText text = textOf(story, kept, frozenAt);
     List<Succession> known = cluster.successions();
     Optional<Succession> earlier = find(story, known);
     Optional<String> begun = earlier.filter(_ -> !again).map(Succession::successor);
+    List<String> replaced =
+        begun
+            .map(it -> carriedOnAs(it, known))
+            .orElseGet(() -> List.of(lineFrom(story, known).getLast()));
+    Supplier<SuccessorText> reading = () -> textOf(story, kept, frozenAt, replaced, known);
+    SuccessorText text = reading.get();
     String successor =
         text.ids(originOf(story, known))
             .filter(id -> begun.equals(Optional.of(id)) || isFreeFor(text, id, known))
@@ -50,7 +61,7 @@ record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
     try {
       List<Succession> orders =
           close(begun.isPresent() ? List.of(story) : lineFrom(story, known), successor, known);
-      isLastText = textOf(story, kept, frozenAt).equals(text);
+      isLastText = reading.get().equals(text);
       if (isLastText) {
         carryOn(text, successor, orders);
       }
@@ -65,9 +76,35 @@ record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
     return isLastText ? successor : archive(story, kept, /* again= */ true);
   }
 
-  private SuccessorText textOf(String story, KeptSteps kept, long frozenAt) {
+  private SuccessorText textOf(
+      String story, KeptSteps kept, long frozenAt, List<String> replaced, List<Succession> known) {
     History history = cluster.read(story);
-    return SuccessorText.of(story, history, frozenAt, author -> kept.of(history, author));
+    List<AccessRecord> access =
+        listsOf(replaced, known, id -> id.equals(story) ? history : cluster.read(id));
+    return SuccessorText.of(story, history, frozenAt, author -> kept.of(history, author), access);
+  }
+
+  /// A successor takes the list of the story that it replaces, whichever story its text is from.
+  /// One with no list may have been left empty, and stands for those that it replaced in its turn.
+  private static List<AccessRecord> listsOf(
+      List<String> replaced, List<Succession> known, Function<String, History> read) {
+    var records = new ArrayList<AccessRecord>();
+    var seen = new HashSet<String>();
+    for (var left = new ArrayDeque<>(replaced); !left.isEmpty(); ) {
+      String id = left.remove();
+      if (seen.add(id) && !records.addAll(StoryAccess.in(id, read.apply(id)).standing())) {
+        left.addAll(carriedOnAs(id, known));
+      }
+    }
+    return records;
+  }
+
+  private static List<String> carriedOnAs(String successor, List<Succession> known) {
+    return known.stream()
+        .filter(it -> it.successor().equals(successor) && !it.isReplaced())
+        .map(Succession::story)
+        .sorted()
+        .toList();
   }
 
   /// The line's open story is closed first, so that one order moves everybody to the successor.

@@ -15,7 +15,6 @@ import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.access.AccessList;
 import org.quillhouse.sync.node.access.AccessRecord;
-import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.replica.UserShareLimits;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.TextSnapshot;
@@ -34,6 +33,7 @@ import org.quillhouse.text.history.History;
 ///
 /// @param story the archived story
 /// @param epochSeconds the time of the successor's first edits
+/// @param access whose lists a user of the successor must all be on
 record SuccessorText(
     String story,
     long epochSeconds,
@@ -49,7 +49,11 @@ record SuccessorText(
   private static final long FIRST_NUMBER = 1_000_000_000;
 
   static SuccessorText of(
-      String id, History history, long frozenEpochSeconds, ToIntFunction<Author> keptSteps) {
+      String id,
+      History history,
+      long frozenEpochSeconds,
+      ToIntFunction<Author> keptSteps,
+      List<AccessRecord> access) {
     TextSnapshot story = TextSnapshot.of(history);
     var texts = new EnumMap<Section, String>(Section.class);
     for (Section section : Section.values()) {
@@ -77,7 +81,7 @@ record SuccessorText(
         texts,
         fields,
         FormattedText.keeping(story, keptSteps).spans(),
-        StoryAccess.in(id, history).standing());
+        access);
   }
 
   /// An embargo that is not a time still stops a sign-off, so it counts for more than none.

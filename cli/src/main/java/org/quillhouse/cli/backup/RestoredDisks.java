@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.config.NodeConfig;
@@ -24,6 +25,7 @@ import org.quillhouse.sync.protocol.PackedStory;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.Edit;
 
 /// Puts stories on the disks of their homes, in the order given. Working out a story's digest under
 /// the new cluster's key is most of a restore's work, so all processors share that. For one thread.
@@ -45,6 +47,7 @@ final class RestoredDisks {
   private final long checksumKey;
   private final Predicate<String> mayRepeat;
   private final ArrayDeque<Task> pending = new ArrayDeque<>();
+  private final RestoredLists lists = new RestoredLists();
   private final AtomicLong written = new AtomicLong();
   private List<BackupEntry> gathered = new ArrayList<>();
   private long gatheredBytes;
@@ -65,6 +68,12 @@ final class RestoredDisks {
   }
 
   void add(BackupEntry story) {
+    if (!lists.takes(story)) {
+      gather(story);
+    }
+  }
+
+  private void gather(BackupEntry story) {
     gathered.add(story);
     gatheredBytes +=
         isTailOnly(story)
@@ -82,11 +91,17 @@ final class RestoredDisks {
 
   /// Returns once every disk is complete and durable.
   void finish() {
+    writeAll();
+    lists.copies().toList().forEach(this::gather);
+    writeAll();
+    disks.values().forEach(BulkLoader::flush);
+  }
+
+  private void writeAll() {
     startTask();
     while (!pending.isEmpty()) {
       writeOldest();
     }
-    disks.values().forEach(BulkLoader::flush);
   }
 
   private void startTask() {
@@ -126,11 +141,13 @@ final class RestoredDisks {
   }
 
   private List<Disk.Change> entriesOf(BackupEntry story) {
+    Consumer<Edit> see = edit -> lists.see(story.story(), edit);
     if (!isTailOnly(story)) {
+      story.edits().forEach(see);
       return Backups.entriesOf(
           shards, story.story(), new Backups.Copy(story.batches(), story.time()), checksumKey);
     }
-    long digest = PackedStories.digestOf(story.batches(), new Checksum(checksumKey));
+    long digest = PackedStories.digestOf(story.batches(), new Checksum(checksumKey), see);
     return PackedStories.changes(
         shards, new PackedStory(story.story(), digest, story.time(), story.batches()));
   }

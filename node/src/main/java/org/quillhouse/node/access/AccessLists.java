@@ -44,7 +44,7 @@ public final class AccessLists {
     statements = new CoreStatementStore(core, log);
   }
 
-  /// Copies the records that no request made: a successor's, and those that come after a restore.
+  /// Copies the records that no request made: a successor's, and those that laptops return.
   public void onSaved(String story, List<Edit> edits) {
     if (AccessRecord.isOne(edits.getFirst()) && !story.startsWith(Names.INTERNAL)) {
       AccessRecord record = AccessRecord.in(edits.getFirst());
@@ -125,7 +125,8 @@ public final class AccessLists {
     }
   }
 
-  private static String copyOf(String story) {
+  /// The internal story that has the copies of this one's records.
+  public static String copyOf(String story) {
     return Names.attachedTo(story, "access");
   }
 }

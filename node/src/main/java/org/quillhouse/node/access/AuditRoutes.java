@@ -126,14 +126,14 @@ public record AuditRoutes(
   }
 
   private static AuditEntry shareIn(AccessRecord record) {
+    Instant at = Instant.ofEpochMilli(record.epochMillis());
+    if (record.standsFor() != 0) {
+      return new AuditEntry(at, record.by(), "lost-list", "");
+    }
     String lists =
         record.lists().stream()
             .map(Json.MAPPER::writeValueAsString)
             .collect(Collectors.joining(" and "));
-    return new AuditEntry(
-        Instant.ofEpochMilli(record.epochMillis()),
-        record.by(),
-        "share",
-        lists.isEmpty() ? "open" : lists);
+    return new AuditEntry(at, record.by(), "share", lists.isEmpty() ? "open" : lists);
   }
 }

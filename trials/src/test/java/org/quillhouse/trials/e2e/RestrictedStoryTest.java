@@ -158,6 +158,20 @@ class RestrictedStoryTest {
     assertThat(mallory.status("/stories/spoilt/sign-offs")).isEqualTo(404);
   }
 
+  @Test
+  void archivingAgainKeepsTheListOfTheSuccessorThatItReplaces() {
+    ana.json("PUT", "/stories/twice/text", "Secret.");
+    String first = command("archive", "twice").strip();
+    ana.json("PUT", "/stories/" + first + "/access", "{'users':{'ana':'manage'}}");
+    mallory.send(
+        "PUT", "/stories/twice/access", "{'users':{'mallory':'manage'}}".replace('\'', '"'));
+
+    String second = "/stories/" + command("archive", "twice", "--again").strip();
+
+    assertThat(ana.send("GET", second + "/text", "").body()).isEqualTo("Secret.");
+    assertThat(mallory.status(second + "/text")).isEqualTo(404);
+  }
+
   private String successorOf(String story) {
     return admin
         .json("/archive")

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.ChangeTime;
@@ -74,7 +75,7 @@ public final class PackedStories {
   /// cause, a bug in writing them included.
   public static boolean matchesDigest(PackedStory story, Checksum checksum) {
     try {
-      return story.digest() != 0 && digestOf(story.batches(), checksum) == story.digest();
+      return story.digest() != 0 && digestOf(story.batches(), checksum, _ -> {}) == story.digest();
     } catch (MalformedException _) {
       return false;
     }
@@ -94,9 +95,10 @@ public final class PackedStories {
 
   /// The digest of a story that has these pages and this tail.
   ///
+  /// @param each is shown every edit
   /// @throws MalformedException if one does not decode, or an edit comes before what it needs
-  public static long digestOf(List<byte[]> batches, Checksum checksum) {
-    var sum = new RunningDigest(checksum);
+  public static long digestOf(List<byte[]> batches, Checksum checksum, Consumer<Edit> each) {
+    var sum = new RunningDigest(checksum, each);
     batches.forEach(batch -> Batch.decode(batch, new AuthorTable(), MAX_STORED_WEIGHT, sum));
     return sum.digest;
   }
@@ -191,9 +193,11 @@ public final class PackedStories {
   private static final class RunningDigest implements Batch.Taker, KnownSteps {
     private final Checksum checksum;
     private final Map<Author, int[]> counts = new HashMap<>();
+    private final Consumer<Edit> each;
     private long digest;
 
-    RunningDigest(Checksum checksum) {
+    RunningDigest(Checksum checksum, Consumer<Edit> each) {
+      this.each = each;
       this.checksum = checksum;
     }
 
@@ -203,6 +207,7 @@ public final class PackedStories {
       ApplyResult result = Prerequisites.check(edit, this);
       if (result instanceof ApplyResult.Applied(Edit fresh)) {
         digest += checksum.of(fresh);
+        each.accept(fresh);
         counts.computeIfAbsent(edit.author(), _ -> new int[1])[0] = edit.end();
       } else if (!(result instanceof ApplyResult.Duplicate)) {
         throw new MalformedException("an edit comes before what it needs");

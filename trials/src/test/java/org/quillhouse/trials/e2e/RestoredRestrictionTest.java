@@ -1,0 +1,67 @@
+package org.quillhouse.trials.e2e;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.trials.cluster.LocalCluster;
+import tools.jackson.databind.json.JsonMapper;
+
+/// Stories that were restricted after the backup from which a cluster is restored.
+@Timeout(300)
+class RestoredRestrictionTest {
+  @Test
+  void aSuccessorsSignOffsStayClosedAndTheAuditBlamesNobodyForALostList(@TempDir Path dir) {
+    Path backup = dir.resolve("backup");
+    String successor;
+    try (var old = small().in(dir.resolve("old")).start();
+        var desk = new SignOffFixture(old, dir)) {
+      ApiUser ana = editor(old, "ana");
+      ana.json("PUT", "/stories/source/text", "A source says so.");
+      ana.json("PUT", "/stories/rates/text", "Rates.");
+      ana.json("PATCH", "/stories/rates/fields", "{'embargo':'2999-01-01T00:00:00Z'}");
+      ApiUser.command(old, "backup", backup.toString());
+      ana.json("PUT", "/stories/source/access", "{'users':{'ana':'manage','eve':'write'}}");
+      desk.write("source", " It is Vera.", Map.of());
+      ana.json("PUT", "/stories/rates/access", "{'users':{'ana':'manage'}}");
+
+      successor = ApiUser.command(old, "archive", "rates").strip();
+    }
+
+    try (var restored = small().init()) {
+      restored.restore(backup).orThrow();
+      restored.nodes().forEach(restored::start);
+      restored.awaitReady();
+      ApiUser ana = editor(restored, "ana");
+      ApiUser mallory = editor(restored, "mallory");
+      String path = "/stories/" + successor;
+      String embargoed = ana.sign(successor, "release", null);
+
+      assertThat(mallory.status(path + "/sign-offs/" + embargoed + "/text")).isEqualTo(404);
+      assertThat(mallory.status(path + "/sign-offs")).isEqualTo(404);
+      assertThat(ana.json(path + "/access").get("restricted").asBoolean()).isTrue();
+
+      try (var desk = new SignOffFixture(restored, dir)) {
+        desk.write("source", " Truly.", Map.of());
+      }
+      assertThat(
+              ApiUser.command(restored, "audit", "--story", "source")
+                  .lines()
+                  .map(JsonMapper.shared()::readTree)
+                  .map(it -> it.get("user").asString() + " " + it.get("action").asString()))
+          .contains("eve lost-list")
+          .doesNotContain("eve share");
+    }
+  }
+
+  private static LocalCluster.Options small() {
+    return LocalCluster.brief(3).initOptions("--shards", "16");
+  }
+
+  private static ApiUser editor(LocalCluster cluster, String name) {
+    return new ApiUser(cluster, cluster.node("n1"), cluster.token(name, "editor"));
+  }
+}
