@@ -65,8 +65,12 @@ change what stored stories show. So clients refuse it, and a node that gets it a
   One home's word is now enough, as it is on the home itself.
 - `archive` compares two readings of a story, and I had put a class without `equals` into them. It archived a restricted story again and again.
 
-## How to close the standby's gap
+## The standby's gap
 
-A `Watch` carries no version, so after a restore the standby cannot tell that the laptop holds a lost list. `Watch` should carry the access records'
-part of the laptop's version. `SubscriptionAccess` would then treat it as it does an `Open`. Having the laptop hedge only after its own node's first
-acknowledgement is not enough, since that may date from before the restore.
+A `Watch` carries no version, so a restored standby could not tell that the laptop held a lost list, and took its hedge. We first meant to add
+the access records to `Watch`. But a laptop hedges only while it is live and its node has said that nothing is lacked. So the leak needs its own
+connection to be a dead one to the *old* cluster, and the new cluster to have become the standby of that.
+
+That was wrong in two more ways. The hedge vouched for earlier steps that the restored cluster might lack, and the standby's receipts were filed under the
+old cluster's name. So the rule is now that **both connections are to one cluster**: a laptop that another cluster welcomes drops the old ones. A restore always
+has a new identity. No message changed.

@@ -6,7 +6,7 @@ import { insertEdit } from "../../src/text/edit/edit";
 import { LaptopFixture } from "./support/laptop-fixture";
 import { Machine } from "./support/machine";
 
-const { MORE, OFFER_STANDALONE, WATCH } = RequestTag;
+const { MORE, OFFER_STANDALONE, OPEN, WATCH } = RequestTag;
 const { REJECTED, HOMES, LIVE, EDITS, REFUSED, SAVED, BUSY } = ReplyTag;
 const { PONG, ELSEWHERE, NEARER, SUSPECTED } = ReplyTag;
 
@@ -231,6 +231,19 @@ test("a silent node is left for a standby that takes half a second to answer", a
   }
 
   expect(laptop.node).toBe("c1");
+});
+
+test("a restored cluster, which may have lost the access list, gets no key before an Open", async () => {
+  const { fixture, story, current, standby } = await tabWithStandby();
+  standby.hangUp();
+  story.insert(0, "Secret");
+  while (fixture.last === standby) fixture.pass(1);
+  const restored = fixture.last;
+
+  restored.welcome(undefined, "0000000000000002");
+  fixture.pass(100);
+
+  expect([restored.count(OPEN), restored.count(WATCH), current.isClosed]).toEqual([1, 0, true]);
 });
 
 test("a standby with a wrong clock does not sign the user out", async () => {

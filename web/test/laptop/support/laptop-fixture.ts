@@ -99,10 +99,10 @@ class Call {
     this.say(pong, this.count(ping));
   }
 
-  welcome(members = ["a1", "b1", "c1"]): void {
+  welcome(members = ["a1", "b1", "c1"], issuer?: string): void {
     this.isWelcomed = true;
     const head = new ByteWriter().writeByte(1).writeVarint(1).writeString(this.node);
-    this.#sayWithMembers(head.writeString("ana").writeByte(1), members);
+    this.#sayWithMembers(head.writeString("ana").writeByte(1), members, issuer);
   }
 
   members(...names: string[]): void {
@@ -113,9 +113,10 @@ class Call {
     this.laptop.onClosed();
   }
 
-  #sayWithMembers(out: ByteWriter, names: string[]): void {
+  #sayWithMembers(out: ByteWriter, names: string[], issuer?: string): void {
     out.writeVarint(names.length);
     for (const name of names) out.writeString(name).writeString(name.charAt(0)).writeString(name);
+    if (issuer) out.writeLong(issuer).writeLong(issuer);
     this.laptop.onMessage(out.toBytes());
   }
 }

@@ -70,8 +70,12 @@ final class LaptopFixture implements Clock, Storage, LaptopListener {
     }
 
     void welcome() {
+      welcome(ClusterIdentity.NONE);
+    }
+
+    void welcome(ClusterIdentity cluster) {
       welcomed = true;
-      say(new Reply.Welcome(1, node, "ana", UserRole.REPORTER, MEMBERS, ClusterIdentity.NONE));
+      say(new Reply.Welcome(1, node, "ana", UserRole.REPORTER, MEMBERS, cluster));
     }
 
     void goLive() {

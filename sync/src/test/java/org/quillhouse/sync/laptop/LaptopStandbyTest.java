@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.laptop.LaptopFixture.Call;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
@@ -253,6 +254,26 @@ class LaptopStandbyTest {
     }
 
     assertThat(fixture.links()).containsExactly("a1", "b2");
+  }
+
+  /// Only an Open shows a restored cluster that it has lost the story's access list.
+  @Test
+  void aRestoredClusterGetsNoKeyBeforeAnOpen() {
+    standby.laptop.onClosed();
+    story.insert(0, "Secret");
+    while (fixture.calls.size() == 2) {
+      fixture.pass(1);
+    }
+    Call restored = fixture.calls.getLast();
+
+    restored.welcome(new ClusterIdentity(2, 0));
+    fixture.pass(100);
+
+    assertThat(restored.heard)
+        .filteredOn(Request.OnSubscription.class::isInstance)
+        .first()
+        .isInstanceOf(Request.Open.class);
+    assertThat(current.closed).isTrue();
   }
 
   @Test
