@@ -6,6 +6,24 @@ The cure works, but costs every key a round trip between nodes, for a case that 
 Its code is the commit "Take an edit only after news that is newer than it", which the next commit reverts. The rest describes that commit.
 Its cost on real processes was not measured. By count it adds two hops to a save, and four packets to a key on a node that is not batching.
 
+## A second look: searches are cured, and edits cannot be for nothing
+
+**A search now asks a peer for its clocks first** (`ClockCheck`, `PeerClocks`). We had hoped to ride on the requests that it sends anyway, but a node
+answers for its own shards by itself, and on three nodes asks nobody. So it costs a search about 2 ms on each node that answers, and a key nothing.
+
+**An edit needs a second home's vote anyway, but that comes too late.** Take two runs. In one an edit arrives 1 ms after the last news, and in the other
+the machine slept in between. The node's state is the same in both until it hears from a peer, so whatever it does before one round trip, it does in both.
+What it does is to fsync its own vote, beside the other homes' fsyncs, and a vote on disk spreads once the node is back.
+
+| Way out | Why not |
+| --- | --- |
+| Fsync only after a peer's vote | Two fsyncs in a row, which is worse than the ping. |
+| Ask for younger news, such as 20 ms, which a busy node always has | The edit that lay in the socket is read in the first millisecond. |
+| Fsync at once, but as a vote that counts only once a peer has answered | After a crash the node cannot tell whether it was counted, unless that is fsynced too. Keeping it leaks, and dropping it leaves a saved edit with fewer copies than R5 says. |
+
+The last could be made sound by a third kind of vote, with its own rules for restarts, copying and moves. That would put every saved edit at risk, to close
+2 s on a machine whose clock already breaks promise 22's condition. The leak stays listed.
+
 ## The problem
 
 A node accepts an answered ping up to 2 s old as proof that it had missed no revocation. If a hypervisor stopped both of the machine's

@@ -85,6 +85,7 @@ final class SearchRoutes {
 
   private ApiResponse list(ApiRequest request) throws InterruptedException, CoreBusyException {
     ListRequest asked = ListRequest.of(request, topics, node.sharding().count());
+    ClockCheck.await(core, node);
     // An index answers without any other node.
     NewsOfOrders.await(core, node);
     // Refused here, or others who ask the same would be given this user's refusal.
@@ -141,6 +142,7 @@ final class SearchRoutes {
 
   private ApiResponse part(ApiRequest request) throws InterruptedException {
     PartialResult.Request asked = request.json(PartialResult.Request.class);
+    ClockCheck.await(core, node);
     return ApiResponse.json(await(localSearch.ask(asked)));
   }
 

@@ -80,6 +80,26 @@ class UnawareNodeTest {
     assertThat(unsavedBytesAfterASuspension(SLEEP_MILLIS)).as("took an edit on old news").isZero();
   }
 
+  /// A search relies on proofs of a certain age, and first has the clocks checked.
+  @ParameterizedTest
+  @ValueSource(ints = {150, SLEEP_MILLIS})
+  void aPeersClockShowsSuchAMachineThatItsProofsAreOld(int sleepMillis) {
+    cluster.pass(5_000);
+    long sleptAtMillis = server.process().nowMillis();
+    assertThat(server.node.freshness().since(2_000)).isLessThan(sleptAtMillis);
+    server.process().pause();
+    cluster.pass(sleepMillis);
+    server.process().host.clockErrorMillis -= sleepMillis;
+    server.process().wakeUp(sleepMillis);
+
+    server.node.checkClocks();
+    int tookMillis =
+        cluster.millisUntil(() -> server.node.freshness().isCheckedUntil(sleptAtMillis + 1));
+
+    assertThat(server.node.freshness().since(2_000)).isGreaterThan(sleptAtMillis);
+    assertThat(tookMillis).isLessThan(sleepMillis / 4);
+  }
+
   @Test
   void aClockThatKeepsJumpingDelaysEachSaveByOnePing() {
     Laptop ana = cluster.laptop("ana", server, true);

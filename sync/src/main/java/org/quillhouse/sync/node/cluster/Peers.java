@@ -6,7 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Network;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -30,6 +32,7 @@ public final class Peers {
   private final Cluster cluster;
   private final Member self;
   private final Map<String, Peer> peers = new LinkedHashMap<>();
+  private final CoalescingTimer clockCheck;
   private List<Member> members = List.of();
 
   Peers(NodeContext context, GroupCommit commit, Network network, Cluster cluster) {
@@ -38,6 +41,7 @@ public final class Peers {
     this.network = network;
     this.cluster = cluster;
     this.self = context.self();
+    clockCheck = new CoalescingTimer(context.clock(), this::askTwoForClocks);
   }
 
   public void restore(List<Member> configured, NodeMetadata metadata) {
@@ -82,6 +86,20 @@ public final class Peers {
         .flatMap(shard -> shard.placement().names().stream())
         .filter(name -> !name.equals(self.name()))
         .toList();
+  }
+
+  /// Compares clocks with other nodes in a moment, once for all who ask meanwhile.
+  public void checkClocks() {
+    clockCheck.runWithin(1);
+  }
+
+  /// Two, so that one that has just stopped delays nothing.
+  private void askTwoForClocks() {
+    Stream.concat(fellows().stream().map(this::get).toList().stream(), peers.values().stream())
+        .filter(Peer::isAnswering)
+        .distinct()
+        .limit(2)
+        .forEach(Peer::askForClocks);
   }
 
   public List<Member> members() {

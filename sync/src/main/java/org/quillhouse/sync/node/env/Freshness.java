@@ -1,18 +1,20 @@
 package org.quillhouse.sync.node.env;
 
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.protocol.ClockReading;
 
 /// Decides whether a proof is recent enough. Whatever relies on a proof's age must ask here, since
 /// [Clock#nowMillis] stands still while the machine is suspended.
 ///
-/// A suspension shows as the time of day gaining on that clock. Nothing from before such a gain is
-/// fresh. A clock that is set forward looks the same, and costs the wait for one more proof. Any
-/// thread may call this.
+/// A suspension shows as the time of day gaining on that clock, or later by [PeerClocks]. Nothing
+/// from before it is fresh. A clock that is set forward looks the same, and costs the wait for one
+/// more proof. Any thread may call this.
 public final class Freshness {
   /// A smaller gain is ignored, until several add up. Every promised age has this much to spare.
-  private static final int TOLERANCE_MILLIS = 50;
+  static final int TOLERANCE_MILLIS = 50;
 
   private final Clock clock;
+  private final PeerClocks peerClocks;
 
   /// The least lead of the time of day over [Clock#nowMillis] since `awakeSinceMillis`.
   private long leadMillis = Long.MAX_VALUE;
@@ -21,6 +23,7 @@ public final class Freshness {
 
   public Freshness(Clock clock) {
     this.clock = clock;
+    peerClocks = new PeerClocks(clock);
   }
 
   /// The earliest [Clock#nowMillis] that is known to be at most `ageMillis` ago. Ask once, when a
@@ -28,6 +31,18 @@ public final class Freshness {
   public synchronized long since(long ageMillis) {
     sample();
     return Math.max(clock.nowMillis() - ageMillis, awakeSinceMillis);
+  }
+
+  /// Whether [#since] knows of any suspension up to `millis`, even if the time of day missed it
+  /// too.
+  public synchronized boolean isCheckedUntil(long millis) {
+    return peerClocks.checkedUntilMillis() >= millis;
+  }
+
+  /// `peer` read its clocks after a ping that was sent at `pingedMillis`.
+  public synchronized void onPeerClocks(String peer, ClockReading theirs, long pingedMillis) {
+    peerClocks.note(peer, theirs, pingedMillis);
+    awakeSinceMillis = Math.max(awakeSinceMillis, peerClocks.awakeSinceMillis());
   }
 
   /// Call it often, or a clock that was set back could hide a later suspension.

@@ -46,6 +46,9 @@ public interface ClusterView {
   /// Any thread may call this.
   Freshness freshness();
 
+  /// Compares clocks with another node soon: see [Freshness#isCheckedUntil].
+  void checkClocks();
+
   List<Member> members();
 
   boolean isReachable(String node);
