@@ -16,13 +16,13 @@ const USERS = ["ana", "ben", "cleo"];
 /** A laptop that has only annotations. */
 class Commenter {
   readonly annotations: Annotation[] = [];
+  readonly replica = new Replica();
   readonly threads = new Threads(this);
-  readonly #own = new Replica();
 
   constructor(readonly author: Author) {}
 
   annotate(body: string): void {
-    this.annotations.push(this.#own.annotate(this.author, false, body));
+    this.annotations.push(this.replica.annotate(this.author, false, body));
   }
 
   receive(annotations: readonly Annotation[]): void {
@@ -129,4 +129,27 @@ test("the longest comment fits an annotation, whatever its characters", () => {
   const { body } = new Replica().annotate(author, false, encodeComment(event));
 
   expect(decodeComment(body)).toEqual(event);
+});
+
+test.each([
+  { did: "nothing", at: 11, deleted: 0, typed: "", isTrue: false },
+  { did: "other words", at: 11, deleted: 2, typed: "20", isTrue: false },
+  { did: "half of the change", at: 11, deleted: 0, typed: "11", isTrue: false },
+  { did: "the change elsewhere", at: 3, deleted: 2, typed: "11", isTrue: false },
+  { did: "the change", at: 11, deleted: 2, typed: "11", isTrue: true },
+])("a claim to have accepted, with $did, counts: $isTrue", ({ at, deleted, typed, isTrue }) => {
+  const ana = new Commenter(Author.of("ana", "0".repeat(16)));
+  const { replica, author, threads } = ana;
+  replica.insert(author, 0, "Of 12 men, 12 died", 0);
+  const passage = { first: { author, number: 10 }, last: { author, number: 13 }, quote: " 12 " };
+  const thread = threads.start("11", passage, { from: 1, to: 3 });
+  const program = Author.of("ben", "1".repeat(16));
+  if (deleted) replica.delete(program, at, at + deleted, 0);
+  if (typed) replica.insert(program, at, typed, 0);
+
+  const claim = encodeComment({ kind: "accept", atMillis: 0, thread, seen: 0 });
+  // As in a catch-up, where it may come before the suggestion.
+  ana.annotations.unshift(replica.annotate(program, false, claim));
+
+  expect(ana.all().map(({ resolved }) => resolved?.user)).toEqual([isTrue ? "ben" : undefined]);
 });

@@ -1,5 +1,6 @@
 import {
   type Annotation,
+  type Author,
   type CommentEvent,
   decodeComment,
   encodeComment,
@@ -10,6 +11,7 @@ import {
   type Story,
   spellId,
 } from "../../laptop";
+import { provesAcceptance } from "./acceptance-proof";
 import { remakesOf } from "./known-remakes";
 
 export interface Message {
@@ -28,13 +30,25 @@ class Discussion {
   readonly replies: Message[] = [];
   /** By how many replies each had seen. */
   readonly resolves = new Map<number, Message>();
-  /** Whether the comment that starts the thread is here. */
-  hasComment = false;
+  /** Undefined until the comment that starts it is here. */
+  thread: Thread | undefined;
+  /** Claims to have accepted it, which wait for the thread to be checked against. */
+  readonly claims: (Message & Id)[] = [];
   accepted: Message | undefined;
 
   addResolve(message: Message): void {
     const rival = this.resolves.get(message.seen);
     if (!rival || inOrder(message, rival) < 0) this.resolves.set(message.seen, message);
+  }
+
+  checkClaims(story: Pick<Story, "replica">): void {
+    if (!this.thread) return;
+    const { passage, replaces, comment } = this.thread;
+    for (const claim of this.claims.splice(0)) {
+      if (!passage || !replaces || (this.accepted && inOrder(this.accepted, claim) < 0)) continue;
+      if (provesAcceptance(story.replica, claim, passage, replaces, comment.text))
+        this.accepted = claim;
+    }
   }
 
   static of(parts: readonly Discussion[]): Discussion {
@@ -94,7 +108,7 @@ export class Thread {
 
   /** Nothing reopens a suggestion that is accepted. To resolve one is to reject it. */
   get accepted(): Message | undefined {
-    return this.replaces && this.#own.accepted;
+    return this.#own.accepted;
   }
 
   /** Whether it is a suggestion that its writer took back, or went on typing, before anybody answered. */
@@ -108,19 +122,23 @@ export class Thread {
   }
 }
 
+type Annotated = Pick<Story, "annotations" | "annotate" | "replica">;
+
 /**
  * A story's comments, read from its annotations. The result does not depend on the order in which
  * those arrived, and each is read once.
  */
 export class Threads {
-  readonly #story: Pick<Story, "annotations" | "annotate">;
+  readonly #story: Annotated;
   readonly #byUser = new Map<string, Thread[]>();
   readonly #discussions = new Map<string, Discussion>();
+  /** An acceptance has an author of its own, so only each one's first claim is worth checking. */
+  readonly #claimants = new Set<Author>();
   #annotations: readonly Annotation[] = [];
   #read = 0;
   #isAdoptionDue = false;
 
-  constructor(story: Pick<Story, "annotations" | "annotate">) {
+  constructor(story: Annotated) {
     this.#story = story;
   }
 
@@ -138,6 +156,7 @@ export class Threads {
       this.#read = 0;
       this.#byUser.clear();
       this.#discussions.clear();
+      this.#claimants.clear();
     }
     while (this.#read < this.#annotations.length && performance.now() < deadline) {
       const annotation = this.#annotations[this.#read++] as Annotation;
@@ -195,7 +214,7 @@ export class Threads {
       const others = remakes
         .formsOf(thread.id)
         .flatMap((form) => this.#discussions.get(spellId(form)) ?? []);
-      thread.adopt(others.filter(({ hasComment }) => !hasComment));
+      thread.adopt(others.filter((other) => !other.thread));
     }
   }
 
@@ -211,18 +230,19 @@ export class Threads {
     const discussion = this.#discussions.get(threadKey) ?? new Discussion();
     this.#discussions.set(threadKey, discussion);
     if (event.kind === "start") {
-      discussion.hasComment = true;
+      discussion.thread = new Thread(id, message, event.passage, discussion, event.replaces);
       const own = this.#byUser.get(user) ?? [];
-      own.push(new Thread(id, message, event.passage, discussion, event.replaces));
+      own.push(discussion.thread);
       this.#byUser.set(user, own);
     } else if (event.kind === "reply") {
       discussion.replies.push(message);
     } else if (event.kind === "accept") {
-      if (!discussion.accepted || inOrder(message, discussion.accepted) < 0)
-        discussion.accepted = message;
+      if (!this.#claimants.has(author)) discussion.claims.push({ ...message, ...id });
+      this.#claimants.add(author);
     } else {
       discussion.addResolve(message);
     }
+    discussion.checkClaims(this.#story);
   }
 }
 

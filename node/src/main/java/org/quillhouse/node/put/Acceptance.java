@@ -21,8 +21,8 @@ import org.quillhouse.text.format.Span;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
 
-/// Makes a [Suggestion]'s change. It takes a turn like a script's write, and does nothing if the
-/// story has any user's record of it. So two acceptances through two nodes insert the words once.
+/// Makes a [Suggestion]'s change. It takes a turn like a script's write, and does nothing if any
+/// user has made it already. So two acceptances through two nodes insert the words once.
 ///
 /// The edit is made on the version that its user saw, so a card opens if it meets another. It is
 /// refused if the passage has changed, in that version or since.
@@ -49,15 +49,13 @@ final class Acceptance implements ScriptWrite {
 
   @Override
   public List<Edit> planFor(History history) {
-    String done = record.spelled();
-    if (history.fieldChanges().stream()
-        .anyMatch(it -> it.name().equals(PutField.NAME) && it.value().equals(done))) {
-      return List.of();
-    }
     Suggestion suggestion =
         Suggestion.find(id, history)
             .orElseThrow(() -> HttpProblem.notFound("There is no such suggestion."));
     TextSnapshot now = TextSnapshot.of(history).borrowingFrom(planner.memory()::reserveForOrder);
+    if (AcceptanceProof.isMadeByAny(claimants(history), suggestion, history, now)) {
+      return List.of();
+    }
     if (suggestion.placedIn(now).isEmpty()) {
       throw changed();
     }
@@ -76,6 +74,16 @@ final class Acceptance implements ScriptWrite {
               .build(List.of(change), lastSteps);
     }
     return plan;
+  }
+
+  /// The authors whose record says that they have accepted it. Any laptop may write one.
+  private List<Author> claimants(History history) {
+    String done = record.spelled();
+    return history.fieldChanges().stream()
+        .filter(it -> it.name().equals(PutField.NAME) && it.value().equals(done))
+        .map(Edit::author)
+        .distinct()
+        .toList();
   }
 
   /// The new words get the styles of those that they replace, or a raised 6 would become a plain 7.

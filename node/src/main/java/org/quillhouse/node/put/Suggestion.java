@@ -52,6 +52,15 @@ record Suggestion(Id first, Id last, String quote, Splice change) {
     }
   }
 
+  String oldWords() {
+    int from = quote.offsetByCodePoints(0, change.at());
+    return quote.substring(from, quote.offsetByCodePoints(from, change.deleted()));
+  }
+
+  boolean reachesEnd() {
+    return change.end() == quote.codePointCount(0, quote.length());
+  }
+
   /// The change by its position in `story`, unless the passage reads otherwise there. O(story).
   Optional<Splice> placedIn(TextSnapshot story) {
     var passage = new Passage();

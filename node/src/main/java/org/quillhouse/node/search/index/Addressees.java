@@ -76,7 +76,10 @@ final class Addressees {
     String id = StoryState.idOf(annotation);
     Conversation thread =
         threads.computeIfAbsent(textOf(json, "thread", id), _ -> new Conversation());
-    if (textOf(json, "comment", "").equals("resolve")) {
+    String kind = textOf(json, "comment", "");
+    if (kind.equals("accept")) {
+      thread.resolvedWithReplies = Integer.MAX_VALUE;
+    } else if (kind.equals("resolve")) {
       thread.resolvedWithReplies =
           Math.max(thread.resolvedWithReplies, json.path("seen").intValue(0));
     } else {

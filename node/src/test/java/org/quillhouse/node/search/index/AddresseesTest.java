@@ -30,6 +30,14 @@ final class AddresseesTest {
   }
 
   @Test
+  void anAcceptedSuggestionIsForNobody() {
+    String thread = comment("ana", "'comment':'start','text':'13','from':0,'to':2");
+    comment("ben", "'comment':'accept','seen':0,'thread':'" + thread + "'");
+
+    assertThat(addressees.users(Optional.empty())).isEmpty();
+  }
+
+  @Test
   void copyIsReturnedOnlyIfSomebodyElseTakesItsHandInBack() {
     String takeBack = StoryState.takeBack(new Id(new Author("ana", 1), 0));
     Function<String, Set<String>> by =
