@@ -33,3 +33,32 @@ it "120". With the whole sentence, accepting one suggestion would spoil every ot
 
 An input method must own the letters that it is composing, and the editor throws away every change in this mode. So it composes in a box above the text.
 That has been tried only with Chromium's simulated input method. The caret cannot move inside suggested words, and an acceptance is not in the accepter's undo history.
+
+## Who may say that it was accepted
+
+The node writes an "accept" annotation and a record beside the change. A program with a reporter's token could write either without the change.
+The first closed the thread as accepted, so the sign-off no longer listed it. The second made every later Accept answer "done already".
+
+| Option | Result |
+| --- | --- |
+| Nodes refuse both from laptops | Not built. They have the accepter's name, so after a restore without receipts the accepter's laptop offers them as its own, and would be refused for ever. |
+| The node signs them | Not built. Browsers would need a public key, and a restored cluster has another. |
+| Readers check the claim | **Chosen.** It counts if its author typed exactly the new words and deleted exactly the old ones, in the passage. |
+
+A program can still make the change a letter off within the passage, or undo it afterwards. So can any reporter, and History has both under their name.
+Reading this code also showed that the index took an acceptance for a reply, so the story stayed under the suggester's "For me" for ever.
+
+## The click that sent nothing
+
+A browser test failed once, under load, because a click on Accept made no request. The first guess was a panel redrawn under the pointer, but nothing
+redraws that card in that test. Logging the page's state on three healthy nodes showed a likelier cause: a laptop moves to a nearer home 1 to 2 s after it opens a
+story, and is not live meanwhile (38 ms on a quiet machine). Accept refused at once unless it was. It now always asks. The failure itself was not seen again.
+
+The first guess was a real fault too, in every panel. If a colleague's hand-in redrew a button between down and up, or their resolve moved it, the click was lost.
+
+| Option | Result |
+| --- | --- |
+| Redraw nothing while a button is down | Code that draws and then focuses would break, and a lost release would freeze the page. |
+| Click the old button, though it has left the page | Review's buttons look their card up when pressed, and one that has left the page escapes their reading delay. |
+| Click an identical button that is now under the pointer | A suggestion that is still being typed gets a new card each second, so this would accept words that nobody had read. |
+| Click the same control if it has moved, or its twin if all that was removed with it came back identical | **Chosen**, as one listener for the whole page. |

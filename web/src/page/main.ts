@@ -12,6 +12,7 @@ import { askToSignIn } from "./sign-in";
 import { followSignInLink } from "./sign-in-link";
 import { eraseSavedStories, leaveWhenSignedOut, signOut } from "./sign-out";
 import { dropRepeatedPresses } from "./single-press";
+import { keepPressesOnTheirControls } from "./steady-press";
 import { startNewStory } from "./story/new-story";
 import { showStory } from "./story/story-page";
 import { applyChosenTheme } from "./theme";
@@ -22,6 +23,7 @@ import { claimAddress, leaveAddressOfOthers, reloadAtAnotherPath, storyIdIn } fr
 /** Routes by URL. Each URL but a new story's is a full page load, so only the story list is ever torn down. */
 async function start(): Promise<void> {
   applyChosenTheme();
+  keepPressesOnTheirControls();
   dropRepeatedPresses();
   hideInputMethodKeys();
   reloadAtAnotherPath();

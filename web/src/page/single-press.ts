@@ -4,7 +4,7 @@
  * lands, and so are the repeats of a key that is held on one.
  */
 
-const CONTROLS = "button, a, summary, [type=checkbox], label:has([type=checkbox])";
+export const CONTROLS = "button, a, summary, [type=checkbox], label:has([type=checkbox])";
 const REPEATABLE = "data-repeatable";
 
 /** Marks a button that takes one step, such as Next or Undo. People press those quickly on purpose. */
@@ -39,7 +39,7 @@ function actsOnce(event: Event): boolean {
   return control !== null && !control.hasAttribute(REPEATABLE);
 }
 
-function drop(event: Event): void {
+export function drop(event: Event): void {
   event.preventDefault();
   event.stopImmediatePropagation();
 }

@@ -1,6 +1,7 @@
 import type { Locator } from "playwright-core";
 import { expect, test } from "vitest";
 import { arrive, cluster, savedText } from "./support/fixtures";
+import type { Tab } from "./support/tab";
 
 test("a double click acts once, whatever takes the button's place", async () => {
   const ana = await arrive("ana");
@@ -18,6 +19,35 @@ test("a double click acts once, whatever takes the button's place", async () => 
   }
   await ana.button("Resolve").first().dblclick({ delay: 30 });
   await ana.button("Open (1)").waitFor();
+});
+
+test("a press acts on its own button, though a colleague redraws or moves that meanwhile", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  const card = (tab: Tab, hasText: string) => tab.page.getByRole("article").filter({ hasText });
+  const press = async (control: Locator, meanwhile: () => Promise<void>) => {
+    await control.hover();
+    await ana.page.mouse.down();
+    await meanwhile();
+    await ana.page.mouse.up();
+  };
+  for (const tab of [ana, ben]) await tab.button(/^Comments/).click();
+  for (const text of ["First", "Second", "Third"]) {
+    await ben.page.getByRole("textbox", { name: "Add a comment" }).fill(text);
+    await ben.press("Enter");
+  }
+  await ana.button("Open (3)").waitFor();
+
+  await press(card(ana, "Second").getByText("Resolve"), async () => {
+    await card(ben, "First").getByText("Resolve").click();
+    await ana.button("Open (2)").waitFor();
+  });
+  await press(ana.button("Spike"), async () => {
+    await ben.button("Ready for the desk").click();
+    await ana.button("Back to draft").waitFor();
+  });
+
+  await expect.poll(() => ben.page.locator(".said p").allTextContents()).toEqual(["Third"]);
+  await ben.button("Bring it back").waitFor();
 });
 
 test("a double click replaces once, but steps twice, and still selects a word", async () => {

@@ -95,7 +95,7 @@ export class ThreadCard {
   }
 
   #verdictOn(resolved: Message | undefined, canBeAccepted: boolean): Child[] {
-    const { readOnly, onReply, onResolve, onAccept } = this.#actions;
+    const { readOnly, onReply, onAccept } = this.#actions;
     const { accepted } = this.#thread;
     if (resolved)
       return [
@@ -108,17 +108,25 @@ export class ThreadCard {
           !accepted &&
           button({ class: "button" }, () => onReply(this.#seen, ""), "Reopen"),
       ];
-    const accept = async () => say(this.#failure, (await onAccept()) ?? "");
-    return [
-      !readOnly && canBeAccepted && button({ class: "button primary" }, accept, "Accept"),
-      !readOnly && button({ class: "button" }, () => onResolve(this.#seen), "Reject"),
-    ];
+    const tryToAccept = async () => {
+      say(this.#failure, "");
+      say(accept, "Accepting…");
+      say(this.#failure, (await onAccept()) ?? "");
+      say(accept, "Accept");
+    };
+    const accept = button({ class: "button primary" }, tryToAccept, "Accept");
+    return [!readOnly && canBeAccepted && accept, !readOnly && this.#resolveButton("Reject")];
+  }
+
+  /** It differs after a reply, so that a press which began before that does not settle it unread. */
+  #resolveButton(label: string): HTMLElement {
+    const attributes = { class: "button", "data-replies": String(this.#seen) };
+    return button(attributes, () => this.#actions.onResolve(this.#seen), label);
   }
 
   #outcomeOf(resolved: Message | undefined): Child[] {
-    const { readOnly, onReply, onResolve } = this.#actions;
-    if (!resolved)
-      return [!readOnly && button({ class: "button" }, () => onResolve(this.#seen), "Resolve")];
+    const { readOnly, onReply } = this.#actions;
+    if (!resolved) return [!readOnly && this.#resolveButton("Resolve")];
     return [
       element("span", { class: "remark" }, `Resolved by ${resolved.user}`),
       !readOnly && button({ class: "button" }, () => onReply(this.#seen, ""), "Reopen"),

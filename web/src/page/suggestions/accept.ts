@@ -5,9 +5,11 @@ import { versionName, waitUntilSynced } from "../saved-version";
 
 const TIMEOUT_MILLIS = 30_000;
 
-/** Has a node make the change, so that it is made once. Resolves with why it was not, if it was not. */
+/**
+ * Has a node make the change, so that it is made once. Resolves with why it was not, if it was not.
+ * It asks even if the story is not live, which it is not whenever the laptop moves to another node.
+ */
 export async function accept(story: Story, { id }: Thread): Promise<string | undefined> {
-  if (!story.live) return "Accepting needs a connection.";
   const body = JSON.stringify({ suggestion: spellId(id), version: versionName(story) });
   await waitUntilSynced(story);
   try {
@@ -19,6 +21,6 @@ export async function accept(story: Story, { id }: Thread): Promise<string | und
     });
     return answer.ok ? undefined : (await answer.json()).detail;
   } catch {
-    return "The desk did not answer. It is safe to accept it again.";
+    return "The desk did not answer. Accepting needs a connection, and it is safe to try again.";
   }
 }
