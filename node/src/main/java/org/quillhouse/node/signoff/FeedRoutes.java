@@ -2,7 +2,6 @@ package org.quillhouse.node.signoff;
 
 import java.time.Duration;
 import java.time.Instant;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -35,7 +34,6 @@ import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.access.UserAction;
-import org.quillhouse.sync.node.cluster.ClusterTime;
 
 /// The feed over HTTP: for a customer, with only what it has bought, and for `deliver`, with who is
 /// to get each item. Either may wait for the next item.
@@ -65,7 +63,7 @@ public final class FeedRoutes implements Feature {
   private final FeedAfterRebuilds feeds;
   private final Customers customers;
   private final CursorSignatures cursors;
-  private final InstantSource clock;
+  private final EmbargoClock clock;
   private final ConcurrencyLimit polls = new ConcurrencyLimit(32);
   private final AtomicReference<CountDownLatch> nextSignOff =
       new AtomicReference<>(new CountDownLatch(1));
@@ -74,8 +72,7 @@ public final class FeedRoutes implements Feature {
     this.feeds = feeds;
     this.customers = customers;
     cursors = new CursorSignatures(secret);
-    ClusterTime clusterTime = node.clusterTime();
-    clock = () -> Instant.ofEpochMilli(clusterTime.earliest());
+    clock = new EmbargoClock(node.clusterTime());
     node.listenToSignOffs(
         () -> Objects.requireNonNull(nextSignOff.getAndSet(new CountDownLatch(1))).countDown());
   }
@@ -86,8 +83,9 @@ public final class FeedRoutes implements Feature {
         Route.get(
             "/api/wire",
             UserAction.READ_WIRE,
-            request -> ApiResponse.json(await(request, items -> boughtOf(items, request)))),
-        Route.get(PUSHES_PATH, UserAction.ADMINISTER, this::pushes));
+            clock.caughtUp(
+                request -> ApiResponse.json(await(request, items -> boughtOf(items, request))))),
+        Route.get(PUSHES_PATH, UserAction.ADMINISTER, clock.caughtUp(this::pushes)));
   }
 
   /// Polls that are being answered, or wait for a turn.

@@ -1,7 +1,5 @@
 package org.quillhouse.node.signoff;
 
-import java.time.Instant;
-import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -31,7 +29,6 @@ import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.UserAction;
-import org.quillhouse.sync.node.cluster.ClusterTime;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapLoan;
 
@@ -51,7 +48,7 @@ public final class SignOffRoutes implements Feature {
   private final Customers customers;
   private final IntSupplier polls;
 
-  private final InstantSource clock;
+  private final EmbargoClock clock;
   private final TextRenderer renderer;
   private final HeapBudget heapBudget;
   private final SignOffLimit limit = SignOffLimit.forHeap(Runtime.getRuntime().maxMemory());
@@ -85,16 +82,14 @@ public final class SignOffRoutes implements Feature {
 
     this.renderer = renderer;
     this.heapBudget = node.heapBudget();
-    ClusterTime clusterTime = node.clusterTime();
-    // The median of the nodes' clocks, so that one fast clock breaks no embargo.
-    this.clock = () -> Instant.ofEpochMilli(clusterTime.earliest());
+    this.clock = new EmbargoClock(node.clusterTime());
   }
 
   @Override
   public List<Route> routes() {
     return List.of(
-        Route.post(SIGN_OFFS, UserAction.SIGN_OFF, this::sign),
-        Route.get(SIGN_OFFS, UserAction.BROWSE, this::list),
+        Route.post(SIGN_OFFS, UserAction.SIGN_OFF, clock.caughtUp(this::sign)),
+        Route.get(SIGN_OFFS, UserAction.BROWSE, clock.caughtUp(this::list)),
         Route.get("/api/stories/{story}/proof", UserAction.READ, proofs.serving(this::proof)),
         Route.get(SIGN_OFFS + "/{id}/text", UserAction.READ_WIRE, item(SignedBodies::asText)),
         Route.get(SIGN_OFFS + "/{id}/html", UserAction.READ_WIRE, item(SignedBodies::asHtml)),
@@ -215,6 +210,7 @@ public final class SignOffRoutes implements Feature {
   /// Answers with one sign-off and its words, in the given `form`.
   private Route.Handler item(Form form) {
     return request -> {
+      clock.catchUp();
       SignOffRecord signOff = lookUps.serve(request, () -> signOffFor(request));
       try (var bodies =
           new SignedBodies(

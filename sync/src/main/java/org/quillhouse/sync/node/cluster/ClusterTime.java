@@ -1,9 +1,10 @@
 package org.quillhouse.sync.node.cluster;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
 import org.quillhouse.sync.Clock;
 
 /// The time of day by the median of all nodes' clocks, so that one wrong clock cannot hide a story
@@ -12,37 +13,51 @@ import org.quillhouse.sync.Clock;
 public final class ClusterTime {
   private final Clock clock;
 
-  /// How far each peer's time of day was ahead of [Clock#nowMillis]. A dead peer keeps its vote.
-  private final Map<String, Long> leadMillis = new HashMap<>();
+  /// How far a time of day is ahead of [Clock#nowMillis], at least and at most.
+  private record Lead(long leastMillis, long mostMillis) {}
 
-  /// The two middle leads, which are the same for an odd number of nodes.
+  /// By peer. A dead peer keeps its vote.
+  private final Map<String, Lead> leads = new HashMap<>();
+
+  /// The two middle ones of the least leads, which are the same for an odd number of nodes.
   private volatile long lowLeadMillis;
 
   private volatile long highLeadMillis;
+  private volatile long maxLagMillis;
 
   ClusterTime(Clock clock) {
     this.clock = clock;
     tick(_ -> true);
   }
 
-  void note(String peer, long epochMillis) {
-    if (leadMillis.put(peer, epochMillis - clock.nowMillis()) == null) {
+  /// The peer read `epochMillis` at some moment between `askedMillis` and now.
+  void note(String peer, long epochMillis, long askedMillis) {
+    var lead = new Lead(epochMillis - clock.nowMillis(), epochMillis - askedMillis);
+    if (leads.put(peer, lead) == null) {
       // A node that has just started must not go by its own clock until the next tick.
       tick(_ -> true);
     }
   }
 
   void tick(Predicate<String> isMember) {
-    leadMillis.keySet().removeIf(isMember.negate());
-    long[] leads = new long[1 + leadMillis.size()];
-    int count = 0;
-    leads[count++] = clock.epochMillis() - clock.nowMillis();
-    for (long lead : leadMillis.values()) {
-      leads[count++] = lead;
-    }
-    Arrays.sort(leads);
-    lowLeadMillis = leads[(count - 1) / 2];
-    highLeadMillis = leads[count / 2];
+    leads.keySet().removeIf(isMember.negate());
+    long ownMillis = clock.epochMillis() - clock.nowMillis();
+    long[] least = sorted(ownMillis, Lead::leastMillis);
+    int middle = (least.length - 1) / 2;
+    lowLeadMillis = least[middle];
+    highLeadMillis = least[least.length / 2];
+    maxLagMillis = sorted(ownMillis, Lead::mostMillis)[middle] - least[middle];
+  }
+
+  private long[] sorted(long ownMillis, ToLongFunction<Lead> bound) {
+    return LongStream.concat(LongStream.of(ownMillis), leads.values().stream().mapToLong(bound))
+        .sorted()
+        .toArray();
+  }
+
+  /// The most that [#earliest] is behind the median, because readings took time to get here.
+  public long maxLagMillis() {
+    return maxLagMillis;
   }
 
   /// The earliest time of day that it may have been when [Clock#nowMillis] was `millis`.

@@ -20,10 +20,10 @@ class ClusterTimeTest {
   void aNodeWithAFastClockHasTheRightTimeAsSoonAsItHearsFromAnother() {
     var time = new ClusterTime(new StoppedClock(5, NOON_MILLIS + 7_200_000));
 
-    time.note("n2", NOON_MILLIS);
+    time.note("n2", NOON_MILLIS, 5);
     assertThat(time.earliest()).isEqualTo(NOON_MILLIS);
 
-    time.note("n3", NOON_MILLIS);
+    time.note("n3", NOON_MILLIS, 5);
     assertThat(time.earliest()).isEqualTo(NOON_MILLIS);
   }
 }
