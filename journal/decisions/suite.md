@@ -76,6 +76,6 @@ Each of four runs in a row failed one or two of 2,900 tests, nearly always diffe
 | Test | Cause | How we knew |
 | --- | --- | --- |
 | A long paste is there after a reload | It waited for "edits on this laptop", which "0 edits on this laptop" also matches, and reloaded before the paste was stored. | A log of the top bar showed the zero for 115 ms. |
-| Tab reaches every control | It relied on the focus coming back from the browser's own controls. | By reading: the control that it missed was always the page's last. |
+| Tab reaches every control | The page's fault: a notice was removed and made again while the laptop moved to a nearer home. | We first blamed the focus's trip through the browser's own controls, and rewrote the test. It failed again in the next run. |
 
 The Java tests and the linter now run at a lower priority than the browser's, since the simulator and the model fill every core for minutes.

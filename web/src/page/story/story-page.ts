@@ -218,8 +218,13 @@ function warnIfNew(story: Story, readOnly: boolean, notices: Notices): void {
     actions: { "Look on the desk": () => location.assign("/") },
   };
   const show = () => {
-    notices.set("new", story.isBlank && story.live ? notice : undefined);
-    if (!story.isBlank) for (const stop of stops) stop();
+    if (!story.isBlank) {
+      notices.set("new", undefined);
+      for (const stop of stops) stop();
+    } else if (story.live) {
+      // It then stays, so that its button keeps the focus while the laptop moves to another node.
+      notices.set("new", notice);
+    }
   };
   const stops = [story.onStatus(show), story.onFields(show), story.onChange(show)];
   show();
