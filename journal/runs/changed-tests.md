@@ -841,3 +841,5 @@ Two tests failed by timing at 54ef046c. `UserLimitsTest` now repeats its set-up 
 
 Three browser tests had races ("Take three races out of the browser's tests"). In `offline.test.ts` and `upgrade.test.ts`, the wait for stored edits also matched "0 edits on this laptop", and now demands the exact count.
 `access.test.ts` went round the page through the browser's own controls. It now goes back to the first control and forward to the last.
+
+`FeedCheck` now accepts a 410 for another load's words if that item's kill exists, without knowing when it was sent ("Judge another load's kills by the feed"). A run with one load is judged as before.

@@ -183,7 +183,11 @@ final class FeedCheck {
             firstSentMicros.getOrDefault(it.path("reason").asString(""), RecordedEdit.NEVER)
                 < call.answeredMicros();
     if (call.purpose() == CallKind.WORDS && call.status() == 410) {
-      return items.killOfWords(request.path("id").asString()).filter(wasSent).isPresent();
+      // Only the load that signs a story off knows when its kills were sent.
+      return items
+          .killOfWords(request.path("id").asString())
+          .filter(wasSent.or(_ -> !stories.contains(call.subject())))
+          .isPresent();
     }
     if (call.purpose() == CallKind.SIGN && call.status() == 410) {
       return spansARebuild(request, call.answeredMicros());
