@@ -81,3 +81,19 @@ only random paragraphs were looked at. Java gave the same edits and HTML after e
 - I blamed the diff when a PUT's new line became a bullet. It was the rule: the list had once covered the paragraph above too, so the new line lay inside that old mark. The editor corrects this as one types, and a script does not.
 - On a phone, sharing a row by the cells' lengths broke "Dead" in two beside a long note. A column now counts for at most 20 characters.
 - The toolbar was at first one stop for Tab, with arrows inside it. That failed the test that Tab reaches every control, which I had not run before landing.
+
+## A second person's try at breaking it
+
+Fifteen clipboards were pasted in Chromium against three real nodes. They were written from knowledge of what Word, Excel, Google Docs, Sheets and LibreOffice
+put there, and not captured from those programs.
+
+| Steps | Result | Now |
+| --- | --- | --- |
+| A spreadsheet's cell with a line break, which its plain text puts in quotes | The row broke in two, so **a figure stood beside half a label**, with a warning. | The quotes go if the text then has just the HTML's letters. |
+| A table with an empty row, or Docs' empty cells | Several tables, whose columns did not line up | One table |
+| Word wraps a line inside `mso-list:Ignore` | That item left the list, as "2.⇥Second". | It is an item. |
+| Enter at the start of an item, Up, and type | The new item was plain, and the list began again at 1. | An item that you left empty gets its style when the caret is back. |
+| Shift+Tab in a table | The focus left the text. | The cell before |
+
+These stay as they are. A word with a footnote's mark that only the HTML has loses its bold, with a warning. Nested lists are flattened, or keep their numbers as text.
+A numbered list that is copied alone from Docs gets bullets and a warning, since its first number cannot be proved.

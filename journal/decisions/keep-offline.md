@@ -16,3 +16,8 @@ A first key can still meet a load that has just begun. A worker would avoid that
 
 How fresh each copy is lives in `localStorage`, and not in the story's header, which would cost a durable write each minute. So a crash just after a fetch can leave a copy older than it says.
 These costs are worked out, and have not been measured on a cluster.
+
+## A second person's try at breaking it
+
+A reporter on a phone's viewport opened only the list, kept one story, and went offline. Their own story, one assigned to them and the kept one all opened
+and could be formatted. A fourth said that it was not on the laptop, and a restricted one had not been fetched. Nothing was wrong.

@@ -94,6 +94,16 @@ test("what formatting alone says is spelled out, however a program writes it", a
       "Ayr\n1\n2\n3\n4\n5",
       "\nAyr\t1\t\t2\n\t3 / 4\t\t5",
     ],
+    [
+      '<table><tr><td>Ayr<br>"West"<td>12<tr><td><td><tr><td>Oban<td>3</table>',
+      '"Ayr\n""West"""\t12\r\n\t\r\nOban\t3',
+      '\nAyr / "West"\t12\nOban\t3',
+    ],
+    [
+      "<p><span style='mso-list:Ignore'>1.</span>Lee<p><span style='mso-list:\r\nIgnore'>2.</span>Ali",
+      "1.\tLee\r\n2.\tAli",
+      "\nLee\nAli",
+    ],
     ["<table><tr><td><p>One.<p>Two.</table>", "One.\nTwo.", "One.\nTwo."],
     [
       '<a href="tel:+441234">Call</a> <a href="mailto:a@b.example">a@b.example</a>',

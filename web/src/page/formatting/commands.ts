@@ -83,9 +83,19 @@ export function paragraphKeys(story: Story): KeyBinding[] {
       });
     return true;
   };
+  const previousCell = (view: EditorView) => {
+    const { state } = view;
+    if (state.readOnly || selectedLooks(story, state).paragraph !== "row") return false;
+    const { from } = state.selection.main;
+    const line = state.doc.lineAt(from);
+    // With no tab before the caret, this is the end of the row above.
+    const anchor = Math.max(0, line.from + line.text.slice(0, from - line.from).lastIndexOf("\t"));
+    view.dispatch({ selection: { anchor }, userEvent: "select", scrollIntoView: true });
+    return true;
+  };
   return [
     { key: "Backspace", run: makePlain(false) },
     { key: "Enter", run: makePlain(true) },
-    { key: "Tab", run: nextCell },
+    { key: "Tab", run: nextCell, shift: previousCell },
   ];
 }

@@ -40,7 +40,14 @@ export interface Wish extends Range {
 export interface EditPlan {
   readonly wishes: Wish[];
   readonly cuts: Cut[];
+  /** The paragraphs that it leaves empty, and the styles that they would have had. */
+  readonly emptied: EmptyParagraph[];
   pending: Looks;
+}
+
+export interface EmptyParagraph {
+  readonly at: number;
+  readonly style: Look;
 }
 
 /** The inline styles that words get if they are typed in place of a range. */
@@ -65,7 +72,7 @@ export function planEdit(story: Story, transaction: Transaction, pending: Looks)
   const { formatting } = story;
   const { changes, newDoc, effects } = transaction;
   const { doc } = transaction.startState;
-  const plan: EditPlan = { wishes: [], cuts: [], pending: {} };
+  const plan: EditPlan = { wishes: [], cuts: [], emptied: [], pending: {} };
   changes.iterChangedRanges(
     (from, to) => from < to && plan.cuts.push(cutOf(story, doc, { from, to })),
   );
@@ -132,6 +139,7 @@ export function planEdit(story: Story, transaction: Transaction, pending: Looks)
       const style = wishedFor(line) as Style | undefined;
       if (style && line.length > 0) spans.push({ from: at, to: line.to, style, value: ON });
       paragraph = line.length === 0 ? style : undefined;
+      if (paragraph) plan.emptied.push({ at, style });
       at = line.to + 1;
     }
     plan.wishes.push({ ...lines, layers: ["paragraph"], spans });

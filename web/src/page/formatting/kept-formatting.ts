@@ -3,7 +3,7 @@ import { type Extension, Facet, StateEffect, StateField, Transaction } from "@co
 import type { Story } from "../../laptop";
 import { aroundEdit } from "../editor/story-binding";
 import { returns } from "./cuts";
-import { type EditPlan, formattedAs, type Looks, planEdit } from "./edit-plan";
+import { type EditPlan, type EmptyParagraph, formattedAs, type Looks, planEdit } from "./edit-plan";
 import {
   differences,
   type Patch,
@@ -13,6 +13,8 @@ import {
   restyleOf,
   spansIn,
 } from "./patches";
+
+const MAX_EMPTY_ITEMS = 20;
 
 const boundStory = Facet.define<Story, Story>({ combine: ([story]) => story as Story });
 const plans = new WeakMap<Transaction, EditPlan | undefined>();
@@ -28,7 +30,30 @@ export const pendingLooks: StateField<Looks> = StateField.define<Looks>({
     if (chosen) return { ...looks, ...chosen.value };
     if (transaction.annotation(Transaction.remote)) return looks;
     if (docChanged) return planOf(transaction)?.pending ?? {};
-    return newSelection.eq(startState.selection) ? looks : {};
+    if (newSelection.eq(startState.selection)) return looks;
+    const { empty, head } = newSelection.main;
+    const entered = empty && startState.field(emptyItems).findLast(({ at }) => at === head);
+    return entered ? { paragraph: entered.style } : {};
+  },
+});
+
+/** Items that the user has made and left empty. Each gets its style when the caret comes back to it. */
+const emptyItems = StateField.define<readonly EmptyParagraph[]>({
+  create: () => [],
+  update(items, transaction) {
+    const { changes, effects, newDoc, newSelection } = transaction;
+    const chosen = effects.find((effect) => effect.is(choose))?.value;
+    if (chosen && "paragraph" in chosen)
+      return [...items, { at: newSelection.main.head, style: chosen.paragraph }];
+    if (changes.empty) return items;
+    const isOwn = !transaction.annotation(Transaction.remote);
+    return items
+      .flatMap(({ at, style }) =>
+        changes.touchesRange(at) ? [] : { at: changes.mapPos(at), style },
+      )
+      .concat((isOwn && planOf(transaction)?.emptied) || [])
+      .filter(({ at }) => newDoc.lineAt(at).length === 0)
+      .slice(-MAX_EMPTY_ITEMS);
   },
 });
 
@@ -55,6 +80,7 @@ export function keptFormatting(story: Story): Extension {
   return [
     boundStory.of(story),
     pendingLooks,
+    emptyItems,
     aroundEdit.of((transaction) => {
       const wishes = planOf(transaction)?.wishes ?? [];
       return {

@@ -2,8 +2,8 @@ import { ON, type Span } from "../../laptop";
 import type { AlignedText } from "./aligned-text";
 import type { CopiedPage, Letters } from "./copied-page";
 
-/** Word writes a list as paragraphs, each with its bullet or number in such an element. */
-const WORD_LABEL = '[style*="mso-list:Ignore" i]';
+/** Word writes a list as paragraphs, each with its bullet or number in such an element. It may wrap the style. */
+const WORD_LABEL = '[style*="mso-list" i][style*="Ignore" i]';
 /** Word's second level has the letter "o". */
 const BULLET = /^([^\p{L}\p{N}]|o)?$/u;
 

@@ -9,7 +9,7 @@ import { CopiedPage, type Letters } from "./copied-page";
 import { listNumbers } from "./list-numbers";
 import { styleLists } from "./pasted-lists";
 import { linkOf, stylesOf } from "./pasted-styles";
-import { type CellStart, cellStarts, hasShortFirstRow } from "./table-columns";
+import { type CellStart, cellStarts, hasShortFirstRow, unquoted } from "./table-columns";
 
 const ON_THE_LINE = "0123456789+-−–=()";
 const RAISED = { forms: "⁰¹²³⁴⁵⁶⁷⁸⁹⁺⁻⁻⁻⁼⁽⁾", sign: "^" };
@@ -38,7 +38,7 @@ export interface SpelledOut extends FormattedText {
 export function spellOut(plain: string, html: string, into: Destination): SpelledOut {
   if (html === "") return { text: plain, spans: [], doubt: undefined };
   const page = new CopiedPage(html);
-  const text = new AlignedText(plain || page.text, page.text);
+  const text = new AlignedText(unquoted(plain, page) || page.text, page.text);
   const [numbers, cells] = [listNumbers(page), cellStarts(page)];
   const starts = [...page.elements].filter(([, { from }]) => from === 0).map(([it]) => it);
   let doubt = starts.some(hasShortFirstRow) ? CUT_SHORT : undefined;
@@ -106,11 +106,12 @@ function numbered(number: string): Spelling {
   };
 }
 
-/** A row is one line, so a slash stands for each line break within a cell. */
-function inColumn({ isFirst, tabs }: CellStart): Spelling {
+/** A row is one line, so a slash stands for each line break within a cell. An empty line would end the table. */
+function inColumn({ isFirst, isInFirstRow, tabs }: CellStart): Spelling {
   return (text, { from, to }) => {
     const lineBreaks = (gap: string) => gap.replace(/[^\r\n]/g, "") || (from > 0 ? "\n" : "");
-    const start = (gap: string) => (isFirst ? lineBreaks(gap) : "") + "\t".repeat(tabs);
+    const start = (gap: string) =>
+      (!isFirst ? "" : isInFirstRow ? lineBreaks(gap) : "\n") + "\t".repeat(tabs);
     text.changeGaps({ from, to: from + 1 }, start);
     text.changeGaps({ from: from + 1, to }, (gap) =>
       /[\r\n]/.test(gap) ? " / " : gap.replaceAll("\t", " "),

@@ -1,8 +1,23 @@
-import type { CopiedPage } from "./copied-page";
+import { type CopiedPage, lettersOf } from "./copied-page";
+
+const QUOTED_CELL = /(?<=^|[\t\r\n])"([^"]*(?:""[^"]*)*)"(?=$|[\t\r\n])/g;
+
+/**
+ * In their plain text, spreadsheets put quotes around a cell that has a line break, and double those
+ * in it. They are taken off if the text then has just the page's letters.
+ */
+export function unquoted(plain: string, page: CopiedPage): string {
+  const bare = plain.replace(QUOTED_CELL, (cell, words: string) =>
+    /[\t\r\n]/.test(words) ? words.replaceAll('""', '"') : cell,
+  );
+  return bare !== plain && lettersOf(bare) === lettersOf(page.text) ? bare : plain;
+}
 
 /** How a cell with words follows the last such cell of its row, or else the start of the line. */
 export interface CellStart {
   isFirst: boolean;
+  /** Whether no row above it has any words. */
+  isInFirstRow: boolean;
   tabs: number;
 }
 
@@ -29,6 +44,7 @@ export function hasShortFirstRow(element: Element): boolean {
 function* startsIn(table: HTMLTableElement, page: CopiedPage): Generator<[Element, CellStart]> {
   /** For each column, the first row that no cell from above reaches into. */
   const freeFrom: number[] = [];
+  let firstRow: number | undefined;
   for (const [row, { cells }] of [...table.rows].entries()) {
     let column = 0;
     let lastFilled: number | undefined;
@@ -37,7 +53,15 @@ function* startsIn(table: HTMLTableElement, page: CopiedPage): Generator<[Elemen
       if (!letters) continue;
       while ((freeFrom[column] ?? 0) > row) column++;
       if (letters.from < letters.to) {
-        yield [cell, { isFirst: lastFilled === undefined, tabs: column - (lastFilled ?? 0) }];
+        firstRow ??= row;
+        yield [
+          cell,
+          {
+            isFirst: lastFilled === undefined,
+            isInFirstRow: row === firstRow,
+            tabs: column - (lastFilled ?? 0),
+          },
+        ];
         lastFilled = column;
       }
       for (let i = 0; i < cell.colSpan; i++) freeFrom[column++] = row + cell.rowSpan;
