@@ -62,3 +62,18 @@ The first guess was a real fault too, in every panel. If a colleague's hand-in r
 | Click the old button, though it has left the page | Review's buttons look their card up when pressed, and one that has left the page escapes their reading delay. |
 | Click an identical button that is now under the pointer | A suggestion that is still being typed gets a new card each second, so this would accept words that nobody had read. |
 | Click the same control if it has moved, or its twin if all that was removed with it came back identical | **Chosen**, as one listener for the whole page. |
+
+## A second person's try at breaking it
+
+In Chromium against three real nodes, on a desktop and a phone's viewport, online and off.
+
+| Steps | Result | Now |
+| --- | --- | --- |
+| Suggest "not " and leave the caret there. A colleague accepts. Type "very ", and they accept that. | **"not very not guilty".** The draft still held the accepted words, and showed them twice. | Accepted words leave the draft, whichever of its saves was accepted. |
+| Accept two saves of one draft at the very end of the story (found by reading) | Both fit, since no character follows the passage. | A change at an end of the story fits only while it is still there. |
+| Suggest "not " before "guilty", and "liable" for it | Accepting either made the other stale. | One user's suggestions in the same words become one. |
+| Go back to a suggestion, and press Backspace | A second suggestion lay over the first. | It goes on with the first. |
+| Reload | Suggest was off, so the next key changed the text. | The mode is kept with the tab's history entry. |
+| Ctrl+Backspace; Redo | One letter went. Redo did not know suggestions. | A word goes. Redo makes it again. |
+
+Two users' suggestions in one word still spoil each other, and say so. Suggesting offline, and accepting on a phone, worked at once.

@@ -49,7 +49,7 @@ export function reloadAtAnotherPath(): void {
 
 /** Records in the tab's history whose address this is: it may name their story, or their search. */
 export function claimAddress(user: string): void {
-  history.replaceState({ user }, "");
+  history.replaceState({ ...history.state, user }, "");
 }
 
 /** Goes to the story list if the address is another user's, as after a sign-out or by Back. */

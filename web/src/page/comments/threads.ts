@@ -189,6 +189,14 @@ export class Threads {
     return all;
   }
 
+  find(id: Id): Thread | undefined {
+    return this.#discussions.get(spellId(id))?.thread;
+  }
+
+  startedBy(user: string): readonly Thread[] {
+    return this.#byUser.get(user) ?? [];
+  }
+
   start(text: string, passage: Passage | undefined, replaces?: Replaced): Id {
     this.#write({ kind: "start", atMillis: Date.now(), text, passage, replaces });
     return this.#story.annotations.at(-1) as Id;

@@ -91,6 +91,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<SectionVi
   const review = new Review(laptop, story, header, notices, panel);
   const comments = new CommentsPane(laptop, story, panel, notices);
   const suggesting = new Suggesting(story, {
+    user: laptop.user,
     editor: () => view,
     undoOrder,
     onRefused,

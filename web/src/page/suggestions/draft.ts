@@ -24,7 +24,17 @@ export function extended(
   doc: Text,
 ): SuggestedChange | undefined {
   if (edit.from === old.to) return { from: old.from, to: edit.to, text: old.text + edit.text };
-  return edit.to === old.to && edit.text === "" ? backspaced(old, doc) : undefined;
+  if (edit.to !== old.to || edit.text !== "") return undefined;
+  return old.text === "" && edit.from < old.from ? edit : backspaced(old, doc);
+}
+
+/** Takes back its last new word, or strikes out one more. */
+export function wordBackspaced(old: SuggestedChange, doc: Text): SuggestedChange {
+  const withoutLastWord = (text: string) => text.trimEnd().replace(/(?<!\S)\S+$/, "");
+  if (old.text) return { ...old, text: withoutLastWord(old.text) };
+  const line = doc.lineAt(old.from);
+  if (old.from === line.from) return backspaced(old, doc);
+  return { ...old, from: line.from + withoutLastWord(doc.sliceString(line.from, old.from)).length };
 }
 
 /** Takes back its last new letter, or strikes out one more. */

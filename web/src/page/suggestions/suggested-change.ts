@@ -1,17 +1,29 @@
 import type { Range as Decorated, Text } from "@codemirror/state";
 import { Decoration, WidgetType } from "@codemirror/view";
-import type { Id, Passage, Replaced, Story } from "../../laptop";
+import {
+  type Id,
+  MAX_SUGGESTION_LENGTH,
+  type Passage,
+  type Replaced,
+  type Story,
+} from "../../laptop";
 import type { Range } from "../comments/passages";
 import type { Thread } from "../comments/threads";
 import { element } from "../element";
 
 /** A word is followed no further than this, as in scripts with no spaces. */
 const WORD_LENGTH = 24;
+/** This leaves room for the words around it. */
+const MAX_LENGTH = MAX_SUGGESTION_LENGTH - 100;
 const STRUCK = Decoration.mark({ tagName: "del", class: "suggested" });
 
 /** Words that would replace a range of the body. */
 export interface SuggestedChange extends Range {
   readonly text: string;
+}
+
+export function isTooLong({ from, to, text }: SuggestedChange): boolean {
+  return to - from + text.length > MAX_LENGTH;
 }
 
 /** Its passage is the whole words that it touches, and a space each way. So "12" cannot become "120" unnoticed. */
@@ -40,6 +52,9 @@ export function changeOf(
   if (!replaces || range?.section !== "body" || range.to - range.from !== passage?.quote.length)
     return undefined;
   if (story.slice(range.from, range.to) !== passage.quote) return undefined;
+  // Only at an end of the story does a change reach its passage's end. No words may have come there.
+  if (replaces.from === 0 && range.from > 0) return undefined;
+  if (replaces.to === passage.quote.length && range.to < story.length) return undefined;
   return { from: range.from + replaces.from, to: range.from + replaces.to, text: comment.text };
 }
 

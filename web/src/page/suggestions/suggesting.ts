@@ -7,25 +7,26 @@ import {
   type TransactionSpec,
 } from "@codemirror/state";
 import { EditorView, keymap, type ViewUpdate } from "@codemirror/view";
-import { type Id, MAX_SUGGESTION_LENGTH, type Story } from "../../laptop";
-import { Threads } from "../comments/threads";
+import type { Id, Story } from "../../laptop";
 import { isEdit } from "../editor/undo";
-import type { UndoOrder } from "../editor/undo-order";
+import type { Direction, UndoOrder, UndoStep } from "../editor/undo-order";
 import { button, element } from "../element";
 import { icon } from "../icons";
-import { backspaced, draft, extended, setDraft } from "./draft";
-import { passageOf, type SuggestedChange } from "./suggested-change";
+import { backspaced, draft, extended, setDraft, wordBackspaced } from "./draft";
+import { OwnSuggestions } from "./own-suggestions";
+import { isTooLong, type SuggestedChange } from "./suggested-change";
 
 /** A draft is saved this long after its first unsaved key, in place of what was saved of it before. */
 const SAVE_MILLIS = 1_000;
 const MAX_AT_ONCE = 100;
-/** This leaves room for the words around it. */
-const MAX_LENGTH = MAX_SUGGESTION_LENGTH - 100;
 
 /** Finished changes, in place of the draft. */
 const finish = StateEffect.define<readonly SuggestedChange[]>();
+/** Makes the suggestion that ends here the draft again. */
+const resume = StateEffect.define<number>();
 
 export interface SuggestingOptions {
+  user: string;
   editor(): EditorView;
   undoOrder: UndoOrder;
   onRefused(reason: string): void;
@@ -38,7 +39,6 @@ export class Suggesting {
   readonly #toggle = button(
     {
       class: "tool suggest",
-      "aria-pressed": "false",
       title: "Suggest changes, in place of making them",
     },
     () => this.#switch(),
@@ -58,22 +58,21 @@ export class Suggesting {
   readonly guard: Extension = EditorState.transactionFilter.of((transaction) =>
     this.#isOn && transaction.docChanged ? this.#refuseOther() : transaction,
   );
-  readonly #story: Story;
-  readonly #threads: Threads;
+  readonly #own: OwnSuggestions;
   readonly #options: SuggestingOptions;
-  /** This page's suggestions, which Undo withdraws. */
-  #made: { id: Id; action: number }[] = [];
-  #unfinished: Id | undefined;
   #saving: ReturnType<typeof setTimeout> | undefined;
-  #isOn = false;
+  /** The action of the draft's last key. */
+  #action = 0;
+  /** It outlasts a reload, after which the user would otherwise change the text unawares. */
+  #isOn = history.state?.isSuggesting === true;
 
   constructor(story: Story, options: SuggestingOptions) {
-    this.#story = story;
-    this.#threads = new Threads(story);
+    this.#own = new OwnSuggestions(story, options.user);
     this.#options = options;
-    const backspace = (view: EditorView) => {
+    this.#toggle.ariaPressed = String(this.#isOn);
+    const shorten = (shortened: typeof backspaced) => (view: EditorView) => {
       const old = view.state.field(draft);
-      if (old) view.dispatch(this.#drafting(backspaced(old, view.state.doc)));
+      if (old) view.dispatch(this.#drafting(shortened(old, view.state.doc)));
       return !!old;
     };
     this.extension = [
@@ -82,30 +81,31 @@ export class Suggesting {
         this.#isOn && isEdit(transaction) ? this.#divert(transaction) : transaction,
       ),
       EditorView.updateListener.of((update) => this.#onUpdate(update)),
-      Prec.high(keymap.of([{ key: "Backspace", run: backspace }])),
+      Prec.high(
+        keymap.of([
+          { key: "Backspace", run: shorten(backspaced) },
+          { key: "Mod-Backspace", mac: "Alt-Backspace", run: shorten(wordBackspaced) },
+        ]),
+      ),
       EditorView.domEventObservers({
         compositionstart: () => void (this.#isOn && this.#composeInBox()),
       }),
     ];
-    options.undoOrder.include((direction) =>
-      direction === "undo"
-        ? [
-            ...this.#made.map(({ id, action }) => ({ action, take: () => this.#takeBack(id) })),
-            ...(this.#saving
-              ? [{ action: Infinity, take: () => this.#takeBack(this.#unfinished) }]
-              : []),
-          ].map((step) => ({ ...step, show: () => options.editor().focus() }))
-        : [],
-    );
+    options.undoOrder.include((direction) => this.#nextSteps(direction));
+    story.onArrival(() => this.#followAnswers());
     addEventListener("beforeunload", (event) => this.#saving && event.preventDefault());
   }
 
   #switch(): void {
     this.#isOn = !this.#isOn;
     this.#toggle.ariaPressed = String(this.#isOn);
-    const view = this.#options.editor();
-    view.dispatch({ effects: [finish.of([]), setDraft.of(undefined)] });
-    view.focus();
+    history.replaceState({ ...history.state, isSuggesting: this.#isOn }, "");
+    this.#endDraft();
+    this.#options.editor().focus();
+  }
+
+  #endDraft(): void {
+    this.#options.editor().dispatch({ effects: [finish.of([]), setDraft.of(undefined)] });
   }
 
   #divert({ changes, startState }: Transaction): TransactionSpec {
@@ -121,7 +121,13 @@ export class Suggesting {
     if (edits.length > 1) return { effects: [finish.of(edits), setDraft.of(undefined)] };
     const old = startState.field(draft);
     const longer = old && extended(old, first, startState.doc);
-    return longer ? this.#drafting(longer) : this.#drafting(first, finish.of([]));
+    if (longer) return this.#drafting(longer);
+    const { empty, head } = startState.selection.main;
+    const earlier = !old && empty ? this.#own.endingAt(head) : undefined;
+    const resumed = earlier && extended(earlier, first, startState.doc);
+    return resumed
+      ? this.#drafting(resumed, resume.of(head))
+      : this.#drafting(first, finish.of([]));
   }
 
   #drafting(change: SuggestedChange, ...effects: StateEffect<unknown>[]): TransactionSpec {
@@ -133,49 +139,58 @@ export class Suggesting {
     };
   }
 
-  #onUpdate({ transactions, startState, state, view }: ViewUpdate): void {
+  #onUpdate({ transactions, docChanged, startState, state, view }: ViewUpdate): void {
     for (const effect of transactions.flatMap(({ effects }) => effects)) {
       if (effect.is(finish)) {
         this.#save(startState.field(draft));
-        this.#unfinished = undefined;
-        for (const change of effect.value) this.#post(change);
+        if (effect.value.length > 0) this.#action = this.#options.undoOrder.action;
+        this.#own.finish(effect.value, state.doc, this.#action);
         this.#options.onWritten(undefined);
+      } else if (effect.is(resume)) {
+        this.#own.resumeAt(effect.value);
+        this.#options.onWritten(this.#own.unfinished);
       } else if (effect.is(setDraft) && effect.value) {
+        this.#action = this.#options.undoOrder.action;
         this.#saving ??= setTimeout(() => this.#save(view.state.field(draft)), SAVE_MILLIS);
       }
     }
-    const [current, { anchor, head }] = [state.field(draft), state.selection.main];
-    if (current && (anchor !== current.to || head !== current.to))
-      view.dispatch({ effects: [finish.of([]), setDraft.of(undefined)] });
+    // An acceptance may have moved the caret, which must not end the draft as it was.
+    if (docChanged) this.#followAnswers();
+    const [current, { anchor, head }] = [view.state.field(draft), view.state.selection.main];
+    if (current && (anchor !== current.to || head !== current.to)) this.#endDraft();
   }
 
   #save(change: SuggestedChange | undefined): void {
-    if (!this.#saving || !change) return;
-    this.#withdraw(this.#unfinished);
-    this.#unfinished = this.#post(change);
-    this.#options.onWritten(this.#unfinished);
-  }
-
-  #post(change: SuggestedChange): Id | undefined {
-    const { doc } = this.#options.editor().state;
-    if (doc.length === 0 || doc.sliceString(change.from, change.to) === change.text)
-      return undefined;
-    const { passage, replaces } = passageOf(this.#story, doc, change);
-    const id = this.#threads.start(change.text, passage, replaces);
-    this.#made.push({ id, action: this.#options.undoOrder.action });
-    return id;
-  }
-
-  #withdraw(id: Id | undefined): void {
+    if (!this.#saving) return;
     clearTimeout(this.#saving);
     this.#saving = undefined;
-    if (id) this.#threads.resolve({ id }, 0);
-    this.#made = this.#made.filter((each) => each.id !== id);
+    if (change) this.#own.saveDraft(change, this.#options.editor().state.doc);
+    this.#options.onWritten(this.#own.unfinished);
   }
 
-  #takeBack(id: Id | undefined): void {
-    this.#withdraw(id);
-    this.#options.editor().dispatch({ effects: [finish.of([]), setDraft.of(undefined)] });
+  /** Accepted words leave the draft. They would otherwise be shown twice, and suggested again. */
+  #followAnswers(): void {
+    const view = this.#own.unfinished && this.#options.editor();
+    const current = view?.state.field(draft);
+    if (!view || !current || !this.#own.isDraftAnswered) return;
+    const rest = this.#own.restAfterAcceptance(current);
+    if (rest) view.dispatch(this.#drafting(rest));
+    else if (this.#saving) return;
+    else this.#endDraft();
+    if (!this.#box.hidden) view.focus();
+  }
+
+  #nextSteps(direction: Direction): UndoStep[] {
+    const { editor, undoOrder } = this.#options;
+    const hasDraft = direction === "undo" && editor().state.field(draft) !== undefined;
+    const action = hasDraft ? this.#action : this.#own.nextAction(direction);
+    const take = () => {
+      this.#endDraft();
+      if (this.#own.nextAction(direction) === action)
+        this.#own.reverse(direction, undoOrder.action);
+      this.#options.onWritten(undefined);
+    };
+    return action === undefined ? [] : [{ action, take, show: () => editor().focus() }];
   }
 
   #composeInBox(): void {
@@ -209,8 +224,4 @@ export class Suggesting {
     this.#options.onRefused(reason);
     return {};
   }
-}
-
-function isTooLong({ from, to, text }: SuggestedChange): boolean {
-  return to - from + text.length > MAX_LENGTH;
 }

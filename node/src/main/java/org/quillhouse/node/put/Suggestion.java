@@ -61,7 +61,8 @@ record Suggestion(Id first, Id last, String quote, Splice change) {
     return change.end() == quote.codePointCount(0, quote.length());
   }
 
-  /// The change by its position in `story`, unless the passage reads otherwise there. O(story).
+  /// The change by its position in `story`, unless the passage reads otherwise there. A change that
+  /// reaches an end of its passage was made at that end of the story, and must still be. O(story).
   Optional<Splice> placedIn(TextSnapshot story) {
     var passage = new Passage();
     story.visitBody(
@@ -69,6 +70,8 @@ record Suggestion(Id first, Id last, String quote, Splice change) {
         (characters, areVisible, _) -> passage.pass(characters, areVisible ? 1 : 0, first, last));
     return passage.from >= 0
             && passage.from < passage.to
+            && (change.at() > 0 || passage.from == 0)
+            && (!reachesEnd() || passage.to == passage.position)
             && story.text(passage.from, passage.to).equals(quote)
         ? Optional.of(new Splice(passage.from + change.at(), change.deleted(), change.inserted()))
         : Optional.empty();

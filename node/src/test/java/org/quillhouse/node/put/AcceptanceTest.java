@@ -54,6 +54,15 @@ class AcceptanceTest {
     assertThat(desk.story.text()).isEqualTo(wanted);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 3, 0", "13, 18, 5"})
+  void wordsThatHaveComeAtThatEndOfTheStoryAreAChangeToThePassage(int start, int end, int at) {
+    suggest(start, end, at, at, "!");
+    desk.story.insert(new Author("ana", 1), start + at, "0", 0);
+
+    assertThat(accept("cleo")).isEqualTo(409);
+  }
+
   private void suggest(int start, int end, int from, int to, String words) {
     desk.story.insert(new Author("ana", 1), 0, DRAFT, 0);
     var body =
