@@ -73,10 +73,7 @@ record BackupParts(FileChannel file) {
               new FileRange(file, at + Long.BYTES, end), archived::add, stories::add)
           .moment()
           .map(moment -> new Part(stories, archived, moment, end));
-    } catch (IOException e) {
-      System.err.printf(
-          "The backup cannot be read after byte %d (%s), so its later changes are left out.%n",
-          at, e.getMessage());
+    } catch (IOException _) {
       return Optional.empty();
     }
   }

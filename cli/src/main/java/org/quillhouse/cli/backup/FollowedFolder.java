@@ -140,17 +140,21 @@ final class FollowedFolder implements AutoCloseable {
 
   private static void merge(FileChannel file, long bytes, BackupWriter writer) throws IOException {
     var archived = new LinkedHashSet<Succession>();
+    var parts = new MergedParts(file, bytes);
+    if (parts.end() != bytes) {
+      // The parts that follow would vouch for what is missing. A new start copies that again.
+      throw new IOException("it is damaged after byte " + parts.end());
+    }
     BackupReader.Summary all =
-        new MergedParts(file, bytes)
-            .read(
-                archived::add,
-                entry -> {
-                  try {
-                    writer.add(entry);
-                  } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                  }
-                });
+        parts.read(
+            archived::add,
+            entry -> {
+              try {
+                writer.add(entry);
+              } catch (IOException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
     writer.finish(List.copyOf(archived), all.origin().orElseThrow(), all.moment().orElseThrow());
   }
 

@@ -19,6 +19,7 @@ import org.quillhouse.text.history.History;
 /// first.
 final class MergedParts {
   private final BackupParts parts;
+  private final long end;
 
   /// Each story's last whole copy, if the later parts have one, and the edits that followed.
   private final Map<String, List<BackupEntry>> later = new HashMap<>();
@@ -29,7 +30,12 @@ final class MergedParts {
   /// @param bytes how much of the file to use
   MergedParts(FileChannel file, long bytes) throws IOException {
     parts = new BackupParts(file);
-    parts.readLater(parts.endOfFirst(), bytes, this::add);
+    end = parts.readLater(parts.endOfFirst(), bytes, this::add);
+  }
+
+  /// Where the last sound part ends.
+  long end() {
+    return end;
   }
 
   BackupReader.Summary read(Consumer<Succession> archived, Consumer<BackupEntry> each)

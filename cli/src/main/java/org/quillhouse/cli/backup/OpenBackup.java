@@ -32,7 +32,13 @@ final class OpenBackup implements AutoCloseable {
             "it is a folder in which `backup --follow` has not finished a first copy");
       }
       file = FileChannel.open(path.resolve(FollowedFolder.FILE));
-      parts = new MergedParts(file, file.size());
+      long bytes = file.size();
+      parts = new MergedParts(file, bytes);
+      if (parts.end() < bytes) {
+        System.err.printf(
+            "The last %d of the backup's %d bytes are unfinished or damaged, and are left out.%n",
+            bytes - parts.end(), bytes);
+      }
     }
     return parts.read(archived, each);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -96,6 +97,29 @@ final class FollowedFolderTest {
       }
     }
     assertThat(Files.size(file)).isLessThan(2_500);
+  }
+
+  @Test
+  void aMergeDoesNotPassOverAPartThatWasDamagedOnTheDisk() throws Exception {
+    try (var folder = new FollowedFolder(dir, CHECKSUM, 500)) {
+      folder.replace(this::nextWord);
+      folder.append(this::nextWord);
+      try (var disk = new RandomAccessFile(file.toFile(), "rw")) {
+        disk.seek(disk.length() - 20);
+        disk.writeLong(-1);
+      }
+
+      assertThatThrownBy(
+              () -> {
+                for (int round = 0; round < 10; round++) {
+                  folder.append(this::nextWord);
+                  folder.finishMerge();
+                }
+              })
+          .hasMessageContaining("damaged");
+    }
+
+    assertThat(checkedRound(dir)).isZero();
   }
 
   @Test

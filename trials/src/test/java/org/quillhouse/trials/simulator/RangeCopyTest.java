@@ -16,6 +16,8 @@ import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.ReceiptKey;
+import org.quillhouse.sync.node.feature.ReadResult;
+import org.quillhouse.sync.node.replica.HeldEdits;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.DiskLayout.Section;
 import org.quillhouse.sync.protocol.ClusterReply;
@@ -95,6 +97,23 @@ class RangeCopyTest {
 
     assertThat(textOn(emptied, story)).isEqualTo(textOf(story, 1_500));
     scene.assertDisksMatch();
+  }
+
+  @Test
+  void norIsItGivenToABackup() {
+    var scene = new Scene(1);
+    Server damaged = scene.cluster.servers.getFirst();
+    String story = STORIES.get(7);
+    damaged.disk.apply(entriesOf(story, textOf("another", 1_500)).subList(0, 1));
+    var answers = new ArrayList<ReadResult<Backups.Copy>>();
+
+    damaged.node.backups().readSaved(new Backups.Wish(story, 0, HeldEdits.NONE), answers::add);
+    scene.cluster.millisUntil(() -> !answers.isEmpty());
+
+    assertThat(answers.getFirst())
+        .matches(it ->
+            !(it instanceof ReadResult.Found<Backups.Copy> found)
+                || Replica.load(found.content().batches()).text().equals(textOf(story, 1_500)));
   }
 
   @Test
