@@ -57,7 +57,40 @@ Changes, lists and sign-offs are in the history and the ledger already, so only 
 ## Only an editor shortens an embargo
 
 Refusing the edit would strand every later word of a reporter who changed the embargo offline, unaware of an editor's. Making the field's value depend on roles would
-change what stored stories show. So clients refuse it, and a node that gets it all the same saves it and writes the embargo back.
+change what stored stories show. So clients refuse it, and the question is what a node does that gets one all the same.
+
+| Option | Outcome |
+| --- | --- |
+| Save it, and then write the embargo back | Built first, and removed. The change counted for a few milliseconds, and for good if the node died between the two. |
+| Reporters write another field, which only lengthens | Unsent edits of the last release, and of a demoted editor, would be stranded. |
+| Save a veto first, if the change shortens | A guest takes offers before it has the story, so it may not know the embargo. |
+| **Save a note first, for every change by a non-editor** | Chosen. Every copy passes over a noted change that shortens. Stored stories have no notes, and show what they did. It costs such a change one more save. |
+
+The note has the node's time, so a reporter can still clear an embargo that is over. The reporter's own laptop shows the change until the note arrives.
+
+## The list comes first, and is fresh
+
+Four leaks had one cause: something answered before the list was asked, or asked an old one. `StoryGuard` now reads the list by a quorum before it says
+that a story is archived, that an item is under embargo or withdrawn, or where the homes are. A laptop's open of an archived story does the same.
+
+The page had used the homes of a story named `any` to check a token. So anybody could have stopped all sign-in links by restricting that story. It now asks `/api/me`.
+
+Lists cannot afford a quorum for each row, and cannot have one for a count. So a home gives rows only from shards with which it has caught up within 2.3 s, and
+a change of a list is acknowledged only when every node has it on disk, or 3 s have passed. The leak had been worse than recorded: a home whose two fellows were
+out of reach showed its old rows for as long as that lasted. A partial list now lacks those stories, which nobody could open anyway.
+
+## Why a guessed id can be told to be taken
+
+This cannot be closed for ids that users choose. Let `x` be restricted to others in one world, and unused in another.
+
+1. **Writers.** A story exists from its first edit, under the id that its writer chose. In the second world Mallory's edit of `x` is saved, and every reader of `x` must then
+   get her words. In the first, Ana's reads of `x` must never have them. So either Mallory is not told "saved", and has her answer, or `x` names two stories.
+   Then an id no longer says which words were signed off, and one `DELETE …/access` would have to merge or hide saved words.
+2. **Readers.** A laptop must open an unused id as an empty story, and be refused a restricted one. `…/homes` must name an unused id's homes, since scripts choose ids by
+   them, and give an outsider 404. These two follow from the public interface, and not from logic: changing it would close them for the `reader` role, but for no other.
+
+`GET …/access` and `GET …/sign-offs` also answer for an unused id, which the page needs for a new story. Closing them would hide nothing that `…/homes` does not tell.
+Every read of words or fields gives the same bytes in both worlds. A private id escapes the argument, since only its owner may create it: every path refuses an outsider in both worlds.
 
 ## Wrong guesses
 

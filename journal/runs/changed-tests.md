@@ -843,3 +843,5 @@ Three browser tests had races ("Take three races out of the browser's tests"). I
 `access.test.ts` went round the page through the browser's own controls. It now goes back to the first control and forward to the last.
 
 `FeedCheck` now accepts a 410 for another load's words if that item's kill exists, without knowing when it was sent ("Judge another load's kills by the feed"). A run with one load is judged as before.
+"Decide access first, and by a fresh list" changed two fault tests. `SearchTest.withShardsOutOfReach…` demanded the rows of a lone home, which may have missed a restriction.
+It now demands exactly the stories that have two homes up. `RemovedUserTest.anEmbargoThatAReporterClears…` became `aReportersClearing…`, which restarts the node and checks every millisecond.

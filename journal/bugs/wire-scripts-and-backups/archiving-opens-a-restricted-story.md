@@ -38,6 +38,8 @@ came back in the same state. Now a restore works the copy out from every story t
 
 ## Smaller finds
 
+The first three are [fixed](../../decisions/restricted-stories.md#the-list-comes-first-and-is-fresh).
+
 - **A restricted story's archiving is told to outsiders.** Restrict `s` and archive it. An outsider's `GET s/text` gives 403, "It carries on as …",
   and so does a laptop's `open`. `Router` asks about archiving before it has the list.
 - **An item that never went out is not always 404.** Sign a restricted story off under embargo. With the sign-off's id, a `wire` token gets 403, "This is under embargo".

@@ -52,6 +52,7 @@ export {
   type Replaced,
 } from "./comment-codec";
 export { type Network, webSockets } from "./connection/network";
+export { isShortened, timeIn } from "./embargo";
 export { Laptop, type LaptopOptions } from "./laptop";
 export type { Person } from "./presence";
 export { isRemake, Remakes } from "./remakes";

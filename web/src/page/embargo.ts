@@ -1,3 +1,5 @@
+import { timeIn } from "../laptop";
+
 /** What a story's embargo field holds. Any laptop may have written anything there. */
 export type Embargo =
   | { kind: "none" }
@@ -7,8 +9,6 @@ export type Embargo =
   | { kind: "unreadable"; value: string };
 
 const UNFINISHED = "unfinished";
-const INSTANT = /^(\d{4}-\d\d-\d\d)T\d\d:\d\d:\d\d(\.\d{1,9})?(Z|[+-]\d\d:\d\d)$/;
-const YEAR_10000_MILLIS = 253_402_300_800_000;
 
 export function readEmbargo(value: string): Embargo {
   if (value === "") return { kind: "none" };
@@ -43,20 +43,4 @@ export function zonedTime(date: Date): string {
   const second = date.getSeconds() === 0 ? undefined : "2-digit";
   const clock = { hour: "2-digit", minute: "2-digit", second } as const;
   return `${date.toLocaleString([], { ...parts, ...clock })} ${zoneOf(date)}`;
-}
-
-/** Parses an instant. Undefined for any value that a node would not accept as a time. */
-function timeIn(value: string): Date | undefined {
-  const day = INSTANT.exec(value)?.[1];
-  const millis = Date.parse(value);
-  if (!day || !(millis >= 0 && millis < YEAR_10000_MILLIS)) return undefined;
-  // Browsers read 30 February as a day in March.
-  return new Date(day).toISOString().startsWith(day) ? new Date(millis) : undefined;
-}
-
-/** Whether `next` would let words out sooner than `present`, which only an editor may do. */
-export function isShortened(present: string, next: string): boolean {
-  const [was, wanted] = [readEmbargo(present), readEmbargo(next)];
-  if (was.kind !== "time" || was.date.getTime() <= Date.now()) return false;
-  return wanted.kind !== "time" || wanted.date < was.date;
 }

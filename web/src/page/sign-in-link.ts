@@ -17,8 +17,7 @@ const RETRY_MILLIS = 1_000;
 
 /** Whether a node accepts the token, or nothing if none could be asked. */
 export async function isAccepted(token: string): Promise<boolean | undefined> {
-  // A node checks the token before all else, so any request will do, and this one costs it least.
-  const answer = await askCluster("/api/stories/any/homes", {
+  const answer = await askCluster("/api/me", {
     headers: { Authorization: `Bearer ${token}` },
     signal: AbortSignal.timeout(CHECK_MILLIS),
   }).catch(() => undefined);

@@ -17,7 +17,7 @@ async function demoted() {
   await ana.page.getByLabel("Headline").fill("Verdict in");
   await ana.says("Offline, 23 edits on this laptop");
   // A link's token is checked with a node. Only that request gets through, and no socket.
-  await ana.machine.context.route(/\/api\/stories\/any\/homes$/, async (route) => {
+  await ana.machine.context.route(/\/api\/me$/, async (route) => {
     const request = route.request();
     const { status } = await fetch(request.url(), { headers: request.headers() });
     await route.fulfill({ status });

@@ -1,6 +1,7 @@
 import type { Extension } from "@codemirror/state";
 import type { EditorView } from "@codemirror/view";
 import type { Laptop, Story } from "../../laptop";
+import { isShortened } from "../../laptop";
 import { accessButton } from "../access/access-dialog";
 import { closeIfDenied } from "../access/denied-story";
 import { CommentsPane } from "../comments/comments-pane";
@@ -10,7 +11,6 @@ import { mountHeadline, mountNote } from "../editor/headline-and-note";
 import { remoteCarets } from "../editor/remote-carets";
 import { UndoOrder } from "../editor/undo-order";
 import { button, element, fill, say } from "../element";
-import { isShortened } from "../embargo";
 import { Find } from "../find/find";
 import { sentence } from "../format";
 import { FormatBar } from "../formatting/format-bar";

@@ -47,12 +47,14 @@ export class NonTextEdits {
   }
 
   changesByField(): Field[][] {
-    return [...this.#fields.values()].map(({ byAuthor }) =>
-      [...byAuthor.values()]
-        .flat()
-        .sort(compare)
-        .map(({ field }) => field),
-    );
+    return [...this.#fields.keys()].map((name) => this.changesOf(name));
+  }
+
+  changesOf(name: string): Field[] {
+    return [...(this.#fields.get(name)?.byAuthor.values() ?? [])]
+      .flat()
+      .sort(compare)
+      .map(({ field }) => field);
   }
 
   /** Changes that lost unseen, oldest first for each field. */

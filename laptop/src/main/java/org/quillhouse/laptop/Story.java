@@ -4,10 +4,10 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.laptop.LaptopException;
 import org.quillhouse.sync.laptop.MovingCaret;
 import org.quillhouse.sync.laptop.OpenStory;
@@ -94,7 +94,7 @@ public final class Story implements AutoCloseable {
   /// The headline, the slug and the like.
   public SortedMap<String, String> fields() {
     return laptop.call(() -> {
-      var fields = new TreeMap<>(story.replica().history().fields());
+      var fields = Embargoes.fieldsOf(story.replica().history());
       fields.remove(Mark.FIELD);
       for (Section section : List.of(Section.HEADLINE, Section.NOTE)) {
         String text = story.replica().text(section);

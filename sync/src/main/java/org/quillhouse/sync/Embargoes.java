@@ -2,13 +2,97 @@ package org.quillhouse.sync;
 
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
 
 /// The field `embargo`, which only an editor may shorten or clear.
+///
+/// An edit does not say what role its author had. So before a node takes a change from somebody
+/// below an editor, it saves a *note* in the story that names the change. A noted change is passed
+/// over if it would shorten an embargo that was then in force. The browser's `laptop/embargo.ts`
+/// has the same rule.
 public final class Embargoes {
   public static final String FIELD = "embargo";
   public static final String RULE = "only an editor may shorten or clear an embargo";
 
+  /// The field whose changes are the notes.
+  private static final String NOTES = "embargo-note";
+
+  private static final String NOTE_USER = "(embargo)";
+  private static final Pattern NOTE = Pattern.compile("([0-9]{1,15}) (.*)", Pattern.DOTALL);
+
   private Embargoes() {}
+
+  /// The note that somebody below an editor has offered `change`.
+  public static Edit.Field noteOn(Edit change, long nonce, long epochMillis) {
+    String value = epochMillis + " " + StoryState.idOf(change);
+    return new Edit.Field(new Author(NOTE_USER, nonce), 0, null, NOTES, value);
+  }
+
+  /// A story's fields, with the embargo that counts.
+  public static SortedMap<String, String> fieldsOf(History story) {
+    return corrected(story.fields(), story.fieldChanges());
+  }
+
+  /// The same, without those that are empty.
+  public static SortedMap<String, String> fieldsOf(TextSnapshot story) {
+    return corrected(story.fields(), story.fieldChanges());
+  }
+
+  /// The value that counts.
+  ///
+  /// @param changes of all fields, with the winners last
+  public static String standingAmong(List<Edit.Field> changes) {
+    Map<String, Long> noted = notedAmong(changes);
+    String standing = "";
+    for (Edit.Field change : changes) {
+      if (isChange(change)) {
+        Long millis = noted.get(StoryState.idOf(change));
+        if (millis == null || !isShortened(standing, change.value(), millis)) {
+          standing = change.value();
+        }
+      }
+    }
+    return standing;
+  }
+
+  /// When each noted change was first offered, by its [StoryState#idOf].
+  public static Map<String, Long> notedAmong(List<Edit.Field> changes) {
+    var noted = new HashMap<String, Long>();
+    for (Edit.Field change : changes) {
+      if (change.name().equals(NOTES) && change.author().user().equals(NOTE_USER)) {
+        Matcher note = NOTE.matcher(change.value());
+        if (note.matches()) {
+          noted.merge(note.group(2), Long.parseLong(note.group(1)), Math::min);
+        }
+      }
+    }
+    return noted;
+  }
+
+  public static boolean isChange(Edit edit) {
+    return edit instanceof Edit.Field field && field.name().equals(FIELD);
+  }
+
+  private static SortedMap<String, String> corrected(
+      Map<String, String> latest, List<Edit.Field> changes) {
+    var fields = new TreeMap<>(latest);
+    fields.remove(NOTES);
+    String standing = standingAmong(changes);
+    if (!standing.isEmpty()) {
+      fields.put(FIELD, standing);
+    }
+    return fields;
+  }
 
   /// Whether `next` would let words out sooner than `present`, which is still in force.
   public static boolean isShortened(String present, String next, long epochMillis) {

@@ -12,6 +12,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.quillhouse.sync.DeskFields;
+import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.access.AccessList;
 import org.quillhouse.sync.node.access.AccessRecord;
@@ -67,11 +68,7 @@ record SuccessorText(
       }
     }
     // Leaving a user out must not lift an embargo that they set.
-    String embargo =
-        story.fieldChanges().stream()
-            .filter(it -> it.name().equals("embargo"))
-            .map(Edit.Field::value)
-            .reduce("", (_, later) -> later);
+    String embargo = Embargoes.standingAmong(story.fieldChanges());
     if (endOf(embargo).isAfter(endOf(fields.getOrDefault("embargo", "")))) {
       fields.put("embargo", embargo);
     }

@@ -5,7 +5,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
-import org.quillhouse.node.access.AccessLists;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.node.access.AccessRecord;
@@ -17,7 +16,7 @@ import org.quillhouse.text.edit.Edit;
 /// makes that copy when it saves a record, and so never for one that a restore has written. The
 /// backup's own copy may be older than the story, or missing.
 final class RestoredLists {
-  private static final String COPIES = AccessLists.copyOf("");
+  private static final String COPIES = AccessRecord.copiesOf("");
 
   private final Map<String, Set<AccessRecord>> recordsByCopy = new ConcurrentHashMap<>();
 
@@ -34,7 +33,7 @@ final class RestoredLists {
   void see(String story, Edit edit) {
     if (AccessRecord.isOne(edit) && !story.startsWith(Names.INTERNAL)) {
       recordsByCopy
-          .computeIfAbsent(AccessLists.copyOf(story), _ -> ConcurrentHashMap.newKeySet())
+          .computeIfAbsent(AccessRecord.copiesOf(story), _ -> ConcurrentHashMap.newKeySet())
           .add(AccessRecord.in(edit));
     }
   }

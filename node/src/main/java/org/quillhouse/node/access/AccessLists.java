@@ -5,7 +5,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.quillhouse.node.api.TextRenderer;
+import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.ledger.CoreStatementStore;
@@ -66,10 +68,24 @@ public final class AccessLists {
     return inMemory.isPresent() ? inMemory.get() : current(story);
   }
 
+  /// A line of archived stories shares its sign-offs, so its latest list governs them under every
+  /// id. A successor shows them from before it has any list of its own.
+  public StoryAccess ofLine(String story, ArchivedStories archived)
+      throws InterruptedException, CoreBusyException {
+    var ids =
+        Stream.of(archived.latestOf(story), story, archived.originOf(story)).distinct().iterator();
+    StoryAccess access = copied(ids.next());
+    while (access.standing().isEmpty() && ids.hasNext()) {
+      access = copied(ids.next());
+    }
+    return access;
+  }
+
   /// Like [#current], without loading the story.
-  StoryAccess copied(String story) throws InterruptedException, CoreBusyException {
+  private StoryAccess copied(String story) throws InterruptedException, CoreBusyException {
     return StoryAccess.of(
-        story, statements.read(copyOf(story)).stream().map(AccessRecord::in).toList());
+        story,
+        statements.read(AccessRecord.copiesOf(story)).stream().map(AccessRecord::in).toList());
   }
 
   /// By the copies on this node's disk, asking no other node.
@@ -78,7 +94,8 @@ public final class AccessLists {
   }
 
   public static StoryAccess on(RocksDisk disk, String story) {
-    List<byte[]> batches = disk.readNow(DiskLayout.storyPrefix(copyOf(story)), DiskLayout::batches);
+    List<byte[]> batches =
+        disk.readNow(DiskLayout.storyPrefix(AccessRecord.copiesOf(story)), DiskLayout::batches);
     return StoryAccess.of(
         story,
         batches.stream()
@@ -99,7 +116,8 @@ public final class AccessLists {
   private boolean copy(String story, AccessRecord record)
       throws InterruptedException, CoreBusyException {
     if (!core.<Boolean>await(
-        answer -> log.add(copyOf(story), record.asCopy(StatementLog.USER), answer))) {
+        answer ->
+            log.add(AccessRecord.copiesOf(story), record.asCopy(StatementLog.USER), answer))) {
       throw HttpProblem.notNow("The list is saved, but not its copy. Send the same request again.");
     }
     return true;
@@ -123,10 +141,5 @@ public final class AccessLists {
     } catch (HttpProblem | CoreBusyException _) {
       return false;
     }
-  }
-
-  /// The internal story that has the copies of this one's records.
-  public static String copyOf(String story) {
-    return Names.attachedTo(story, "access");
   }
 }

@@ -1,7 +1,6 @@
 package org.quillhouse.node.access;
 
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -60,16 +59,15 @@ public final class AccessRoutes implements Feature {
   private final CoreLoop core;
   private final StoryReads reads;
   private final AccessLists lists;
-  private final Duration listingAge;
+  private final ListingBarrier listings;
   private final SecureRandom random = new SecureRandom();
-  private final ConcurrencyLimit changes = new ConcurrencyLimit(16);
+  private final ConcurrencyLimit changes = new ConcurrencyLimit(64);
 
-  /// @param listingAge for how long the answer to a list or a search may be given again
-  public AccessRoutes(CoreLoop core, StoryReads reads, AccessLists lists, Duration listingAge) {
+  public AccessRoutes(CoreLoop core, StoryReads reads, AccessLists lists, ListingBarrier listings) {
     this.core = core;
     this.reads = reads;
     this.lists = lists;
-    this.listingAge = listingAge;
+    this.listings = listings;
   }
 
   @Override
@@ -97,7 +95,9 @@ public final class AccessRoutes implements Feature {
     AccessRecord record =
         access.next(random.nextLong(), request.user(), core.epochMillis(), wanted);
     lists.add(story, record);
-    Thread.sleep(listingAge);
+    if (!wanted.isEmpty()) {
+      listings.await(story, record.id());
+    }
     return view(request, lists.current(story));
   }
 

@@ -1,6 +1,5 @@
 package org.quillhouse.node.access;
 
-import java.util.stream.Stream;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
@@ -12,7 +11,9 @@ import org.quillhouse.sync.node.access.UserAction;
 
 /// Applies a story's access list to every route that has `{story}` in its path, and has reads
 /// recorded. It goes by the route's [UserAction], so a new route is covered without knowing of it.
-/// For any thread.
+///
+/// The list is decided first, and by a read quorum, so an outsider learns nothing else: not even
+/// that the story is archived. For any thread.
 public record StoryGuard(AccessLists lists, AuditLog audit, ArchivedStories archived) {
   public Route guarding(Route route) {
     UserAction action = route.action();
@@ -22,25 +23,55 @@ public record StoryGuard(AccessLists lists, AuditLog audit, ArchivedStories arch
     Route.Handler handler = route.handler();
     String what = route.pattern().substring(route.pattern().lastIndexOf('/') + 1);
     return route.answeredBy(request -> {
-      String story = request.name("story");
-      return switch (action) {
-        case READ ->
-            request.query().containsKey("copy")
-                ? readLocally(request, handler, "local " + what)
-                : read(request, handler, what);
-        case ADMINISTER ->
-            what.equals("audit") ? handler.answer(request) : readLocally(request, handler, what);
-        // What is on the wire is for everybody. The handler asks about the rest.
-        case READ_WIRE ->
-            request.may(UserAction.BROWSE)
-                ? readSigned(request, handler, what)
-                : handler.answer(request);
-        case LOCATE -> handler.answer(allowed(request, action, lists.onThisDisk(story)));
-        case BROWSE, SIGN_OFF -> handler.answer(allowed(request, action, withoutTheDraft(story)));
-        case FIND, RETURN_EDITS, EDIT, SHARE, ANNOTATE_AS_EDITOR, SIGN_WORDS, READ_OFF_THE_WIRE ->
-            handler.answer(allowed(request, action, lists.current(story)));
-      };
+      refuseIfArchived(request, action);
+      try {
+        return answer(request, action, handler, what);
+      } finally {
+        if (route.onlyReads()) {
+          // A node that was down may learn of an archiving only during the read.
+          refuseIfArchived(request, action);
+        }
+      }
     });
+  }
+
+  private ApiResponse answer(
+      ApiRequest request, UserAction action, Route.Handler handler, String what)
+      throws InterruptedException, CoreBusyException {
+    String story = request.name("story");
+    return switch (action) {
+      case READ ->
+          request.query().containsKey("copy")
+              ? readLocally(request, handler, "local " + what)
+              : read(request, handler, what);
+      case ADMINISTER ->
+          what.equals("audit") ? handler.answer(request) : readLocally(request, handler, what);
+      // What is on the wire is for everybody. The handler asks about the rest.
+      case READ_WIRE ->
+          request.may(UserAction.BROWSE)
+              ? readSigned(request, handler, what)
+              : handler.answer(request);
+      case LOCATE -> handler.answer(allowed(request, action, unlessAdmin(request)));
+      case BROWSE, SIGN_OFF ->
+          handler.answer(allowed(request, action, lists.ofLine(story, archived)));
+      case FIND, RETURN_EDITS, EDIT, SHARE, ANNOTATE_AS_EDITOR, SIGN_WORDS, READ_OFF_THE_WIRE ->
+          handler.answer(allowed(request, action, lists.current(story)));
+    };
+  }
+
+  private void refuseIfArchived(ApiRequest request, UserAction action)
+      throws InterruptedException, CoreBusyException {
+    if (!request.may(action)) {
+      allowed(request, action, unlessAdmin(request));
+    }
+  }
+
+  /// No list keeps an admin out, so one need not wait for the story's homes.
+  private StoryAccess unlessAdmin(ApiRequest request)
+      throws InterruptedException, CoreBusyException {
+    return request.may(UserAction.ADMINISTER)
+        ? StoryAccess.OPEN
+        : lists.ofLine(request.name("story"), archived);
   }
 
   /// The list is looked at after the read, so it is never older than the text, and costs no second
@@ -77,23 +108,11 @@ public record StoryGuard(AccessLists lists, AuditLog audit, ArchivedStories arch
 
   private ApiResponse readSigned(ApiRequest request, Route.Handler handler, String what)
       throws InterruptedException, CoreBusyException {
-    StoryAccess access = withoutTheDraft(request.name("story"));
+    StoryAccess access = lists.ofLine(request.name("story"), archived);
     ApiResponse response = handler.answer(request.under(access));
     audit.recordRead(
         request.user(), request.name("story"), "signed " + what, access.isRestricted());
     return response;
-  }
-
-  /// A line of archived stories shares its sign-offs, so its latest list governs them under every
-  /// id. A successor shows them from before it has any list of its own.
-  private StoryAccess withoutTheDraft(String story) throws InterruptedException, CoreBusyException {
-    var ids =
-        Stream.of(archived.latestOf(story), story, archived.originOf(story)).distinct().iterator();
-    StoryAccess access = lists.copied(ids.next());
-    while (access.standing().isEmpty() && ids.hasNext()) {
-      access = lists.copied(ids.next());
-    }
-    return access;
   }
 
   private static ApiRequest allowed(ApiRequest request, UserAction action, StoryAccess access) {

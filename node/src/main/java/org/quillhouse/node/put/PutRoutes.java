@@ -115,7 +115,7 @@ public final class PutRoutes implements Feature {
     History saved =
         TextRenderer.contentOf(read)
             .orElseThrow(() -> HttpProblem.notFound("There is no such story."));
-    return ApiResponse.json(FieldChanges.viewOf(saved.fields()));
+    return ApiResponse.json(FieldChanges.viewOf(Embargoes.fieldsOf(saved)));
   }
 
   /// A field's last value wins, so this needs no turn, and is safe to repeat.
@@ -124,11 +124,11 @@ public final class PutRoutes implements Feature {
     try (var loan = loans.open(request.user())) {
       var target = new NodeWriteTarget(ports, WriteCaller.of(request), Section.BODY, loan);
       History saved = target.read();
-      SortedMap<String, String> wanted = changes.against(saved.fields());
+      SortedMap<String, String> wanted = changes.against(Embargoes.fieldsOf(saved));
       if (saved.steps() == 0) {
         throw HttpProblem.notFound("There is no such story.");
       }
-      String embargo = saved.fields().getOrDefault(Embargoes.FIELD, "");
+      String embargo = Embargoes.fieldsOf(saved).getOrDefault(Embargoes.FIELD, "");
       if (!request.may(UserAction.SIGN_OFF)
           && Embargoes.isShortened(
               embargo, wanted.getOrDefault(Embargoes.FIELD, embargo), clock.millis())) {
@@ -140,7 +140,7 @@ public final class PutRoutes implements Feature {
                 FieldChanges.editsFor(
                     wanted, saved, new Author(request.user(), random.nextLong()), clock.instant()));
       }
-      return ApiResponse.json(FieldChanges.viewOf(saved.fields()));
+      return ApiResponse.json(FieldChanges.viewOf(Embargoes.fieldsOf(saved)));
     }
   }
 

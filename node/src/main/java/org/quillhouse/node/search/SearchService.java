@@ -35,6 +35,9 @@ public final class SearchService implements Feature {
   public static final Duration ANSWER_AGE =
       Duration.ofMillis(2L * QueryCoalescer.SHARE_MILLIS + 100);
 
+  /// No row or count is from a disk that lacks what was saved this long before the question.
+  public static final Duration MAX_AGE = ANSWER_AGE.plusMillis(LocalSearch.LAG_MILLIS);
+
   private final Indexer indexer;
   private final PendingChanges changes;
   private final LocalSearch localSearch;

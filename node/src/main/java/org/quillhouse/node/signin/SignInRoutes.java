@@ -5,6 +5,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.http.ApiRequest;
@@ -14,6 +16,8 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.token.Tokens;
+import org.quillhouse.sync.node.access.UserAction;
+import org.quillhouse.sync.node.env.Authenticator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +35,8 @@ public final class SignInRoutes implements Feature {
   private record Beginning(String redirectUri) {}
 
   private record Return(String redirectUri, String code, String verifier) {}
+
+  private record Me(String user, String role, List<String> groups) {}
 
   private record Granted(String token, @Nullable String signOutUrl) {}
 
@@ -52,6 +58,7 @@ public final class SignInRoutes implements Feature {
   @Override
   public List<Route> routes() {
     return List.of(
+        Route.get("/api/me", UserAction.BROWSE, SignInRoutes::me),
         Route.open(
             "/sign-in/provider",
             _ -> ApiResponse.json(new Offer(Files.exists(path) ? file().name() : null))),
@@ -62,6 +69,12 @@ public final class SignInRoutes implements Feature {
   @Override
   public void addMeters(MeterSink meters) {
     meters.add("sign_ins", "Sign-ins under way or waiting", limit::inFlight);
+  }
+
+  private static ApiResponse me(ApiRequest request) {
+    Authenticator.Pass pass = Objects.requireNonNull(request.pass());
+    String role = pass.role().name().toLowerCase(Locale.ROOT);
+    return ApiResponse.json(new Me(pass.user(), role, List.copyOf(pass.groups())));
   }
 
   private ApiResponse begin(ApiRequest request) {

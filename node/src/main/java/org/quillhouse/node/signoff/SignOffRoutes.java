@@ -2,7 +2,6 @@ package org.quillhouse.node.signoff;
 
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -22,12 +21,13 @@ import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.node.signoff.customer.Customers;
 import org.quillhouse.node.signoff.feed.Publisher;
 import org.quillhouse.node.signoff.feed.SignedTextStore;
+import org.quillhouse.node.signoff.item.Fate;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.sync.node.Node;
-import org.quillhouse.sync.node.access.AccessLevel;
+import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapLoan;
@@ -252,6 +252,15 @@ public final class SignOffRoutes implements Feature {
     return feeds.current().feed().publisher();
   }
 
+  private static boolean hasBeenOut(SignOffs signOffs, SignOffRecord signOff) {
+    return signOffs.fateOf(signOff.id()).orElseThrow() == Fate.OUT;
+  }
+
+  private boolean isOutsider(ApiRequest request) throws InterruptedException, CoreBusyException {
+    StoryAccess access = accessLists.ofLine(request.name("story"), archived);
+    return access.isRestricted() && !request.under(access).may(UserAction.BROWSE);
+  }
+
   private SignOffRecord signOffFor(ApiRequest request)
       throws InterruptedException, CoreBusyException {
     SignOffs signOffs = signOffsOf(request.name("story"));
@@ -265,10 +274,8 @@ public final class SignOffRoutes implements Feature {
       try {
         new CustomerAccess(publisher(), clock).check(signOffs, signOff);
       } catch (HttpProblem problem) {
-        // Somebody who is not on a story's list learns nothing of what is not out.
-        if (problem.status() == 403
-            && request.access().levelOf(Objects.requireNonNull(request.pass()))
-                == AccessLevel.NONE) {
+        // Somebody who is not on a story's list learns nothing of what has not been out.
+        if (problem.status() != 503 && !hasBeenOut(signOffs, signOff) && isOutsider(request)) {
           throw CustomerAccess.notFound();
         }
         throw problem;

@@ -13,6 +13,7 @@ import org.quillhouse.node.signoff.item.ExcerptAnchors;
 import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.node.signoff.item.WireFingerprint;
 import org.quillhouse.sync.DeskFields;
+import org.quillhouse.sync.Embargoes;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.TextPieces;
@@ -107,7 +108,7 @@ public record VersionedText(String version, SortedMap<String, String> fields) {
   }
 
   private static SortedMap<String, String> fieldsOf(TextSnapshot story) {
-    SortedMap<String, String> fields = story.fields();
+    SortedMap<String, String> fields = Embargoes.fieldsOf(story);
     var sent = new HashSet<>(WireFingerprint.FIELDS);
     sent.addAll(List.of(DeskFields.DESK, DeskFields.LANGUAGE));
     DeskFields.subjectsIn(fields).forEach(code -> sent.add(DeskFields.SUBJECT + code));

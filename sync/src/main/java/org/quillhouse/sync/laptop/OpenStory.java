@@ -75,7 +75,9 @@ public final class OpenStory {
     if (name.equals(Embargoes.FIELD)
         && !localStory.mayBeEditor()
         && Embargoes.isShortened(
-            replica.history().fields().getOrDefault(name, ""), value, clock.epochMillis())) {
+            Embargoes.standingAmong(replica.history().fieldChanges()),
+            value,
+            clock.epochMillis())) {
       throw new IllegalArgumentException(Embargoes.RULE);
     }
     return localStory.edit(

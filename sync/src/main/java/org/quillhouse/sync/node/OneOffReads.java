@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.AppliedAccess;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.cluster.ShardTable;
@@ -66,6 +67,21 @@ final class OneOffReads implements StoryReads {
   @Override
   public void readAccess(String story, Consumer<ReadResult<StoryAccess>> asker) {
     saved(story, it -> it.access().applied(), asker);
+  }
+
+  /// Like [#readAccess], without loading the story. Gives nothing for "not now".
+  void readCopiedAccess(String story, Consumer<Optional<StoryAccess>> asker) {
+    saved(
+        AccessRecord.copiesOf(story),
+        it -> StoryAccess.in(story, it.saved()),
+        result ->
+            asker.accept(
+                switch (result) {
+                  case ReadResult.Found<StoryAccess>(StoryAccess access) -> Optional.of(access);
+                  case ReadResult.NoSuchStory<StoryAccess> _ ->
+                      Optional.of(StoryAccess.of(story, List.of()));
+                  case ReadResult.NotNow<StoryAccess> _ -> Optional.empty();
+                }));
   }
 
   @Override

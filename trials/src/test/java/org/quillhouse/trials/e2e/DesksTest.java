@@ -82,7 +82,9 @@ class DesksTest {
 
   @Test
   void onlyAnEditorShortensAnEmbargo() {
-    write("rates", "{'embargo':'2999-01-01T00:00:00Z'}");
+    write("rates", "{'embargo':'2998-01-01T00:00:00Z'}");
+    new ApiUser(cluster, cluster.node("n1"), cluster.token("rob", "reporter"))
+        .json("PATCH", "/stories/rates/fields", "{'embargo':'2999-01-01T00:00:00Z'}");
 
     assertThat(ana.send("PATCH", "/stories/rates/fields", "{\"embargo\":null}").status())
         .isEqualTo(403);

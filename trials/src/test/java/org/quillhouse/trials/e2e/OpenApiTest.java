@@ -103,6 +103,7 @@ class OpenApiTest {
         200);
     call("get /api/backup/lag", "", 200);
     call("post /api/desk/part", Map.of(), 400);
+    call("post /api/desk/has-list", Map.of("story", "verdict", "recordId", 1), 200);
     String back = "https://desk.example/sign-in";
     call("post /sign-in/begin", Map.of("redirectUri", back), 404);
     call(

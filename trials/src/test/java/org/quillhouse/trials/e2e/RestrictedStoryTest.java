@@ -7,6 +7,7 @@ import static org.quillhouse.trials.e2e.Eventually.eventually;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,7 @@ class RestrictedStoryTest {
         "/stories/bribes/access",
         "{'users':{'ana':'manage'},'groups':{'investigations':'read'}}");
 
+    assertThat(mallory.json("/stories?q=kickbacks&count=true").get("count").asInt()).isZero();
     assertThat(mallory.listed("q=kickbacks")).isEmpty();
     assertThat(mallory.listed("")).doesNotContain("bribes");
     for (String path :
@@ -86,8 +88,7 @@ class RestrictedStoryTest {
     assertThat(user("customer", "wire").status("/stories/bribes/sign-offs/" + out + "/text"))
         .isEqualTo(200);
     eventually(() -> assertThat(gus.listed("q=kickbacks")).containsExactly("bribes"));
-    eventually(() ->
-        assertThat(mallory.json("/stories?q=kickbacks&count=true").get("count").asInt()).isZero());
+
     assertThat(admin.status("/stories/bribes/text?copy=local")).isEqualTo(200);
     assertThat(
             command("audit", "--story", "bribes")
@@ -132,7 +133,7 @@ class RestrictedStoryTest {
   }
 
   @Test
-  void anArchivedStorysSuccessorHasItsList() {
+  void anArchivedStorysSuccessorHasItsList(@TempDir Path dir) {
     ana.json("PUT", "/stories/ruined/text", "Secret.");
     ana.json("PUT", "/stories/ruined/access", "{'users':{'ana':'manage'}}");
 
@@ -142,6 +143,56 @@ class RestrictedStoryTest {
     assertThat(ana.send("GET", successor + "/text", "").body()).isEqualTo("Secret.");
     assertThat(mallory.status(successor + "/text")).isEqualTo(404);
     assertThat(mallory.status(successor + "/sign-offs")).isEqualTo(404);
+
+    assertThat(ana.status("/stories/ruined/text")).isEqualTo(403);
+    assertThat(ana.send("DELETE", "/stories/ruined/access", "").status()).isEqualTo(403);
+    assertThat(mallory.send("PUT", "/stories/ruined/text", "Mine").status()).isEqualTo(404);
+    for (String path : List.of("text", "html", "headline", "fields", "proof", "sign-offs/1/text")) {
+      assertThat(mallory.send("GET", "/stories/ruined/" + path, "").body())
+          .isEqualTo(mallory.send("GET", "/stories/unused/" + path, "").body());
+    }
+    try (var desk = new SignOffFixture(cluster, dir)) {
+      assertThatThrownBy(() -> desk.laptop.open("ruined").join()).hasMessageContaining("no access");
+    }
+  }
+
+  @Test
+  void aSignOffThatNeverWentOutIsUnknownToOutsiders() {
+    ana.json("PUT", "/stories/merger/text", "Acme buys Globex.");
+    String out = ana.sign("merger", "release", null);
+    ana.json("PATCH", "/stories/merger/fields", "{'embargo':'2999-01-01T00:00:00Z'}");
+    String waiting = ana.sign("merger", "release", null);
+    String withdrawn = ana.sign("merger", "release", null);
+    ana.sign("merger", "kill", withdrawn);
+    ana.sign("merger", "kill", out);
+    ana.json("PUT", "/stories/merger/access", "{'users':{'ana':'manage'}}");
+
+    for (ApiUser outsider : List.of(mallory, user("customer", "wire"), user("rob", "reader"))) {
+      assertThat(
+              Stream.of(waiting, withdrawn, out)
+                  .map(it -> outsider.status("/stories/merger/sign-offs/" + it + "/text")))
+          .containsExactly(404, 404, 410);
+    }
+  }
+
+  @Test
+  void aNodeThatMissedARemovalDoesNotNameTheHomes() {
+    Node absent = cluster.node("n3");
+    List<Node> informed = List.of(node, cluster.node("n2"));
+    ana.json("PUT", "/stories/vault/text", "Secret.");
+    ana.json("PUT", "/stories/vault/access", "{'users':{'ana':'manage'}}");
+
+    informed.forEach(cluster::pause);
+    try {
+      cluster.start(absent);
+      String path = "/api/stories/vault/homes";
+      eventually(() -> assertThat(cluster.get(absent, path).join().status()).isEqualTo(200));
+      assertThat(cluster.send(cluster.request(absent, path), mallory.token()).join().status())
+          .isEqualTo(503);
+    } finally {
+      cluster.kill(absent);
+      informed.forEach(cluster::resume);
+    }
   }
 
   @Test

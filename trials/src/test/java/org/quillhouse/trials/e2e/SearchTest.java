@@ -147,13 +147,18 @@ class SearchTest {
   @Order(7)
   void withShardsOutOfReachTheAnswerSaysThatItIsPartial() {
     List<Node> others = Stream.of("n2", "n3", "n4").map(cluster::node).toList();
-    cluster.kill(List.of(cluster.node("n2"), cluster.node("n4")));
+    List<Node> dead = List.of(cluster.node("n2"), cluster.node("n4"));
+    // A lone home cannot know that a story has not been restricted meanwhile.
+    List<String> readable =
+        BRIEFS.stream().filter(it -> !cluster.homes(it).containsAll(dead)).toList();
+    assertThat(readable).isNotEmpty().hasSizeLessThan(BRIEFS.size());
+    cluster.kill(dead);
 
     eventually(() -> assertThat(ask("n1", "").partial()).isTrue());
     eventually(() -> {
       StoryListing result = ask("n1", search("brief"));
       assertThat(result.partial()).isTrue();
-      assertThat(result.stories()).extracting(StorySummary::id).hasSameElementsAs(BRIEFS);
+      assertThat(result.stories()).extracting(StorySummary::id).hasSameElementsAs(readable);
     });
     cluster.kill(cluster.node("n3"));
     eventually(() -> assertThat(send("n1", search("brief")).statusCode()).isEqualTo(503));

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
@@ -120,23 +121,35 @@ class RemovedUserTest {
     assertThat(access.hasStandIns()).isEqualTo(!hasKeys);
   }
 
-  @Test
-  void anEmbargoThatAReporterClearsIsPutBackAndHisWordsAreSaved() {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 8, 10, 12, 16, 1_000})
+  void aReportersClearingOfAnEmbargoNeverCountsWheneverHisNodeDies(int diesAtMillis) {
     cluster.roles.put("ben", UserRole.REPORTER);
-    OpenStory eve = write("eve", "Rates");
-    eve.setField("embargo", "2999-01-01T00:00:00Z");
-    cluster.pass(1_000);
+    write("eve", "Rates").setField("embargo", "2999-01-01T00:00:00Z");
+    OpenStory eve = cluster.laptop("eve", cluster.servers.getLast(), true).open(STORY);
     OpenStory ben = write("ben", "");
+    cluster.pass(1_000);
 
     ben.setField("embargo", "");
     ben.insert(5, " rise");
-    cluster.pass(1_000);
-    assertThat(eve.replica().text()).isEqualTo("Rates rise");
-    assertThat(eve.replica().history().fields()).containsEntry("embargo", "2999-01-01T00:00:00Z");
+    for (int millis = 0; millis <= 3_000; millis++) {
+      if (millis == diesAtMillis) {
+        cluster.restart(cluster.servers.getFirst());
+      }
+      cluster.pass(1);
+      assertThat(embargoOf(eve)).isEqualTo("2999-01-01T00:00:00Z");
+    }
+    cluster.millisUntil(() -> eve.replica().text().equals("Rates rise"));
 
+    ben.setField("embargo", "3000-01-01T00:00:00Z");
+    cluster.millisUntil(() -> embargoOf(eve).startsWith("3000"));
     eve.setField("embargo", "");
     cluster.pass(1_000);
-    assertThat(ben.replica().history().fields()).containsEntry("embargo", "");
+    assertThat(embargoOf(ben)).isEmpty();
+  }
+
+  private static String embargoOf(OpenStory story) {
+    return Embargoes.fieldsOf(story.replica().history()).getOrDefault("embargo", "");
   }
 
   /// Returns whether the removal was acknowledged.

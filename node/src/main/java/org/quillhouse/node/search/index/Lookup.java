@@ -130,8 +130,12 @@ public final class Lookup implements AutoCloseable {
     Map<String, Change> unread = unread(caughtUpAt);
     BitSet covered = covered(caughtUpAt, unread);
     List<StorySummary> cut = index.cutStories(query);
-    var others = (BitSet) asked.clone();
+    // A disk that is behind may lack a story's access list, so it gives no rows.
+    var others = new BitSet();
+    caughtUpAt.keySet().forEach(others::set);
     others.andNot(covered);
+    var doubtful = new HashSet<>(read);
+    changes.all().stream().filter(Change::affectsList).forEach(it -> doubtful.add(it.story()));
     StoryIndex.Found sure = latestIn(covered, stored, index);
     var summaries = new ArrayList<StorySummary>();
     for (StorySummary row : sure.summaries()) {
@@ -170,7 +174,7 @@ public final class Lookup implements AutoCloseable {
             each.count(
                 query,
                 unwanted,
-                Stream.concat(archived.get().stream(), read.stream()).toList(),
+                Stream.concat(archived.get().stream(), doubtful.stream()).toList(),
                 isListed.and(it -> read.contains(it.id()) != each.equals(index)));
         counts.addAll(counted.parts());
         complete &= counted.complete();

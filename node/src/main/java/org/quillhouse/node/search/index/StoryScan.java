@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.quillhouse.node.signoff.item.WireFingerprint;
 import org.quillhouse.sync.ChangeTime;
+import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.access.AccessRecord;
@@ -109,7 +110,7 @@ final class StoryScan {
 
   private IndexInput inputOf(String id, TextSnapshot story, boolean isCut) {
     String text = story.text();
-    Map<String, String> fields = story.fields();
+    Map<String, String> fields = Embargoes.fieldsOf(story);
     long typedAtMillis = typedAtSeconds * 1000;
     return new IndexInput(
         id,

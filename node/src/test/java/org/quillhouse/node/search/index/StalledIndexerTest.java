@@ -25,6 +25,7 @@ import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.StoryState;
+import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.storage.DiskLayout;
@@ -141,6 +142,39 @@ final class StalledIndexerTest implements Clock {
 
     assertThat(idsFor(new SearchQuery("", "", StoryState.DRAFT, 0, 10))).containsExactly("appeal");
     assertThat(idsFor(new SearchQuery("", "", StoryState.READY, 0, 10))).containsExactly("verdict");
+  }
+
+  @Test
+  void aCountLeavesOutAStoryThatWasRestrictedAMomentAgo() throws IOException {
+    var caughtUpAt = Map.of(SHARDS.of("verdict"), nowMillis - 500);
+    watched.onStateWritten("verdict");
+    write("verdict", _ -> AccessRecord.standIn(1, "ana", 0, 2).asEdit());
+    var count =
+        new SearchQuery(
+            "",
+            "",
+            null,
+            0,
+            1,
+            List.of(),
+            SearchQuery.Span.ALWAYS,
+            ListOrder.LATEST,
+            null,
+            true,
+            null);
+
+    try (var lookup = new Lookup(count, _ -> false, SHARDS, changes, disk, heap, this)) {
+      assertThat(lookup.answer(index, ALL, ALL, caughtUpAt, List::of, nowMillis).counts())
+          .isEmpty();
+    }
+  }
+
+  @Test
+  void aDiskThatMayLackAnAccessListGivesNoRows() throws IOException {
+    try (var lookup = new Lookup(PLAIN_LIST, _ -> true, SHARDS, changes, disk, heap, this)) {
+      assertThat(lookup.answer(index, ALL, ALL, Map.of(), List::of, nowMillis).summaries())
+          .isEmpty();
+    }
   }
 
   @Test

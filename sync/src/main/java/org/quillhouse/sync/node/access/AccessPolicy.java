@@ -75,18 +75,11 @@ public record AccessPolicy(Archivings archivings) {
   private Decision byArchiving(Authenticator.Pass user, UserAction action, String story) {
     return switch (action) {
       // A line's sign-offs outlive its stories. An annotation is an EDIT as well.
-      case READ_WIRE,
-          BROWSE,
-          LOCATE,
-          SHARE,
-          ANNOTATE_AS_EDITOR,
-          SIGN_OFF,
-          READ_OFF_THE_WIRE,
-          ADMINISTER ->
+      case READ_WIRE, BROWSE, LOCATE, ANNOTATE_AS_EDITOR, SIGN_OFF, READ_OFF_THE_WIRE, ADMINISTER ->
           ALLOWED;
       case READ -> user.role().includes(UserRole.ADMIN) ? ALLOWED : unlessArchived(story, ALLOWED);
       case FIND, SIGN_WORDS -> unlessArchived(story, ALLOWED);
-      case EDIT, RETURN_EDITS ->
+      case EDIT, RETURN_EDITS, SHARE ->
           unlessArchived(story, archivings.isFrozen(story) ? new Frozen() : ALLOWED);
     };
   }

@@ -34,6 +34,11 @@ public record AccessRecord(
     return new AccessRecord(id, user, epochMillis, List.of(), lost, List.of(list));
   }
 
+  /// The internal story that has copies of a story's records.
+  public static String copiesOf(String story) {
+    return Names.attachedTo(story, "access");
+  }
+
   public static boolean isOne(Edit edit) {
     return edit instanceof Edit.SignOff it && it.statement().startsWith(PREFIX);
   }

@@ -10,7 +10,7 @@ public enum UserAction {
   /// Connect a laptop, search, or ask for a story's access list or sign-offs.
   BROWSE(UserRole.READER),
 
-  /// Ask for a story's homes, which must work while they are down.
+  /// Ask for a story's homes. An admin is told even while they are down.
   LOCATE(UserRole.READER),
 
   /// See a story in a list or a search.

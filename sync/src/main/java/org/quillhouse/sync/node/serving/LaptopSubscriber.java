@@ -124,6 +124,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   private @Nullable UnsavedPages unsavedPages;
   private @Nullable ReturningLaptop returning;
   private @Nullable SubscriptionAccess access;
+  private @Nullable EmbargoNotes embargoNotes;
 
   /// It does nothing until it is told to load its story.
   public LaptopSubscriber(
@@ -242,7 +243,10 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   @Override
   boolean takesRequests() {
-    return access != null && access.takesRequests() && (!isStandby() || state() == State.WATCHING);
+    return access != null
+        && access.takesRequests()
+        && (embargoNotes == null || !embargoNotes.isWaiting())
+        && (!isStandby() || state() == State.WATCHING);
   }
 
   /// Whether the story's access list lets the user write.
@@ -428,9 +432,19 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     if (!session.mayOffer(this, edits)) {
       return;
     }
-    if (!session.isEditor()) {
-      EmbargoRestorer.watch(edits, story, context, this);
+    if (embargoNotes == null && !session.isEditor() && EmbargoNotes.areNeededFor(edits)) {
+      embargoNotes = new EmbargoNotes(this, story, context);
     }
+    if (embargoNotes == null) {
+      save(story, edits, page);
+    } else {
+      embargoNotes.before(
+          session.isEditor() ? List.of() : edits,
+          () -> session.guard(() -> save(story, edits, page)));
+    }
+  }
+
+  private void save(ServedStory story, List<Edit> edits, @Nullable SealedPage page) {
     if (isStandby()
         && !onlyOffers()
         && !edits.isEmpty()

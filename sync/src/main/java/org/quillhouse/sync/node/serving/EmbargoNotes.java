@@ -1,0 +1,83 @@
+package org.quillhouse.sync.node.serving;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import org.quillhouse.sync.Embargoes;
+import org.quillhouse.sync.StoryState;
+import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.text.edit.Edit;
+
+/// Holds back the offers of one subscription, whose user is no editor, until each change of the
+/// embargo in them has a saved note ([Embargoes]). So no failure leaves such a change without one.
+///
+/// The change is not refused. A reporter who was offline can shorten an embargo unawares, and a
+/// refusal would strand all the words that they typed after it.
+final class EmbargoNotes {
+  private static final int CHECK_MILLIS = 4;
+
+  private final LaptopSubscriber laptop;
+  private final ServedStory story;
+  private final NodeContext context;
+  private final List<Edit> unsaved = new ArrayList<>();
+
+  /// Only offers that had been decoded already, since the subscription takes no more meanwhile.
+  private final Deque<Runnable> waiting = new ArrayDeque<>();
+
+  EmbargoNotes(LaptopSubscriber laptop, ServedStory story, NodeContext context) {
+    this.laptop = laptop;
+    this.story = story;
+    this.context = context;
+  }
+
+  static boolean areNeededFor(List<Edit> edits) {
+    for (int i = 0; i < edits.size(); i++) {
+      if (Embargoes.isChange(edits.get(i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean isWaiting() {
+    return !waiting.isEmpty();
+  }
+
+  /// Runs `take` once `edits` have their notes, and after all earlier offers.
+  void before(List<Edit> edits, Runnable take) {
+    if (areNeededFor(edits)) {
+      Map<String, Long> noted = Embargoes.notedAmong(story.replica().saved().fieldChanges());
+      edits.stream()
+          .filter(it -> Embargoes.isChange(it) && !noted.containsKey(StoryState.idOf(it)))
+          .filter(it -> it.end() > story.replica().count(it.author()))
+          .forEach(this::note);
+    }
+    waiting.add(take);
+    if (waiting.size() == 1) {
+      check(CHECK_MILLIS);
+    }
+  }
+
+  private void note(Edit change) {
+    Edit note =
+        Embargoes.noteOn(change, context.random().nextLong(), context.clock().epochMillis());
+    unsaved.add(note);
+    laptop.chargeWritten(note.weight());
+    story.saver().addOwn(note);
+  }
+
+  private void check(long nextMillis) {
+    unsaved.removeIf(it -> story.replica().saved().count(it.author()) > 0);
+    while (laptop.isOpen() && unsaved.isEmpty() && isWaiting()) {
+      waiting.remove().run();
+    }
+    if (!isWaiting()) {
+      laptop.handleEarlyRequests();
+    } else if (laptop.isOpen()) {
+      long laterMillis = Math.min(nextMillis + nextMillis / 4, NodeContext.TICK_MILLIS);
+      context.clock().schedule(nextMillis, () -> check(laterMillis));
+    }
+  }
+}

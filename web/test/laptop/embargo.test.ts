@@ -1,0 +1,24 @@
+import { expect, test } from "vitest";
+import { standingEmbargo } from "../../src/laptop/embargo";
+import { Author } from "../../src/text/edit/author";
+import { Replica } from "../../src/text/replica";
+
+const NONCE = "0000000000000001";
+const END = "2031-05-01T06:00:00Z";
+const LATER = "2031-05-01T07:00:00Z";
+
+test.each([
+  ["clearing it", "", "(embargo)", -1, END],
+  ["shortening it", "2031-05-01T07:00:00+02:00", "(embargo)", -1, END],
+  ["lengthening it", LATER, "(embargo)", -1, LATER],
+  ["clearing it once it is over", "", "(embargo)", 0, ""],
+  ["clearing it, if no node made the note", "", "mallory", -1, ""],
+])("the embargo after a noted change: %s", (_, value, noter, afterEndMillis, expected) => {
+  const story = new Replica();
+  story.setField(Author.of("eve", NONCE), "embargo", END, 0);
+  const note = `${Date.parse(END) + afterEndMillis} ${NONCE}:0:ben`;
+  story.setField(Author.of(noter, NONCE), "embargo-note", note, 0);
+  story.setField(Author.of("ben", NONCE), "embargo", value, 0);
+
+  expect(standingEmbargo(story.history)?.value).toBe(expected);
+});
