@@ -18,6 +18,9 @@ const author = (user, nonce) => bytes(sized(user), Buffer.from(hex(nonce), 'hex'
 /** A batch with one annotation, which is step 0 of its author. */
 const annotation = (by, body, privileged) => bytes(1, 1, privileged ? 0xc6 : 0x46, 0, by, 0, sized(body));
 
+/** A batch with the first words of a story's body, from step 0 of their author. */
+const firstWords = (by, text) => bytes(1, 1, 1, 0, by, 0, sized(text));
+
 /** Opens `story` on one node. `saved` has the nonces of this user's authors of which the node says that it has saved a step. */
 async function subscribe(url, ca, token, story, version = bytes(0)) {
   const WebSocket = createRequire(path.resolve('web/package.json'))('ws');
@@ -39,4 +42,15 @@ async function subscribe(url, ca, token, story, version = bytes(0)) {
   return self;
 }
 
-module.exports = { annotation, author, bytes, hello, hex, sized, subscribe, varint };
+/** Offers a batch to any nodes until one has saved it or refused it. Tells whether it was saved. */
+async function offerUntilAnswered(desk, random, { token, story, nonce, batch }, patience) {
+  return 'saved' === await within(patience, async () => {
+    const link = await subscribe(desk.anyNode(random).url, desk.cluster.ca, token, story);
+    link.offer(batch);
+    await within(3000, () => link.saved.has(nonce) || link.refusedForGood || link.closed);
+    link.close();
+    return link.saved.has(nonce) ? 'saved' : link.refusedForGood;
+  }, 100);
+}
+
+module.exports = { annotation, author, bytes, firstWords, hello, hex, offerUntilAnswered, sized, subscribe, varint };

@@ -9,6 +9,7 @@ const isStop = ({ kind }) => kind === 'hold' || kind === 'kill';
 const isAnswer = ({ status }) => ![undefined, 0, 503].includes(status);
 const name = entry => `${entry.story}: the ${entry.kind} "${entry.reason}"`;
 const revisionOf = entry => entry.answer.revision;
+const endOfBackup = (backups, covers) => backups.find(({ began }) => began === covers).ended;
 
 /** The least and the most that the median of the nodes' clocks can have read between two times. */
 function clusterTime({ clocks = [], about }, from, to) {
@@ -41,7 +42,8 @@ function study(book) {
     byId: new Map(taken.map(entry => [entry.id, entry])),
     byReason: new Map(book.signOffs.map(entry => [entry.reason, entry])),
     /** After a loss, a stop of an item that is not known to be out is listed without its reason. A node may repeat it under a new id. */
-    bareStop: item => taken.find(entry => (entry.id === item.id || entry.reason === last.get(item.id)?.reason) && isStop(entry) && item.reason === ''),
+    bareStop: (item, isKnownOut) => taken.find(entry => (entry.id === item.id || entry.reason === last.get(item.id)?.reason) && isStop(entry)
+      && item.reason === '' && !item.fields?.slug && !wordsBefore(entry).some(isKnownOut)),
     killOf: entry => lineOf(entry).find(other => other.kind === 'kill'),
     isSecret: entry => isStop(entry) && Boolean(entry.id) && wordsBefore(entry).every(staysIn),
   };
@@ -103,7 +105,7 @@ function judgeLists({ lists, backups }, known, check) {
       check(promise, isSame, () => `${name(entry)} is ${item ? 'changed in' : 'missing from'} its story's list`);
       if (!item) continue;
       const state = items.find(each => each.uri === item.uri)?.state;
-      if (covers && known.after(entry).length === 0 && !known.mayHaveEnded(entry, backups[0].ended)) check(24, state === 'held', () => `${name(entry)} was under embargo in the backup, and is ${state}, not held`);
+      if (covers && known.after(entry).length === 0 && !known.mayHaveEnded(entry, endOfBackup(backups, covers))) check(24, state === 'held', () => `${name(entry)} was under embargo in the backup, and is ${state}, not held`);
       if (covers) continue;
       check(18, item.conflictsWith.length === 0, () => `${name(entry)} has a rival, though no disks were lost`, 0);
       if (known.after(entry).length === 0) check(18, (state === 'killed') === (entry.kind === 'kill') && (state === 'held') === (entry.kind === 'hold'), () => `${name(entry)} is the latest, and its item is ${state}`, 0);
@@ -120,7 +122,7 @@ function judgeGiven(entry, { how, answered, covers, logins = [], slug }, book, k
   const promise = covers ? 24 : 19;
   check(18, !/^422/.test(entry.refused) && !entry.answeredWith, () => `${name(entry)} ${how}, though it was refused`, 0);
   check(promise, known.mayHaveEnded(entry, answered), () => `${name(entry)} ${how} under embargo, ${seconds(entry.embargo - answered)} before its embargo ended`);
-  if (covers) check(24, known.mayHaveEnded(entry, book.backups[0].ended), () => `${name(entry)} ${how}, though it was under embargo in the backup`, 0);
+  if (covers) check(24, known.mayHaveEnded(entry, endOfBackup(book.backups, covers)), () => `${name(entry)} ${how}, though it was under embargo in the backup`, 0);
   check(19, logins.every(login => login === entry.by), () => `${name(entry)} ${how} with the logins ${logins}`, 0);
   if (!entry.id) return;
   check(promise, !known.isWithdrawn(entry), () => `${name(entry)} ${how}, though it was withdrawn under embargo`, 0);
@@ -140,8 +142,9 @@ function judgePolls(book, known, check) {
     let delayed = 0;
     for (const { node, asked, answered, covers, items, more, logins = [], ...page } of pages) {
       check(19, logins.length === 0, () => `${who} was given a cursor with the logins ${logins}`, 0);
+      const isOut = words => (covers ? !mayStillHold(words, words.sent, words.acknowledged) || known.firstListed.get(words.id) < covers : !mayStillHold(words, asked, answered));
       for (const item of items) {
-        const entry = known.byReason.get(item.reason) ?? (covers && known.bareStop(item));
+        const entry = known.byReason.get(item.reason) ?? (covers && known.bareStop(item, words => words.acknowledged < covers && isOut(words)));
         const isAsTold = entry && (!entry.id || (entry.id === item.id && revisionOf(entry) === item.revision && entry.answer.uri === item.uri)) && entry.kind === item.kind;
         check(18, isAsTold && (!entry.fields || (item.words === sha256(entry.text) && !differ(item.fields, entry.fields))), () => `${who} was given "${item.reason}" as ${item.id}, which is not what was approved`, 0);
         missing.delete(entry);
@@ -150,7 +153,6 @@ function judgePolls(book, known, check) {
       delayed += page.delayed;
       if (isInCalm(book.rounds, asked, answered) && !more) check(19, page.delayed === 0, () => `${who} was told by ${node} at ${seconds(asked)} of ${page.delayed} delayed items, with no fault`);
       if (more) continue;
-      const isOut = words => (covers ? !mayStillHold(words, words.sent, words.acknowledged) || known.firstListed.get(words.id) < covers : !mayStillHold(words, asked, answered));
       const due = [...missing].filter(([entry, words]) => entry.acknowledged < (covers ?? asked) && words.some(isOut)).map(([entry]) => entry);
       check(covers ? 24 : 19, due.length <= delayed, () => `${who} reached the end of the feed on ${node} at ${seconds(asked)} with ${delayed} delayed, and lacks ${due.length}, such as ${name(due[0])}, acknowledged at ${seconds(due[0].acknowledged)}${due[0].embargo ? `, embargoed until ${seconds(due[0].embargo)}` : ''}`);
       delayed = 0;
@@ -163,7 +165,7 @@ function judgeFetches(book, known, check) {
   for (const fetch of book.fetches.filter(each => known.byId.has(each.id) && isAnswer(each))) {
     const { who, node, id, what, status, asked, answered, text } = fetch;
     const entry = known.byId.get(id);
-    const covers = who === 'restored' ? book.backups[0].began : undefined;
+    const covers = book.backups.find(({ reader }) => reader === who)?.began;
     const where = `${name(entry)}: ${node} at ${seconds(asked)} answered ${status} for its ${what}`;
     const kill = isStop(entry) ? undefined : known.killOf(entry);
     if (kill && Math.min(kill.acknowledged, known.firstListed.get(kill.id) ?? Infinity) < (covers ?? asked)) check(19, status === 410, () => `${where}, after its item was killed`);
@@ -204,7 +206,8 @@ function judgeRebuilds({ rebuilds, about }, { check }) {
     // Promise 18's limit: a retry that is dated after the loss of its refusal looks like a new request.
     const looksNew = entry => entry.repeatedAfterLoss && entry.attempts.some(({ status }) => status === 200) && book.losses.some(({ safe, lost }) => entry.sent > safe && entry.sent < lost && entry.signedAt > lost);
     const looksLost = entry => /^410/.test(entry.refused) && !isStop(entry) && book.losses.some(({ rebuilt }) => entry.sent > rebuilt && entry.signedAt < rebuilt);
-    const listings = book.polls.flatMap(poll => poll.items.map(item => ({ ...item, who: poll.who, answered: poll.answered, entry: byReason.get(item.reason) ?? known.bareStop(item), how: `was listed by ${poll.node}` })));
+    const isKnownOut = words => !mayBeLost(words) && !mayBeHeld(words) && known.firstListed.has(words.id);
+    const listings = book.polls.flatMap(poll => poll.items.map(item => ({ ...item, who: poll.who, answered: poll.answered, entry: byReason.get(item.reason) ?? known.bareStop(item, isKnownOut), how: `was listed by ${poll.node}` })));
     const served = book.fetches.filter(fetch => fetch.status === 200 && byId.has(fetch.id)).map(fetch => ({ ...fetch, words: sha256(fetch.text), entry: byId.get(fetch.id), how: `was served by ${fetch.node}` }));
     for (const { entry, id, how, answered, words } of [...listings, ...served]) {
       check(18, entry && (isStop(entry) || words === sha256(entry.text)), () => `in a rebuild, ${id} ${how}, which is not what was approved`);
@@ -247,4 +250,4 @@ function describeWire(record) {
     + `${count(known.isSecret)} stops of items never out; at an embargo's end ${count(entry => close(entry) && !known.goesOut(entry))} in time and ${count(entry => close(entry) && known.goesOut(entry))} too late`;
 }
 
-module.exports = { describeWire, judgeRebuilds, judgeWire, study };
+module.exports = { describeWire, isStop, judgeRebuilds, judgeWire, name, revisionOf, study };

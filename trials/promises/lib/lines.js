@@ -1,7 +1,8 @@
 // Rounds with lines that are bad but not cut, with long cuts, and with a customer who is behind when a shard stops.
 const { RACKS } = require('./cluster');
+const { customer } = require('./customers');
+const { record } = require('./record');
 const { Random, groupBy, range, sleep, within } = require('./util');
-const { customer } = require('./wire');
 
 function lines(desk) {
   const { cluster, network } = desk;
@@ -38,7 +39,7 @@ function lines(desk) {
 
     // For each set of homes in turn, a customer falls behind, and then polls while two of them are down.
     'late-items': { async prepare() {
-      if (!laggard) desk.customers.push((laggard = customer('system2', (await cluster.tokens(['system2'], 'wire'))[0], () => random.pick(cluster.nodes.filter(node => !desk.harmed.includes(node))))));
+      if (!laggard) desk.customers.push((laggard = customer(record, 'system2', (await cluster.tokens(['system2'], 'wire'))[0], () => random.pick(cluster.nodes.filter(node => !desk.harmed.includes(node))))));
     }, async run() {
       const sets = await Promise.all(range(40).map(i => cluster.homesOf(`late${i}`)));
       for (const [homes] of groupBy(sets, nodes => nodes.map(node => node.name).join()).values()) {

@@ -2,13 +2,11 @@
 const { RACKS } = require('./cluster');
 const { command } = require('./processes');
 const { fact } = require('./record');
-const { Random, now, range, sleep } = require('./util');
-
-const each = (items, work) => Promise.all(items.map(work));
+const { Random, each, now, range, sleep } = require('./util');
 
 /** Rounds named `power+FAULT`: in that fault every kill is a power cut, every start a boot, and every pause a suspension. */
 function withPower(desk, fault) {
-  return { still: fault.still, prepare: () => fault.prepare?.(), async run() {
+  return { still: fault.still, begin: fault.begin, prepare: () => fault.prepare?.(), async run() {
     const [{ cluster }, from] = [desk, now()];
     cluster.atThePlug = true;
     const outcome = await fault.run();

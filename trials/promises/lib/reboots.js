@@ -1,11 +1,10 @@
 // A power cut that costs one machine or one disk must not stop the desk, with no operator (promises 12 and 14). These rounds need MACHINES.
 const { startLaptops } = require('./laptops');
 const { fact, record } = require('./record');
-const { Random, now, seconds, sleep } = require('./util');
+const { Random, each, now, seconds, sleep } = require('./util');
 
 const SAVE_WITHIN_MS = 5000;
 const PATIENCE_MS = 15_000;
-const each = (items, work) => Promise.all(items.map(work));
 
 function reboots(desk) {
   const { cluster } = desk;

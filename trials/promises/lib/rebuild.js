@@ -7,7 +7,7 @@ const { Desk } = require('./desk');
 const { Host } = require('./laptops');
 const { command } = require('./processes');
 const { fact, record } = require('./record');
-const { Random, now, sleep } = require('./util');
+const { Random, each, now, sleep } = require('./util');
 const { hireEditors } = require('./wire');
 
 /** Embargoes: none, one that ends about when the disks are lost, and one that outlasts the rebuild. */
@@ -15,7 +15,6 @@ const EMBARGOES_MS = [0, 25_000, 70_000];
 /** What only the lost disks have, and what an editor sends between the rebuild and the disk's return. Two texts cross, so one is refused. */
 const SCENES = EMBARGOES_MS.flatMap(embargo => [[], ['kill'], ['hold'], ['update', 'correction'], ['update', 'kill']]
   .flatMap(lost => [undefined, 'correction', 'kill'].map(later => ({ embargo, lost, later }))));
-const each = (items, work) => Promise.all(items.map(work));
 
 async function loseAndRebuild(desk, name, random, lostOf) {
   const { book, cluster, editors, network } = desk;

@@ -1,5 +1,5 @@
 // A round in which stories are handed in, spiked, brought back and commented on, while a home loses its disk (promises 29 and 30).
-const { annotation, author, bytes, hex, subscribe } = require('./handmade');
+const { annotation, author, bytes, hex, offerUntilAnswered, subscribe } = require('./handmade');
 const { startLaptops } = require('./laptops');
 const { fact, record } = require('./record');
 const { stubbornly } = require('./scripts');
@@ -25,14 +25,8 @@ function states(desk) {
   /** Offers an annotation to any nodes until one has saved it or refused it. Gives its nonce if it was saved. */
   async function annotate(story, { user, token }, body, privileged, patience = 60_000) {
     const nonce = ++nonces;
-    const outcome = await within(patience, async () => {
-      const link = await subscribe(desk.anyNode(random).url, cluster.ca, token, story);
-      link.offer(annotation(author(user, nonce), body, privileged));
-      await within(3000, () => link.saved.has(nonce) || link.refusedForGood || link.closed);
-      link.close();
-      return link.saved.has(nonce) ? 'saved' : link.refusedForGood;
-    }, 100);
-    return outcome === 'saved' ? nonce : undefined;
+    const batch = annotation(author(user, nonce), body, privileged);
+    return await offerUntilAnswered(desk, random, { token, story, nonce, batch }, patience) ? nonce : undefined;
   }
 
   async function play(entry, steps, { editor, reporter, laptop }) {

@@ -1,11 +1,10 @@
 // Rounds that are aimed at the wire (promises 18 and 19).
 const { fact, record } = require('./record');
-const { Random, now, range, sleep, within } = require('./util');
+const { Random, each, now, range, sleep, within } = require('./util');
 
 const EMBARGO_MS = 14_000;
 const PAIRS = [['update', 'update'], ['update', 'correction'], ['correction', 'correction'], ['update', 'hold']];
 const SCENES = [...PAIRS.flatMap(pair => [[pair, 'kill'], [pair, 'hold']]), [['update', 'hold']], [['update', 'kill']], [['update', 'update']], [['kill', 'kill']], [['hold', 'hold']], [['hold', 'kill']]];
-const each = (items, work) => Promise.all(items.map(work));
 
 function wireRounds(desk) {
   const { cluster, editors, network } = desk;
@@ -60,7 +59,7 @@ function wireRounds(desk) {
     } },
 
     // Each of two sets of homes is down in turn, so one of them has the feed's volume if there are six nodes. A story of the other is released and killed.
-    'wire-without-a-triple': { needs: cluster.nodes.length >= 6, async run() {
+    'wire-without-a-triple': { needs: cluster.nodes.length >= 6, prepare: () => cluster.balanced(), async run() {
       let down = await cluster.homesOf('hot');
       for (const turn of range(2)) {
         const [story] = await cluster.storiesAt(`spared${record.rounds.length}-${turn}-`, 1, homes => !homes.some(node => down.includes(node)));

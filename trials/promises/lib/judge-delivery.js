@@ -1,0 +1,59 @@
+// Judges what each customer was listed, served and pushed against what it has bought (promise 32, docs/delivery.md).
+const { isStop, name, revisionOf, study } = require('./judge-wire');
+const { seconds } = require('./util');
+
+/** Whether a sign-off is for a customer with these terms, if just the words for which `isOut` holds have gone out. */
+function isFor(terms, entry, known, isOut) {
+  const isBought = !isStop(entry) && Object.entries(terms).every(([field, values]) => values.includes(entry.fields[field]));
+  return isBought || (entry.kind !== 'update' && known.wordsBefore(entry).some(words => isOut(words) && isFor(terms, words, known, isOut)));
+}
+
+function judgeEntitlement({ name: who, terms, listed, pushed, fetched }, known, check) {
+  const mayHave = entry => isFor(terms, entry, known, words => !known.staysIn(words));
+  for (const [how, got] of Object.entries({ listed, pushed, served: fetched.filter(({ status }) => status === 200) })) {
+    for (const { id, at } of got) {
+      const entry = known.byId.get(id);
+      check(32, entry, () => `${who} was ${how} ${id}, which no editor was told of`, 0);
+      if (!entry) continue;
+      check(32, mayHave(entry), () => `${name(entry)} was ${how} to ${who}, who has not bought it`);
+      check(19, known.mayHaveEnded(entry, at) && !known.staysIn(entry), () => `${name(entry)} was ${how} to ${who} at ${seconds(at)}, though it was not out`);
+    }
+  }
+  for (const { id, status } of fetched.filter(fetch => ![0, 200, 503].includes(fetch.status))) {
+    const entry = known.byId.get(id);
+    if (!isFor(terms, entry, known, () => true)) check(32, status === 404, () => `${name(entry)} is not for ${who}, who got ${status} for it, not 404`);
+  }
+}
+
+function judgePushes({ name: who, pushed }, known, check) {
+  const [seen, highest] = [new Set(), new Map()];
+  for (const { id, at, revision, text, isSigned } of pushed.filter(push => known.byId.has(push.id))) {
+    const entry = known.byId.get(id);
+    const where = `${name(entry)} was pushed to ${who} at ${seconds(at)}`;
+    const before = highest.get(entry.answer.uri) ?? 0;
+    check(32, isSigned, () => `${where} with a wrong signature`, 0);
+    check(32, text === entry.text && revision === revisionOf(entry), () => `${where}, and is not what was approved`, 0);
+    check(32, seen.has(id) || revision > before, () => `${where} for the first time, after a later revision`, 0);
+    seen.add(id);
+    highest.set(entry.answer.uri, Math.max(before, revision));
+  }
+}
+
+function judgeCompleteness({ name: who, terms, listed, pushed, completeAt }, known, check) {
+  const isOut = words => known.goesOut(words) && !known.mayStillHold(words, completeAt, completeAt);
+  const [wasListed, wasPushed] = [listed, pushed].map(got => new Set(got.map(({ id }) => id)));
+  for (const entry of known.taken.filter(each => each.acknowledged < completeAt && isOut(each) && isFor(terms, each, known, isOut))) {
+    check(32, wasListed.has(entry.id), () => `${name(entry)} was never listed to ${who}`);
+    // A push may be left out for a later revision.
+    check(32, [entry, ...known.after(entry)].some(({ id }) => wasPushed.has(id)), () => `${name(entry)}, acknowledged at ${seconds(entry.acknowledged)}, was never pushed to ${who}`);
+  }
+}
+
+function judgeDelivery(record, { check }) {
+  const known = study(record);
+  for (const buyer of record.buyers.filter(({ completeAt }) => completeAt)) {
+    for (const judge of [judgeEntitlement, judgePushes, judgeCompleteness]) judge(buyer, known, check);
+  }
+}
+
+module.exports = { judgeDelivery };
