@@ -116,6 +116,8 @@ final class Journal {
   }
 
   /// Takes up the records that are in the store, before any write.
+  ///
+  /// @throws MalformedException if one is missing, or does not follow from those before it
   void replay(Iterator<Disk.Entry> records) {
     var byNumber = new HashMap<Long, Waiting>();
     records.forEachRemaining(record -> replay(record, byNumber));
@@ -123,7 +125,11 @@ final class Journal {
 
   private void replay(Disk.Entry record, Map<Long, Waiting> byNumber) {
     long number = ByteBuffer.wrap(record.key()).getLong(START.length);
-    firstRecord = firstRecord == nextRecord ? number : firstRecord;
+    if (firstRecord == nextRecord) {
+      firstRecord = number;
+    } else if (number != nextRecord) {
+      throw new MalformedException("record " + nextRecord + " is missing");
+    }
     nextRecord = number;
     var in = new ByteReader(record.value());
     nextNumber = in.readVarint();
@@ -134,7 +140,7 @@ final class Journal {
         case REWRITE -> replayRewrite(byNumber.get(in.readVarint()), in);
         case KEY_REPLACED -> forget(in.readBytes());
         case RANGE_REPLACED -> forget(in.readBytes(), in.readBytes());
-        default -> throw new MalformedException("the journal has a change of kind " + kind);
+        default -> throw new MalformedException("a record has a change of kind " + kind);
       }
     }
     count(record.value().length);
@@ -149,6 +155,9 @@ final class Journal {
     int same = in.readInt();
     byte[] tail = in.readBytes();
     if (known != null) {
+      if (same > known.value.length - HEAD_BYTES) {
+        throw new MalformedException("a record builds on more than the value has");
+      }
       rewrite(
           known,
           ByteBuffer.allocate(HEAD_BYTES + same + tail.length)

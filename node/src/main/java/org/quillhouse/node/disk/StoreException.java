@@ -1,6 +1,7 @@
 package org.quillhouse.node.disk;
 
 import java.io.IOException;
+import org.quillhouse.text.codec.MalformedException;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
 
@@ -16,6 +17,12 @@ final class StoreException extends RuntimeException {
         (status != null && status.getCode() == Status.Code.Corruption)
             || String.valueOf(cause.getMessage()).contains("No such file or directory");
     full = status != null && status.getSubCode() == Status.SubCode.NoSpace;
+  }
+
+  StoreException(MalformedException cause) {
+    super("its journal is damaged: " + cause.getMessage(), cause);
+    damaged = true;
+    full = false;
   }
 
   StoreException(IOException cause) {
