@@ -79,6 +79,20 @@ Lists cannot afford a quorum for each row, and cannot have one for a count. So a
 a change of a list is acknowledged only when every node has it on disk, or 3 s have passed. The leak had been worse than recorded: a home whose two fellows were
 out of reach showed its old rows for as long as that lasted. A partial list now lacks those stories, which nobody could open anyway.
 
+## A grant that was held up
+
+The independent check paused a node that had been sent a grant, removed the user through another, and resumed the first. It made the grant anew, five times in five.
+
+| Option | Outcome |
+| --- | --- |
+| Demand `If-Match` | Exact, but a bare PUT must work. It is honoured, and the page sends it. |
+| Drop a request whose caller has hung up | A load balancer may keep the socket open. |
+| Refuse only if the list is newer than the stall | It compares two machines' clocks, to save a rare retry. |
+| **Refuse any bare change for 5 s after a stall of 1.5 s** | Chosen, in `Stalls`. A removal takes 3 s while a node is away, so a node that missed all of one has had such a stall. |
+
+A `PATCH` of fields could clear a later embargo in the same way, and a customer's record could bring back an old purchase. Both now make the same check.
+No node can see a delay that was only on the caller's side.
+
 ## Why a guessed id can be told to be taken
 
 This cannot be closed for ids that users choose. Let `x` be restricted to others in one world, and unused in another.

@@ -10,7 +10,7 @@ const LEVELS = { read: "May read", write: "May write", manage: "May manage" };
 const KINDS = { users: "Person", groups: "Group" };
 type Kind = keyof typeof KINDS;
 type List = Record<Kind, Record<string, string>>;
-type Access = List & { restricted: boolean; yours: string };
+type Access = List & { restricted: boolean; yours: string; tag: string };
 
 /** Says whether the story is restricted, and opens the dialog that changes that. */
 export function accessButton(laptop: Laptop, story: Story): HTMLElement {
@@ -48,7 +48,7 @@ async function showAccess(laptop: Laptop, story: Story): Promise<void> {
     say(status, "Saving…");
     keepOpen(
       form,
-      request(story, method, list).then(() => dialog.close()),
+      request(story, method, list, tag).then(() => dialog.close()),
     ).catch(fail);
   };
   const openToAll = async () => {
@@ -59,6 +59,7 @@ async function showAccess(laptop: Laptop, story: Story): Promise<void> {
 
   const access = await request(story, "GET").catch(fail);
   if (!access) return;
+  const { tag } = access;
   const list = access.restricted ? access : { users: { [laptop.user]: "manage" }, groups: {} };
   const add = button(
     { class: "button" },
@@ -127,12 +128,17 @@ function levelsIn(form: HTMLFormElement, kind: Kind): Record<string, string> {
   );
 }
 
-async function request(story: Story, method: string, list?: List): Promise<Access> {
+async function request(story: Story, method: string, list?: List, tag?: string): Promise<Access> {
+  const headers: HeadersInit = tag ? { "If-Match": tag } : {};
   const body = list ? JSON.stringify(list) : null;
-  const answer = await askCluster(`/api/stories/${story.id}/access`, { method, body }).catch(() => {
+  const answer = await askCluster(`/api/stories/${story.id}/access`, {
+    method,
+    body,
+    headers,
+  }).catch(() => {
     throw new Error("The desk did not answer. This needs a connection.");
   });
   const json = await answer.json();
   if (!answer.ok) throw new Error(json.detail);
-  return json;
+  return { ...json, tag: answer.headers.get("ETag") };
 }

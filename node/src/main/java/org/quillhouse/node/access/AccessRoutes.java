@@ -11,12 +11,15 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.TextHash;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
+import org.quillhouse.node.http.Conditions;
 import org.quillhouse.node.http.Feature;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
+import org.quillhouse.node.http.Stalls;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.token.Tokens;
@@ -56,6 +59,7 @@ public final class AccessRoutes implements Feature {
       Map<String, AccessLevel> groups,
       AccessLevel yours) {}
 
+  private final Stalls stalls;
   private final CoreLoop core;
   private final StoryReads reads;
   private final AccessLists lists;
@@ -63,7 +67,9 @@ public final class AccessRoutes implements Feature {
   private final SecureRandom random = new SecureRandom();
   private final ConcurrencyLimit changes = new ConcurrencyLimit(64);
 
-  public AccessRoutes(CoreLoop core, StoryReads reads, AccessLists lists, ListingBarrier listings) {
+  public AccessRoutes(
+      CoreLoop core, StoryReads reads, AccessLists lists, ListingBarrier listings, Stalls stalls) {
+    this.stalls = stalls;
     this.core = core;
     this.reads = reads;
     this.lists = lists;
@@ -92,13 +98,37 @@ public final class AccessRoutes implements Feature {
       return view(request, access);
     }
     checkMayChange(request, access, history);
-    AccessRecord record =
-        access.next(random.nextLong(), request.user(), core.epochMillis(), wanted);
+    AccessRecord record = recordFor(wanted, access, request);
     lists.add(story, record);
     if (!wanted.isEmpty()) {
       listings.await(story, record.id());
     }
     return view(request, lists.current(story));
+  }
+
+  /// A repeated request finishes the first one's work, and makes no new record.
+  private AccessRecord recordFor(List<AccessList> wanted, StoryAccess access, ApiRequest request) {
+    List<AccessRecord> standing = access.standing();
+    if (standing.size() == 1
+        && !access.hasStandIns()
+        && standing.getFirst().by().equals(request.user())
+        && standing.getFirst().lists().equals(wanted)) {
+      return standing.getFirst();
+    }
+    Conditions conditions = Conditions.of(request);
+    if (conditions.failsIfMatch(tagOf(access))) {
+      throw new HttpProblem(412, "The list has been changed meanwhile. Look at it again.");
+    } else if (!standing.isEmpty() && !conditions.ifMatch().contains(tagOf(access))) {
+      stalls.refuseIfHeldUp(request);
+    }
+    return access.next(random.nextLong(), request.user(), core.epochMillis(), wanted);
+  }
+
+  /// It must not give the records' ids away, since after a restore those admit a laptop.
+  private static String tagOf(StoryAccess access) {
+    return '"'
+        + TextHash.sha256(access.standing().stream().map(AccessRecord::id).toList().toString())
+        + '"';
   }
 
   private static void checkMayChange(ApiRequest request, StoryAccess access, History history) {
@@ -122,11 +152,14 @@ public final class AccessRoutes implements Feature {
     List<AccessList> all = access.standing().stream().flatMap(it -> it.lists().stream()).toList();
     boolean isOwner = access.ownerTag().equals(Optional.of(PrivateIds.ownerTagOf(request.user())));
     return ApiResponse.json(
-        new View(
-            access.isRestricted(),
-            isOwner ? Map.of(request.user(), AccessLevel.MANAGE) : common(all, AccessList::users),
-            common(all, AccessList::groups),
-            access.levelOf(Objects.requireNonNull(request.pass()))));
+            new View(
+                access.isRestricted(),
+                isOwner
+                    ? Map.of(request.user(), AccessLevel.MANAGE)
+                    : common(all, AccessList::users),
+                common(all, AccessList::groups),
+                access.levelOf(Objects.requireNonNull(request.pass()))))
+        .with("ETag", tagOf(access));
   }
 
   private static Map<String, AccessLevel> common(

@@ -15,6 +15,7 @@ import org.quillhouse.node.http.Feature;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.Route;
+import org.quillhouse.node.http.Stalls;
 import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.signoff.FeedRoutes;
@@ -50,6 +51,7 @@ public final class DeliveryRoutes implements Feature {
 
   public record Turn(boolean isYours) {}
 
+  private final Stalls stalls;
   private final Customers customers;
   private final FeedRoutes feed;
   private final ProgressLog progress;
@@ -58,7 +60,12 @@ public final class DeliveryRoutes implements Feature {
   private long lastNanos = System.nanoTime();
 
   public DeliveryRoutes(
-      Customers customers, FeedRoutes feed, StatementStore statements, InstantSource clock) {
+      Customers customers,
+      FeedRoutes feed,
+      StatementStore statements,
+      Stalls stalls,
+      InstantSource clock) {
+    this.stalls = stalls;
     this.customers = customers;
     this.feed = feed;
     this.clock = clock;
@@ -98,7 +105,9 @@ public final class DeliveryRoutes implements Feature {
     String cursor = feed.recentCursor();
     // An earlier purchase is dated to end only once every node has surely heard of the change.
     Instant inForceAt = clock.instant().plus(ClockSkew.DIFFER_BY_AT_MOST.multipliedBy(2));
-    Customer customer = customers.set(terms, new FeedPlace(cursor, inForceAt));
+    Customer customer =
+        customers.set(
+            terms, new FeedPlace(cursor, inForceAt), () -> stalls.refuseIfHeldUp(request));
     if (!customer.earlier().isEmpty()) {
       Thread.sleep(Duration.between(clock.instant(), inForceAt));
     }
@@ -109,7 +118,7 @@ public final class DeliveryRoutes implements Feature {
       throws InterruptedException, CoreBusyException {
     Provider provider = request.json(Provider.class);
     checkName(provider.name);
-    customers.setProvider(provider.name);
+    customers.setProvider(provider.name, () -> stalls.refuseIfHeldUp(request));
     return ApiResponse.json(provider);
   }
 

@@ -115,7 +115,8 @@ final class HttpHandler extends SimpleChannelInboundHandler<BodyAggregator.Event
             head.headers(),
             request.body(),
             request.from(),
-            context.channel()::isActive);
+            context.channel()::isActive,
+            System.nanoTime());
     enqueue(
         context,
         new Exchange(

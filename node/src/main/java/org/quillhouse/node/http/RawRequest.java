@@ -15,7 +15,8 @@ public record RawRequest(
     HttpHeaders headers,
     byte[] body,
     ClientAddress from,
-    BooleanSupplier isConnected) {
+    BooleanSupplier isConnected,
+    long arrivedNanos) {
   @Nullable String authorization() {
     return headers.get(HttpHeaderNames.AUTHORIZATION);
   }

@@ -6,6 +6,7 @@ import java.nio.charset.Charset;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -26,6 +27,7 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.Route;
+import org.quillhouse.node.http.Stalls;
 import org.quillhouse.node.ledger.CoreStatementStore;
 import org.quillhouse.node.ledger.Ledgers;
 import org.quillhouse.node.net.CoreBusyException;
@@ -58,6 +60,7 @@ public final class PutRoutes implements Feature {
         throws InterruptedException;
   }
 
+  private final Stalls stalls;
   private final NodeWriteTarget.Ports ports;
   private final long cluster;
   private final ConcurrencyLimit puts = new ConcurrencyLimit(MAX_PUTS);
@@ -69,7 +72,8 @@ public final class PutRoutes implements Feature {
   private final AbandonedWrites abandoned = new AbandonedWrites(clock, this::cancel);
 
   /// @param cluster the issuer of this cluster's tokens
-  public PutRoutes(CoreLoop core, Node node, Tokens tokens, long cluster) {
+  public PutRoutes(CoreLoop core, Node node, Stalls stalls, Tokens tokens, long cluster) {
+    this.stalls = stalls;
     this.tokens = tokens;
     this.cluster = cluster;
     ports =
@@ -133,6 +137,9 @@ public final class PutRoutes implements Feature {
           && Embargoes.isShortened(
               embargo, wanted.getOrDefault(Embargoes.FIELD, embargo), clock.millis())) {
         throw new HttpProblem(403, "Nothing was changed: " + Embargoes.RULE + ".");
+      }
+      if (!Collections.disjoint(wanted.keySet(), saved.fields().keySet())) {
+        stalls.refuseIfHeldUp(request);
       }
       if (!wanted.isEmpty()) {
         saved =

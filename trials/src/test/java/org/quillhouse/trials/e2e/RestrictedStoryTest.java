@@ -176,6 +176,32 @@ class RestrictedStoryTest {
   }
 
   @Test
+  void aGrantThatWasHeldUpDoesNotUndoALaterRemoval() {
+    Node third = cluster.node("n3");
+    String path = "/stories/safe/access";
+    ana.json("PUT", "/stories/safe/text", "Secret.");
+    String oldTag = ana.send("GET", path, "").headers().firstValue("ETag").orElseThrow();
+    cluster.start(third);
+    try {
+      new ApiUser(cluster, third, ana.token()).json(path);
+      cluster.pause(third);
+      var heldUp = cluster.send(cluster.request(third, "/api" + path).DELETE(), ana.token());
+      ana.json("PUT", path, "{'users':{'ana':'manage'}}");
+      cluster.resume(third);
+
+      assertThat(heldUp.join().status()).isNotEqualTo(200);
+    } finally {
+      cluster.kill(third);
+    }
+    var stale = cluster.request(node, "/api" + path).DELETE().header("If-Match", oldTag);
+    assertThat(
+            SignOffFixture.firstAnswer(() -> cluster.send(stale.copy(), ana.token()).join())
+                .status())
+        .isEqualTo(412);
+    assertThat(mallory.status("/stories/safe/text")).isEqualTo(404);
+  }
+
+  @Test
   void aNodeThatMissedARemovalDoesNotNameTheHomes() {
     Node absent = cluster.node("n3");
     List<Node> informed = List.of(node, cluster.node("n2"));

@@ -155,7 +155,8 @@ class QueuedReadsTest {
         new StoryRoutes(core, node, node.reads(), renderer)
             .routes().stream().filter(it -> it.pattern().endsWith("/headline")).findAny().get();
     var from = new ClientAddress("", "");
-    var raw = new RawRequest("GET", "", EmptyHttpHeaders.INSTANCE, new byte[0], from, () -> true);
+    var raw =
+        new RawRequest("GET", "", EmptyHttpHeaders.INSTANCE, new byte[0], from, () -> true, 0);
     var request =
         new ApiRequest(
             Map.of("story", "long"),

@@ -102,7 +102,8 @@ public final class Customers {
   /// It is safe to repeat.
   ///
   /// @param present where pushes are to begin, unless the customer has them already
-  public Customer set(Customer.Terms terms, FeedPlace present)
+  /// @param check may throw, before an earlier record is replaced
+  public Customer set(Customer.Terms terms, FeedPlace present, Runnable check)
       throws InterruptedException, CoreBusyException {
     var secret = new byte[SECRET_BYTES];
     new SecureRandom().nextBytes(secret);
@@ -119,18 +120,25 @@ public final class Customers {
         ledger.change(it -> {
           Customer was = it.byName.get(terms.name());
           Customer next = changed(Objects.requireNonNullElse(was, first), terms, present);
-          return next.equals(was)
-              ? Optional.empty()
-              : Optional.of(Json.MAPPER.writeValueAsString(new Entry(next, null)));
+          if (next.equals(was)) {
+            return Optional.empty();
+          } else if (was != null) {
+            check.run();
+          }
+          return Optional.of(Json.MAPPER.writeValueAsString(new Entry(next, null)));
         });
     return Objects.requireNonNull(records.byName.get(terms.name()));
   }
 
-  public void setProvider(String name) throws InterruptedException, CoreBusyException {
-    ledger.change(it ->
-        it.provider.equals(name)
-            ? Optional.empty()
-            : Optional.of(Json.MAPPER.writeValueAsString(new Entry(null, name))));
+  public void setProvider(String name, Runnable check)
+      throws InterruptedException, CoreBusyException {
+    ledger.change(
+        it -> it.provider.equals(name) ? Optional.empty() : checked(new Entry(null, name), check));
+  }
+
+  private static Optional<String> checked(Entry entry, Runnable check) {
+    check.run();
+    return Optional.of(Json.MAPPER.writeValueAsString(entry));
   }
 
   private static Customer changed(Customer was, Customer.Terms terms, FeedPlace present) {
