@@ -13,11 +13,11 @@ reported durable edits, which may never be saved.
 
 The plan had three: `StoryReads`, `StatementLog` and `SavedChanges`. Listing each file's calls showed that a fourth was needed, since
 many ask only where stories are and who can be reached. That is `ClusterView`. Membership and health still get the whole node, which
-they steer or report on. So do the few classes that wire up sign-offs and scripts' writes, which were being rewritten at the time.
+they steer or report on. Sign-offs and scripts' writes followed later, and needed two small ports more: `SignOffNews` and `WriteQuota`. `ModulesTest` now holds every feature to this.
 
 `SavedChanges` is news and not a record. A node knows an edit to be saved only while the story is in memory, and learns it again
 after each load. A stream that missed nothing would need a cursor on disk, on the keystroke's path. Search stays with durable
-changes, because it indexes its own disk. So nothing in the product listens to saved changes yet.
+changes, because it indexes its own disk. Its one listener so far cancels scripts' abandoned writes.
 
 ## The policy
 

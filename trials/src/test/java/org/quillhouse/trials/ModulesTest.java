@@ -201,6 +201,22 @@ class ModulesTest {
     neverUses("org.quillhouse.sync.laptop..", "org.quillhouse.sync.node..");
   }
 
+  /// The others start the node, steer its shards, or report on it.
+  @Test
+  void featuresAreHandedPortsAndNotTheNode() {
+    noClasses()
+        .that()
+        .resideInAPackage(NODE)
+        .and()
+        .resideOutsideOfPackages("org.quillhouse.node", "..node.membership")
+        .and()
+        .haveNameNotMatching(".*\\.(HealthRoutes|NodeStatus)")
+        .should()
+        .dependOnClassesThat()
+        .haveFullyQualifiedName("org.quillhouse.sync.node.Node")
+        .check(CODE);
+  }
+
   @Test
   void theOrderOfTheTextIsHiddenButForItsListener() {
     classes()

@@ -15,6 +15,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.quillhouse.node.api.TextRenderer;
@@ -33,11 +34,16 @@ import org.quillhouse.node.ledger.Ledgers;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.token.Tokens;
+import org.quillhouse.sync.Connection;
 import org.quillhouse.sync.Embargoes;
+import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.UserRole;
-import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.feature.ReadResult;
+import org.quillhouse.sync.node.feature.SavedChanges;
+import org.quillhouse.sync.node.feature.StatementLog;
+import org.quillhouse.sync.node.feature.StoryReads;
+import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
@@ -72,19 +78,25 @@ public final class PutRoutes implements Feature {
   private final AbandonedWrites abandoned = new AbandonedWrites(clock, this::cancel);
 
   /// @param cluster the issuer of this cluster's tokens
-  public PutRoutes(CoreLoop core, Node node, Stalls stalls, Tokens tokens, long cluster) {
+  public PutRoutes(
+      CoreLoop core,
+      StoryReads reads,
+      StatementLog statements,
+      SavedChanges saved,
+      Function<Connection, Receiver> acceptLaptop,
+      HeapBudget heapBudget,
+      Stalls stalls,
+      Tokens tokens,
+      long cluster) {
     this.stalls = stalls;
     this.tokens = tokens;
     this.cluster = cluster;
     ports =
         new NodeWriteTarget.Ports(
-            core,
-            node.reads(),
-            node::acceptLaptop,
-            new Ledgers(new CoreStatementStore(core, node.statements())));
+            core, reads, acceptLaptop, new Ledgers(new CoreStatementStore(core, statements)));
     long heapBytes = Runtime.getRuntime().maxMemory();
-    loans = new MemoryLoans(node.heapBudget(), heapBytes, () -> System.nanoTime() / 1_000_000);
-    node.savedChanges().listen(abandoned::onSaved);
+    loans = new MemoryLoans(heapBudget, heapBytes, () -> System.nanoTime() / 1_000_000);
+    saved.listen(abandoned::onSaved);
   }
 
   @Override

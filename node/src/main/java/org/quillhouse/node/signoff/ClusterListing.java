@@ -22,13 +22,13 @@ import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.Backups;
-import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.cluster.ShardStatus;
+import org.quillhouse.sync.node.feature.ClusterView;
 import org.quillhouse.sync.protocol.ClusterReply.StoryDigest;
 
 /// Names the cluster's stories as a backup does, from two homes of each shard that are in sync. It
 /// throws a 503 if any shard lacks those. For any thread but the core's.
-record ClusterListing(CoreLoop core, Node node, NodeClient others) {
+record ClusterListing(CoreLoop core, ClusterView node, NodeClient others) {
   private static final int SHARDS_A_REQUEST = 16;
 
   /// @param listed the shards that are done. It adds to them, so a retry goes on where this failed.

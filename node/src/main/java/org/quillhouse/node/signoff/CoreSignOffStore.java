@@ -20,7 +20,10 @@ import org.quillhouse.node.signoff.feed.SignOffStore;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
-import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.feature.ClusterView;
+import org.quillhouse.sync.node.feature.SignOffNews;
+import org.quillhouse.sync.node.feature.StatementLog;
+import org.quillhouse.sync.node.feature.WriteQuota;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.edit.Edit;
 
@@ -28,7 +31,15 @@ import org.quillhouse.text.edit.Edit;
 ///
 /// @param probes for each shard, the id of a story in it that is never written
 record CoreSignOffStore(
-    CoreLoop core, Node node, Rebuilds rebuilds, StalledHomes stalled, List<String> probes)
+    CoreLoop core,
+    ClusterView node,
+    StatementLog log,
+    SignOffNews news,
+    WriteQuota quota,
+    HeapBudget heapBudget,
+    Rebuilds rebuilds,
+    StalledHomes stalled,
+    List<String> probes)
     implements SignOffStore {
   /// For a story's place in inventories and backups, and for a ledger's own statements.
   private static final long STORY_BYTES = 4 << 10;
@@ -36,8 +47,24 @@ record CoreSignOffStore(
   /// Starts the key of an order, which the lane's number ends.
   private static final String OPEN_LANE = "wire-lane/";
 
-  CoreSignOffStore(CoreLoop core, Node node, Rebuilds rebuilds) {
-    this(core, node, rebuilds, new StalledHomes(), probesFor(node.sharding()));
+  CoreSignOffStore(
+      CoreLoop core,
+      ClusterView node,
+      StatementLog log,
+      SignOffNews news,
+      WriteQuota quota,
+      HeapBudget heapBudget,
+      Rebuilds rebuilds) {
+    this(
+        core,
+        node,
+        log,
+        news,
+        quota,
+        heapBudget,
+        rebuilds,
+        new StalledHomes(),
+        probesFor(node.sharding()));
   }
 
   private static List<String> probesFor(Shards shards) {
@@ -69,11 +96,6 @@ record CoreSignOffStore(
       byHomes.putIfAbsent(placement.names(), probes.get(placement.shard()));
     }
     return List.copyOf(byHomes.values());
-  }
-
-  @Override
-  public HeapBudget heapBudget() {
-    return node.heapBudget();
   }
 
   @Override
@@ -113,7 +135,7 @@ record CoreSignOffStore(
   }
 
   private StatementStore statements() {
-    return new CoreStatementStore(core, node.statements());
+    return new CoreStatementStore(core, log);
   }
 
   @Override
@@ -130,7 +152,7 @@ record CoreSignOffStore(
   @Override
   public void chargeStory(String user, int characters)
       throws InterruptedException, CoreBusyException {
-    Optional<String> refusal = core.ask(() -> node.chargeWritten(user, STORY_BYTES + characters));
+    Optional<String> refusal = core.ask(() -> quota.charge(user, STORY_BYTES + characters));
     if (refusal.isPresent()) {
       throw HttpProblem.notNow("Not now, because " + refusal.get() + ".");
     }
@@ -148,6 +170,6 @@ record CoreSignOffStore(
 
   @Override
   public void announce(String story) {
-    core.execute(() -> node.announceSignOff(story));
+    core.execute(() -> news.announceSignOff(story));
   }
 }

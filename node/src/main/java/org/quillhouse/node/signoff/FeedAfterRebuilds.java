@@ -19,7 +19,10 @@ import org.quillhouse.node.signoff.feed.Feed;
 import org.quillhouse.node.signoff.feed.FeedCursor;
 import org.quillhouse.node.signoff.feed.FeedRepair;
 import org.quillhouse.node.signoff.feed.SignOffStore;
-import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.feature.ClusterView;
+import org.quillhouse.sync.node.feature.SignOffNews;
+import org.quillhouse.sync.node.feature.StatementLog;
+import org.quillhouse.sync.node.feature.WriteQuota;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.edit.Edit;
 import org.slf4j.Logger;
@@ -52,18 +55,26 @@ public final class FeedAfterRebuilds {
   }
 
   private final CoreLoop core;
-  private final Node node;
+  private final ClusterView node;
   private final SignOffStore store;
   private final ClusterListing listing;
   private final ReturnedDisk returnedDisk;
   private final Rebuilds rebuilds;
   private Current current;
 
-  public FeedAfterRebuilds(CoreLoop core, Node node, NodeClient others, Rebuilds rebuilds) {
+  public FeedAfterRebuilds(
+      CoreLoop core,
+      ClusterView node,
+      StatementLog log,
+      SignOffNews news,
+      WriteQuota quota,
+      HeapBudget heapBudget,
+      NodeClient others,
+      Rebuilds rebuilds) {
     this.core = core;
     this.node = node;
     this.rebuilds = rebuilds;
-    store = new CoreSignOffStore(core, node, rebuilds);
+    store = new CoreSignOffStore(core, node, log, news, quota, heapBudget, rebuilds);
     listing = new ClusterListing(core, node, others);
     returnedDisk = new ReturnedDisk(listing, rebuilds);
     current = feedAfter(Rebuilds.NONE);

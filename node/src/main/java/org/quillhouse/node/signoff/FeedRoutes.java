@@ -32,8 +32,9 @@ import org.quillhouse.node.signoff.feed.FeedCursor;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
-import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.access.UserAction;
+import org.quillhouse.sync.node.feature.ClusterView;
+import org.quillhouse.sync.node.feature.SignOffNews;
 
 /// The feed over HTTP: for a customer, with only what it has bought, and for `deliver`, with who is
 /// to get each item. Either may wait for the next item.
@@ -68,12 +69,17 @@ public final class FeedRoutes implements Feature {
   private final AtomicReference<CountDownLatch> nextSignOff =
       new AtomicReference<>(new CountDownLatch(1));
 
-  public FeedRoutes(Node node, FeedAfterRebuilds feeds, Customers customers, ClusterSecret secret) {
+  public FeedRoutes(
+      ClusterView node,
+      SignOffNews signOffs,
+      FeedAfterRebuilds feeds,
+      Customers customers,
+      ClusterSecret secret) {
     this.feeds = feeds;
     this.customers = customers;
     cursors = new CursorSignatures(secret);
     clock = new EmbargoClock(node.clusterTime());
-    node.listenToSignOffs(
+    signOffs.listenToSignOffs(
         () -> Objects.requireNonNull(nextSignOff.getAndSet(new CountDownLatch(1))).countDown());
   }
 

@@ -26,9 +26,9 @@ import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.SignedText;
-import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.access.UserAction;
+import org.quillhouse.sync.node.feature.ClusterView;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapLoan;
 
@@ -66,7 +66,8 @@ public final class SignOffRoutes implements Feature {
 
   /// @param polls counts the polls of the feed that are under way
   public SignOffRoutes(
-      Node node,
+      ClusterView node,
+      HeapBudget heapBudget,
       FeedAfterRebuilds feeds,
       TextRenderer renderer,
       ArchivedStories archived,
@@ -81,7 +82,7 @@ public final class SignOffRoutes implements Feature {
     this.feeds = feeds;
 
     this.renderer = renderer;
-    this.heapBudget = node.heapBudget();
+    this.heapBudget = heapBudget;
     this.clock = new EmbargoClock(node.clusterTime());
   }
 
