@@ -55,6 +55,8 @@
             <id>default-test</id>
             <configuration>
               <excludedGroups>timed</excludedGroups>
+              <!-- So the model and the simulator, which fill every core, come after the real processes. -->
+              <runOrder>alphabetical</runOrder>
               <forkCount>${trials.forks}</forkCount>
             </configuration>
           </execution>
