@@ -37,6 +37,21 @@ looked at in memory after the read.
 
 An unsaved record only reopens the subscription. A laptop is told to erase its copy only after a read quorum, and not if it has saved edits that the cluster lacks.
 
+## How an outsider's edit is kept out
+
+Sending the record first protects readers only. A node that had not heard of it still took an outsider's edit, and the other homes then saved that, since
+nodes never judge each other's edits. `RemovedUserTest.norIsAnythingSavedThatTheyTypeLater` showed it at its sixth seed.
+
+| Option | Why not |
+| --- | --- |
+| Homes refuse what a node took before it had the record | A home has logged it by then, and only a dispute drops logged steps. Insiders' keys in flight would be disputed too. |
+| A read quorum before each offer | A round trip for every key. |
+| A lease of 0.9 s, by the story's subscriptions alone | Built first. A passive home has none, so a standby's first key and a story's first edit each paid a round trip. Thirteen scripted tests could not be staged. |
+| **A lease of 1.9 s, by subscriptions or a round of anti-entropy** | Chosen. It needs no new message. A change of the list is answered after 2 s. |
+
+We had turned a lease down because every open story would pay for it. That was wrong: the pings and rounds that renew it were there already.
+A guest now waits for two homes' reports before its first edit, where it waited for one. The rule trusts monotonic clocks to run within 5% of each other.
+
 ## A restore
 
 A laptop's `Open` names the authors that it has, and each record has its own. So a node sees that a list was lost before it takes an edit. It writes a *stand-in*, which admits

@@ -845,3 +845,6 @@ Three browser tests had races ("Take three races out of the browser's tests"). I
 `FeedCheck` now accepts a 410 for another load's words if that item's kill exists, without knowing when it was sent ("Judge another load's kills by the feed"). A run with one load is judged as before.
 "Decide access first, and by a fresh list" changed two fault tests. `SearchTest.withShardsOutOfReach…` demanded the rows of a lone home, which may have missed a restriction.
 It now demands exactly the stories that have two homes up. `RemovedUserTest.anEmbargoThatAReporterClears…` became `aReportersClearing…`, which restarts the node and checks every millisecond.
+- `EquivocationAndLostDiskTest`, `ForkedRunTest`, `InheritedQuarantineTest` and `CopyingHomeTest.aNewcomerThatInheritsAQuarantine…` had a node take an offer several seconds after it was cut off
+  from the homes, which R20 now forbids. Their laptops or guest now connect before the cut, and type just after it. No assertion changed.
+  ("Take a laptop's edits only with recent word of the access list")

@@ -101,7 +101,9 @@ public final class AccessRoutes implements Feature {
     AccessRecord record = recordFor(wanted, access, request);
     lists.add(story, record);
     if (!wanted.isEmpty()) {
+      long inForceAtMillis = core.nowMillis() + AccessRecord.IN_FORCE_MILLIS;
       listings.await(story, record.id());
+      Thread.sleep(Math.max(0, inForceAtMillis - core.nowMillis()));
     }
     return view(request, lists.current(story));
   }

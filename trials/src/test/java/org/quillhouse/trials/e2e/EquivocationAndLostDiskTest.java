@@ -44,7 +44,7 @@ final class EquivocationAndLostDiskTest {
               .filter(id -> !cluster.homes(id, List.of(dissenter)).contains(bystander))
               .findFirst()
               .orElseThrow();
-      forge(cluster, dissenter, story, "exempt");
+      forgeAsTheOtherDies(cluster, dissenter, witness, story, "exempt");
       List.of(dissenter, bystander).forEach(cluster::stop);
 
       List.of(witness, wiped).forEach(cluster::start);
@@ -77,7 +77,24 @@ final class EquivocationAndLostDiskTest {
     }
   }
 
-  /// A node takes edits even while it has no second home to let it answer.
+  /// A home takes edits for only 1.9 s after it last heard from another (R20). If that is missed,
+  /// no disk has them, and the scene is staged again.
+  private static void forgeAsTheOtherDies(
+      LocalCluster cluster, Node node, Node other, String story, String text) throws Exception {
+    do {
+      cluster.start(other);
+      cluster.awaitReady(other);
+      try (var socket = open(cluster, node, story)) {
+        eventually(() -> assertThat(cluster.text(node, story).status()).isEqualTo(404));
+        cluster.kill(List.of(other));
+        socket.send(offerOf(text));
+        for (int i = 0; i < 100 && cluster.localText(node, story).status() != 200; i++) {
+          Thread.sleep(100);
+        }
+      }
+    } while (!cluster.localText(node, story).body().equals(text));
+  }
+
   private static void forge(LocalCluster cluster, Node node, String story, String text)
       throws IOException {
     try (var socket = offer(cluster, node, story, text)) {
@@ -91,10 +108,15 @@ final class EquivocationAndLostDiskTest {
 
   private static RawSocket offer(LocalCluster cluster, Node node, String story, String text)
       throws IOException {
+    RawSocket raw = open(cluster, node, story);
+    raw.send(offerOf(text));
+    return raw;
+  }
+
+  private static RawSocket open(LocalCluster cluster, Node node, String story) throws IOException {
     cluster.awaitReady(node);
     var raw = RawSocket.signedIn(node, cluster.token(EQUIVOCATOR.user(), "reporter"));
     raw.send(new Request.Open(SUBSCRIPTION_ID, story, Version.EMPTY));
-    raw.send(offerOf(text));
     return raw;
   }
 

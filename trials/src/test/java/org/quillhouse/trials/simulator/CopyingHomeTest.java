@@ -110,6 +110,11 @@ class CopyingHomeTest {
           scene.hangUp();
           scene.pass(25_000);
 
+          // A guest takes other words just after it is cut off.
+          scene.read(guest);
+          scene.partition(List.of(guest));
+          forger.equivocate(STORY, guest, EQUIVOCATOR, "exempt");
+
           // Three votes save the words. Only `a` still knows that, since the other two have
           // restarted.
           forger.equivocate(STORY, a, EQUIVOCATOR, "guilty");
@@ -120,14 +125,12 @@ class CopyingHomeTest {
           List.of(b, c).forEach(SimServer::start);
           scene.mend(d, b);
           scene.mend(d, c);
-          scene.pass(3_000);
 
-          // A guest is offered other words, and then more words. It asks `a` to quarantine the
+          // The guest gets the saved words, and is offered more. It asks `a` to quarantine the
           // author.
-          for (String words : List.of("exempt", "guilty as charged")) {
-            forger.equivocate(STORY, guest, EQUIVOCATOR, words);
-            scene.pass(500);
-          }
+          scene.pass(800);
+          forger.equivocate(STORY, guest, EQUIVOCATOR, "guilty as charged");
+          scene.pass(3_000);
           scene.stagedIf(hasQuarantine(a));
 
           scene.join(d, c);

@@ -24,11 +24,13 @@ class ForkedRunTest {
 
   @Test
   void aHeldEditIsNotAppliedOnTopOfTheClonesSteps() {
+    twin.online();
+    clone.online();
+    scene.pass(8_000);
     scene.cut(scene.b, scene.a);
     scene.cut(scene.b, scene.c);
     scene.offer(scene.a, ">");
-    twin.online();
-    scene.pass(8_000);
+    scene.pass(500);
     assertThat(twin.story().replica().text()).isEqualTo(">");
 
     // Only home b hears of these, and it holds them, since it lacks the ">".
@@ -39,7 +41,6 @@ class ForkedRunTest {
 
     // As many steps as the twin's first edit, which its second was waiting for.
     type(clone, 0, "free");
-    clone.online();
     scene.pass(8_000);
     scene.partition(List.of(guest));
     scene.pass(3_000);

@@ -21,6 +21,7 @@ import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.AccessList;
+import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.text.Replica;
@@ -48,6 +49,18 @@ class RemovedUserTest {
     for (int seed = 0; seed < SEEDS; seed++) {
       cluster = new UncheckedCluster(6, 64 << 20, seed);
       removals += removeUnderFaults(seed) ? 1 : 0;
+    }
+    assertThat(removals).isGreaterThan(SEEDS / 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsAnythingSavedThatTheyTypeLater(boolean withStandbys) {
+    hasStandbys = withStandbys;
+    int removals = 0;
+    for (int seed = 0; seed < SEEDS; seed++) {
+      cluster = new UncheckedCluster(6, 64 << 20, seed);
+      removals += typeAfterRemovalUnderFaults(seed) ? 1 : 0;
     }
     assertThat(removals).isGreaterThan(SEEDS / 3);
   }
@@ -188,6 +201,39 @@ class RemovedUserTest {
     return isAcknowledged;
   }
 
+  /// Some of the laptops had the story open before, and some open it only to send their words.
+  private boolean typeAfterRemovalUnderFaults(int seed) {
+    var random = new SplittableRandom(seed);
+    write("ana", "Sources say");
+    if (random.nextBoolean()) {
+      restrictTo("ana", "ben");
+    }
+    List<Laptop> laptops =
+        cluster.servers.stream().map(it -> cluster.laptop("ben", it, !hasStandbys)).toList();
+    List<OpenStory> stories = laptops.stream().map(it -> it.open(STORY)).toList();
+    laptops.stream().filter(_ -> random.nextBoolean()).forEach(it -> it.machine.offline());
+    cluster.pass(1 << random.nextInt(13));
+    var heals = new ArrayList<Runnable>();
+    IntStream.range(0, random.nextInt(1, 4)).forEach(_ -> heals.add(fault(random)));
+
+    boolean isAcknowledged = restrictTo("ana");
+    cluster.pass(AccessRecord.IN_FORCE_MILLIS);
+
+    IntStream.range(0, laptops.size())
+        .filter(i -> laptops.get(i).refusals.stream().noneMatch(it -> it.contains("no access")))
+        .forEach(i -> stories.get(i).insert(0, "§"));
+    laptops.forEach(it -> it.machine.online());
+    cluster.pass(1 << random.nextInt(12));
+    heals.forEach(Runnable::run);
+    cluster.pass(5_000);
+    if (isAcknowledged) {
+      assertThat(TextSnapshot.of(History.of(cluster.savedBatches(STORY))).text())
+          .as("seed %d", seed)
+          .isEqualTo("Sources say");
+    }
+    return isAcknowledged;
+  }
+
   /// Returns what ends it.
   private Runnable fault(SplittableRandom random) {
     Server server = cluster.servers.get(random.nextInt(6));
@@ -229,7 +275,7 @@ class RemovedUserTest {
     return story;
   }
 
-  /// Says whether that was acknowledged, and returns in that very millisecond.
+  /// Says whether that was saved, and returns in that very millisecond.
   private boolean restrictTo(String... users) {
     var list =
         new AccessList(

@@ -26,6 +26,13 @@ public record AccessRecord(
     long standsFor,
     List<AccessList> lists) {
 
+  /// A node takes an offer only if it has every record that was saved this long before. It outlasts
+  /// a round of anti-entropy, so that a passive home need not ask the others first.
+  public static final int LEASE_MILLIS = 1_900;
+
+  /// So a record is acknowledged this long after it is saved. The rest is for clocks that differ.
+  public static final int IN_FORCE_MILLIS = LEASE_MILLIS + 100;
+
   private static final String PREFIX = "access ";
 
   /// Restricts a story to `user`, whose laptop has the record `lost`.

@@ -16,7 +16,6 @@ public final class AppliedAccess {
   private final Map<AccessRecord, Edit> edits = new LinkedHashMap<>();
   private StoryAccess applied;
   private boolean hasBeenCurrent;
-  private boolean hasHeardFromHome;
 
   public AppliedAccess(String story, History saved, List<Edit> unsaved) {
     this.story = story;
@@ -45,18 +44,6 @@ public final class AppliedAccess {
   /// If so, this has every record that was acknowledged before any of the saved edits was made.
   public boolean hasBeenCurrent() {
     return hasBeenCurrent;
-  }
-
-  /// A home that is in sync has reported, and so has sent its records. Says whether it is the
-  /// first.
-  public boolean onHomeReported() {
-    boolean isFirst = !hasHeardFromHome;
-    hasHeardFromHome = true;
-    return isFirst;
-  }
-
-  public boolean hasHeardFromHome() {
-    return hasHeardFromHome;
   }
 
   public boolean hasRecords() {

@@ -52,12 +52,14 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
   private final PeerDownloads downloads;
   private final PeerDownload download;
   private final CopyProof proof;
+  private final Clock clock;
 
   /// The peer's index among the homes, or -1 for a former home that is only copied from.
   private final int slot;
 
   private State state = State.CLOSED;
   private int subscriptionId;
+  private long openedAtMillis;
   private boolean inSync;
   private int laptops;
   private boolean wantsReport;
@@ -70,6 +72,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
     this.peer = peer;
     this.upstreams = upstreams;
     this.listener = listener;
+    this.clock = clock;
     this.story = followed.story();
     this.writeQuorum = followed.writeQuorum();
     this.readQuorum = followed.readQuorum();
@@ -106,6 +109,14 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
     return inSync && peer.isAnswering();
   }
 
+  /// The last time at which the peer was in sync, and had only access records that it has sent
+  /// (R20).
+  long accessAsOfMillis() {
+    return state == State.REPORTED && inSync
+        ? Math.max(openedAtMillis, peer.lastAnsweredMillis())
+        : Long.MIN_VALUE;
+  }
+
   /// How many had the story open on the peer when it last reported.
   int laptops() {
     return laptops;
@@ -125,6 +136,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
   public void onConnected() {
     subscriptionId = peer.newSubscription(this);
     state = State.OPENING;
+    openedAtMillis = clock.nowMillis();
     download.onSubscribed();
     peer.send(new Request.Open(subscriptionId, story.id(), story.replica().received()));
     tellAccess();

@@ -56,6 +56,7 @@ public final class Upstreams {
   private long askedMillis;
   private long toldNeedMillis = Long.MIN_VALUE / 2;
   private boolean wasSlow;
+  private long accessAsOfMillis = Long.MIN_VALUE;
   private long withoutQuorumSinceMillis = NEVER;
 
   public Upstreams(
@@ -189,6 +190,20 @@ public final class Upstreams {
       homes += upstream.isHealthy() && !upstream.peer().detector().isSuspected() ? 1 : 0;
     }
     return homes;
+  }
+
+  /// Whether this node has every access record that was saved by `millis`. Each is on two homes, so
+  /// any two have them all (R20).
+  public boolean knowsAccessAsOf(long millis) {
+    if (accessAsOfMillis < millis) {
+      long latestMillis = sync.isInSync() ? clock.nowMillis() : Long.MIN_VALUE;
+      for (Upstream home : upstreams) {
+        long bothMillis = Math.min(latestMillis, home.accessAsOfMillis());
+        accessAsOfMillis = Math.max(accessAsOfMillis, bothMillis);
+        latestMillis = Math.max(latestMillis, home.accessAsOfMillis());
+      }
+    }
+    return accessAsOfMillis >= millis || story.shard().caughtUpAt(millis).isPresent();
   }
 
   public void introduceEditor(String user) {

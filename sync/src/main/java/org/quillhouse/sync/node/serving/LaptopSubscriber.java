@@ -219,6 +219,8 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     var check = new SubscriptionAccess(this, session, story, context);
     access = check;
     story.checked().add(check);
+    // Some may have come while the story was loading.
+    check.onEdits();
     if (onlyOffers() && check.takesRequests()) {
       watch(story);
     } else if (isStandby()) {
@@ -243,10 +245,28 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   @Override
   boolean takesRequests() {
-    return access != null
-        && access.takesRequests()
-        && (embargoNotes == null || !embargoNotes.isWaiting())
-        && (!isStandby() || state() == State.WATCHING);
+    if (access == null
+        || !access.takesRequests()
+        || (embargoNotes != null && embargoNotes.isWaiting())
+        || (isStandby() && state() != State.WATCHING)) {
+      return false;
+    }
+    // Most offers on a watch are never read, so Standbys asks for those that are.
+    return (isStandby() && !onlyOffers()) || access.mayTakeEdits();
+  }
+
+  /// See [SubscriptionAccess#mayTakeEdits].
+  boolean mayTakeEdits() {
+    return access != null && access.mayTakeEdits();
+  }
+
+  /// Goes on with the edits that have waited for the story's access records, if it may.
+  void resume() {
+    handleEarlyRequests();
+    ServedStory story = story();
+    if (story != null && state() == State.WATCHING) {
+      story.audience().standbys().resume(this);
+    }
   }
 
   /// Whether the story's access list lets the user write.
@@ -335,6 +355,13 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   @Override
   public void onRequest(Request.OnSubscription request, int bytes) {
     hasOffered |= request instanceof Request.Offer;
+    if (access != null && (request instanceof Request.Offer || request instanceof Request.Return)) {
+      // Earlier edits go first if they can, so that later ones do not keep putting them off.
+      handleEarlyRequests();
+      if (access != null) {
+        access.onEdits();
+      }
+    }
     super.onRequest(request, bytes);
   }
 

@@ -8,6 +8,8 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.CoalescingTimer;
+import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.cluster.Peers;
 import org.quillhouse.sync.node.copying.StorySync;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -24,6 +26,8 @@ import org.quillhouse.text.edit.Edit;
 /// A story in memory as its [Subscriber]s see it: the parts that their requests go to, who is
 /// present, and which node would serve a laptop best.
 public final class ServedStory {
+  private static final int LOOK_AGAIN_MILLIS = 20;
+
   private final LoadedStory loaded;
   private final StorySync sync;
   private final Upstreams upstreams;
@@ -33,6 +37,8 @@ public final class ServedStory {
   private final NodeContext context;
   private final Quotas quotas;
   private final Set<SubscriptionAccess> checked = new LinkedHashSet<>(0);
+  private final Set<LaptopSubscriber> awaitingAccess = new LinkedHashSet<>(0);
+  private final CoalescingTimer resuming;
   private final Peers peers;
   private @Nullable PresenceTable presenceTable;
 
@@ -55,6 +61,7 @@ public final class ServedStory {
     this.reads = reads;
     this.context = context;
     this.quotas = quotas;
+    resuming = new CoalescingTimer(context.clock(), this::resumeLaptops);
   }
 
   /// Takes another node's access records, which it sent ahead of its votes and edits (R20).
@@ -79,9 +86,22 @@ public final class ServedStory {
 
   /// A home that is in sync has reported, after sending any records that it has.
   public void onHomeReported() {
-    if (loaded.access().onHomeReported() && !loaded.isHome()) {
-      List.copyOf(checked).forEach(SubscriptionAccess::onHomeReported);
+    if (!awaitingAccess.isEmpty()) {
+      resuming.runSoon();
     }
+  }
+
+  /// The laptop's edits wait until two homes have reported, or have answered a later ping.
+  void awaitAccess(LaptopSubscriber laptop) {
+    awaitingAccess.add(laptop);
+    loaded.residency().useFor(AccessRecord.LEASE_MILLIS);
+    resuming.runWithin(LOOK_AGAIN_MILLIS);
+  }
+
+  private void resumeLaptops() {
+    var laptops = List.copyOf(awaitingAccess);
+    awaitingAccess.clear();
+    laptops.forEach(LaptopSubscriber::resume);
   }
 
   /// One for each laptop's subscription, whether or not that has joined the [Audience].

@@ -201,6 +201,11 @@ final class Standbys {
     serveIfActiveSince(standby.missesFromMillis(insistedAtMillis));
   }
 
+  /// Takes an offer that has had to wait for the story's access records.
+  void resume(LaptopSubscriber subscriber) {
+    takeOffer(Objects.requireNonNull(standbys.get(subscriber)));
+  }
+
   void acknowledge() {
     if (!awaitingAcks.isEmpty()) {
       awaitingAcks.removeIf(this::acknowledge);
@@ -290,8 +295,12 @@ final class Standbys {
     standby.unreadOffer = null;
     boolean isRecent = clock.nowMillis() < standby.offeredAtMillis + MAX_OFFER_AGE_MILLIS;
     if (take != null && isRecent && standby.subscriber.isOpen()) {
-      context.meters().count(Meter.STANDBY_OFFERS_TOTAL);
       wake();
+      if (!standby.subscriber.mayTakeEdits()) {
+        standby.unreadOffer = take;
+        return;
+      }
+      context.meters().count(Meter.STANDBY_OFFERS_TOTAL);
       long appliedBefore = applied;
       take.run();
       boolean isNew = applied > appliedBefore || !standby.subscriber.held().isEmpty();

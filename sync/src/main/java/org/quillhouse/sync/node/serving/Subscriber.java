@@ -152,10 +152,14 @@ public abstract sealed class Subscriber implements FanOut.Reader
   }
 
   public void onRequest(Request.OnSubscription request, int bytes) {
+    handleOrKeep(request, bytes);
+  }
+
+  private void handleOrKeep(Request.OnSubscription request, int bytes) {
     if (!isOpen()) {
       return;
     }
-    if (story == null || !takesRequests()) {
+    if (story == null || !early.isEmpty() || !takesRequests()) {
       keepUntilLoaded(request, bytes);
     } else {
       handle(story, request);
@@ -298,14 +302,14 @@ public abstract sealed class Subscriber implements FanOut.Reader
   }
 
   void handleEarlyRequests() {
-    if (!isOpen() || !takesRequests()) {
+    if (early.isEmpty() || !takesRequests()) {
       return;
     }
     session.holdBudget().giveBack(earlyBytes);
     earlyBytes = 0;
     var waiting = List.copyOf(early);
     early.clear();
-    waiting.forEach(request -> session.guard(() -> onRequest(request, 0)));
+    waiting.forEach(request -> session.guard(() -> handleOrKeep(request, 0)));
   }
 
   private void keepUntilLoaded(Request.OnSubscription request, int bytes) {

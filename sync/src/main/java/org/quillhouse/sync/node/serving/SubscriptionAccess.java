@@ -13,11 +13,13 @@ import org.quillhouse.sync.node.env.OpenRecorder;
 import org.quillhouse.text.edit.Author;
 
 /// Applies a story's access list to one laptop's subscription (R20). It decides when the
-/// subscription opens, and has it opened again if the answer would change. So a keystroke costs one
-/// comparison.
+/// subscription opens, and has it opened again if the answer would change. So a keystroke costs
+/// only a check that the node has heard from the homes lately.
 final class SubscriptionAccess {
   /// A laptop that names more lost records is not believed about the rest.
   private static final int MAX_STAND_INS = 8;
+
+  private static final long NOTHING = Long.MIN_VALUE;
 
   private final LaptopSubscriber laptop;
   private final LaptopSubscriber.LaptopCaller session;
@@ -31,6 +33,7 @@ final class SubscriptionAccess {
   private AccessLevel level;
   private boolean isRestricted;
   private boolean isAdmitted;
+  private long neededAsOfMillis = NOTHING;
 
   SubscriptionAccess(
       LaptopSubscriber laptop,
@@ -52,17 +55,27 @@ final class SubscriptionAccess {
     isRestricted = records.applied().isRestricted();
   }
 
-  /// Until then, offers and presences wait. One home's word that the story is open is enough, so
-  /// the first key after a failover waits for no quorum.
+  /// Until then, offers and presences wait. A story that is not restricted needs no read quorum.
   boolean takesRequests() {
-    return isAdmitted
-        || ((story.loaded().isHome() || records.hasHeardFromHome())
-            && !isRestricted
-            && held.isEmpty());
+    return isAdmitted || (!isRestricted && held.isEmpty());
   }
 
-  void onHomeReported() {
-    laptop.handleEarlyRequests();
+  /// Edits have come from the laptop.
+  void onEdits() {
+    neededAsOfMillis = context.freshness().since(AccessRecord.LEASE_MILLIS);
+  }
+
+  /// Whether the node has every record that was acknowledged before the laptop's last edits came.
+  /// If not, those must wait, and the laptop is resumed when that may have changed.
+  boolean mayTakeEdits() {
+    if (neededAsOfMillis != NOTHING) {
+      if (!story.upstreams().knowsAccessAsOf(neededAsOfMillis)) {
+        story.awaitAccess(laptop);
+        return false;
+      }
+      neededAsOfMillis = NOTHING;
+    }
+    return true;
   }
 
   boolean mayWrite() {
