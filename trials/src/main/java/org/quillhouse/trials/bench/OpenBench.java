@@ -33,6 +33,9 @@ public final class OpenBench extends ClusterBenchmark {
   private static final int ALONE = 10;
   private static final int CROWD = 600;
 
+  /// A copy of the big story, and as much again of garbage.
+  private static final int HEAP_MEGABYTES_A_LAPTOP = 32;
+
   @Option(
       names = "--typists",
       description = "How many type while the last 600 open (default: 150).")
@@ -45,6 +48,8 @@ public final class OpenBench extends ClusterBenchmark {
   @Override
   public void run(Testbed testbed, Measurements measurements) {
     testbed.beginRun();
+    long laptops = options.scaled(CROWD + typists) / testbed.barrier().parts();
+    testbed.touchHeap(laptops * options.scaled(HEAP_MEGABYTES_A_LAPTOP));
     String ordinary = testbed.story("ordinary");
     String big = testbed.story("big");
     if (testbed.barrier().isLeader()) {
