@@ -70,6 +70,7 @@ final class AotTraining implements Callable<Integer> {
         write(cluster, laptops, "ben", returning);
         write(cluster, laptops, "cy", returning);
         trainingLoad.work(cluster.nodes(), Duration.ofSeconds(12));
+        TrainingBacklogs.save(cluster);
         for (String story : STORIES) {
           cluster.text(returning, story);
           cluster.localText(returning, story);
