@@ -848,3 +848,6 @@ It now demands exactly the stories that have two homes up. `RemovedUserTest.anEm
 - `EquivocationAndLostDiskTest`, `ForkedRunTest`, `InheritedQuarantineTest` and `CopyingHomeTest.aNewcomerThatInheritsAQuarantine…` had a node take an offer several seconds after it was cut off
   from the homes, which R20 now forbids. Their laptops or guest now connect before the cut, and type just after it. No assertion changed.
   ("Take a laptop's edits only with recent word of the access list")
+
+"Keep a merge back for slower laptops, and load a guest's pages as bytes". `SlowProcessorsTest.fiftyAreSavedWithinFiveSeconds` charges 2 µs an edit and not 1, which is stricter:
+a real home took 1.4. Its first 5 µs are 10 s of work, which nothing can do in five. A simulated host can now be given slower background work, and none is by default.

@@ -13,8 +13,11 @@ import org.quillhouse.sync.Clock;
 record LoopClock(EventLoop loop) implements Clock {
   private static final long ORIGIN_NANOS = System.nanoTime();
 
-  /// Shared by a process's laptops. Its threads are daemons, and end when they are idle.
-  private static final Executor BACKGROUND = Executors.newWorkStealingPool();
+  /// Shared by a process's laptops. Its threads are daemons, and end when they are idle. They leave
+  /// a quarter of the processors, so that a key need not wait for one.
+  private static final Executor BACKGROUND =
+      Executors.newWorkStealingPool(
+          Math.max(1, Runtime.getRuntime().availableProcessors() * 3 / 4));
 
   @Override
   public long nowMillis() {

@@ -25,7 +25,6 @@ import org.quillhouse.text.history.TextBuilder;
 import org.quillhouse.text.history.Version;
 import org.quillhouse.text.order.ChangeListener;
 import org.quillhouse.text.order.PieceTree;
-import org.quillhouse.text.order.TextDifference;
 import org.quillhouse.text.order.TextOrder;
 
 /// One replica of a story that can be read and edited: a [History], and the order of its text.
@@ -109,10 +108,8 @@ public final class Replica {
     order.prefetch(edits);
   }
 
-  /// Tells `listener` the changes that make this body of `earlier`'s, from left to right and with
-  /// unchanged text between any two. This replica must have all of `earlier`'s edits. O(story).
-  public void tellDifferenceFrom(History earlier, ChangeListener listener) {
-    TextDifference.tell(earlier.logs, history.logs, order.pieces(), listener);
+  PieceTree pieces() {
+    return order.pieces();
   }
 
   /// Puts the edits applied so far in order now, so that the next read does not pay for it.

@@ -17,23 +17,32 @@ class ThawedCopyTest {
     for (int seed = 0; seed < 200; seed++) {
       var random = new SplittableRandom(seed);
       var ana = new Replica();
-      type(ana, "ana", random);
+      for (int round = 0; round <= seed % 8; round++) {
+        type(ana, "ana", random);
+      }
       var ben = Replica.load(List.of(ana.snapshot()));
       type(ben, "ben", random);
 
       History copy = ana.history().frozen();
       type(ana, "ana", random);
+      // Some of what is being merged reaches the original in another way.
+      ben.history().lacking(ana.history().version(), random.nextInt(200)).forEach(ana::apply);
       type(ana, "cy", random);
       String anasText = ana.text();
       copy.thaw();
       var merged = new Replica(copy);
+      var difference = new CopyDifference(copy);
       giveAll(ben, merged);
+      if (seed % 5 > 0) {
+        difference.prepare(merged);
+      }
       merged.checkInvariants();
       giveAll(ana, merged);
       giveAll(ana, ben);
       var screen = new StringBuilder(anasText);
-      merged.tellDifferenceFrom(
-          ana.history(),
+      difference.tell(
+          ana,
+          merged,
           (at, deleted, inserted) ->
               screen.replace(
                   screen.offsetByCodePoints(0, at),

@@ -23,17 +23,28 @@ import org.quillhouse.text.history.History;
 /// thread serves the user. Nothing is in the history before it is in the text, so no stamp names
 /// words that its author was not shown.
 ///
+/// A key that is typed after a merge has been shown needs that merge on every other laptop. So a
+/// finished merge is kept back while slower laptops finish theirs, unless such a key comes first.
+///
 /// What waits is dropped with the subscription, and the next one asks for it again.
 final class Download {
-  /// Pages that have paused for this long have stopped coming.
+  /// Pages that have paused for this long, and for a quarter of the time for which they came, have
+  /// stopped coming. Each merge costs as much as the story is long, so a false end is dear.
   private static final int QUIET_MILLIS = 100;
 
-  private static final int LONGEST_WAIT_MILLIS = 1_500;
+  private static final int LONGEST_WAIT_MILLIS = 4_000;
+
+  /// A merge is kept back for so many times as long as it took, within the next two bounds.
+  private static final int SLOWEST_COLLEAGUE = 20;
+
+  private static final int LONGEST_KEPT_MILLIS = 1_000;
+  private static final int OLDEST_KEPT_PAGE_MILLIS = 2_500;
+
   private static final int MAX_WAITING_BYTES = 32 << 20;
   private static final int SLICE_EDITS = 1024;
 
   /// Placing one edit costs about as much as putting so many spans in order afresh.
-  private static final int SPANS_PER_EDIT = 8;
+  private static final int SPANS_PER_EDIT = 16;
 
   /// A backlog's page has an edit for each 13 units of an offer's weight, and a paste has hardly
   /// any.
@@ -50,6 +61,7 @@ final class Download {
   private final ArrayDeque<Waiting> waiting = new ArrayDeque<>(0);
   private long waitingEdits;
   private long waitingBytes;
+  private long pageAtMillis;
 
   /// How many of the first that wait are holding up some typing, and how many the end of the
   /// catch-up.
@@ -62,6 +74,10 @@ final class Download {
   /// The first that wait, while another thread is merging them.
   private @Nullable List<Delivery> merging;
 
+  /// The first that wait, once they have been merged and until that is shown.
+  private @Nullable BulkMerge merged;
+
+  private long showAtMillis;
   private long bytes;
 
   Download(
@@ -88,15 +104,13 @@ final class Download {
     bytes += chunk.batch().length;
     // Before the chunk is applied, so that the next one travels meanwhile.
     connection.askToCatchUp(new Request.More(subscriptionId));
-    boolean isRead = localStory.isWatched() || localStory.stored().isWhole();
-    if (hasWaiting() || (isRead && Batch.countOf(chunk.batch()) >= backlogEdits)) {
+    if (hasWaiting() || Batch.countOf(chunk.batch()) >= backlogEdits) {
       add(new Delivery(chunk.batch(), chunk.tags()));
-    } else if (isRead) {
+    } else if (isRead()) {
       localStory.onDelivery(new Delivery(chunk.batch(), chunk.tags()));
     } else {
       // Nobody has the text yet, so it is put in order only once, at the end.
       localStory.applyPage(chunk.batch(), chunk.tags());
-      history().expect(chunk.remainingWeight());
     }
   }
 
@@ -129,6 +143,9 @@ final class Download {
   /// Applies all that has come, now.
   void finish() {
     merging = null;
+    if (merged != null) {
+      show(merged);
+    }
     while (hasWaiting()) {
       applySlice();
     }
@@ -137,12 +154,16 @@ final class Download {
   void abandon() {
     waiting.clear();
     merging = null;
+    merged = null;
     whenCaughtUp = null;
   }
 
   private void add(Delivery delivery) {
     var last = new Waiting(delivery, Batch.countOf(delivery.batch()), clock.nowMillis());
     waiting.add(last);
+    if (last.edits() >= backlogEdits) {
+      pageAtMillis = last.sinceMillis();
+    }
     waitingEdits += last.edits();
     waitingBytes += delivery.batch().length;
     if (waitingBytes > MAX_WAITING_BYTES) {
@@ -154,9 +175,9 @@ final class Download {
 
   private void review() {
     if (merging == null && hasWaiting() && millisUntilDue() <= 0) {
-      if (waitingEdits * SPANS_PER_EDIT > history().spanCount()
-          && waitingEdits >= backlogEdits
-          && !localStory.awaitsLostEdits()) {
+      if (merged != null) {
+        show(merged);
+      } else if (isWorthMerging()) {
         startMerge();
       } else {
         applySlice();
@@ -169,13 +190,22 @@ final class Download {
   }
 
   private long millisUntilDue() {
-    if (beforeTyping > 0 || beforeLive > 0) {
+    // A user who has a text and is catching up would soon have to merge again.
+    boolean mayWait = !isCaughtUp && isRead() && merged == null && isWorthMerging();
+    if ((beforeTyping > 0 || beforeLive > 0) && !mayWait) {
       return 0;
+    } else if (merged != null) {
+      return showAtMillis - clock.nowMillis();
     }
-    return Math.min(
-            waiting.getLast().sinceMillis() + QUIET_MILLIS,
-            waiting.getFirst().sinceMillis() + LONGEST_WAIT_MILLIS)
-        - clock.nowMillis();
+    long first = waiting.getFirst().sinceMillis();
+    long quietMillis = QUIET_MILLIS + (pageAtMillis - first) / 4;
+    return Math.min(pageAtMillis + quietMillis, first + LONGEST_WAIT_MILLIS) - clock.nowMillis();
+  }
+
+  private boolean isWorthMerging() {
+    return waitingEdits * SPANS_PER_EDIT > history().spanCount()
+        && waitingEdits >= backlogEdits
+        && !localStory.awaitsLostEdits();
   }
 
   private void applySlice() {
@@ -190,22 +220,46 @@ final class Download {
   private void startMerge() {
     List<Delivery> deliveries = waiting.stream().map(Waiting::delivery).toList();
     merging = deliveries;
+    long beganMillis = clock.nowMillis();
     clock.inBackground(
-        localStory.stored().prepareMerge(deliveries),
+        localStory.stored().prepareMerge(deliveries, connection.cluster().issuer(), goal()),
         merge -> {
           if (merging == deliveries) {
             // One that is malformed is found again, once those before it have been applied.
-            connection.guard(() -> merge.ifPresentOrElse(this::onMerged, this::finish));
+            connection.guard(
+                () -> merge.ifPresentOrElse(it -> onMerged(it, beganMillis), this::finish));
           }
         });
   }
 
-  private void onMerged(BulkMerge merge) {
+  private BulkMerge.Goal goal() {
+    if (localStory.isWatched()) {
+      return BulkMerge.Goal.DIFFERENCE;
+    }
+    return isRead() || beforeLive > 0 || isCaughtUp ? BulkMerge.Goal.TEXT : BulkMerge.Goal.HISTORY;
+  }
+
+  private boolean isRead() {
+    return localStory.isWatched() || localStory.stored().isWhole();
+  }
+
+  private void onMerged(BulkMerge merge, long beganMillis) {
+    long now = clock.nowMillis();
     merging = null;
+    merged = merge;
+    long keptMillis = isCaughtUp ? SLOWEST_COLLEAGUE * (now - beganMillis) : 0;
+    showAtMillis =
+        Math.min(
+            now + Math.min(keptMillis, LONGEST_KEPT_MILLIS),
+            waiting.getFirst().sinceMillis() + OLDEST_KEPT_PAGE_MILLIS);
+    review();
+  }
+
+  private void show(BulkMerge merge) {
+    merged = null;
     merge.deliveries().forEach(_ -> removeFirst());
     localStory.onMerged(merge);
     onApplied();
-    review();
   }
 
   private Waiting removeFirst() {

@@ -291,13 +291,14 @@ final class LocalStory {
     if (fork != null && rebase(fork)) {
       return;
     }
-    History before = stored.replica().history();
-    stored.adopt(merge, cluster().issuer());
+    Replica original = stored.replica();
+    History before = original.history();
+    stored.adopt(merge);
     noteChangeSince(before.steps());
     StoryWatcher listener = watcher;
     if (listener != null) {
       var changes = new ChangeCoalescer(listener);
-      merge.replica().tellDifferenceFrom(before, changes);
+      merge.difference().tell(original, merge.replica(), changes);
       changes.finish();
       listener.onMerged(merge.replica().history(), before.version());
     }
@@ -382,7 +383,6 @@ final class LocalStory {
   void onLive(long downloadedBytes) {
     isDenied = false;
     stored.recordCaughtUp(downloadedBytes);
-    stored.replica().history().expect(0);
     stored.replica().putInOrder();
     if (watcher != null) {
       watcher.onLive();

@@ -23,6 +23,7 @@ public final class AuthorLog {
   }
 
   private static final Kind[] KINDS = Kind.values();
+  private static final int LAST_INSERT = Kind.INSERT_LEFT.ordinal();
   private static final int KIND_BITS = 3;
   private static final int OBJECTS_BYTES = 400;
   private static final int WORTH_RESERVING = 8;
@@ -126,10 +127,11 @@ public final class AuthorLog {
     count += length;
   }
 
-  /// Makes room for `factor` times the present spans, in one step and not in many.
-  void reserve(double factor) {
-    if (spanCount >= WORTH_RESERVING && factor * spanCount * STRIDE > spans.length) {
-      spans = Arrays.copyOf(spans, STRIDE * (int) (factor * spanCount));
+  /// Makes room for `factor` times the spans that came after the first `older`.
+  void reserve(int older, double factor) {
+    int wanted = older + (int) (factor * (spanCount - older));
+    if (spanCount - older >= WORTH_RESERVING && wanted * STRIDE > spans.length) {
+      spans = Arrays.copyOf(spans, wanted * STRIDE);
     }
   }
 
@@ -180,7 +182,7 @@ public final class AuthorLog {
   }
 
   /// The span that holds `step`, in O(log spans after it), since most steps asked about are recent.
-  int spanOf(int step) {
+  public int spanOf(int step) {
     int high = spanCount;
     int low = high - 1;
     for (int leap = 1; low > 0 && start(low) > step; leap *= 2) {
@@ -207,11 +209,15 @@ public final class AuthorLog {
   }
 
   public Kind kind(int span) {
-    return KINDS[spans[span * STRIDE + TARGET_AUTHOR_AND_KIND] & ((1 << KIND_BITS) - 1)];
+    return KINDS[kindOrdinal(span)];
+  }
+
+  private int kindOrdinal(int span) {
+    return spans[span * STRIDE + TARGET_AUTHOR_AND_KIND] & ((1 << KIND_BITS) - 1);
   }
 
   public boolean isInsert(int span) {
-    return kind(span) == Kind.INSERT_RIGHT || kind(span) == Kind.INSERT_LEFT;
+    return kindOrdinal(span) <= LAST_INSERT;
   }
 
   public boolean isDelete(int span) {

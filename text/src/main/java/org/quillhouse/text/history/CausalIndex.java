@@ -96,7 +96,7 @@ public final class CausalIndex {
     }
     int lamport = latest[log.index * STRIDE + LAMPORT];
     for (int i = 0; i < sawCount; i++) {
-      lamport = Math.max(lamport, see(saw[2 * i], saw[2 * i + 1]));
+      lamport = see(saw[2 * i], saw[2 * i + 1], lamport);
     }
     stamps.writeVarint(lamport + 1L);
     stamps.writeVarint(transactionSteps);
@@ -115,9 +115,16 @@ public final class CausalIndex {
     return burst;
   }
 
-  /// Makes room for `factor` times the present stamps, in one step and not in many.
-  void reserve(double factor) {
-    stamps.resize(Math.max(stamps.capacity(), (int) (factor * stamps.size())));
+  int sizeBytes() {
+    return stamps.size();
+  }
+
+  /// Makes room for `factor` times the stamps that came after the first `olderBytes`.
+  void reserve(int olderBytes, double factor) {
+    int wanted = olderBytes + (int) (factor * (stamps.size() - olderBytes));
+    if (wanted > stamps.capacity()) {
+      stamps.resize(wanted);
+    }
   }
 
   /// Gives back room that was reserved and not used, if it is more than growing would have left.
@@ -238,15 +245,18 @@ public final class CausalIndex {
     }
   }
 
-  /// A new stamp names `author`'s `step`. Returns the Lamport time of its burst.
-  private int see(int author, int step) {
+  /// A new stamp names `author`'s `step`. Returns the Lamport time of its burst, or `atLeast` if
+  /// that is later.
+  private int see(int author, int step, int atLeast) {
     latest[author * STRIDE + NAMED] = Math.max(latest[author * STRIDE + NAMED], step + 1);
     if (latest[author * STRIDE + START] <= step) {
       leaveFrontier(author);
-      return latest[author * STRIDE + LAMPORT];
+      return Math.max(atLeast, latest[author * STRIDE + LAMPORT]);
+    } else if (latest[author * STRIDE + LAMPORT] - 1 <= atLeast) {
+      return atLeast;
     }
     AuthorLog log = logs.get(author);
-    return lamport(log.burst(log.spanOf(step)));
+    return Math.max(atLeast, lamport(log.burst(log.spanOf(step))));
   }
 
   private void makeRoom() {

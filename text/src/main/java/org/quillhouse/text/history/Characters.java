@@ -70,9 +70,13 @@ public final class Characters {
     }
   }
 
+  public int codePointAt(int slot) {
+    return get(chunk(slot), width(slot), offset(slot));
+  }
+
   String text(int from, int to) {
     if (to - from == 1) {
-      return Character.toString(get(chunk(from), width(from), offset(from)));
+      return Character.toString(codePointAt(from));
     }
     if (to <= chunkEnd(from) && isLatin1(from)) {
       return new String(chunk(from), offset(from), to - from, ISO_8859_1);

@@ -3,10 +3,13 @@ package org.quillhouse.text.history;
 import static java.util.Objects.requireNonNull;
 import static org.quillhouse.text.edit.Preconditions.checkArgument;
 
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
+import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.codec.AuthorTable;
@@ -42,7 +45,6 @@ public final class History implements KnownSteps {
   private int arrivals;
   private long steps;
   private long weight;
-  private long reservedWeight;
 
   public History() {
     logs = new AuthorLogs();
@@ -113,31 +115,19 @@ public final class History implements KnownSteps {
   }
 
   public void applyPages(List<byte[]> batches) {
-    double allBytes = batches.stream().mapToLong(batch -> batch.length).sum();
-    long doneBytes = 0;
-    var assembler = new TransactionAssembler(this);
-    for (byte[] batch : batches) {
-      applyPage(batch, Integer.MAX_VALUE, assembler);
-      doneBytes += batch.length;
-      expect((long) (weight * (allBytes / doneBytes - 1)));
-    }
+    applyPages(batches, Integer.MAX_VALUE, new TransactionAssembler(this), _ -> {});
   }
 
-  /// A hint that about `comingWeight` more is on its way, in the same proportions as what is here.
-  /// Growing each log a quarter at a time would leave four times the story as garbage. It reserves
-  /// at most four times the present size, since the hint comes from outside. A hint of 0 releases
-  /// what was not used.
-  public void expect(long comingWeight) {
-    if (comingWeight == 0 && reservedWeight > 0) {
-      reservedWeight = 0;
-      logs.stream().forEach(AuthorLog::trim);
-      causalIndex.trim();
-    } else if (comingWeight > weight / 4 && weight > reservedWeight) {
-      reservedWeight = weight + Math.min(comingWeight, 3 * weight);
-      // Some authors will do more than their share.
-      double factor = 1.1 * reservedWeight / weight;
-      logs.stream().forEach(log -> log.reserve(factor));
-      causalIndex.reserve(factor);
+  /// Does [#applyPage] for each, and gives `onApplied` each answer.
+  public void applyPages(
+      List<byte[]> batches,
+      int maxWeight,
+      TransactionAssembler assembler,
+      Consumer<SortedMap<Author, Integer>> onApplied) {
+    var room = new RoomForPages(this, batches.stream().mapToLong(batch -> batch.length).sum());
+    for (byte[] batch : batches) {
+      onApplied.accept(applyPage(batch, maxWeight, assembler));
+      room.onApplied(batch.length);
     }
   }
 
@@ -285,6 +275,50 @@ public final class History implements KnownSteps {
       }
     }
     return edits;
+  }
+
+  /// A view of `author`'s present steps from `from` on, of which there must be some. It makes an
+  /// edit each time that it is asked for one.
+  public List<Edit> viewOf(Author author, int from) {
+    AuthorLog log = logs.of(author);
+    int to = log.count();
+    int firstSpan = log.spanOf(from);
+    int spans = log.spanCount() - firstSpan;
+    return new AbstractList<>() {
+      @Override
+      public Edit get(int index) {
+        int span = firstSpan + Objects.checkIndex(index, spans);
+        return edit(log, span, Math.max(from, log.start(span)), Math.min(to, log.end(span)));
+      }
+
+      @Override
+      public int size() {
+        return spans;
+      }
+    };
+  }
+
+  /// Whether a replica with `version` could apply `author`'s steps from `from` on, of which there
+  /// must be some. O(authors and those edits).
+  public boolean canFollow(Version version, Author author, int from) {
+    AuthorLog log = logs.of(author);
+    var needs = new int[logs.size()];
+    for (int span = log.spanOf(from); span < log.spanCount(); span++) {
+      int owner = log.targetAuthor(span);
+      if (owner != AuthorLog.NOBODY) {
+        int length = log.kind(span) == Kind.DELETE_FORWARD ? log.end(span) - log.start(span) : 1;
+        needs[owner] = Math.max(needs[owner], log.targetStep(span) + length);
+      }
+      if (log.opensBurst(span)) {
+        for (Id seen : causalIndex.stamp(log.burst(span)).saw()) {
+          int other = logs.of(seen.author()).index;
+          needs[other] = Math.max(needs[other], seen.number() + 1);
+        }
+      }
+    }
+    needs[log.index] = from;
+    return logs.stream()
+        .allMatch(it -> needs[it.index] == 0 || needs[it.index] <= version.count(it.author));
   }
 
   /// The first of [#editsOf], at the cost of that one alone. The step `from` must be here.

@@ -10,6 +10,7 @@ import static org.quillhouse.text.order.TreeNodes.place;
 import static org.quillhouse.text.order.TreeNodes.slot;
 
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.LongConsumer;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.AuthorLogs;
@@ -57,15 +58,12 @@ public final class PieceTree {
 
   private int cursorPosition;
 
-  private PieceTree() {
-    nodes.insert(0, Piece.ofRoot(Section.BODY), 0);
-  }
+  private PieceTree() {}
 
   static PieceTree empty() {
     var tree = new PieceTree();
-    for (int number = 1; number < Section.COUNT; number++) {
-      Section section = Section.numbered(number);
-      tree.nodes.append(number, Piece.ofRoot(section), pair(section.rootDepth(), 0));
+    for (Section section : Section.values()) {
+      tree.nodes.append(section.number(), Piece.ofRoot(section), pair(section.rootDepth(), 0));
     }
     return tree;
   }
@@ -73,9 +71,7 @@ public final class PieceTree {
   /// The whole of `logs` in order, in O(spans).
   static PieceTree of(AuthorLogs logs) {
     var tree = new PieceTree();
-    var appending = tree.new Appending(logs);
-    TreeRanking.visit(logs, new Tombstones(logs), appending);
-    appending.fillIndex();
+    TreeRanking.visit(logs, new Tombstones(logs), tree.new Placing(logs));
     tree.buildBranches();
     return tree;
   }
@@ -133,11 +129,46 @@ public final class PieceTree {
     return before == NONE ? NOWHERE : lastIn(before);
   }
 
-  /// Visits the body's pieces in order, tombstones too.
-  void forEachInBody(LongConsumer visitor) {
-    for (int place = next(0); !Piece.isRoot(Piece.first(piece(place))); place = next(place)) {
+  /// The numbers of the leaves. The first in the text is 0.
+  BitSet leaves() {
+    var leaves = new BitSet();
+    for (int node = 0; node < nodes.count(); node++) {
+      leaves.set(node, nodes.isLeaf(node));
+    }
+    return leaves;
+  }
+
+  int leafAfter(int leaf) {
+    return nodes.next(leaf);
+  }
+
+  /// Visits those of a leaf's pieces that are in the body, tombstones too.
+  void forEachInBody(int leaf, LongConsumer visitor) {
+    int last = lastIn(leaf);
+    while (node(last) == leaf && section(last) != Section.BODY) {
+      last--;
+    }
+    for (int place = Math.max(1, place(leaf, 0)); place <= last; place++) {
       visitor.accept(piece(place));
     }
+  }
+
+  /// Adds the leaves that hold the keys from `from` up to `to`.
+  void addLeavesOf(long from, long to, BitSet leaves) {
+    for (long key = from; key < to; key = Piece.last(piece(find(key))) + 1) {
+      leaves.set(node(find(key)));
+    }
+  }
+
+  /// How many of the `count` characters from the key `first` on are visible.
+  int countVisible(long first, int count) {
+    int visible = 0;
+    for (long key = first, end; key < first + count; key = end) {
+      long piece = piece(find(key));
+      end = Math.min(first + count, Piece.last(piece) + 1);
+      visible += Piece.isDeleted(piece) ? 0 : (int) (end - key);
+    }
+    return visible;
   }
 
   /// Visits the body's pieces on both sides of `position`, tombstones too, nearest first. Each way
@@ -340,57 +371,39 @@ public final class PieceTree {
     }
   }
 
-  /// Fills the leaves of a new tree from left to right, and then its index.
-  private final class Appending implements TreeWalk.Visitor {
-    private final LeafIndex.Filling filling;
-    private int last;
-    private long lastPiece = piece(0);
-    private long lastDepths;
+  /// Fills the leaves of a new tree, and its index.
+  private final class Placing implements TreeRanking.Visitor {
+    private final LeafIndex.Filling entries;
 
-    Appending(AuthorLogs logs) {
-      filling = index.new Filling(logs);
+    Placing(AuthorLogs logs) {
+      entries = index.new Filling(logs);
     }
 
     @Override
-    public void begin(Section section) {
-      if (section != Section.BODY) {
-        append(Piece.ofRoot(section), pair(section.rootDepth(), 0));
-      }
+    public void note(long piece) {
+      entries.mark(Piece.first(piece));
     }
 
     @Override
-    public void visit(long piece, int rightDepth, int leftDepth) {
-      lengths[Section.atDepth(leftDepth).number()] += Piece.visible(piece);
-      long depths = pair(leftDepth, rightDepth);
-      if (continues(lastPiece, lastDepths, piece, depths)) {
-        lastPiece = Piece.joined(lastPiece, piece);
-        nodes.setItem(last, lastPiece);
-      } else {
-        append(piece, depths);
-        filling.mark(Piece.first(piece));
+    public void begin(int count) {
+      entries.makeLists();
+      int rest = count;
+      for (; rest > APPENDED_SLOTS; rest -= APPENDED_SLOTS) {
+        nodes.addSlots(lastLeaf, APPENDED_SLOTS);
+        newLeafAfter(lastLeaf);
       }
+      nodes.addSlots(lastLeaf, rest);
     }
 
-    private void append(long piece, long depths) {
-      last = slot(last) + 1 == APPENDED_SLOTS ? place(newLeafAfter(lastLeaf), 0) : last + 1;
-      lastPiece = piece;
-      lastDepths = depths;
-      nodes.append(last, piece, depths);
-    }
-
-    void fillIndex() {
-      filling.makeLists();
-      for (int leaf = 0; leaf <= lastLeaf; leaf++) {
-        putPieces(leaf);
-      }
-    }
-
-    private void putPieces(int leaf) {
-      for (int place = place(leaf, 0), end = lastIn(leaf); place <= end; place++) {
-        long key = Piece.first(piece(place));
-        if (!Piece.isRoot(key)) {
-          filling.put(key, leaf);
-        }
+    @Override
+    public void place(int rank, long piece, long depths) {
+      int leaf = rank / APPENDED_SLOTS;
+      int place = TreeNodes.place(leaf, rank % APPENDED_SLOTS);
+      nodes.setItem(place, piece);
+      nodes.setDepths(place, depths);
+      lengths[Section.atDepth(high(depths)).number()] += Piece.visible(piece);
+      if (!Piece.isRoot(Piece.first(piece))) {
+        entries.put(Piece.first(piece), leaf);
       }
     }
   }

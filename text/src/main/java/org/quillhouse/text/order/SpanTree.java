@@ -39,8 +39,10 @@ final class SpanTree {
   private final AuthorLogs logs;
   private final int[] inOrder;
   private final int[] spans;
+  private final BucketSort sorter;
 
-  SpanTree(AuthorLogs logs) {
+  SpanTree(AuthorLogs logs, BucketSort sorter) {
+    this.sorter = sorter;
     this.logs = logs;
     inOrder = logs.indexesInOrder();
     var bucketSizes = new int[logs.size() + 1];
@@ -197,7 +199,7 @@ final class SpanTree {
   /// Sorts the bucket of `author`'s children, and shares it out among that author's spans, which
   /// begin at `firstAt`. Returns where the next author's begin.
   private int shareOut(int author, int firstAt, int bucketStart, int bucketEnd) {
-    Arrays.sort(children, bucketStart, bucketEnd);
+    sorter.sort(children, bucketStart, bucketEnd, (long) logs.get(author).count() << STEP_SHIFT);
     int at = firstAt;
     for (int child = bucketStart;
         at < spanCount * STRIDE && spans[at + AUTHOR] == author;

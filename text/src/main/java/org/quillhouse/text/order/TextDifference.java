@@ -1,94 +1,105 @@
 package org.quillhouse.text.order;
 
-import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.history.AuthorLog;
 import org.quillhouse.text.history.AuthorLogs;
 import org.quillhouse.text.history.Piece;
-import org.quillhouse.text.history.TextBuilder;
 
-/// What a story's later edits did to its body, all together. It comes from one pass over the later
-/// text's pieces, so it costs nothing for each edit, and never guesses as a diff of two strings
-/// must.
+/// What the edits that were merged into a copy of a history do to the original's body.
+///
+/// The thread that merges works it out, in O(story). Both may then get the same further edits, and
+/// telling it looks again only at the leaves that those have touched.
 public final class TextDifference {
+  /// @param nextLeaves by leaf, the one that followed it. A split changes that.
+  private record Prepared(PieceTree tree, int[] nextLeaves, LeafChanges changes) {}
+
   private final AuthorLogs logs;
-  private final ChangeListener listener;
-  private final Tombstones deletedBefore;
 
-  // By an author's index in `logs`: its index in the earlier ones, and how many slots it had there.
-  private final int[] indexesBefore;
-  private final int[] slotsBefore;
+  // The copy as it was made.
+  private final int spansCopied;
+  private final int[] stepsCopied;
+  private final int[] slotsCopied;
+  private final Tombstones tombstonesCopied;
 
-  // The change that is being gathered.
-  private int at;
-  private int deleted;
-  private long[] inserted = new long[16];
-  private int insertedPieces;
-  private int insertedLength;
+  private @Nullable Prepared prepared;
 
-  private TextDifference(AuthorLogs before, AuthorLogs logs, ChangeListener listener) {
+  /// @param logs the copy's, before it gets any edit
+  public TextDifference(AuthorLogs logs) {
     this.logs = logs;
-    this.listener = listener;
-    deletedBefore = new Tombstones(before);
-    indexesBefore = new int[logs.size()];
-    slotsBefore = new int[logs.size()];
-    before.stream()
+    spansCopied = logs.stream().mapToInt(AuthorLog::spanCount).sum();
+    stepsCopied = logs.stream().mapToInt(AuthorLog::count).toArray();
+    slotsCopied = logs.stream().mapToInt(log -> log.slots.count()).toArray();
+    tombstonesCopied = new Tombstones(logs);
+  }
+
+  /// Does most of the work of [#tell] ahead of time.
+  ///
+  /// @param tree the copy's, with the merged edits
+  public void prepare(PieceTree tree) {
+    BitSet leaves = tree.leaves();
+    var nextLeaves = new int[leaves.length()];
+    leaves.stream().forEach(leaf -> nextLeaves[leaf] = tree.leafAfter(leaf));
+    int spans = logs.stream().mapToInt(AuthorLog::spanCount).sum() - spansCopied;
+    var changes =
+        new LeafChanges(logs, tree, leaves, slotsCopied, tombstonesCopied::countVisible, spans);
+    prepared = new Prepared(tree, nextLeaves, changes);
+  }
+
+  /// @param tree the copy's, which must now have every step that the original has
+  public void tell(
+      AuthorLogs originalLogs, PieceTree original, PieceTree tree, ChangeListener listener) {
+    var originalIndexes = new int[logs.size()];
+    var slotsBefore = new int[logs.size()];
+    originalLogs.stream()
         .forEach(log -> {
           int index = logs.of(log.author).index;
-          indexesBefore[index] = log.index;
+          originalIndexes[index] = log.index;
           slotsBefore[index] = log.slots.count();
         });
+    Prepared ready = prepared != null && prepared.tree() == tree ? prepared : null;
+    BitSet stale = ready == null ? tree.leaves() : staleLeaves(ready, originalLogs);
+    var fresh =
+        new LeafChanges(
+            logs,
+            tree,
+            stale,
+            slotsBefore,
+            (author, from, to) ->
+                original.countVisible(Piece.key(originalIndexes[author], from), to - from),
+            0);
+    for (int leaf = 0, at = 0; leaf != TreeNodes.NONE; leaf = tree.leafAfter(leaf)) {
+      at = (ready == null || stale.get(leaf) ? fresh : ready.changes()).tell(leaf, at, listener);
+    }
   }
 
-  /// @param tree of `after`, which has every step that `before` has
-  public static void tell(
-      AuthorLogs before, AuthorLogs after, PieceTree tree, ChangeListener listener) {
-    var difference = new TextDifference(before, after, listener);
-    tree.forEachInBody(difference::visit);
-    difference.keep(0);
-  }
-
-  private void visit(long piece) {
-    int author = Piece.author(Piece.first(piece));
-    int from = Piece.slot(Piece.first(piece));
-    int to = from + Piece.length(piece);
-    int firstNew = Math.max(from, Math.min(to, slotsBefore[author]));
-    if (Piece.isDeleted(piece)) {
-      countDeleted(indexesBefore[author], from, firstNew);
-      return;
-    }
-    if (from < firstNew) {
-      keep(firstNew - from);
-    }
-    if (firstNew < to) {
-      if (insertedPieces == inserted.length) {
-        inserted = Arrays.copyOf(inserted, 2 * insertedPieces);
+  private BitSet staleLeaves(Prepared ready, AuthorLogs originalLogs) {
+    PieceTree tree = ready.tree();
+    var stale = new BitSet();
+    for (int leaf = 0; leaf != TreeNodes.NONE; leaf = tree.leafAfter(leaf)) {
+      if (leaf >= ready.nextLeaves().length || ready.nextLeaves()[leaf] != tree.leafAfter(leaf)) {
+        stale.set(leaf);
       }
-      inserted[insertedPieces++] = Piece.of(Piece.key(author, firstNew), to - firstNew, false);
-      insertedLength += to - firstNew;
     }
+    DeletedRanges.Visitor marking = (from, to) -> tree.addLeavesOf(from, to, stale);
+    var deleted = new DeletedRanges();
+    originalLogs.stream().forEach(log -> visitKeysSinceCopy(log, deleted, marking));
+    return stale;
   }
 
-  private void countDeleted(int authorBefore, int from, int to) {
-    for (int slot = from, end; slot < to; slot = end) {
-      end = deletedBefore.stretchEnd(authorBefore, slot, to);
-      deleted += deletedBefore.isDeleted(authorBefore, slot) ? 0 : end - slot;
-    }
-  }
-
-  /// Passes characters that both texts have, which ends a change.
-  private void keep(int count) {
-    if (deleted > 0 || insertedLength > 0) {
-      var text = new TextBuilder(insertedLength);
-      for (int i = 0; i < insertedPieces; i++) {
-        long key = Piece.first(inserted[i]);
-        int slot = Piece.slot(key);
-        text.append(logs.get(Piece.author(key)).characters, slot, slot + Piece.length(inserted[i]));
+  /// Visits the copy's keys of all that the original's `log` has since inserted or deleted.
+  private void visitKeysSinceCopy(
+      AuthorLog log, DeletedRanges deleted, DeletedRanges.Visitor visitor) {
+    AuthorLog copy = logs.of(log.author);
+    int from = log.index < stepsCopied.length ? stepsCopied[log.index] : 0;
+    for (int span = copy.spanOf(from); from < log.count(); from = copy.end(span++)) {
+      int to = Math.min(copy.end(span), log.count());
+      if (copy.isInsert(span)) {
+        visitor.visit(copy.key(from), copy.key(from) + to - from);
+      } else if (copy.isDelete(span)) {
+        long lowest = logs.get(copy.targetAuthor(span)).key(copy.lowestDeleted(span, from, to));
+        deleted.add(lowest, lowest + to - from, visitor);
       }
-      listener.changed(at, deleted, text.toString());
-      at += insertedLength;
-      deleted = 0;
-      insertedPieces = 0;
-      insertedLength = 0;
     }
-    at += count;
   }
 }

@@ -58,13 +58,22 @@ public final class Tombstones {
     return Piece.of(Piece.key(author, slot), end - slot, isDeleted(author, slot));
   }
 
-  boolean isDeleted(int author, int slot) {
+  int countVisible(int author, int from, int to) {
+    int count = 0;
+    for (int slot = from, end; slot < to; slot = end) {
+      end = stretchEnd(author, slot, to);
+      count += isDeleted(author, slot) ? 0 : end - slot;
+    }
+    return count;
+  }
+
+  private boolean isDeleted(int author, int slot) {
     return (bits[author][slot / Long.SIZE] & (1L << slot)) != 0;
   }
 
   /// Where the slots from `from` on stop being all deleted or all not, or `limit` if that is
   /// sooner.
-  int stretchEnd(int author, int from, int limit) {
+  private int stretchEnd(int author, int from, int limit) {
     long alike = isDeleted(author, from) ? -1 : 0;
     for (int slot = from; slot < limit; slot += Long.SIZE - slot % Long.SIZE) {
       long unlike = (bits[author][slot / Long.SIZE] ^ alike) >>> slot;

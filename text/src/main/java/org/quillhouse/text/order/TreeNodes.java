@@ -143,6 +143,11 @@ final class TreeNodes {
     slab[start(node(place)) + HEAD]++;
   }
 
+  /// Counts more slots, which the caller must fill.
+  void addSlots(int node, int count) {
+    slab(node)[start(node) + HEAD] += count;
+  }
+
   void remove(int place) {
     int node = node(place);
     long[] slab = slab(node);

@@ -50,7 +50,7 @@ public final class TreeWalk {
     this.logs = logs;
     this.tombstones = tombstones;
     this.visitor = visitor;
-    tree = new SpanTree(logs);
+    tree = new SpanTree(logs, new BucketSort(0));
     spanCount = tree.spanCount;
     children = tree.children;
   }

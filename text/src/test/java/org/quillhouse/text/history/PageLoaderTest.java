@@ -2,13 +2,17 @@ package org.quillhouse.text.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.text.HostileHistory;
+import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.AuthorTable;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 
 /// Reading a page straight into a history must be the same as decoding it and applying each edit.
@@ -35,19 +39,24 @@ public class PageLoaderTest {
   }
 
   @Test
-  void roomThatWasMadeForADownloadThatNeverCameIsGivenBack() {
-    var history = new History();
-    List<Edit> edits = HostileHistory.generate(new Random(1), 5_000);
-    edits.forEach(history::apply);
-    List<Edit> before = history.lacking(Version.EMPTY, Integer.MAX_VALUE);
-    long bytes = history.sizeBytes();
+  void roomThatWasMadeForAnAuthorWhoWroteNoMoreIsGivenBack() {
+    var random = new Random(1);
+    var replica = new Replica();
+    var pages = new ArrayList<byte[]>();
+    for (int page = 0; page < 60; page++) {
+      var author = new Author("ana", page / 10);
+      pages.add(
+          Batch.encode(
+              IntStream.range(0, 1_000)
+                  .mapToObj(
+                      _ -> replica.insert(author, random.nextInt(replica.length() + 1), "x", 0))
+                  .toList()));
+    }
 
-    history.expect(Long.MAX_VALUE);
-    assertThat(history.sizeBytes()).isBetween(2 * bytes, 5 * bytes);
+    History loaded = History.of(pages);
 
-    history.expect(0);
-    assertThat(history.sizeBytes()).isLessThan(bytes + bytes / 10);
-    assertThat(history.lacking(Version.EMPTY, Integer.MAX_VALUE)).isEqualTo(before);
+    assertThat(loaded.sizeBytes()).isLessThan(replica.history().sizeBytes() * 5 / 4);
+    assertThat(new Replica(loaded).text()).isEqualTo(replica.text());
   }
 
   public static void checkAgainstEditByEdit(List<Edit> known, byte[] page) {

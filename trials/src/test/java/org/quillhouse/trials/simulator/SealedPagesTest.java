@@ -80,6 +80,53 @@ class SealedPagesTest {
   }
 
   @Test
+  void aKeyFromAQuickLaptopDoesNotWaitForASlowOneToMergeABacklog() {
+    startStory();
+    Laptop quick = cluster.laptop("quick", homes().getFirst(), false);
+    Laptop slow = cluster.laptop("slow", homes().getLast(), false);
+    OpenStory typed = quick.open("hot");
+    OpenStory read = slow.open("hot");
+    quick.host.backgroundMicros = 40_000;
+    slow.host.backgroundMicros = 600_000;
+    writeOffline(1, 3_000);
+
+    reporters.getFirst().machine.online();
+    for (int keys = 1; keys <= 50; keys++) {
+      typed.insert(cluster.random.nextInt(START.length()), "k");
+      cluster.pass(30);
+      assertThat(read.replica().text().replaceAll("[^k]", "")).hasSize(keys);
+    }
+
+    assertThat(read.replica().text()).hasSize(START.length() + 3_050);
+  }
+
+  @Test
+  void aGuestServesANewcomerFromThePagesThatItWasStreamed() {
+    cluster = new UncheckedCluster(6, 512 << 20);
+    OpenStory desk = startStory();
+    Server guest =
+        cluster.servers.stream().filter(it -> !it.isHomeOf("hot")).findFirst().orElseThrow();
+    cluster.laptop("reader", guest, true).open("hot");
+    OpenStory backlog = cluster.laptop("reporter", homes().getFirst(), true).open("hot");
+    for (int round = 0; round < 3; round++) {
+      // The next pages build on these words, which are on no page yet.
+      desk.insert(0, START);
+      cluster.pass(1_000);
+      for (int edit = 0; edit < 2_000; edit++) {
+        int at = cluster.random.nextInt(backlog.replica().length() - 2);
+        backlog.delete(at, at + 1 + edit % 2);
+        backlog.insert(at, edit % 9 == 0 ? "語" : "ab");
+      }
+      cluster.pass(2_000);
+    }
+
+    OpenStory newcomer = cluster.laptop("newcomer", guest, true).open("hot");
+
+    assertThat(newcomer.replica().text()).isEqualTo(backlog.replica().text());
+    assertThat(desk.replica().text()).isEqualTo(backlog.replica().text());
+  }
+
+  @Test
   void aBacklogCrossesSitesThatAreEightyMillisecondsApartInAFewRoundTrips() {
     cluster.delayBetweenServers(40);
     startStory();

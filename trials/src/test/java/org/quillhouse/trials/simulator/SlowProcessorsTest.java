@@ -90,11 +90,11 @@ class SlowProcessorsTest {
     assertThat(millis).filteredOn(each -> each > 4_500).hasSizeLessThanOrEqualTo(1);
   }
 
-  /// At a real home's speed.
+  /// At 2 µs an edit. A real home that has just started takes 1.4.
   @Test
   void fiftyAreSavedWithinFiveSeconds() {
     cluster.offerWeight /= 40;
-    writeOffline(50, 1_000, 40);
+    writeOffline(50, 1_000, 80);
 
     assertThat(returnWhileTyping(0))
         .as("the milliseconds until fifty backlogs are saved")

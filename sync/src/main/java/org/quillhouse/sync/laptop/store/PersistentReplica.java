@@ -245,10 +245,11 @@ public final class PersistentReplica {
   }
 
   /// Returns work for another thread.
-  public Supplier<Optional<BulkMerge>> prepareMerge(List<Delivery> deliveries) {
+  public Supplier<Optional<BulkMerge>> prepareMerge(
+      List<Delivery> deliveries, long issuer, BulkMerge.Goal goal) {
     History frozen = replica.history().frozen();
     List<Edit> parts = assembler.parts();
-    return () -> BulkMerge.of(frozen, parts, deliveries);
+    return () -> BulkMerge.of(frozen, parts, deliveries, issuer, goal);
   }
 
   /// As [#findFork(List)], for all that went into `merge`.
@@ -265,11 +266,7 @@ public final class PersistentReplica {
 
   /// Gives `merge` what the replica has got since it was prepared, and makes it the replica. It
   /// must have no fork, and no rebase may have come between.
-  public void adopt(BulkMerge merge, long issuer) {
-    var issued = new ArrayList<Receipt>();
-    for (int i = 0; i < merge.ends().size(); i++) {
-      issued.addAll(Receipt.allOf(issuer, merge.ends().get(i), merge.deliveries().get(i).tags()));
-    }
+  public void adopt(BulkMerge merge) {
     Replica merged = merge.replica();
     var since =
         new ArrayList<>(replica.history().lacking(merged.history().version(), Integer.MAX_VALUE));
@@ -283,7 +280,7 @@ public final class PersistentReplica {
     assembler = merge.assembler();
 
     merge.deliveries().forEach(delivery -> notePage(delivery.batch()));
-    receipts.expect(issued);
+    receipts.expect(merge.receipts());
     storyFile.addTogether(
         merge.deliveries().stream().map(it -> new StoryFileEntry.Page(it.batch())).toList(),
         SOON_MILLIS);

@@ -112,7 +112,10 @@ public final class PeerDownload {
 
   public void onPage(Vote end, byte[] batch) {
     if (takesLiveEdits()) {
-      afterStream(story.replica().addSavedPage(end, batch));
+      afterStream(
+          story.isHome()
+              ? story.replica().addSavedPage(end, batch)
+              : story.replica().loadSavedPage(end, batch));
     }
   }
 

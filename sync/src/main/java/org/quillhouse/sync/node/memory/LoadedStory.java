@@ -16,7 +16,7 @@ import org.quillhouse.sync.node.replica.ChangeDating;
 import org.quillhouse.sync.node.replica.HeapReservation;
 import org.quillhouse.sync.node.replica.LoadedReplica;
 import org.quillhouse.sync.node.replica.MeasuredParts;
-import org.quillhouse.sync.node.replica.SealedPage;
+import org.quillhouse.sync.node.replica.SavedPage;
 import org.quillhouse.sync.node.replica.SnapshotPages;
 import org.quillhouse.sync.node.replica.StoryLog;
 import org.quillhouse.sync.node.replica.StoryReplica;
@@ -169,7 +169,7 @@ public final class LoadedStory {
 
   /// Keeps a page that has just been saved as part of the snapshot. A log comes back from disk as
   /// unsaved edits, which take ten times the memory, so the snapshot is written every few pages.
-  public void adopt(SealedPage page) {
+  public void adopt(SavedPage page) {
     if (pages.adopt(page)
         && ++adoptedPages % PAGES_PER_SNAPSHOT == 0
         && log != null

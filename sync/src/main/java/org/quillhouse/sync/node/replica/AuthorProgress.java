@@ -345,8 +345,13 @@ public final class AuthorProgress {
   void addSaved(MeasuredParts parts) {
     checkState(
         saved == applied && parts.edits().getFirst().number() == saved, "saved steps have no gap");
-    applied = parts.edits().getLast().end();
-    appliedSum += parts.sum();
+    addSaved(new Vote(author, parts.edits().getLast().end(), appliedSum + parts.sum()));
+  }
+
+  /// The same for the steps up to `end`.
+  void addSaved(Vote end) {
+    applied = end.count();
+    appliedSum = end.checksum();
     saved = applied;
     savedSum = appliedSum;
   }

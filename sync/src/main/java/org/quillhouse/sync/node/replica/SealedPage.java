@@ -2,16 +2,13 @@ package org.quillhouse.sync.node.replica;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.EditLists;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.text.edit.Prerequisites;
 import org.quillhouse.text.edit.Transactions;
-import org.quillhouse.text.history.Version;
 
 /// One author's consecutive, whole transactions, together with the packed bytes in which their
 /// laptop sent them. A node logs, forwards and streams those very bytes, and keeps them as a page
@@ -28,12 +25,10 @@ public final class SealedPage {
 
   private final byte[] batch;
   private final MeasuredParts parts;
-  private final Version needs;
 
   private SealedPage(byte[] batch, List<Edit> edits, Checksum checksum) {
     this.batch = batch;
     parts = new MeasuredParts(edits, checksum, batch);
-    needs = Version.of(Prerequisites.needsOf(edits));
   }
 
   /// Returns null unless `edits`, which were decoded from `batch`, can be kept as those bytes.
@@ -87,12 +82,5 @@ public final class SealedPage {
   int graceMillis() {
     return Math.clamp(
         parts.bytesToKeep() / BYTES_PER_GRACE_MILLI, 1, StoryReplica.MAX_GRACE_MILLIS);
-  }
-
-  SnapshotPages.Page forSnapshot() {
-    int weight = (int) parts.weight();
-    Version reach = Version.of(Map.of(author(), end()));
-    return new SnapshotPages.Page(
-        batch, reach, needs, weight, Map.of(author().user(), weight), new long[0]);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.EditLists;
 import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Prerequisites;
 import org.quillhouse.text.history.History;
@@ -110,12 +111,14 @@ public final class SnapshotPages {
   /// Takes a laptop's page, which has just been saved, for the next one here. If it builds on the
   /// tail, the two are packed together, so that the pages behind it need not be. Says whether a
   /// page was added: a small one stays in the tail, and so does any behind a long tail.
-  public boolean adopt(SealedPage sealedPage) {
-    Page page = sealedPage.forSnapshot();
+  public boolean adopt(SavedPage page) {
+    Author author = page.end().author();
     if (page.weight() < PAGE_WEIGHT / 8) {
       return false;
-    } else if (mayBeFollowedBy(page)) {
-      add(page);
+    } else if (saved.canFollow(sealed, author, page.edits().getFirst().number())) {
+      Version reach = Version.of(Map.of(author, page.end().count()));
+      Map<String, Integer> weights = Map.of(author.user(), page.weight());
+      add(new Page(page.batch(), reach, Version.EMPTY, page.weight(), weights, new long[0]));
       sealAtWeight += page.weight();
     } else if (saved.weight() - page.weight() < sealAtWeight) {
       add(Page.pack(saved.lacking(sealed, 2 * PAGE_WEIGHT)));

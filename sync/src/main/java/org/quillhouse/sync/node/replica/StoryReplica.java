@@ -49,11 +49,14 @@ public final class StoryReplica implements KnownSteps {
   public interface Listener {
     void onApplied(MeasuredParts parts);
 
+    /// In place of the other, for [#loadSavedPage].
+    default void onApplied(SavedPage page) {}
+
     /// @param was what the first of the parts had been here, if it had been here unsaved
     void onSaved(List<Edit> parts, @Nullable Unsaved was);
 
     /// In place of [#onSaved] for each of its transactions.
-    default void onSaved(SealedPage page) {
+    default void onSaved(SavedPage page) {
       onSaved(page.edits(), null);
     }
 
@@ -266,6 +269,41 @@ public final class StoryReplica implements KnownSteps {
     return edits.stream().allMatch(this::addSaved);
   }
 
+  /// The same for a replica that has no log and casts no votes, at a tenth of the cost. The bytes
+  /// go straight into the history, and the home's checksum is taken on trust, as its edits are.
+  public boolean loadSavedPage(Vote end, byte[] batch) {
+    int from = saved.count(end.author());
+    if (end.count() <= from || count(end.author()) > from || !arriving.isEmpty()) {
+      return addSavedPage(end, batch);
+    }
+    long weightBefore = saved.weight();
+    try {
+      saved.applyPage(batch, Protocol.MAX_BATCH_WEIGHT, arriving);
+    } finally {
+      // Even a bad page may have applied in part.
+      if (saved.count(end.author()) > from) {
+        int weight = (int) (saved.weight() - weightBefore);
+        onLoaded(new SavedPage(batch, saved.viewOf(end.author(), from), weight, end));
+      }
+    }
+    return hasSaved(end);
+  }
+
+  private void onLoaded(SavedPage page) {
+    AuthorProgress progress = progressOf(page.end().author());
+    if (saved.count(progress.author) != page.end().count()) {
+      onAppendedSaved(progress, measure(page.edits()));
+      return;
+    }
+    digest += page.end().checksum() - progress.appliedSum();
+    progress.addSaved(page.end());
+    usage.recount(progress);
+    if (listener != null) {
+      listener.onApplied(page);
+      listener.onSaved(page);
+    }
+  }
+
   private boolean saveIfHere(Vote end) {
     return has(end) && save(get(end.author()), end.count()) && hasSaved(end);
   }
@@ -332,16 +370,19 @@ public final class StoryReplica implements KnownSteps {
       count++;
     }
     if (count > 0) {
-      MeasuredParts added = count == edits.size() ? parts : measure(edits.subList(0, count));
-      progress.addSaved(added);
-      usage.recount(progress);
-      digest += added.sum();
-      if (listener != null) {
-        listener.onApplied(added);
-        listener.onSaved(added.edits(), null);
-      }
+      onAppendedSaved(progress, count == edits.size() ? parts : measure(edits.subList(0, count)));
     }
     return count == edits.size();
+  }
+
+  private void onAppendedSaved(AuthorProgress progress, MeasuredParts added) {
+    progress.addSaved(added);
+    usage.recount(progress);
+    digest += added.sum();
+    if (listener != null) {
+      listener.onApplied(added);
+      listener.onSaved(added.edits(), null);
+    }
   }
 
   /// Moves the author's first `count` steps into the history, but for a transaction that they cut.
@@ -379,7 +420,9 @@ public final class StoryReplica implements KnownSteps {
     usage.countUnsaved(progress, page.parts(), page.graceMillis(), -1);
     recount(progress);
     if (listener != null) {
-      listener.onSaved(page);
+      int weight = (int) page.parts().weight();
+      listener.onSaved(
+          new SavedPage(page.batch(), page.edits(), weight, progress.voteAt(page.end())));
     }
   }
 

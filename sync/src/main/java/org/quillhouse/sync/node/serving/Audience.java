@@ -17,13 +17,12 @@ import org.quillhouse.sync.node.pacing.FanOutTimer;
 import org.quillhouse.sync.node.pacing.Pacing;
 import org.quillhouse.sync.node.pacing.PageChecks;
 import org.quillhouse.sync.node.replica.ReceiptIssuer;
-import org.quillhouse.sync.node.replica.SealedPage;
+import org.quillhouse.sync.node.replica.SavedPage;
 import org.quillhouse.sync.node.saving.EditSenders;
 import org.quillhouse.sync.node.saving.NodeSender;
 import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
-import org.quillhouse.sync.protocol.Vote;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 
@@ -176,13 +175,12 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   }
 
   /// The same for a page.
-  public void publish(SealedPage page) {
+  public void publish(SavedPage page) {
     boolean hadUnsent = hasUnsent();
-    Vote end = story.replica().get(page.author()).voteAt(page.end());
     if (!nodesHaveIt) {
-      toNodes.publish(page, end);
+      toNodes.publish(page);
     }
-    toLaptops.publish(page, end);
+    toLaptops.publish(page);
     onPublished(page.edits(), hadUnsent);
   }
 

@@ -18,6 +18,9 @@ public final class SimHost {
   public final String name;
   public final boolean isLaptop;
 
+  /// How much longer work on another thread takes here.
+  public long backgroundMicros;
+
   /// One way, to the nodes' switch.
   final int latencyMicros;
 

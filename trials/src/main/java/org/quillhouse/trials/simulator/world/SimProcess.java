@@ -57,7 +57,9 @@ public final class SimProcess implements Clock {
   /// The work is done at the last moment, so that it sees whatever the process has changed since.
   @Override
   public <T> void inBackground(Supplier<T> work, Consumer<T> then) {
-    after(1L << backgroundDelays.nextInt(12), () -> then.accept(work.get()));
+    after(
+        host.backgroundMicros + (1L << backgroundDelays.nextInt(12)),
+        () -> then.accept(work.get()));
   }
 
   public void after(long delayMicros, Runnable task) {
