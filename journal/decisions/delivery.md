@@ -35,3 +35,20 @@ older items. So a user's first poll without a record leaves a mark.
 `bench delivery` has run once, with three nodes, the deliverer and the customers on four cores of a machine whose load average was 230.
 The last customer had a flash after 293 ms in the median and 436 ms at worst, against a target of 250 ms. The sign-off itself took 131 ms.
 It has yet to run on a quiet machine.
+
+## A try at breaking it
+
+Somebody who had not written it pushed to seven mock customers from three real nodes with TLS.
+
+| Tried | Outcome |
+| --- | --- |
+| An item moves to another desk, language and subject, and is corrected, held, released and killed | Each former buyer got all four, and not the update. |
+| An embargoed item is killed | Nobody heard of it. |
+| New topics are loaded between an item and its kill | **The buyer of the broader topic never got the kill.** The sign-off now keeps its broader topics. |
+| The deliverer is paused, a second sends 15 revisions, and the first wakes | **It sent revisions 1 and 2 again, and stopped there.** A customer that keeps the last post was left with corrected words. It now posts only within 3 s of asking for a turn that it got. |
+| The first node is paused, then cut off, and another is killed | The next item came after 1.5 s, 0.1 s and 0.1 s. |
+| A customer never answers for a minute | Nobody else waited. It then got every hold and kill, and no killed words. |
+| 110 ninjs and 38 NewsML-G2 posts, with markup, `]]>` and U+FFFF in them | All passed IPTC's schemas, by validators other than the tests'. |
+
+Reading showed one more fault. Nodes were asked in the order of `cluster.json`, so a silent first rack of ten would have cost each turn 10 s. The racks now alternate.
+A pause between the check of the turn and the write can still send one old post, so customers must keep the highest version.

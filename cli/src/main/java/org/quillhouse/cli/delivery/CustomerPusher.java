@@ -114,6 +114,11 @@ final class CustomerPusher {
         pause = Collections.min(List.of(pause.multipliedBy(2), LONGEST_RETRY))) {
       Customer to = customer;
       Optional<byte[]> body = source.item(item, to.terms().format());
+      if (!source.hasTurn()) {
+        // This process may have been paused, while another sent later revisions.
+        Thread.sleep(FIRST_RETRY);
+        continue;
+      }
       Optional<String> failure =
           body.isEmpty() ? Optional.empty() : webhooks.post(to, item.id(), body.get());
       if (failure.isEmpty()) {

@@ -55,7 +55,7 @@ final class Deliverer {
           savedAtNanos = System.nanoTime();
         }
       } else {
-        saveProgress();
+        // The other deliverer may have saved later places by now.
         stopAllBut(Set.of());
       }
       Thread.sleep(BEAT_TIME);

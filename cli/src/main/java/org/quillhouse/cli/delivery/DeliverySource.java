@@ -7,6 +7,7 @@ import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,6 +17,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.ClusterFile;
@@ -48,10 +50,23 @@ final class DeliverySource {
   private final Tokens tokens;
   private final Map<String, FutureTask<Optional<byte[]>>> items = new ConcurrentHashMap<>();
   private volatile int lastToAnswer;
+  private volatile long turnEndsNanos = System.nanoTime();
 
   DeliverySource(ClusterFolder folder) {
     String ca = folder.clusterFile().ca();
-    urls = folder.clusterFile().nodes().stream().map(ClusterFile.Entry::url).toList();
+    List<ClusterFile.Entry> nodes = folder.clusterFile().nodes();
+    // The racks take turns, so that a silent one costs one timeout and not one for each node.
+    ToLongFunction<ClusterFile.Entry> placeInRack =
+        node ->
+            nodes.stream()
+                .limit(nodes.indexOf(node))
+                .filter(it -> it.rack().equals(node.rack()))
+                .count();
+    urls =
+        nodes.stream()
+            .sorted(Comparator.comparingLong(placeInRack))
+            .map(ClusterFile.Entry::url)
+            .toList();
     http = NodeClient.builder(ca == null ? null : Path.of(ca)).connectTimeout(TIMEOUT).build();
     tokens = new Tokens(folder.secret(), InstantSource.system());
   }
@@ -60,16 +75,31 @@ final class DeliverySource {
   /// does.
   Optional<DeliveryRoutes.Turn> askForTurn(DeliveryRoutes.Heartbeat beat)
       throws InterruptedException {
-    return send(0, DeliveryRoutes.TURN, beat, TURN_TIMEOUT, 200)
-        .map(it -> Json.readAnswer(it.body(), DeliveryRoutes.Turn.class));
+    for (int node = 0; node < urls.size(); node++) {
+      long askedNanos = System.nanoTime();
+      Optional<DeliveryRoutes.Turn> turn =
+          sendTo(node, DeliveryRoutes.TURN, beat, TURN_TIMEOUT)
+              .map(it -> Json.readAnswer(it.body(), DeliveryRoutes.Turn.class));
+      if (turn.isPresent()) {
+        turnEndsNanos =
+            askedNanos + (turn.get().isYours() ? DeliveryRoutes.TURN_TIME.toNanos() : 0);
+        return turn;
+      }
+    }
+    return Optional.empty();
+  }
+
+  /// Whether the node that last gave this deliverer the turn cannot yet have given it to another.
+  boolean hasTurn() {
+    return System.nanoTime() - turnEndsNanos < 0;
   }
 
   <T> Optional<T> get(String path, Class<T> type) throws InterruptedException {
-    return send(lastToAnswer, path, null, TIMEOUT, 200).map(it -> Json.readAnswer(it.body(), type));
+    return send(path, null, TIMEOUT).map(it -> Json.readAnswer(it.body(), type));
   }
 
   boolean save(DeliveryProgress progress) throws InterruptedException {
-    return send(lastToAnswer, DeliveryRoutes.PROGRESS, progress, TIMEOUT, 200).isPresent();
+    return send(DeliveryRoutes.PROGRESS, progress, TIMEOUT).isPresent();
   }
 
   /// Asks until a node answers.
@@ -112,7 +142,7 @@ final class DeliverySource {
   private HttpResponse<byte[]> insist(String path, int... alsoFinal) throws InterruptedException {
     for (int round = 1; ; round = Math.min(round + 1, 12)) {
       Optional<HttpResponse<byte[]>> answer =
-          send(lastToAnswer, path, null, TIMEOUT.multipliedBy(round), alsoFinal);
+          send(path, null, TIMEOUT.multipliedBy(round), alsoFinal);
       if (answer.isPresent()) {
         return answer.get();
       }
@@ -124,37 +154,43 @@ final class DeliverySource {
   ///
   /// @param body to be posted as JSON, or null for a GET
   private Optional<HttpResponse<byte[]>> send(
-      int first, String path, @Nullable Object body, Duration timeout, int... alsoFinal)
+      String path, @Nullable Object body, Duration timeout, int... alsoFinal)
       throws InterruptedException {
+    int first = lastToAnswer;
     for (int tried = 0; tried < urls.size(); tried++) {
       int node = (first + tried) % urls.size();
-      URI url = URI.create(urls.get(node) + path);
-      // As a customer, since an admin would be given killed words.
-      String token =
-          path.startsWith("/api/stories/")
-              ? tokens.issue("(deliver)", UserRole.WIRE, Duration.ofMinutes(10))
-              : tokens.issueFor(url, "(deliver)");
-      var request = HttpRequest.newBuilder(url).header("Authorization", "Bearer " + token);
-      if (body != null) {
-        request.POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
-      }
-      var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
-      try {
-        HttpResponse<byte[]> answer = pending.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
-        if (answer.statusCode() == 200
-            || IntStream.of(alsoFinal).anyMatch(it -> it == answer.statusCode())) {
-          // A node that is cut off still gives out turns.
-          if (!path.equals(DeliveryRoutes.TURN)) {
-            lastToAnswer = node;
-          }
-          return Optional.of(answer);
-        }
-      } catch (ExecutionException | TimeoutException _) {
-        // The next node is asked.
-      } finally {
-        pending.cancel(true);
+      Optional<HttpResponse<byte[]>> answer = sendTo(node, path, body, timeout, alsoFinal);
+      if (answer.isPresent()) {
+        lastToAnswer = node;
+        return answer;
       }
     }
     return Optional.empty();
+  }
+
+  private Optional<HttpResponse<byte[]>> sendTo(
+      int node, String path, @Nullable Object body, Duration timeout, int... alsoFinal)
+      throws InterruptedException {
+    URI url = URI.create(urls.get(node) + path);
+    // As a customer, since an admin would be given killed words.
+    String token =
+        path.startsWith("/api/stories/")
+            ? tokens.issue("(deliver)", UserRole.WIRE, Duration.ofMinutes(10))
+            : tokens.issueFor(url, "(deliver)");
+    var request = HttpRequest.newBuilder(url).header("Authorization", "Bearer " + token);
+    if (body != null) {
+      request.POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
+    }
+    var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+    try {
+      HttpResponse<byte[]> answer = pending.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
+      int status = answer.statusCode();
+      return Optional.of(answer)
+          .filter(_ -> status == 200 || IntStream.of(alsoFinal).anyMatch(it -> it == status));
+    } catch (ExecutionException | TimeoutException _) {
+      return Optional.empty();
+    } finally {
+      pending.cancel(true);
+    }
   }
 }

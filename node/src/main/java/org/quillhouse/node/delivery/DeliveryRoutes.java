@@ -39,7 +39,7 @@ public final class DeliveryRoutes implements Feature {
   public static final String PROGRESS = "/api/delivery/progress";
   public static final String TURN = "/api/delivery/turn";
 
-  private static final Duration TURN_TIME = Duration.ofSeconds(3);
+  public static final Duration TURN_TIME = Duration.ofSeconds(3);
   private static final int MAX_NAMES = 200;
 
   public record Provider(String name) {}

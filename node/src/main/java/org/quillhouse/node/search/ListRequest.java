@@ -38,7 +38,7 @@ record ListRequest(SearchQuery query, List<Integer> slots) {
       if (limit < 1 || limit > SearchQuery.MAX_LIMIT) {
         throw new IllegalArgumentException("The limit is from 1 to " + SearchQuery.MAX_LIMIT + ".");
       }
-      boolean mine = value(request, "mine").equals("true");
+      boolean mine = isOn(request, "mine");
       if (mine && given(request, "writer").isPresent()) {
         throw new IllegalArgumentException("Give mine or writer, not both.");
       }
@@ -108,6 +108,9 @@ record ListRequest(SearchQuery query, List<Integer> slots) {
   }
 
   private static Optional<String> given(ApiRequest request, String name) {
+    if (values(request, name).size() > 1) {
+      throw HttpProblem.badRequest("Give " + name + " only once.");
+    }
     return values(request, name).stream().findFirst();
   }
 

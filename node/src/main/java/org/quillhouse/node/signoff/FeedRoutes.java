@@ -152,7 +152,7 @@ public final class FeedRoutes implements Feature {
       SignOffs signOffs =
           known != null ? known : feeds.current().feed().publisher().signOffsOf(item.story());
       ledgers.put(item.story(), signOffs);
-      entitlements.put(item, customers.entitlementTo(item.id(), signOffs));
+      entitlements.put(item, Entitlement.to(item.id(), signOffs));
     }
     return entitlements;
   }

@@ -19,6 +19,7 @@ import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.node.signoff.customer.Customers;
+import org.quillhouse.node.signoff.customer.Entitlement;
 import org.quillhouse.node.signoff.feed.Publisher;
 import org.quillhouse.node.signoff.feed.SignedTextStore;
 import org.quillhouse.node.signoff.item.Fate;
@@ -267,8 +268,7 @@ public final class SignOffRoutes implements Feature {
     SignOffs signOffs = signOffsOf(request.name("story"));
     SignOffRecord signOff = signOffs.find(request.name("id")).orElseThrow(CustomerAccess::notFound);
     Optional<Customer> customer = customers.limiting(request);
-    if (customer.isPresent()
-        && !customers.entitlementTo(signOff.id(), signOffs).includes(customer.get())) {
+    if (customer.isPresent() && !Entitlement.to(signOff.id(), signOffs).includes(customer.get())) {
       throw CustomerAccess.notFound();
     }
     if (!request.may(UserAction.READ_OFF_THE_WIRE)) {

@@ -93,6 +93,19 @@ public final class MediaTopics implements Feature {
     return codes;
   }
 
+  /// The codes of all topics that these are part of.
+  public SortedSet<String> broaderThan(Collection<String> codes)
+      throws InterruptedException, CoreBusyException {
+    var broader = new TreeSet<String>();
+    for (String code : codes) {
+      Topic topic = byCode().get(code);
+      while (topic != null && !topic.broader.isEmpty() && broader.add(topic.broader)) {
+        topic = byCode().get(topic.broader);
+      }
+    }
+    return broader;
+  }
+
   private ApiResponse load(ApiRequest request) throws InterruptedException, CoreBusyException {
     Topic[] topics = request.json(Topic[].class);
     for (Topic topic : topics) {

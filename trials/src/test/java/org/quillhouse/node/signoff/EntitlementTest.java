@@ -10,12 +10,9 @@ import org.quillhouse.node.signoff.customer.Customer.Purchase;
 import org.quillhouse.node.signoff.customer.Entitlement;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffSummary;
-import org.quillhouse.node.topics.MediaTopics;
 
 /// Which customers get a sign-off. `DeliveryTest` has real nodes.
 class EntitlementTest {
-  private static final Map<String, MediaTopics.Topic> TOPICS =
-      Map.of("20001065", new MediaTopics.Topic("20001065", "soccer", "15000000"));
 
   private final FakeWire wire = new FakeWire();
 
@@ -23,6 +20,7 @@ class EntitlementTest {
   void anItemMustPassEachKindOfFilterThatIsBought() {
     FakeWire.Ask ask = wire.release("final");
     ask.fields.putAll(Map.of("desk", "Sport ", "language", "pt-BR", "subject:20001065", "soccer"));
+    ask.fields.put("broader-subjects", "15000000");
     SignOffSummary item = wire.sign(ask);
 
     assertThat(
@@ -70,7 +68,7 @@ class EntitlementTest {
   }
 
   private boolean gets(Customer customer, SignOffSummary item) {
-    return Entitlement.to(item.id(), wire.signOffsOf(item.story()), TOPICS).includes(customer);
+    return Entitlement.to(item.id(), wire.signOffsOf(item.story())).includes(customer);
   }
 
   private static Purchase desk(String name) {

@@ -71,11 +71,49 @@ class DeliveryTest {
   }
 
   @Test
+  void aKillReachesThoseWhoHadTheItemThoughItsTopicHasMoved() {
+    ApiUser admin = user("root", "admin", "n2");
+    admin.json("PUT", "/topics", "[{'code':'20001065','name':'soccer','broader':'15000000'}]");
+    command("customer", "set", "fans", "--subject", "15000000");
+    String item = release("derby", "{'subjects':['20001065']}");
+
+    admin.json("PUT", "/topics", "[{'code':'20001065','name':'soccer','broader':'10000000'}]");
+
+    String kill = eve.sign("derby", "kill", item);
+    assertThat(user("fans", "wire", "n3").json("/wire").get("items").findValuesAsString("id"))
+        .contains(kill);
+  }
+
+  @Test
+  void aDelivererThatWakesFromAPauseSendsNoOldRevision() throws IOException {
+    HttpServer receiver = startReceiver();
+    String url = "http://127.0.0.1:" + receiver.getAddress().getPort();
+    command("customer", "set", "herald", "--desk", "weather", "--push", url + "/herald");
+    var deliverers = new ArrayList<>(List.of(deliverer()));
+    try {
+      String first = release("storm", "{'desk':'weather'}");
+      eventually(() -> assertThat(idsTakenBy("/herald")).contains(first));
+      Launcher.pause(deliverers);
+      deliverers.add(deliverer());
+      String wrong = eve.sign("storm", "update", first);
+      String right = eve.sign("storm", "correction", wrong);
+      eventually(() -> assertThat(idsTakenBy("/herald")).contains(right));
+
+      Launcher.signal(deliverers.getFirst(), "CONT");
+      String last = release("calm", "{'desk':'weather'}");
+      eventually(() -> assertThat(idsTakenBy("/herald")).contains(last));
+
+      assertThat(postsTo("/herald")).extracting(Post::id).containsOnlyOnce(wrong);
+    } finally {
+      deliverers.forEach(Launcher::kill);
+      receiver.stop(0);
+      command("customer", "set", "herald", "--desk", "weather");
+    }
+  }
+
+  @Test
   void aDeadCustomerDelaysNobodyAndMissesNoKillThoughItsDelivererDies() throws Exception {
-    HttpServer receiver =
-        HttpServer.create(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::receive);
-    receiver.start();
+    HttpServer receiver = startReceiver();
     String url = "http://127.0.0.1:" + receiver.getAddress().getPort();
     command("provider", "The Agency");
     String secret =
@@ -128,6 +166,14 @@ class DeliveryTest {
       deliverers.forEach(Launcher::kill);
       receiver.stop(0);
     }
+  }
+
+  private HttpServer startReceiver() throws IOException {
+    HttpServer receiver =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", this::receive);
+    receiver.start();
+    return receiver;
   }
 
   private void receive(HttpExchange exchange) throws IOException {

@@ -2,13 +2,11 @@ package org.quillhouse.node.signoff.customer;
 
 import java.time.Instant;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.signoff.item.SignOffRecord;
-import org.quillhouse.node.topics.MediaTopics;
 import org.quillhouse.sync.DeskFields;
 
 /// A `wire` user that has a record.
@@ -36,42 +34,35 @@ public record Customer(
     }
 
     /// @param fields of a sign-off with words
-    boolean covers(Map<String, String> fields, Map<String, MediaTopics.Topic> topics) {
+    boolean covers(Map<String, String> fields) {
       return (desks.isEmpty()
               || desks.contains(DeskFields.folded(fields.getOrDefault(DeskFields.DESK, ""))))
           && (languages.isEmpty()
               || !Collections.disjoint(
                   languages, DeskFields.rangesOf(fields.getOrDefault(DeskFields.LANGUAGE, ""))))
-          && (subjects.isEmpty()
-              || !Collections.disjoint(
-                  subjects, withBroader(DeskFields.subjectsIn(fields), topics)));
+          && (subjects.isEmpty() || !Collections.disjoint(subjects, withBroader(fields)));
     }
 
-    private static Set<String> withBroader(
-        List<String> codes, Map<String, MediaTopics.Topic> topics) {
-      var all = new HashSet<String>();
-      for (String code : codes) {
-        for (String at = code; all.add(at); ) {
-          MediaTopics.Topic topic = topics.get(at);
-          at = topic == null ? at : topic.broader();
-        }
-      }
-      return all;
+    private static List<String> withBroader(Map<String, String> fields) {
+      String broader = fields.getOrDefault(SignOffRecord.BROADER_SUBJECTS, "");
+      return Stream.concat(
+              DeskFields.subjectsIn(fields).stream(), Stream.of(broader.split(" ", -1)))
+          .toList();
     }
   }
 
   public record Past(Purchase purchase, Instant until) {}
 
   /// Whether it has bought these words.
-  public boolean hasBought(Map<String, String> fields, Map<String, MediaTopics.Topic> topics) {
-    return terms.purchase.covers(fields, topics);
+  public boolean hasBought(Map<String, String> fields) {
+    return terms.purchase.covers(fields);
   }
 
   /// Whether it can have fetched these words at any time since they were signed off.
-  public boolean couldHaveHad(SignOffRecord words, Map<String, MediaTopics.Topic> topics) {
-    return hasBought(words.fields(), topics)
+  public boolean couldHaveHad(SignOffRecord words) {
+    return hasBought(words.fields())
         || earlier.stream()
-            .anyMatch(it ->
-                words.takenAt().isBefore(it.until) && it.purchase.covers(words.fields(), topics));
+            .anyMatch(
+                it -> words.takenAt().isBefore(it.until) && it.purchase.covers(words.fields()));
   }
 }

@@ -22,7 +22,6 @@ import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.orders.AdminWriteQuorum;
 import org.quillhouse.node.signoff.item.SignOffRecord;
-import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.node.topics.MediaTopics;
 import org.quillhouse.sync.DeskFields;
@@ -79,11 +78,6 @@ public final class Customers {
     return customer;
   }
 
-  public Entitlement entitlementTo(String id, SignOffs signOffs)
-      throws InterruptedException, CoreBusyException {
-    return Entitlement.to(id, signOffs, topics.byCode());
-  }
-
   /// Adds the agency's name and the subjects' names to a new sign-off's fields, so that its item
   /// never changes.
   public void addNamesTo(Map<String, String> fields)
@@ -92,6 +86,11 @@ public final class Customers {
       MediaTopics.Topic topic = topics.byCode().get(code);
       fields.put(
           DeskFields.SUBJECT + code, topic == null || topic.name().isEmpty() ? code : topic.name());
+    }
+    Set<String> broader = topics.broaderThan(DeskFields.subjectsIn(fields));
+    if (!broader.isEmpty()) {
+      // Or a later file of topics could keep a kill from those who had the item.
+      fields.put(SignOffRecord.BROADER_SUBJECTS, String.join(" ", broader));
     }
     String provider = ledger.get().provider;
     if (!provider.isEmpty()) {
@@ -132,13 +131,14 @@ public final class Customers {
 
   public void setProvider(String name, Runnable check)
       throws InterruptedException, CoreBusyException {
-    ledger.change(
-        it -> it.provider.equals(name) ? Optional.empty() : checked(new Entry(null, name), check));
-  }
-
-  private static Optional<String> checked(Entry entry, Runnable check) {
-    check.run();
-    return Optional.of(Json.MAPPER.writeValueAsString(entry));
+    ledger.change(it -> {
+      if (it.provider.equals(name)) {
+        return Optional.empty();
+      } else if (!it.provider.isEmpty()) {
+        check.run();
+      }
+      return Optional.of(Json.MAPPER.writeValueAsString(new Entry(null, name)));
+    });
   }
 
   private static Customer changed(Customer was, Customer.Terms terms, FeedPlace present) {

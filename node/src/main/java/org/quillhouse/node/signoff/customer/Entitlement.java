@@ -1,12 +1,10 @@
 package org.quillhouse.node.signoff.customer;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffs;
-import org.quillhouse.node.topics.MediaTopics;
 
 /// Says which customers get one sign-off. New words go to those who have bought them. A correction,
 /// a hold, its lifting and a kill also go to all who could have had earlier words of the item,
@@ -14,22 +12,15 @@ import org.quillhouse.node.topics.MediaTopics;
 ///
 /// @param earlier the item's other words that may have gone out. It is empty if a loss may have
 ///   taken some, so that anybody could have had them.
-public record Entitlement(
-    SignOffRecord signOff,
-    Optional<List<SignOffRecord>> earlier,
-    Map<String, MediaTopics.Topic> topics) {
-  public static Entitlement to(
-      String id, SignOffs signOffs, Map<String, MediaTopics.Topic> topics) {
+public record Entitlement(SignOffRecord signOff, Optional<List<SignOffRecord>> earlier) {
+  public static Entitlement to(String id, SignOffs signOffs) {
     SignOffRecord signOff = signOffs.find(id).orElseThrow();
     boolean amends = signOff.follows() != null && signOff.kind() != SignOffKind.UPDATE;
-    return new Entitlement(
-        signOff, amends ? signOffs.wordsOutBefore(id) : Optional.of(List.of()), topics);
+    return new Entitlement(signOff, amends ? signOffs.wordsOutBefore(id) : Optional.of(List.of()));
   }
 
   public boolean includes(Customer customer) {
-    return (signOff.kind().hasWords() && customer.hasBought(signOff.fields(), topics))
-        || earlier
-            .map(all -> all.stream().anyMatch(it -> customer.couldHaveHad(it, topics)))
-            .orElse(true);
+    return (signOff.kind().hasWords() && customer.hasBought(signOff.fields()))
+        || earlier.map(all -> all.stream().anyMatch(it -> customer.couldHaveHad(it))).orElse(true);
   }
 }

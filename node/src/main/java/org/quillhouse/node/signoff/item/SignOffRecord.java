@@ -50,6 +50,9 @@ public record SignOffRecord(
   /// The field that names the agency. A node adds it.
   public static final String PROVIDER = "provider";
 
+  /// Among the fields, the codes of all topics that included its subjects, with spaces between.
+  public static final String BROADER_SUBJECTS = "broader-subjects";
+
   private static final int ID_DIGITS = 32;
   private static final Instant YEAR_10000 = Instant.parse("+10000-01-01T00:00:00Z");
 
