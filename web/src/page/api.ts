@@ -18,14 +18,14 @@ export function findNodesWith(source: () => readonly string[]): void {
 
 /**
  * The first answer that is not a 5xx, or else the last failure. It is sent with the user's token,
- * unless `request` has an Authorization header.
+ * unless `request` has an Authorization header. One that `waits` for news is not taken to be slow.
  *
  * @param onTry is called for each server that is asked. Any of them may act on the request,
  *   whatever the answer of another.
  */
 export function askCluster(
   path: string,
-  request: RequestInit = {},
+  { waits, ...request }: RequestInit & { waits?: boolean } = {},
   onTry?: () => void,
 ): Promise<Response> {
   const headers = new Headers(request.headers);
@@ -41,7 +41,7 @@ export function askCluster(
       const server = untried.shift();
       if (server === undefined) return;
       onTry?.();
-      racing = setTimeout(tryNext, RACE_MILLIS);
+      if (!waits) racing = setTimeout(tryNext, RACE_MILLIS);
       const attempt = new AbortController();
       const signal = AbortSignal.any([attempt.signal, ...(request.signal ? [request.signal] : [])]);
       underWay.add(attempt);

@@ -8,7 +8,7 @@ const UNSPACED = String.raw`[\p{sc=Han}\p{sc=Hiragana}\p{sc=Katakana}\p{sc=Hangu
 
 /** A word or one letter of those. On a whole story this is far quicker than the segmenter. */
 const QUICK_WORD = new RegExp(
-  String.raw`${UNSPACED}|(?:(?!${UNSPACED})[\p{L}\p{M}\p{N}\u00ad\u200c\u200d\u2060])+`,
+  String.raw`${UNSPACED}|\p{L}(?:\.\p{L})+(?!\p{L})|\d+(?:,\d+)+|(?:(?!${UNSPACED})[\p{L}\p{M}\p{N}\u00ad\u200c\u200d\u2060])+`,
   "gu",
 );
 
@@ -28,8 +28,22 @@ export function termOf(word: string): string {
       .replaceAll("ς", "σ")
       .replace(/['’]s$/, "")
       .replace(ELIDED, "")
-      .replaceAll("’", "'"),
+      .replaceAll("’", "'")
+      .replace(/^\p{L}(\.\p{L})+$/u, (initials) => initials.replaceAll(".", ""))
+      .replace(/^[1-9]\d{0,2}(,\d{3})+(\.\d+)?$/, (figure) => figure.replaceAll(",", "")),
   );
+}
+
+/** One word or phrase of a search, with the minus sign that rules it out, if any. */
+const PART = /(-(?=[\p{L}"“”]))?(?:["“”][^"“”]*["“”]?|[^\s"“”]+)/gu;
+
+/** A search without what it rules out. */
+export function wantedIn(searched: string): string {
+  return searched.replace(PART, (part, minus) => (minus ? "" : part)).trim();
+}
+
+export function ruledOutIn(searched: string): string[] {
+  return [...searched.matchAll(PART)].flatMap(([part, minus]) => (minus ? [part] : []));
 }
 
 /** `text` cut into its words and what lies between them. */

@@ -192,7 +192,11 @@ test("an embargoed story shows as released when its time comes", async () => {
   (await script.laptop.open(story)).setField("embargo", new Date(Date.now() + 4_000).toISOString());
   await expect.poll(() => ana.page.getByLabel("Embargo").inputValue()).not.toBe("");
 
-  await release(ana);
+  await ana.button("Sign off…").click();
+  await dialogOf(ana).waitFor();
+  // On a slow machine the embargo is over by now.
+  for (const box of await ana.page.getByLabel("Send it at once").all()) await box.check();
+  await send(ana);
 
   await showsState(rui, "Released");
   expect(await onTheWire()).toMatchObject([{ text: "Rates rise." }]);
@@ -562,6 +566,33 @@ test("sending again does not break an embargo that was set meanwhile", async () 
 
   await ana.page.getByText(/The embargo has changed.*earlier try may still go out/).waitFor();
   expect(await onTheWire()).toEqual([]);
+});
+
+test("a past embargo, a release that crossed a colleague's and a blank reason are each pointed out", async () => {
+  const [ana, ben] = await Promise.all([editorWith("Polls close."), arrive("ben", 1)]);
+  await ana.page.locator("input[name=embargo]").fill("2020-01-06T09:30");
+  await expect.poll(() => ben.page.locator("input[name=embargo]").inputValue()).not.toBe("");
+  let bensRelease: Promise<void> | undefined;
+  await ana.machine.context.route(/\/sign-offs$/, async (route) => {
+    if (route.request().method() === "POST") bensRelease ??= send(ben);
+    await bensRelease;
+    // The page gives up a try that another node has overtaken.
+    await route.continue().catch(() => {});
+  });
+  await ben.button("Wire").click();
+  for (const tab of [ana, ben]) {
+    await tab.button("Sign off…").click();
+    await failToSend(tab);
+    await tab.page.getByLabel("Send it at once").check();
+  }
+
+  await ana.button("Send to the wire").click();
+
+  await ana.page.getByText(/ben signed this story off at the same time/).waitFor();
+  await ben.button("Kill").nth(1).click();
+  await ben.page.getByLabel("Only this one").check();
+  await ben.page.getByLabel("Reason").fill("  ");
+  await failToSend(ben);
 });
 
 test("sending again does not double a colleague's release", async () => {

@@ -30,7 +30,9 @@ const everyNodeLists = (query: string, state: string | null) =>
 test("a story that was handed in offline reaches the desk, and leaves its list once it is sent", async () => {
   const [dev, desk] = await Promise.all([arrive("dev"), atTheDesk("ana", "?state=ready")]);
   // The desk announces only what its first answer lacked.
-  await desk.page.waitForResponse(/count=true&state=ready/);
+  await desk.page.waitForFunction(() =>
+    performance.getEntriesByType("resource").some(({ name }) => name.includes("/api/ready")),
+  );
   dev.proxy.cut();
   await dev.paste("The jury has returned.");
   await dev.headline.fill("Verdict due");

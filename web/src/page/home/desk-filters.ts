@@ -15,7 +15,13 @@ type Name = keyof typeof LABELS;
 
 /** The list's filters by desk, person, language, subject and date, and its order. */
 export class DeskFilters {
-  readonly element = element("div", { class: "desk-filters" });
+  readonly #boxes = element("div", { class: "desk-filters" });
+  readonly element = element(
+    "details",
+    { class: "more-filters" },
+    element("summary", {}, "More filters"),
+    this.#boxes,
+  );
   readonly #controls = new Map<Name, HTMLInputElement | HTMLSelectElement>();
 
   /** @param asked has them under the same names as the API does */
@@ -26,10 +32,13 @@ export class DeskFilters {
       control.value = value;
       control.addEventListener("input", onChange);
       this.#controls.set(name, control);
-      this.element.append(
+      this.#boxes.append(
         element("label", {}, element("span", { class: "eyebrow" }, LABELS[name]), control),
       );
     }
+    // On a phone they would fill the first screen.
+    this.element.open =
+      matchMedia("(width > 40rem)").matches || Object.keys(this.values).length > 0;
   }
 
   /** Those that are set. */

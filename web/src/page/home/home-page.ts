@@ -71,7 +71,6 @@ export function showHome(laptop: Laptop, onNewStory: (idPrefix: string) => void)
     ),
     notices.element,
   );
-  start.focus();
 }
 
 function connectionState({ node, rejection }: Laptop, connecting: boolean): [string, string] {

@@ -28,8 +28,6 @@ export interface Listing {
   cursor: string | null;
   /** Of all pages together, if that was asked for. */
   count: number | null;
-  /** In a counted list of ready stories: what changes whenever a desk's do. */
-  desks: Record<string, { digest: number }>;
 }
 
 export interface ListQuery {
@@ -42,8 +40,6 @@ export interface ListQuery {
   limit: number;
   /** Any other parameters of `GET /api/stories`. */
   more: Record<string, string>;
-  /** The desk whose editors this is polled together with, if not the one that it asks for. */
-  inStepWith?: string;
 }
 
 /**
@@ -52,20 +48,19 @@ export interface ListQuery {
  */
 const SHARED_POLL_MILLIS = 1_000;
 const UNSHARED_POLL_MILLIS = 10_000;
-const HIDDEN_POLL_MILLIS = 5_000;
+
 const RETRY_MILLIS = 2_000;
 const TIMEOUT_MILLIS = 5_000;
 
 /** Polls the cluster with one query for the list of stories. */
 export class ListPoller {
   readonly #listener: (listing: Listing | "unreachable") => void;
-  readonly #whileHidden: "slow" | "stop";
+
   #query: ListQuery | undefined;
   #round = new AbortController();
   #wake = () => {};
 
-  constructor(whileHidden: "slow" | "stop", listener: (listing: Listing | "unreachable") => void) {
-    this.#whileHidden = whileHidden;
+  constructor(listener: (listing: Listing | "unreachable") => void) {
     this.#listener = listener;
     document.addEventListener("visibilitychange", () => this.follow(this.#query));
     addEventListener("online", () => this.follow(this.#query));
@@ -76,42 +71,50 @@ export class ListPoller {
     this.#query = query;
     this.#round.abort();
     this.#round = new AbortController();
-    const isStopped = document.hidden && this.#whileHidden === "stop";
-    if (query && !isStopped) void this.#keepAsking(query, this.#round.signal);
+    if (query && !document.hidden) void this.#keepAsking(query, this.#round.signal);
   }
 
-  /** Cuts short the wait for the next poll. */
+  /** Asks again now, or as soon as the answer that is under way has come. */
   askNow(): void {
     this.#wake();
   }
 
   async #keepAsking(query: ListQuery, ended: AbortSignal): Promise<void> {
     const isFiltered = Object.keys(query.more).some((name) => name !== "count" && name !== "order");
-    const visibleMillis =
+    const usualMillis =
       query.mine || query.words || isFiltered ? UNSHARED_POLL_MILLIS : SHARED_POLL_MILLIS;
-    const usualMillis = Math.max(visibleMillis, document.hidden ? HIDDEN_POLL_MILLIS : 0);
+
+    let failures = 0;
     while (!ended.aborted) {
-      const listing = await ask(query, ended).catch(() => "unreachable" as const);
+      const due = Promise.withResolvers<void>();
+      this.#wake = due.resolve;
+      const listing = await askForList(query, ended).catch(() => "unreachable" as const);
       if (ended.aborted) return;
       this.#listener(listing);
-      const troubled = listing === "unreachable" || listing.partial;
-      await new Promise<void>((wake) => {
-        this.#wake = wake;
-        setTimeout(wake, troubled ? RETRY_MILLIS : untilNextPoll(query, usualMillis));
-      });
+      failures = listing === "unreachable" || listing.partial ? failures + 1 : 0;
+      const periodMillis =
+        failures > 0
+          ? Math.min(retryMillis(failures), Math.max(usualMillis, RETRY_MILLIS))
+          : usualMillis;
+      setTimeout(due.resolve, untilNextPoll(query.more.desk, periodMillis));
+      await due.promise;
     }
   }
 }
 
+/** It grows, or pages that all retried would keep a busy cluster busy. */
+export function retryMillis(failures: number): number {
+  return Math.min(failures * RETRY_MILLIS, UNSHARED_POLL_MILLIS);
+}
+
 /** A desk's editors poll at the same moments, so that the nodes can give them all one answer. Each desk has its own. */
-function untilNextPoll(query: ListQuery, periodMillis: number): number {
-  const desk = query.inStepWith ?? query.more.desk;
+export function untilNextPoll(desk: string | undefined, periodMillis: number): number {
   if (!desk) return periodMillis;
   const phase = [...desk].reduce((sum, it) => ((sum + it.charCodeAt(0)) * 7_919) % periodMillis, 0);
   return periodMillis - ((Date.now() + phase) % periodMillis);
 }
 
-async function ask(query: ListQuery, ended: AbortSignal): Promise<Listing> {
+export async function askForList(query: ListQuery, ended: AbortSignal): Promise<Listing> {
   const { words, mine, state, urgency, limit, more } = query;
   const parameters = new URLSearchParams({
     q: words,

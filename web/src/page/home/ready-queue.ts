@@ -1,24 +1,33 @@
+import { askCluster } from "../api";
 import { element, say } from "../element";
 import { count, quoted } from "../format";
-import { type Listing, ListPoller, type ListQuery } from "./list-poller";
+import { retryMillis, type StoryCard, untilNextPoll } from "./list-poller";
 
-/** A story that has just been handed in is among the latest. */
-const WATCHED = 50;
+/** As `GET /api/ready` gives it. */
+interface Queue {
+  /** The latest, so a story that has just been handed in is among them. */
+  stories: StoryCard[];
+  partial: boolean;
+  count: number;
+  digest: number;
+}
+
+/** A hidden tab does not wait at a node, since a browser has only six connections to each. */
+const HIDDEN_POLL_MILLIS = 5_000;
+/** A node answers within 15 s. */
+const TIMEOUT_MILLIS = 20_000;
 
 /**
  * Watches a desk's stories that are ready, whatever else the list is showing. It counts them on a badge
  * and in the tab's title, and names those that have become ready since the page opened.
  *
- * Every page polls the same list, which has a digest for each desk, so the nodes work it out once for
- * all. A desk's own list is fetched when its digest changes.
+ * It goes on while hidden: an editor who is working in another tab sees this one's title.
  */
 export class ReadyQueue {
   readonly badge = element("span", { class: "badge", hidden: "" });
   readonly news = element("p", { class: "ready-news", role: "status" });
   readonly #title = document.title;
-  /** These go on while hidden: an editor who is working in another tab sees this one's title. */
-  readonly #allDesks = new ListPoller("slow", (listing) => this.#compare(listing));
-  readonly #ownDesk = new ListPoller("slow", (listing) => this.#show(listing));
+  #round = new AbortController();
   readonly #onChange: () => void;
   #desk: string | undefined;
   #digest: number | undefined;
@@ -30,6 +39,7 @@ export class ReadyQueue {
   /** @param onChange is called when a story has joined or left the desk's queue */
   constructor(onChange: () => void) {
     this.#onChange = onChange;
+    document.addEventListener("visibilitychange", () => this.askAgain());
   }
 
   /** @param name of a desk, or empty for all */
@@ -38,40 +48,53 @@ export class ReadyQueue {
     if (desk === this.#desk) return;
     this.#desk = desk;
     this.#known = this.#digest = undefined;
-    this.#allDesks.follow(desk ? { ...readyOn("", 1), inStepWith: desk } : undefined);
-    this.#ownDesk.follow(readyOn(desk, WATCHED));
+    this.askAgain();
   }
 
   close(): void {
-    this.#allDesks.follow(undefined);
-    this.#ownDesk.follow(undefined);
+    this.#desk = undefined;
+    this.#round.abort();
   }
 
-  #digestIn({ desks }: Listing): number | undefined {
-    return desks[this.#desk ?? ""]?.digest;
+  /** Gives up the request that is waiting, whose node may have gone silent. */
+  askAgain(): void {
+    this.#round.abort();
+    this.#round = new AbortController();
+    if (this.#desk !== undefined) void this.#keepAsking(this.#desk, this.#round.signal);
   }
 
-  #compare(listing: Listing | "unreachable"): void {
-    if (listing !== "unreachable" && this.#digestIn(listing) !== this.#digest)
-      this.#ownDesk.askNow();
+  /** A request that does not wait goes first, and finds a node that answers. */
+  async #keepAsking(desk: string, ended: AbortSignal): Promise<void> {
+    let unlike: number | undefined;
+    let failures = 0;
+    while (!ended.aborted) {
+      const queue = await ask(desk, unlike, ended).catch(() => "unreachable" as const);
+      if (ended.aborted) return;
+      this.#show(queue);
+      failures = queue === "unreachable" || queue.partial ? failures + 1 : 0;
+      unlike =
+        queue === "unreachable" || queue.partial || document.hidden ? undefined : queue.digest;
+      if (unlike !== undefined) continue;
+      const periodMillis = document.hidden ? HIDDEN_POLL_MILLIS : retryMillis(failures);
+      await new Promise((wake) => setTimeout(wake, untilNextPoll(desk, periodMillis)));
+    }
   }
 
-  #show(listing: Listing | "unreachable"): void {
-    const total =
-      listing === "unreachable" ? 0 : Math.max(listing.stories.length, listing.count ?? 0);
+  #show(listing: Queue | "unreachable"): void {
+    const total = listing === "unreachable" ? 0 : Math.max(listing.stories.length, listing.count);
     say(this.badge, String(total));
     this.badge.hidden = total === 0;
     document.title = total > 0 ? `(${total}) ${this.#title}` : this.#title;
     if (listing === "unreachable") return;
-    if (this.#desk && this.#known && this.#digestIn(listing) !== this.#digest) this.#onChange();
-    this.#digest = this.#digestIn(listing);
+    if (this.#known && listing.digest !== this.#digest) this.#onChange();
+    this.#digest = listing.digest;
 
     const { stories } = listing;
     const ids = stories.map(({ id }) => id);
     const fresh = stories
       .filter((it) => this.#known?.has(it.id) === false && it.changedAtMillis >= this.#oldestMillis)
       .map(({ id }) => id);
-    this.#oldestMillis = listing.cursor ? (stories.at(-1)?.changedAtMillis ?? 0) : 0;
+    this.#oldestMillis = total > stories.length ? (stories.at(-1)?.changedAtMillis ?? 0) : 0;
     // A story that a partial answer lacks may well be ready still, and must not be news again.
     this.#known = new Set(listing.partial ? [...(this.#known ?? []), ...ids] : ids);
     this.#announced = [...fresh, ...this.#announced.filter((id) => ids.includes(id))];
@@ -83,7 +106,14 @@ export class ReadyQueue {
   }
 }
 
-function readyOn(desk: string, limit: number): ListQuery {
-  const more = { count: "true", ...(desk && { desk }) };
-  return { words: "", mine: false, state: "ready", urgency: "", limit, more };
+async function ask(desk: string, unlike: number | undefined, ended: AbortSignal): Promise<Queue> {
+  const answer = await askCluster(
+    `/api/ready?${new URLSearchParams({ desk, unlike: String(unlike ?? "") })}`,
+    {
+      signal: AbortSignal.any([ended, AbortSignal.timeout(TIMEOUT_MILLIS)]),
+      waits: unlike !== undefined,
+    },
+  );
+  if (!answer.ok) throw new Error(`The node said ${answer.status}`);
+  return answer.json();
 }

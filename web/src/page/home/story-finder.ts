@@ -1,12 +1,13 @@
 import type { Laptop, StoryState, StorySummary } from "../../laptop";
 import { button, element, fill, say } from "../element";
 import { icon } from "../icons";
-import { termsOf } from "../search-terms";
+import { ruledOutIn, termsOf, wantedIn } from "../search-terms";
 import { throttle } from "../throttle";
 
 import { DeskFilters } from "./desk-filters";
 import { type Listing, ListPoller } from "./list-poller";
 import { ReadyQueue } from "./ready-queue";
+import { SpikedMatches } from "./spiked-matches";
 import { type Row, StoryList } from "./story-list";
 
 const VIEWS = { all: "All", mine: "Mine", "for-me": "For me", laptop: "On this laptop" };
@@ -45,7 +46,16 @@ export class StoryFinder {
     { "aria-label": "Urgency" },
     ...URGENCIES.map(([value, label]) => element("option", { value }, label)),
   );
-  readonly #ready = new ReadyQueue(() => this.#listPoller.askNow());
+  readonly #ready = new ReadyQueue(() => {
+    // Or each hand-in of the whole agency would repeat everybody's own search.
+    if (this.#filters.values.desk || this.#state === "ready") this.#listPoller.askNow();
+  });
+  readonly #spiked = new SpikedMatches(() => {
+    this.#state = "spiked";
+    this.#ask(PAGE);
+  });
+  /** Where the list had been scrolled to, if the user has come back to it. */
+  #returnToY: number | undefined = history.state?.listY;
   readonly #caveat = element("p", { class: "caveat", role: "status" });
   readonly #list = new StoryList();
   readonly #foot = element(
@@ -54,7 +64,7 @@ export class StoryFinder {
     element("p", { class: "remark" }, "Looking…"),
   );
   readonly #more = button({ class: "button" }, () => this.#ask(this.#limit + PAGE), "Show more");
-  readonly #listPoller = new ListPoller("stop", (listing) => {
+  readonly #listPoller = new ListPoller((listing) => {
     this.#listing = listing;
     this.#draw();
   });
@@ -101,7 +111,13 @@ export class StoryFinder {
       this.#list.element,
       this.#foot,
     );
+    this.#list.element.addEventListener("click", () =>
+      history.replaceState({ ...history.state, listY: scrollY }, ""),
+    );
+    let { node } = laptop;
     const readLocal = async () => {
+      if (node !== undefined && node !== laptop.node) this.#ready.askAgain();
+      node = laptop.node;
       this.#local = await laptop.stories();
       this.#draw();
     };
@@ -193,6 +209,7 @@ export class StoryFinder {
     }
     const query = { words: this.#words, mine: this.#view === "mine", state, urgency, limit, more };
     this.#listPoller.follow(this.#view === "laptop" ? undefined : query);
+    this.#spiked.follow(this.#view === "laptop" ? undefined : query);
     this.#list.release();
     this.#draw();
   }
@@ -202,13 +219,17 @@ export class StoryFinder {
     if (listing === undefined) return;
     const rows = typeof listing === "string" ? this.#localRows() : this.#listedRows(listing);
     say(this.#caveat, caveatFor(listing, this.#laptop.rejection !== undefined));
-    this.#list.show(rows, this.#words);
+    this.#list.show(rows, wantedIn(this.#words));
     if (rows.length === 0) {
-      fill(this.#foot, this.#nothing(typeof listing === "string"));
+      fill(this.#foot, this.#nothing(typeof listing === "string"), this.#spiked.offer());
     } else if (typeof listing === "string") {
       fill(this.#foot);
     } else {
       this.#drawFoot(listing);
+    }
+    if (this.#returnToY && rows.length > 0) {
+      scrollTo(0, this.#returnToY);
+      this.#returnToY = undefined;
     }
   }
 
@@ -235,12 +256,14 @@ export class StoryFinder {
   }
 
   #localRows(): Row[] {
-    const wanted = [...termsOf(this.#words)];
+    const wanted = [...termsOf(wantedIn(this.#words))];
+    const ruledOut = ruledOutIn(this.#words).map((phrase) => [...termsOf(phrase)]);
     const matches = ({ id, slug, headline, opening }: StorySummary) => {
       const words = termsOf([id, slug, headline, opening].join(" "));
-      return wanted.every((word) => words.has(word));
+      const hasAll = (terms: string[]) => terms.every((term) => words.has(term));
+      return hasAll(wanted) && !ruledOut.some(hasAll);
     };
-    return (wanted.length > 0 ? this.#local.filter(matches) : this.#local)
+    return (this.#words ? this.#local.filter(matches) : this.#local)
       .toSorted((a, b) => b.changedAtMillis - a.changedAtMillis)
       .map(({ opening, ...story }) => ({ ...UNKNOWN_HERE, ...story, excerpt: opening }))
       .filter((row) => this.#passesFilters(row));

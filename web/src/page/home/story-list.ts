@@ -88,12 +88,16 @@ function contents(row: Row, when: string, wanted: Set<string>): Child[] {
       stateTag(row.state),
       ...stateTags(row.wire, row.unsentChanges),
       pressing && element("span", { class: "eyebrow pressing" }, pressing),
-      element("span", { class: "eyebrow slug" }, ...highlightTerms(row.slug || row.id, wanted)),
+      element(
+        "span",
+        { class: row.slug ? "eyebrow slug" : "eyebrow slug id" },
+        ...highlightTerms(row.slug || row.id, wanted),
+      ),
       row.restricted && element("span", { class: "eyebrow pressing" }, "Restricted"),
       row.desk !== "" && element("span", { class: "eyebrow" }, row.desk),
       row.assignee !== "" && element("span", { class: "remark" }, `For ${row.assignee}`),
       row.byline !== "" &&
-        element("span", { class: "remark" }, ...highlightTerms(row.byline, wanted)),
+        element("span", { class: "remark by" }, ...highlightTerms(row.byline, wanted)),
     ),
     element("span", { class: "when" }, when),
     element("strong", { dir: "auto", class: row.headline ? "" : "untitled" }, ...headline),

@@ -27,7 +27,7 @@ export class SignOffHistory {
   items: ItemHistory[] | undefined;
   /** Why `items` may be old. */
   trouble: string | undefined;
-  readonly #story: Story;
+  readonly story: Story;
   readonly #listeners: (() => void)[] = [];
   #listing: Listing | undefined;
   #hasNews = false;
@@ -39,7 +39,7 @@ export class SignOffHistory {
   #timer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(story: Story) {
-    this.#story = story;
+    this.story = story;
     this.signOffs = new SignOffs(story.id);
     let wasLive = story.live;
     story.onStatus(() => {
@@ -108,7 +108,7 @@ export class SignOffHistory {
   }
 
   #refreshIfWatched(): void {
-    if (this.#story.live && !document.hidden) this.refresh();
+    if (this.story.live && !document.hidden) this.refresh();
   }
 }
 

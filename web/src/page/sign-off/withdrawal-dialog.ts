@@ -35,8 +35,11 @@ export function askToWithdraw(
   const isWanted = ({ uri }: ItemHistory) => (every.checked ? shown.has(uri) : uri === item.uri);
   /** When each try was signed, which tells this dialog's sign-offs from colleagues'. */
   const signedMillis = new Set<number>();
+  const { handIns } = history.story;
   const tellWhatElseHappened = async () => {
     const { items = [] } = await history.fetch().catch(() => history);
+    if (items.length > 0 && items.every(({ state }) => state === "killed"))
+      history.story.takeBack(handIns);
     const overtaken = items.filter(
       (it) => isWanted(it) && !needsIt(it) && !signedMillis.has(Date.parse(it.head.signedAt)),
     );

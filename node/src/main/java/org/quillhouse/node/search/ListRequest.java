@@ -103,7 +103,7 @@ record ListRequest(SearchQuery query, List<Integer> slots) {
     return given(request, name).isPresent() && request.isOn(name);
   }
 
-  private static String value(ApiRequest request, String name) {
+  static String value(ApiRequest request, String name) {
     return given(request, name).orElse("");
   }
 

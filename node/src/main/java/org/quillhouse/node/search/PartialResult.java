@@ -1,8 +1,8 @@
 package org.quillhouse.node.search;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import org.quillhouse.node.search.index.SearchQuery;
 import org.quillhouse.node.search.index.StoryCount;
 import org.quillhouse.node.search.index.StorySummary;
@@ -12,13 +12,14 @@ import org.quillhouse.sync.Shards;
 ///
 /// @param covered the shards, of those asked for, for which nobody else need be asked
 /// @param counts how many match in each shard, if that was asked
-/// @param readers the labels of those who may read a restricted story that belongs on the page
+/// @param readers the labels of those who may read a restricted story that belongs on the page,
+///   each with a digest of those stories
 record PartialResult(
     List<StorySummary> stories,
     List<Integer> covered,
     List<StoryCount.Part> counts,
-    Set<String> readers) {
-  static final PartialResult NOTHING = new PartialResult(List.of(), List.of(), List.of(), Set.of());
+    Map<String, Integer> readers) {
+  static final PartialResult NOTHING = new PartialResult(List.of(), List.of(), List.of(), Map.of());
 
   /// What a home is asked.
   record Request(SearchQuery question, List<Integer> shards) {

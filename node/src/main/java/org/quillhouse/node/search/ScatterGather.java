@@ -7,9 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -49,7 +47,7 @@ final class ScatterGather {
   private final List<StorySummary> summaries = new ArrayList<>();
 
   private final List<StorySummary> doubtful = new ArrayList<>();
-  private final Set<String> readers = new TreeSet<>();
+  private final Map<String, Integer> readers = new TreeMap<>();
   private final List<Placement> placements;
   private final List<Integer> earlierSlots;
   private final List<Integer> slots;
@@ -86,11 +84,14 @@ final class ScatterGather {
     }
   }
 
-  SearchResult run() throws InterruptedException {
+  /// @param underWay how many searches this node is gathering. With many, the homes are probably
+  ///   all busy, and asking a second soon would only double their work.
+  SearchResult run(int underWay) throws InterruptedException {
     long began = System.nanoTime();
     // A later page is exact only from the homes that gave the last, so those get longer.
-    long nextTry =
-        began + (query.after() == null ? SECOND_TRY_NANOS : TIMEOUT_NANOS - SECOND_TRY_NANOS);
+    long longest = TIMEOUT_NANOS - SECOND_TRY_NANOS;
+    long usual = Math.min(longest, SECOND_TRY_NANOS * (1 + underWay / 4));
+    long nextTry = began + (query.after() == null ? usual : longest);
     askNextHomes(List.copyOf(wanted.keySet()));
     while (!wanted.isEmpty() && awaited > 0 && nextTry - began <= TIMEOUT_NANOS) {
       Reply reply = replies.poll(nextTry - System.nanoTime(), TimeUnit.NANOSECONDS);
@@ -123,7 +124,7 @@ final class ScatterGather {
     for (StorySummary story : part.stories()) {
       (covered.contains(sharding.of(story.id())) ? summaries : doubtful).add(story);
     }
-    readers.addAll(part.readers());
+    part.readers().forEach((label, digest) -> readers.merge(label, digest, Integer::sum));
     part.counts().stream()
         .filter(it -> covered.contains(it.shard()))
         .forEach(it -> counts.merge(it.desk(), it.stories(), StoryCount::plus));

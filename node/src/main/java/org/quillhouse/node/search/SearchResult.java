@@ -2,7 +2,6 @@ package org.quillhouse.node.search;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.quillhouse.node.search.index.StoryCount;
 import org.quillhouse.node.search.index.StorySummary;
 
@@ -17,5 +16,18 @@ record SearchResult(
     List<StorySummary> stories,
     boolean partial,
     Map<String, StoryCount> counts,
-    Set<String> readers,
-    List<Integer> slots) {}
+    Map<String, Integer> readers,
+    List<Integer> slots) {
+  static final SearchResult NOTHING =
+      new SearchResult(List.of(), true, Map.of(), Map.of(), List.of());
+
+  /// Changes whenever the counted stories of this desk do, or with no desk those of any.
+  int digestOf(String desk) {
+    return StoryCount.digestOf(desk, counts);
+  }
+
+  /// The same for the restricted matches, on any desk, whose lists have one of these labels.
+  int restrictedDigestOf(List<String> labels) {
+    return labels.stream().mapToInt(it -> readers.getOrDefault(it, 0)).sum();
+  }
+}

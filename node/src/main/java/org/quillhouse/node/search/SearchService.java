@@ -79,11 +79,12 @@ public final class SearchService implements Feature {
             core,
             node,
             indexer,
+            changes,
             new SignOffStates(watched.disk(), archived::originOf),
             story -> AccessLists.on(watched.disk(), story),
             archived);
-    routes =
-        new SearchRoutes(config.self(), core, node, localSearch, others, topics, audit, archived);
+    var lists = new SharedLists(config.self(), core, node, localSearch, others, audit, archived);
+    routes = new SearchRoutes(core, node, lists, localSearch, topics);
   }
 
   private static Optional<TextSnapshot> savedText(CoreLoop core, StoryReads reads, String story)
@@ -109,7 +110,7 @@ public final class SearchService implements Feature {
         "index_changes",
         "Changed stories that the search index tracks",
         () -> changes.all().size());
-    meters.add("searches", "Lists and searches being gathered", routes::underWay);
+    meters.add("searches", "Lists and searches being gathered", routes.lists()::underWay);
     meters.add("index_questions", "Waiting for this node's index", localSearch::waiting);
   }
 

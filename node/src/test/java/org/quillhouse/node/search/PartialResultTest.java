@@ -33,7 +33,7 @@ final class PartialResultTest {
                       "desk": "sport", "assignee": "ana", "language": "en", "subjects": ["15000000"],
                       "readySinceMillis": 0, "restricted": false, "wire": ["released"]}],
          "covered": [7],
-         "counts": [{"shard": 7, "desk": "sport", "stories": {"count": 1, "digest": 9}}], "readers": ["user ana"]}
+         "counts": [{"shard": 7, "desk": "sport", "stories": {"count": 1, "digest": 9}}], "readers": {"user ana": 5}}
         """);
   }
 

@@ -3,7 +3,7 @@ package org.quillhouse.node.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -38,11 +38,11 @@ final class ScatterGatherTest {
           false,
           Routing.NONE);
   private static final PartialResult BEHIND =
-      new PartialResult(List.of(VERDICT), List.of(), List.of(), Set.of());
+      new PartialResult(List.of(VERDICT), List.of(), List.of(), Map.of());
 
   @Test
   void aWholeAnswerHasNothingFromAHomeThatIsBehind() throws InterruptedException {
-    var upToDate = new PartialResult(List.of(), SHARDS, List.of(), Set.of());
+    var upToDate = new PartialResult(List.of(), SHARDS, List.of(), Map.of());
 
     assertThat(search(home -> home.equals("a") ? BEHIND : upToDate))
         .returns(List.of(), SearchResult::stories)
@@ -65,6 +65,6 @@ final class ScatterGatherTest {
             HOMES,
             SHARDS.stream().map(shard -> new Placement(shard, 1, homes, null)).toList(),
             (home, _) -> CompletableFuture.completedFuture(answers.apply(home.name())))
-        .run();
+        .run(1);
   }
 }

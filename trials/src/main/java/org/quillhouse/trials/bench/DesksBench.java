@@ -1,10 +1,12 @@
 package org.quillhouse.trials.bench;
 
-import java.util.HashMap;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Function;
@@ -29,20 +31,18 @@ import picocli.CommandLine.Option;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/// `quillhouse bench desks`. Each editor polls as the first page does when it is filtered by a
-/// desk. Stories are handed in meanwhile, and each is timed from its save until each editor of its
-/// desk has it in a list.
+/// `quillhouse bench desks`. Each editor asks as the first page does when it is filtered by a desk.
+/// Stories are handed in meanwhile, and each is timed from its save until each editor of its desk
+/// has it in a list.
 @Command(name = "desks", description = "1,200 editors on 70 desks wait for hand-ins.")
 public final class DesksBench extends ClusterBenchmark {
   private static final int DESKS = 70;
-  private static final int POLL_MILLIS = 1_000;
-  private static final int UNSHARED_POLLS_APART = 10;
+  private static final int POLL_MILLIS = 10_000;
+  private static final int RETRY_MILLIS = 2_000;
   private static final int HAND_IN_GAP_MILLIS = 500;
 
-  @Option(
-      names = "--unshared",
-      description = "Each page polls its own desk's list and count, as a simpler page would.")
-  boolean isUnshared;
+  @Option(names = "--searches", description = "Each desk's list is also a search of its own.")
+  boolean hasSearches;
 
   private final Map<String, Long> handedInAtNanos = new ConcurrentHashMap<>();
   private final LongAdder answers = new LongAdder();
@@ -138,35 +138,55 @@ public final class DesksBench extends ClusterBenchmark {
     Function<String, JsonNode> list =
         query -> {
           Answer answer =
-              cluster.send(cluster.request(node, "/api/stories?" + query), token).join();
+              cluster
+                  .send(
+                      cluster.request(node, "/api/" + query).timeout(Duration.ofSeconds(20)), token)
+                  .join();
           JsonNode page =
               JsonMapper.shared().readTree(answer.status() == 200 ? answer.body() : "{}");
           answers.increment();
           badAnswers.add(page.path("partial").asBoolean(true) ? 1 : 0);
           return page;
         };
-    var seen = new HashMap<String, Long>();
+    var seen = new ConcurrentHashMap<String, Long>();
     String desk = deskOf(editor);
-    BoundedWaits.sleepMillis((long) POLL_MILLIS * UNSHARED_POLLS_APART * editor / editors);
-    long phaseMillis = (long) POLL_MILLIS * UNSHARED_POLLS_APART * (editor % DESKS) / DESKS;
-    JsonNode shown = JsonMapper.shared().missingNode();
-    while (!isOver.get()) {
-      long poll = (System.currentTimeMillis() + phaseMillis) / POLL_MILLIS;
-      JsonNode ready =
-          list.apply("state=ready&count=true&limit=1" + (isUnshared ? "&desk=" + desk : ""))
-              .path("desks")
-              .path(desk);
-      if (isUnshared || !ready.equals(shown) || poll % UNSHARED_POLLS_APART == 0) {
-        JsonNode page = list.apply("state=ready&count=true&desk=" + desk);
+    String shown =
+        "stories?state=ready&count=true&desk=" + desk + (hasSearches ? "&q=council+" + desk : "");
+    BoundedWaits.sleepMillis((long) POLL_MILLIS * editor / editors);
+    var changes = new Semaphore(0);
+    Thread.startVirtualThread(() -> {
+      int failures = 0;
+      for (String digest = ""; !isOver.get(); ) {
+        JsonNode queue = list.apply("ready?desk=" + desk + "&unlike=" + digest);
+        String latest = queue.path("digest").asString(digest);
+        changes.release(latest.equals(digest) || digest.isEmpty() ? 0 : 1);
+        digest = latest;
+        failures = queue.path("partial").asBoolean(true) ? failures + 1 : 0;
+        BoundedWaits.sleepMillis(failures > 0 ? inStep(editor, failures) : 0);
+      }
+    });
+    try {
+      int failures = 0;
+      while (!isOver.get()) {
+        JsonNode page = list.apply(shown);
         page.path("stories")
             .findValuesAsString("id")
             .forEach(id -> seen.putIfAbsent(id, System.nanoTime()));
-        shown = page.path("desks").path(desk);
+        failures = page.path("partial").asBoolean(true) ? failures + 1 : 0;
+        var _ = changes.tryAcquire(inStep(editor, failures), TimeUnit.MILLISECONDS);
       }
-      BoundedWaits.sleepMillis(
-          POLL_MILLIS - (System.currentTimeMillis() + phaseMillis) % POLL_MILLIS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
     }
     return seen;
+  }
+
+  /// Until the next moment at which all of a desk's editors ask.
+  private static long inStep(int editor, int failures) {
+    long periodMillis =
+        failures == 0 ? POLL_MILLIS : Math.min(failures * RETRY_MILLIS, POLL_MILLIS);
+    long phaseMillis = periodMillis * (editor % DESKS) / DESKS;
+    return periodMillis - (System.currentTimeMillis() + phaseMillis) % periodMillis;
   }
 
   private static String deskOf(int number) {

@@ -7,6 +7,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
@@ -26,6 +29,37 @@ class DesksTest {
   @AfterAll
   static void stop() {
     cluster.close();
+  }
+
+  @Test
+  void anEditorWaitsForHandInsAndIsToldOfARestrictedOneOnlyIfItNamesThem() {
+    var eve = new ApiUser(cluster, ana.node(), cluster.token("eve", "editor"));
+    var mallory = new ApiUser(cluster, eve.node(), cluster.token("mallory", "editor"));
+    String queue = "/ready?desk=Chess&unlike=";
+    String empty = queue + eve.json(queue).get("digest");
+    write("gambit", "{'desk':'chess'}");
+    write("endgame", "{'desk':'chess'}");
+    eve.json("PUT", "/stories/gambit/access", "{'users':{'eve':'manage'}}");
+    var outsiders =
+        CompletableFuture.supplyAsync(
+            () -> firstHandIns(mallory, empty), Thread::startVirtualThread);
+    var members =
+        CompletableFuture.supplyAsync(() -> firstHandIns(eve, empty), Thread::startVirtualThread);
+
+    try (var desk = new SignOffFixture(cluster, cluster.dir().resolve("chess"))) {
+      desk.write("gambit", ".", Map.of("state", "ready"));
+      assertThat(members.join()).containsExactly("gambit");
+      desk.write("endgame", ".", Map.of("state", "ready"));
+      assertThat(outsiders.join()).containsExactly("endgame");
+      Stream.of("gambit", "endgame").forEach(it -> desk.write(it, ".", Map.of("state", "")));
+    }
+  }
+
+  private static List<String> firstHandIns(ApiUser user, String path) {
+    return Stream.generate(() -> user.json(path).get("stories").findValuesAsString("id"))
+        .filter(it -> !it.isEmpty())
+        .findFirst()
+        .orElseThrow();
   }
 
   @Test

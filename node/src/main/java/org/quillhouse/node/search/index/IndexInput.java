@@ -131,6 +131,10 @@ record IndexInput(
   }
 
   StorySummary summary(long changedAtMillis) {
+    return summary(changedAtMillis, SearchTerms.excerpt(text, 0));
+  }
+
+  StorySummary summary(long changedAtMillis, String excerpt) {
     return new StorySummary(
         id,
         field("slug"),
@@ -138,7 +142,7 @@ record IndexInput(
         field("byline"),
         field("urgency"),
         state,
-        SearchTerms.excerpt(text, 0),
+        excerpt,
         changedAtMillis,
         List.of(),
         0,

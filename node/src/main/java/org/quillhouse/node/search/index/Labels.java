@@ -1,5 +1,6 @@
 package org.quillhouse.node.search.index;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -47,6 +48,20 @@ public final class Labels {
                 ANY_READER, "user " + pass.user(), "owner " + PrivateIds.ownerTagOf(pass.user())),
             pass.groups().stream().map(it -> "group " + it))
         .toList();
+  }
+
+  /// A user who may read the same stories as `pass`, of those whose readers are all among `labels`.
+  /// It has nothing else of theirs, so the members of a group ask the same question.
+  public static Authenticator.Pass alike(Authenticator.Pass pass, Set<String> labels) {
+    if (labels.contains(ANY_READER)) {
+      return pass;
+    }
+    var alone = new Authenticator.Pass(pass.user(), pass.role(), 0);
+    return new Authenticator.Pass(
+        Collections.disjoint(labels, ofReader(alone)) ? "" : pass.user(),
+        pass.role(),
+        0,
+        pass.groups().stream().filter(it -> labels.contains("group " + it)).sorted().toList());
   }
 
   static Set<String> ofReaders(StoryAccess access) {

@@ -11,11 +11,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.node.search.index.PendingChanges.Change;
@@ -38,6 +39,9 @@ import org.quillhouse.sync.node.replica.HeapBudget;
 public final class Lookup implements AutoCloseable {
   private static final long MAX_KEPT_BYTES = 32 << 20;
 
+  /// How long one search may spend on reading long stories for their passages.
+  private static final int PASSAGES_MILLIS = 50;
+
   /// @param covered the shards of which nothing is missing or too old
   /// @param counts how many match in each shard, if that was asked
   /// @param readers see [StoryIndex#readers]
@@ -45,7 +49,7 @@ public final class Lookup implements AutoCloseable {
       List<StorySummary> summaries,
       BitSet covered,
       List<StoryCount.Part> counts,
-      Set<String> readers) {}
+      Map<String, Integer> readers) {}
 
   private final SearchQuery query;
   private final Predicate<StorySummary> isListed;
@@ -137,10 +141,11 @@ public final class Lookup implements AutoCloseable {
     var doubtful = new HashSet<>(read);
     changes.all().stream().filter(Change::affectsList).forEach(it -> doubtful.add(it.story()));
     StoryIndex.Found sure = latestIn(covered, stored, index);
+    long passagesUntilMillis = clock.nowMillis() + PASSAGES_MILLIS;
     var summaries = new ArrayList<StorySummary>();
     for (StorySummary row : sure.summaries()) {
       if (!unread.containsKey(row.id())) {
-        summaries.add(row);
+        summaries.add(clock.nowMillis() < passagesUntilMillis ? withPassage(row) : row);
         continue;
       }
       IndexInput story = clock.nowMillis() < deadlineMillis ? read(row.id()) : null;
@@ -161,14 +166,15 @@ public final class Lookup implements AutoCloseable {
     summaries.addAll(latestIn(others, stored, index).summaries());
     boolean complete = sure.complete();
     var counts = new ArrayList<StoryCount.Part>();
-    var readers = new TreeSet<String>();
+    var readers = new TreeMap<String, Integer>();
     long lastRank =
         sure.summaries().size() < query.limit()
             ? Long.MAX_VALUE
             : query.order().positionOf(sure.summaries().getLast()).rank();
     List<Integer> unwanted = unwanted(asked, stored);
     for (StoryIndex each : own == null ? List.of(index) : List.of(index, own)) {
-      readers.addAll(each.readers(query, unwanted, lastRank));
+      each.readers(query, unwanted, lastRank)
+          .forEach((label, digest) -> readers.merge(label, digest, Integer::sum));
       if (query.counts()) {
         StoryIndex.Counted counted =
             each.count(
@@ -190,6 +196,20 @@ public final class Lookup implements AutoCloseable {
     }
     heapBudget.giveBack(borrowedBytes);
     borrowedBytes = 0;
+  }
+
+  /// The index keeps only a story's beginning, so a passage after that is read from the disk.
+  private StorySummary withPassage(StorySummary row) throws IOException {
+    if (!query.hasWords()) {
+      return row;
+    }
+    Query words = SearchTerms.queryFor(query.words());
+    String shown =
+        String.join("\n", row.id(), row.slug(), row.headline(), row.byline(), row.excerpt());
+    IndexInput story = SearchTerms.lacksAll(shown, words) ? read(row.id()) : null;
+    return story == null || !query.mayShow(story.access())
+        ? row
+        : row.withWordsOf(story.summary(0, SearchTerms.passage(story.text(), words)));
   }
 
   /// The changes that the answer needs, and that neither index has.

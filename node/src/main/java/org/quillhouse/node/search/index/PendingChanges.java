@@ -4,11 +4,13 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Shards;
 
 /// Where the index may differ from the disk: the stories that have changed lately, and the shards
@@ -107,6 +109,8 @@ public final class PendingChanges {
   private final Clock clock;
   private volatile LongSupplier latestEpochMillis;
   private volatile long copyingUntilMillis = Long.MIN_VALUE;
+  private volatile Runnable onStateChange = () -> {};
+  private final AtomicInteger statesRead = new AtomicInteger();
   private final Map<String, Change> stories = new ConcurrentHashMap<>();
 
   /// For each shard, how many reasons for doubt have not been looked into.
@@ -158,6 +162,19 @@ public final class PendingChanges {
                   unreadSince,
                   was.reading());
         });
+    if (changesState && !story.startsWith(Names.INTERNAL)) {
+      onStateChange.run();
+    }
+  }
+
+  /// `listener` runs on the core's thread.
+  void listenToStates(Runnable listener) {
+    onStateChange = listener;
+  }
+
+  /// Changes whenever searches begin to see a story in a new state, or on a new desk.
+  public int statesRead() {
+    return statesRead.get();
   }
 
   void onCopied(String story) {
@@ -178,6 +195,7 @@ public final class PendingChanges {
   }
 
   void onRead(String story, Reading reading) {
+    Change before = stories.get(story);
     stories.computeIfPresent(
         story,
         (_, was) ->
@@ -189,6 +207,9 @@ public final class PendingChanges {
                 was.time(),
                 reading.atMillis(),
                 reading));
+    if (before != null && before.hasUnreadState()) {
+      statesRead.incrementAndGet();
+    }
   }
 
   /// Does nothing if the story has changed again.

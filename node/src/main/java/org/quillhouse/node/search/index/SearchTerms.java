@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.CharArraySet;
@@ -21,6 +22,7 @@ import org.apache.lucene.analysis.util.ElisionFilter;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
+import org.apache.lucene.search.MatchAllDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.util.QueryBuilder;
@@ -32,7 +34,7 @@ final class SearchTerms {
   static final String FIELD = "words";
 
   /// An index that was made by another version of these rules is built again.
-  static final String VERSION = "7";
+  static final String VERSION = "8";
 
   /// French and Italian join these to the next word with an apostrophe.
   private static final CharArraySet ELIDED =
@@ -44,7 +46,8 @@ final class SearchTerms {
 
   static final Analyzer ANALYZER = analyzer();
 
-  private static final Pattern QUOTES = Pattern.compile("[\"“”]");
+  private static final Pattern PART =
+      Pattern.compile("(-(?=[\\p{L}\"“”]))?([\"“”][^\"“”]*[\"“”]?|[^\\s\\p{Z}\"“”]+)");
   private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}]+");
   private static final int EXCERPT_CHARS = 200;
   private static final int LEAD_IN_CHARS = 50;
@@ -62,7 +65,7 @@ final class SearchTerms {
         var folded = new CaseAndAccentFilter(new WordSplitter(tokens));
         // A possessive goes first, or "UN's" would be an article and the word "s".
         var words = new ElisionFilter(new EnglishPossessiveFilter(folded), ELIDED);
-        var plain = new ASCIIFoldingFilter(new LowerCaseFilter(words));
+        var plain = new ASCIIFoldingFilter(new LowerCaseFilter(new SeparatorFilter(words)));
         return new TokenStreamComponents(
             tokens, new PorterStemFilter(new EnglishPossessiveFilter(plain)));
       }
@@ -76,19 +79,15 @@ final class SearchTerms {
   }
 
   /// One clause for each word or phrase. Anything may be typed. What has no word in it matches no
-  /// story.
+  /// story. A minus sign before a word or a phrase, but not before a figure, rules it out.
   static BooleanQuery queryFor(String typed) {
-    var phrases = new ArrayList<String>();
-    String[] stretches = QUOTES.split(typed, -1);
-    for (int i = 0; i < stretches.length; i++) {
-      boolean quoted = i % 2 == 1;
-      phrases.addAll(quoted ? List.of(stretches[i]) : List.of(SPACES.split(stretches[i], -1)));
-    }
     var all = new BooleanQuery.Builder();
-    for (String phrase : phrases) {
+    for (Matcher part = PART.matcher(typed); part.find(); ) {
       // Unquoted words are phrases too: "U.S.-led" is several, and so is any word of Chinese.
-      Query query = new QueryBuilder(ANALYZER).createPhraseQuery(FIELD, phrase);
-      if (query != null) {
+      Query query = new QueryBuilder(ANALYZER).createPhraseQuery(FIELD, part.group(2));
+      if (query != null && part.group(1) != null) {
+        all.add(MatchAllDocsQuery.INSTANCE, Occur.FILTER).add(query, Occur.MUST_NOT);
+      } else if (query != null) {
         all.add(query, Occur.FILTER);
       }
     }
@@ -122,9 +121,7 @@ final class SearchTerms {
 
   /// The passage of `text` that has the most of the words of `query`, or else its opening.
   static String passage(String text, Query query) throws IOException {
-    var terms = new HashSet<Term>();
-    query.visit(QueryVisitor.termCollector(terms));
-    var wanted = new CharArraySet(terms.stream().map(Term::text).toList(), false);
+    CharArraySet wanted = wordsOf(query);
     List<Hit> hits = hitsIn(text, wanted);
     int best = 0;
     long most = 0;
@@ -143,6 +140,18 @@ final class SearchTerms {
     }
     int from = best <= LEAD_IN_CHARS ? 0 : text.indexOf(' ', best - LEAD_IN_CHARS, best) + 1;
     return excerpt(text, from == 0 && best > LEAD_IN_CHARS ? best : from);
+  }
+
+  /// Whether `query` asks for some words, and `text` has none of them.
+  static boolean lacksAll(String text, Query query) throws IOException {
+    CharArraySet wanted = wordsOf(query);
+    return !wanted.isEmpty() && hitsIn(text, wanted).isEmpty();
+  }
+
+  private static CharArraySet wordsOf(Query query) {
+    var terms = new HashSet<Term>();
+    query.visit(QueryVisitor.termCollector(terms));
+    return new CharArraySet(terms.stream().map(Term::text).toList(), false);
   }
 
   /// A line's worth of `text`.

@@ -1,5 +1,6 @@
 package org.quillhouse.node.search.index;
 
+import java.util.Map;
 import org.quillhouse.sync.Shards;
 
 /// How many stories there are in some set.
@@ -14,6 +15,13 @@ public record StoryCount(int count, int digest) {
 
   static int digestOf(String story) {
     return (int) Shards.hash(story);
+  }
+
+  /// The digest of one desk's stories, or of all if `desk` is empty.
+  public static int digestOf(String desk, Map<String, StoryCount> byDesk) {
+    return desk.isEmpty()
+        ? byDesk.values().stream().mapToInt(StoryCount::digest).sum()
+        : byDesk.getOrDefault(desk, new StoryCount(0, 0)).digest;
   }
 
   public StoryCount plus(StoryCount other) {

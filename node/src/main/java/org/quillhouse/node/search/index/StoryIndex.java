@@ -12,8 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -48,6 +47,7 @@ import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.FieldDoc;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.MatchAllDocsQuery;
+import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreDoc;
 import org.apache.lucene.search.ScoreMode;
@@ -480,7 +480,7 @@ public final class StoryIndex implements Closeable {
 
   /// The [Labels] of whoever may read a restricted story that matches, and ranks no later than
   /// `lastRank`. Only those users need ask a question of their own.
-  Set<String> readers(SearchQuery question, List<Integer> unwanted, long lastRank)
+  Map<String, Integer> readers(SearchQuery question, List<Integer> unwanted, long lastRank)
       throws IOException {
     return search(
         question,
@@ -494,12 +494,24 @@ public final class StoryIndex implements Closeable {
                       Sort.INDEXORDER)
                   .scoreDocs;
           if (hits.length > MAX_READ_LISTS || searcher.timedOut()) {
-            return Set.of(Labels.ANY_READER);
+            var digest = new int[1];
+            forEachHit(
+                searcher,
+                question.counts() ? all : MatchNoDocsQuery.INSTANCE,
+                segment -> {
+                  var digestOf = DocValues.getNumeric(segment, ID_DIGEST);
+                  return hit ->
+                      digest[0] += digestOf.advanceExact(hit) ? (int) digestOf.longValue() : 0;
+                });
+            return Map.of(Labels.ANY_READER, digest[0]);
           }
-          var readers = new TreeSet<String>();
+          var readers = new TreeMap<String, Integer>();
           StoredFields stored = searcher.storedFields();
           for (ScoreDoc hit : hits) {
-            readers.addAll(Labels.ofReaders(accessIn(stored.document(hit.doc))));
+            Document story = stored.document(hit.doc);
+            int digest = StoryCount.digestOf(story.get(SUMMARY) + routingIn(story).desk());
+            Labels.ofReaders(accessIn(story))
+                .forEach(it -> readers.merge(it, digest, Integer::sum));
           }
           return readers;
         });
@@ -619,7 +631,10 @@ public final class StoryIndex implements Closeable {
     List<LeafReaderContext> segments = searcher.getIndexReader().leaves();
     var all = new BooleanQuery.Builder();
     for (BooleanClause phrase : words) {
-      var inPart = new BooleanQuery.Builder().add(phrase).add(new TermQuery(PART), Occur.FILTER);
+      var inPart =
+          new BooleanQuery.Builder()
+              .add(phrase.query(), Occur.FILTER)
+              .add(new TermQuery(PART), Occur.FILTER);
       var stories = new ArrayList<BytesRef>();
       for (ScoreDoc hit : searcher.search(inPart.build(), parts).scoreDocs) {
         LeafReaderContext segment = segments.get(ReaderUtil.subIndex(hit.doc, segments));
@@ -629,7 +644,7 @@ public final class StoryIndex implements Closeable {
         }
       }
       var either = new BooleanQuery.Builder().add(phrase.query(), Occur.SHOULD);
-      all.add(either.add(new TermInSetQuery(ID, stories), Occur.SHOULD).build(), Occur.FILTER);
+      all.add(either.add(new TermInSetQuery(ID, stories), Occur.SHOULD).build(), phrase.occur());
     }
     return all.build();
   }
@@ -659,7 +674,11 @@ public final class StoryIndex implements Closeable {
         List.of(),
         fields[5],
         false,
-        Json.MAPPER.readValue(document.get(ROUTING), Routing.class));
+        routingIn(document));
+  }
+
+  private static Routing routingIn(Document document) {
+    return Json.MAPPER.readValue(document.get(ROUTING), Routing.class);
   }
 
   private Map<String, Long> digestsOf(Term term) throws IOException {

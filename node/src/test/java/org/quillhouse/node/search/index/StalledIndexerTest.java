@@ -178,6 +178,16 @@ final class StalledIndexerTest implements Clock {
   }
 
   @Test
+  void aHitDeepInALongStoryShowsItsPassage() throws Exception {
+    write(
+        "verdict", story -> story.insert(ANA, 7, " Nothing happened.".repeat(900) + " Uproar.", 1));
+    indexVerdict(IndexInput.MAX_BUILD_BYTES, _ -> Optional.empty());
+
+    assertThat(wholeAnswerTo(new SearchQuery("uproar", "", null, 0, 10)).getFirst().excerpt())
+        .endsWith("Uproar.");
+  }
+
+  @Test
   void aStoryIsListedOnlyOnceItHasMoreThanThePlanOfAPut() throws IOException {
     write("appeal", story -> story.setField(ANA, "put", "vote 1 1 7", 1));
     assertThat(idsFor(PLAIN_LIST)).containsExactly("verdict");

@@ -31,6 +31,18 @@ final class StoryIndexTest {
     this.folder = folder;
   }
 
+  @Test
+  void aMinusSignRulesOutAWordOrAPhraseButNotAFigure() throws IOException {
+    try (var index = open()) {
+      put(index, "match", "", "Officials stopped it at -5 degrees, and that is no winter sport.");
+      put(index, "vote", "", "Officials said sport in winter.");
+
+      assertThat(find(index, "officials -degrees")).containsExactly("vote");
+      assertThat(find(index, "-\"winter sport\"")).containsExactly("vote");
+      assertThat(find(index, "officials -5")).containsExactly("match");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "Lo\u0301pez, Lopez",
@@ -41,6 +53,10 @@ final class StoryIndexTest {
     "Горбачёв, Горбачев",
     "İzmir, izmir",
     "Straße, STRASSE",
+    "U.S.-led, US",
+    "the US said, u.s.",
+    "'1,200', 1200",
+    "1200000, '1,200,000'",
     "Łódź, lodz",
     "مُحَمَّد, محمد",
     "서울, 서울"
