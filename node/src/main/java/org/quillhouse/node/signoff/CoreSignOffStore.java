@@ -7,7 +7,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Collectors;
+import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.ledger.CoreStatementStore;
 import org.quillhouse.node.ledger.StatementStore;
@@ -21,6 +23,7 @@ import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.feature.ClusterView;
+import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.feature.SignOffNews;
 import org.quillhouse.sync.node.feature.StatementLog;
 import org.quillhouse.sync.node.feature.WriteQuota;
@@ -43,6 +46,8 @@ record CoreSignOffStore(
     implements SignOffStore {
   /// For a story's place in inventories and backups, and for a ledger's own statements.
   private static final long STORY_BYTES = 4 << 10;
+
+  private static final int REACH_CHECK_MILLIS = 100;
 
   /// Starts the key of an order, which the lane's number ends.
   private static final String OPEN_LANE = "wire-lane/";
@@ -109,20 +114,52 @@ record CoreSignOffStore(
   public boolean isInReach(String story) throws InterruptedException, CoreBusyException {
     return core.ask(() -> {
       Set<String> homes = Set.copyOf(node.placementOf(story).names());
-      return node.isReady()
-          && !stalled.contains(homes)
-          && homes.stream().filter(node::isReachable).count() >= 2;
+      return node.isReady() && !stalled.contains(homes) && hasTwoHomesInReach(story);
     });
   }
 
   @Override
   public List<Edit.SignOff> read(String story) throws InterruptedException, CoreBusyException {
     try {
-      return statements().read(story);
+      ReadResult<List<Edit.SignOff>> result =
+          core.await(answer -> {
+            var isAnswered = new AtomicBoolean();
+            log.read(
+                story,
+                read -> {
+                  isAnswered.set(true);
+                  answer.accept(read);
+                });
+            if (hasTwoHomesInReach(story)) {
+              whenHomesAreLost(story, isAnswered, () -> answer.accept(new ReadResult.NotNow<>()));
+            }
+          });
+      return TextRenderer.contentOf(result).orElse(List.of());
     } catch (HttpProblem problem) {
       noteStall(story);
       throw problem;
     }
+  }
+
+  /// A read that was under way as its homes died must not keep a kill elsewhere from its poll.
+  private void whenHomesAreLost(String story, AtomicBoolean isAnswered, Runnable giveUp) {
+    core.schedule(
+        REACH_CHECK_MILLIS,
+        () -> {
+          if (isAnswered.get()) {
+            return;
+          }
+          if (hasTwoHomesInReach(story)) {
+            whenHomesAreLost(story, isAnswered, giveUp);
+          } else {
+            giveUp.run();
+          }
+        });
+  }
+
+  private boolean hasTwoHomesInReach(String story) {
+    return node.isReady()
+        && node.placementOf(story).names().stream().filter(node::isReachable).count() >= 2;
   }
 
   /// It probes an empty story in the same shard, so one that is only too large to load delays no
