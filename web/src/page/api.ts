@@ -29,7 +29,10 @@ export function askCluster(
   onTry?: () => void,
 ): Promise<Response> {
   const headers = new Headers(request.headers);
-  if (!headers.has("Authorization")) headers.set("Authorization", `Bearer ${currentToken()}`);
+  if (!headers.has("Authorization")) {
+    if (currentToken() === undefined) return Promise.reject(new Error("Nobody is signed in."));
+    headers.set("Authorization", `Bearer ${currentToken()}`);
+  }
   const untried = serversInOrder();
   const underWay = new Set<AbortController>();
   let refusal: Response | undefined;

@@ -24,15 +24,18 @@ function listed(query: string): Promise<(string | null)[]> {
   );
 }
 
+/** The desk announces only what its first answer lacked. */
+const hasItsFirstAnswer = ({ page }: Tab) =>
+  page.waitForFunction(() =>
+    performance.getEntriesByType("resource").some(({ name }) => name.includes("/api/ready")),
+  );
+
 const everyNodeLists = (query: string, state: string | null) =>
   expect.poll(() => listed(query)).toEqual([state, state, state]);
 
 test("a story that was handed in offline reaches the desk, and leaves its list once it is sent", async () => {
   const [dev, desk] = await Promise.all([arrive("dev"), atTheDesk("ana", "?state=ready")]);
-  // The desk announces only what its first answer lacked.
-  await desk.page.waitForFunction(() =>
-    performance.getEntriesByType("resource").some(({ name }) => name.includes("/api/ready")),
-  );
+  await hasItsFirstAnswer(desk);
   dev.proxy.cut();
   await dev.paste("The jury has returned.");
   await dev.headline.fill("Verdict due");
@@ -63,7 +66,7 @@ test("a story that was handed in offline reaches the desk, and leaves its list o
 
 test("a hand-in stands until somebody has seen it, and reaches a desk in a hidden tab", async () => {
   const [ana, dev, desk] = await Promise.all([arrive("ana"), arrive("dev", 1), atTheDesk("ben")]);
-  await desk.page.waitForResponse(/count=true&state=ready/);
+  await hasItsFirstAnswer(desk);
   await desk.page.evaluate(() => {
     Object.defineProperty(document, "hidden", { value: true });
     document.dispatchEvent(new Event("visibilitychange"));
