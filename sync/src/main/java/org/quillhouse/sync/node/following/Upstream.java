@@ -175,7 +175,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
       case Reply.Edits edits -> download.onEdits(edits.batch());
       case ReplicationReply.Flush flush -> {
         if (isHome()) {
-          listener.onFlush(slot, flush.periodMillis());
+          listener.onFlush(slot, flush.periodMillis(), flush.laptops());
         }
       }
       case ReplicationReply.AccessRecords records -> listener.onAccessRecords(records.batch());
@@ -299,7 +299,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
 
   void tellPace() {
     if (state != State.CLOSED) {
-      peer.send(new ReplicationRequest.Pace(subscriptionId, upstreams.isAwaited()));
+      peer.send(new ReplicationRequest.Pace(subscriptionId, upstreams.isAwaited(), upstreams.laptopsHere()));
     }
   }
 

@@ -52,6 +52,8 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
 
   private byte @Nullable [] repliesBatch;
   private boolean nodesHaveIt;
+  private int laptopsElsewhere;
+  private int toldLaptopsOnAllNodes;
 
   /// @param hurry has the homes and this node save what is unsaved without delay
   public Audience(LoadedStory story, NodeContext context, Pacing pacing, Runnable hurry) {
@@ -197,7 +199,8 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
 
   /// The home in `slot` has told this node to flush. Of two homes that both lead, the later one
   /// gives way.
-  public void onFlush(int slot, int periodMillis) {
+  public void onFlush(int slot, int periodMillis, int laptopsOnAllNodes) {
+    toldLaptopsOnAllNodes = laptopsOnAllNodes;
     if (!story.isHome() || slot < story.shard().slot()) {
       meters.count(Meter.FLUSHES_TOTAL);
       timer.onFlush(periodMillis);
@@ -209,10 +212,14 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     return Math.max(toNodes.readers(), toLaptops.readers());
   }
 
-  /// An estimate, since a large audience is spread evenly over the nodes that follow it.
+  void countLaptopsElsewhere(int change) {
+    laptopsElsewhere += change;
+  }
+
+  /// An estimate. A guest has it from the leading home, and so has 0 until the story is busy.
   @Override
   public int countOnAllNodes() {
-    return toLaptops.readers() * (1 + toNodes.readers());
+    return story.isHome() ? laptops.size() + laptopsElsewhere : toldLaptopsOnAllNodes;
   }
 
   @Override
@@ -248,7 +255,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   @Override
   public void lead(int periodMillis) {
     if (story.isHome()) {
-      nodes.forEach(subscriber -> subscriber.tellToFlush(periodMillis));
+      nodes.forEach(subscriber -> subscriber.tellToFlush(periodMillis, countOnAllNodes()));
     }
   }
 

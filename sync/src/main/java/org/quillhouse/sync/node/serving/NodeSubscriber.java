@@ -53,6 +53,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   private Need toldNeed = Need.NONE;
   private long neededUntilMillis = Long.MIN_VALUE;
   private boolean urgent;
+  private int laptops;
   private long probe;
   private long judgedPlacement;
   private boolean isFromHome;
@@ -189,7 +190,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
       case ReplicationRequest.AccessRecords records -> story.onAccessRecords(records.batch());
       case Request.More _ -> onMore();
       case ReplicationRequest.Probe asked -> onProbe(story, asked);
-      case ReplicationRequest.Pace pace -> onPace(story, pace.awaited());
+      case ReplicationRequest.Pace pace -> onPace(story, pace);
       case ReplicationRequest.Editor editor -> story.saver().onEditor(editor.user());
       case ReplicationRequest.Announce announce ->
           story.presenceTable().onAnnounce(this, announce.presences());
@@ -208,6 +209,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
 
   @Override
   void leave(ServedStory story) {
+    setLaptops(story, 0);
     story.audience().remove(this);
     story.saver().forget(this);
     story.withPresence(presenceTable -> presenceTable.onLeft(this));
@@ -246,9 +248,9 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
     }
   }
 
-  void tellToFlush(int periodMillis) {
+  void tellToFlush(int periodMillis, int laptopsOnAllNodes) {
     if (urgent && !session.isBehind()) {
-      send(new ReplicationReply.Flush(id(), periodMillis));
+      send(new ReplicationReply.Flush(id(), periodMillis, laptopsOnAllNodes));
     }
   }
 
@@ -299,8 +301,9 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
     story.saver().onAskedToPledge(this, votes, second.batch());
   }
 
-  private void onPace(ServedStory story, boolean nowUrgent) {
-    urgent = nowUrgent;
+  private void onPace(ServedStory story, ReplicationRequest.Pace pace) {
+    urgent = pace.awaited();
+    setLaptops(story, urgent ? pace.laptops() : 0);
     if (urgent) {
       // A no-op message, sent to flush the deferred ones now that a user is waiting.
       send(new Reply.Pong(0));
@@ -308,6 +311,11 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
         story.upstreams().setAwaited(true);
       }
     }
+  }
+
+  private void setLaptops(ServedStory story, int latest) {
+    story.audience().countLaptopsElsewhere(latest - laptops);
+    laptops = latest;
   }
 
   private void onProbe(ServedStory story, ReplicationRequest.Probe asked) {
