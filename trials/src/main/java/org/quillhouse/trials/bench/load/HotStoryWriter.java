@@ -1,4 +1,5 @@
 package org.quillhouse.trials.bench.load;
+import org.quillhouse.laptop.LaptopPool;
 
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -45,7 +46,15 @@ public final class HotStoryWriter {
     first.stop().join();
   }
 
+  /// It uses every core, which a run with light laptops does not give to its few real ones.
   public void typeTheRest() {
+    try (var pool =
+        new LaptopPool(testbed.cluster().ca(), Runtime.getRuntime().availableProcessors())) {
+      typeTheRest(pool);
+    }
+  }
+
+  private void typeTheRest(LaptopPool pool) {
     var shares =
         IntStream.range(0, USERS.size()).mapToObj(_ -> new ArrayList<TypedSplice>()).toList();
     plan.bursts().forEach(burst -> shares.get(burst.typist()).add(burst));
@@ -53,7 +62,7 @@ public final class HotStoryWriter {
         BoundedWaits.forEach(
             IntStream.range(0, USERS.size()).boxed().toList(),
             USERS.size(),
-            i -> new Writer(shares.get(i).iterator(), testbed.random(id + i)).start(i));
+            i -> new Writer(shares.get(i).iterator(), testbed.random(id + i)).start(pool, i));
     writers.forEach(Writer::typeSoon);
     BoundedWaits.until(
         () -> writers.stream().allMatch(writer -> writer.done.isDone()),
@@ -77,9 +86,8 @@ public final class HotStoryWriter {
       this.random = random;
     }
 
-    CompletableFuture<Writer> start(int index) {
-      return testbed
-          .start(USERS.get(index), index, this)
+    CompletableFuture<Writer> start(LaptopPool pool, int index) {
+      return pool.start(testbed.newFolder(), testbed.optionsFor(USERS.get(index), index), this)
           .thenCompose(started -> {
             laptop = started;
             return started.open(id);
