@@ -52,6 +52,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
 
   private byte @Nullable [] repliesBatch;
   private boolean nodesHaveIt;
+  private boolean hasRedirected;
   private int laptopsElsewhere;
   private int toldLaptopsOnAllNodes;
 
@@ -283,6 +284,19 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
       }
     }
     toAcknowledge.clear();
+  }
+
+  /// Advises `laptop` to move to a node that would serve it at less cost.
+  public void redirect(LaptopSubscriber laptop, String node) {
+    hasRedirected = true;
+    laptop.send(new Reply.Nearer(laptop.id(), node));
+  }
+
+  /// True once, when the last laptop has left after a redirect. None is then expected back.
+  public boolean hasRedirectedAll() {
+    boolean haveLeft = hasRedirected && isEmpty();
+    hasRedirected &= !haveLeft;
+    return haveLeft;
   }
 
   public void sendElsewhere() {

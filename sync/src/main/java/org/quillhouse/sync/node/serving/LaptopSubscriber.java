@@ -658,7 +658,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     if (isOpen() && story != null) {
       Optional<String> home = story.nearerHome();
       if (home.isPresent()) {
-        send(new Reply.Nearer(id(), home.get()));
+        story.audience().redirect(this, home.get());
       } else if (!story.loaded().isHome()) {
         // Only now does a guest know whether the story has a crowd.
         tellHomes();

@@ -7,7 +7,6 @@ import java.util.List;
 import org.quillhouse.sync.node.cluster.Cluster;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.pacing.HomeAffinity;
-import org.quillhouse.sync.protocol.Reply;
 
 /// Gathers a story's audience on its [CrowdNodes], and evens it out among those, as after a failure.
 ///
@@ -80,7 +79,7 @@ final class AudienceSpreader {
     Collections.shuffle(laptops, context.random());
     laptops.stream()
         .limit(laptopsToPass(laptops.size(), theirs, isNeeded))
-        .forEach(laptop -> laptop.send(new Reply.Nearer(laptop.id(), other)));
+        .forEach(laptop -> story.audience().redirect(laptop, other));
   }
 
   private static int laptopsToPass(int here, int theirs, boolean isNeeded) {
