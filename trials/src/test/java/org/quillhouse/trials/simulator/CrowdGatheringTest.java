@@ -35,7 +35,9 @@ class CrowdGatheringTest {
     Map<String, Long> byNode =
         laptops.stream()
             .collect(Collectors.groupingBy(it -> it.links.getLast(), Collectors.counting()));
-    assertThat(byNode.values()).hasSize(neededNodes).allMatch(it -> it <= CrowdNodes.LAPTOPS_A_NODE);
+    assertThat(byNode.values())
+        .hasSize(neededNodes)
+        .allMatch(it -> it <= CrowdNodes.LAPTOPS_A_NODE);
     assertThat(cluster.servers)
         .filteredOn(it -> it.node.meter(Meter.STORIES_LOADED) > 0)
         .hasSize(neededNodes);

@@ -22,7 +22,8 @@ public interface HomeListener {
   /// A home has refused this guest's steps from `step` on, for good.
   void onOverLimit(Author author, int step, String reason);
 
-  /// The home in `slot` has just sent a batch to a large audience, which has `laptops` on all nodes.
+  /// The home in `slot` has just sent a batch to a large audience, which has `laptops` on all
+  /// nodes.
   void onFlush(int slot, int periodMillis, int laptops);
 
   /// A home has sent these ahead of all that follows (R20).

@@ -299,7 +299,9 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
 
   void tellPace() {
     if (state != State.CLOSED) {
-      peer.send(new ReplicationRequest.Pace(subscriptionId, upstreams.isAwaited(), upstreams.laptopsHere()));
+      peer.send(
+          new ReplicationRequest.Pace(
+              subscriptionId, upstreams.isAwaited(), upstreams.laptopsHere()));
     }
   }
 

@@ -3,14 +3,13 @@ package org.quillhouse.sync.node.pacing;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Function;
-import org.quillhouse.sync.Placement;
 
 /// Chooses the nodes that should serve a story's audience: its homes, and as few more triples as
 /// give each node at most [#LAPTOPS_A_NODE]. Every node that follows a story pays for each of its
 /// keys, so that cost must follow the audience and not the size of the cluster.
 ///
-/// Whole triples are taken because a crowd's standbys are on its nodes' fellow homes. All nodes work
-/// out the same list, and a larger audience's list begins with a smaller one's.
+/// Whole triples are taken because a crowd's standbys are on its nodes' fellow homes. All nodes
+/// work out the same list, and a larger audience's list begins with a smaller one's.
 public final class CrowdNodes {
   /// A broadcast to so many takes about 4 ms.
   public static final int LAPTOPS_A_NODE = 256;

@@ -1,19 +1,20 @@
 package org.quillhouse.sync.node.story;
-import org.quillhouse.sync.node.pacing.CrowdNodes;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.quillhouse.sync.node.cluster.Cluster;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.pacing.CrowdNodes;
 import org.quillhouse.sync.node.pacing.HomeAffinity;
 
-/// Gathers a story's audience on its [CrowdNodes], and evens it out among those, as after a failure.
+/// Gathers a story's audience on its [CrowdNodes], and evens it out among those, as after a
+/// failure.
 ///
 /// Each second, a node that should pass laptops on asks one of those nodes at random how many it
-/// has. That node first loads the story and waits for a read quorum, and a slow answer is ignored. So
-/// laptops move only to a node that can serve them at once, and nobody moves while the cluster is
-/// overloaded. For the node's thread.
+/// has. That node first loads the story and waits for a read quorum, and a slow answer is ignored.
+/// So laptops move only to a node that can serve them at once, and nobody moves while the cluster
+/// is overloaded. For the node's thread.
 final class AudienceSpreader {
   /// Well above what [HomeAffinity] gathers on a home, so that the two do not undo each other.
   private static final int LEAST_TO_SPREAD = 3 * HomeAffinity.MAX_LAPTOPS_ON_HOME / 2;

@@ -1,5 +1,4 @@
 package org.quillhouse.trials.bench.load;
-import org.quillhouse.laptop.LaptopPool;
 
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -10,6 +9,7 @@ import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.laptop.Laptop;
+import org.quillhouse.laptop.LaptopPool;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.sync.laptop.LaptopListener;
 import org.quillhouse.trials.bench.harness.BenchFailure;
