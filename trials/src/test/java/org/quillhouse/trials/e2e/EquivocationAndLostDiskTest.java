@@ -77,8 +77,9 @@ final class EquivocationAndLostDiskTest {
     }
   }
 
-  /// A home takes edits for only 1.9 s after it last heard from another (R20). If that is missed,
-  /// no disk has them, and the scene is staged again.
+  /// A home takes edits for only 1.9 s after it last heard from another (R20), and not once their
+  /// connection has closed. So the other is paused first. If that moment is missed, no disk has
+  /// them, and the scene is staged again.
   private static void forgeAsTheOtherDies(
       LocalCluster cluster, Node node, Node other, String story, String text) throws Exception {
     do {
@@ -86,11 +87,12 @@ final class EquivocationAndLostDiskTest {
       cluster.awaitReady(other);
       try (var socket = open(cluster, node, story)) {
         eventually(() -> assertThat(cluster.text(node, story).status()).isEqualTo(404));
-        cluster.kill(List.of(other));
+        cluster.pause(other);
         socket.send(offerOf(text));
         for (int i = 0; i < 100 && cluster.localText(node, story).status() != 200; i++) {
           Thread.sleep(100);
         }
+        cluster.kill(other);
       }
     } while (!cluster.localText(node, story).body().equals(text));
   }
