@@ -93,6 +93,8 @@ The first is the one to build if a dispute ever becomes cheap.
 - We first listed that open case as a limit of any system. A second reader showed that it is not.
 - We first had the node sign a token for the stalled write's user. That user's own quotas could then have refused the cancellation, and blocked everybody.
   It now goes on the caller's session, which may send another's step only because it is the node's own.
+- Every turn had the same 3 s. On full processors a script's small writes then took 20 to 150 s, and the logs suggest that each retry cancelled the one before it.
+  A turn now has 12 s if the last ran out. A unit test shows that, and we did not repeat the run.
 - A restore nearly became a trap. A backup can have a turn and lack its write, and cancelling that would collide with the copy that laptops bring back. So a turn names its cluster.
 - We paced a long plan by the clock, and sent it again from the start after a refusal. Four million emoji took 18 s, and a plan larger than the user's burst would never have finished
   at a lower rate. Going on from what the node says it has took that to 10 s. At a tenth of the default rate it still never finished, because asking cost a whole part. So the first edit goes alone.

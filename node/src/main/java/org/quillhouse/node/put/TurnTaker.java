@@ -23,6 +23,10 @@ final class TurnTaker {
 
   private static final int LONGEST_TURN_MILLIS = 25_000;
 
+  /// A turn is so many times as long after one that ran out. Otherwise, on slow nodes, each retry
+  /// would cancel the one before it for ever.
+  private static final int BACK_OFF = 4;
+
   /// About a third of the steady rate that a node allows one user by default.
   private static final int WEIGHT_PER_MILLI = 300;
 
@@ -54,7 +58,9 @@ final class TurnTaker {
       if (story.count(author) == 0) {
         open(author);
       }
-      if (target.takeTurn(last, new WriteTurn(cluster, clock.millis() + millisFor(plan), author))) {
+      boolean followsSlowWrite = last.isPresent() && hasJustRunOut(last.get(), story);
+      long millis = millisFor(plan) * (followsSlowWrite ? BACK_OFF : 1);
+      if (target.takeTurn(last, new WriteTurn(cluster, clock.millis() + millis, author))) {
         return useTurn(write, author);
       }
     }
@@ -113,6 +119,11 @@ final class TurnTaker {
 
   private History cancel(Author write) throws InterruptedException {
     return target.offer(List.of(PutField.cancellationOf(write)));
+  }
+
+  private boolean hasJustRunOut(WriteTurn turn, History story) {
+    long agoMillis = clock.millis() - turn.untilMillis();
+    return 0 <= agoMillis && agoMillis < LONGEST_TURN_MILLIS && !hasLanded(turn.author(), story);
   }
 
   private static long millisFor(List<Edit> plan) {

@@ -71,6 +71,20 @@ class TurnTakerTest {
     assertThat(desk.story.text()).isEqualTo("Toll. Dead: 13");
   }
 
+  @Test
+  void theWriteAfterOneThatRanOutOfTimeGetsLongerAndTheNextDoesNot() {
+    desk.statusOf(desk.put("robot", "Dead: 12"));
+    Author slow = takeTurnAndDie(MemoryTarget.CLUSTER).getFirst().author();
+    desk.turns.add(new WriteTurn(MemoryTarget.CLUSTER, 3_000, slow));
+
+    desk.statusOf(desk.put("robot", "Dead: 13", desk.tag()));
+    assertThat(desk.turns.getLast().untilMillis() - desk.nowMillis).isEqualTo(12_000);
+
+    desk.nowMillis += 12_000;
+    desk.statusOf(desk.put("robot", "Dead: 14", desk.tag()));
+    assertThat(desk.turns.getLast().untilMillis() - desk.nowMillis).isEqualTo(3_000);
+  }
+
   private List<Edit> takeTurnAndDie(long cluster) {
     List<Edit> plan = desk.put("robot", "Dead: 13", desk.tag()).planFor(desk.read());
     Author author = plan.getFirst().author();
