@@ -125,6 +125,16 @@ such a block can be empty and take 28 bytes. A hundred padded pages would have s
 
 The browser now uses pako, with the node's three checks after it. `odd.hex` holds both to one case of each refusal that we met.
 
+## One try at breaking it
+
+Four real nodes took three Java laptops' backlogs of 8,000 edits, one in Chinese, and 3,000 from the TypeScript client. Each fault came at the first acknowledgement.
+We compared every laptop, each home's own copy, and two screens that were built only from the changes that each client told.
+
+We killed a home, killed all nodes, emptied a home's disk, paused each home in turn, and restarted a laptop. We copied a laptop's folder with its backlog, had both copies type 8,000 more, and killed a home.
+An outsider sent a backlog to a restricted story. Every character was there exactly once, and the outsider's were not. The outsider was sent nothing.
+
+Removing a writer in mid-upload showed nothing, since the upload ended first. We did not cut links or damage a disk on real processes.
+
 ## Wrong guesses
 
 - We thought that a bound in bytes on unsaved pages would do. On slow processors 8 MB is seconds of work, so the window must follow the delay.
@@ -135,6 +145,8 @@ The browser now uses pako, with the node's three checks after it. `odd.hex` hold
 - We expected to halve an open. Its profile is flat: inflating is 18%, and no other method is over 7%. Most is cache misses among 150 authors' logs.
 
 ## What is left
+
+[A later entry](merging.md) takes up the first four.
 
 - **The others' seen p99 is missed.** A key that is typed after its laptop has merged needs the backlog, so it waits for the slowest watcher's merge.
 - **The browser places each edit by itself**, in slices. Its review wants to hear of each delete, also of deleted words, so one difference would not do as it is.

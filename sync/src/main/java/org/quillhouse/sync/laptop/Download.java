@@ -34,6 +34,10 @@ final class Download {
 
   private static final int LONGEST_WAIT_MILLIS = 4_000;
 
+  /// A first download is not put in order until its end, so it can be merged often. A connection
+  /// that breaks then loses little of it.
+  private static final int FIRST_DOWNLOAD_MILLIS = 200;
+
   /// A merge is kept back for so many times as long as it took, within the next two bounds.
   private static final int SLOWEST_COLLEAGUE = 20;
 
@@ -198,8 +202,9 @@ final class Download {
       return showAtMillis - clock.nowMillis();
     }
     long first = waiting.getFirst().sinceMillis();
+    int longestMillis = isRead() ? LONGEST_WAIT_MILLIS : FIRST_DOWNLOAD_MILLIS;
     long quietMillis = QUIET_MILLIS + (pageAtMillis - first) / 4;
-    return Math.min(pageAtMillis + quietMillis, first + LONGEST_WAIT_MILLIS) - clock.nowMillis();
+    return Math.min(pageAtMillis + quietMillis, first + longestMillis) - clock.nowMillis();
   }
 
   private boolean isWorthMerging() {

@@ -153,6 +153,27 @@ class SealedPagesTest {
     assertThat((cluster.time.nowMicros() - beganMicros) / 1_000).isLessThan(12 * 80);
   }
 
+  @Test
+  void aFirstDownloadEndsThoughNoConnectionLastsForAllOfIt() {
+    startStory();
+    writeOffline(1, 100_000);
+    reporters.getFirst().machine.online();
+    cluster.pass(2_000);
+    cluster.laptopLatencyMillis = 40;
+    Laptop far = cluster.laptop("far", homes().getFirst(), true);
+    far.machine.offline();
+    OpenStory copy = far.open("hot");
+
+    for (int connections = 0; connections < 30; connections++) {
+      far.machine.online();
+      cluster.pass(600);
+      far.machine.offline();
+      cluster.pass(200);
+    }
+
+    assertThat(copy.replica().length()).isEqualTo(START.length() + 100_000);
+  }
+
   private List<Server> homes() {
     return cluster.servers.stream().filter(server -> server.isHomeOf("hot")).toList();
   }
