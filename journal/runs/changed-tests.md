@@ -853,3 +853,5 @@ It now demands exactly the stories that have two homes up. `RemovedUserTest.anEm
 a real home took 1.4. Its first 5 µs are 10 s of work, which nothing can do in five. A simulated host can now be given slower background work, and none is by default.
 
 `EquivocationAndLostDiskTest` now pauses the other home before the forger's offer, and kills it afterwards ("Stage the lone content with a pause"). Killing it first was a race, which the test lost every time on a busy machine. Its assertions are the same.
+
+`PledgeTest` had stopped catching its planted bug, since a home that was cut off for 2 s no longer took the forged text. The forger now sends it as the cut begins, and the bug is caught again.

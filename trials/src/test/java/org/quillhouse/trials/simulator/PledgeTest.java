@@ -25,10 +25,11 @@ class PledgeTest {
     var scene = new ScriptedCluster(3, seed);
     var hostileClient = new HostileClient(scene.world);
     scene.partition(List.of(scene.b));
-    scene.pass(2_000);
     var equivocator = new Author("forger", 1);
-    hostileClient.equivocate(STORY, scene.c, equivocator, "guilty");
+    // A home that is cut off soon takes no more edits (R20).
     hostileClient.equivocate(STORY, scene.b, equivocator, "exempt");
+    scene.pass(2_000);
+    hostileClient.equivocate(STORY, scene.c, equivocator, "guilty");
     scene.pass(1_000);
     hostileClient.leave();
     scene.world.signOffs.signOff(STORY, scene.c);
