@@ -54,10 +54,14 @@ async function startFormatting(desk) {
   const allAre = (story, isReady) => within(120_000, async () => (await each(laptops, laptop => laptop.do('digest', { story }))).every(isReady), 100);
   const allSaved = async story => fact(33, `all formatting of ${story} is saved`, await allAre(story, ({ unsaved }) => unsaved === 0), true);
 
-  async function formatTogether(story) {
+  /** Tells whether every laptop has got the draft. */
+  async function shareDraft(story) {
     await each(laptops, laptop => laptop.open(story));
     await first.do('type', { story, text: DRAFT });
-    await allAre(story, ({ length }) => length > 0);
+    return allAre(story, ({ length }) => length > 0);
+  }
+
+  async function formatTogether(story) {
     const away = random.pick(laptops);
     await away.do('offline');
     const ownLines = await each(laptops, (laptop, line) => formatOwnLine(laptop, story, line, random));
@@ -89,6 +93,7 @@ async function startFormatting(desk) {
 
   desk.keepDoing(2500, async i => {
     const story = `styled-${i}`;
+    if (!(await shareDraft(story))) return fact(14, `the draft of ${story} reaches two colleagues within two minutes`, false, true);
     const ownLines = await formatTogether(story);
     await rewrite(story);
     const proof = (await ask(story, 'proof')).json;
