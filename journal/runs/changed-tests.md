@@ -855,3 +855,30 @@ a real home took 1.4. Its first 5 µs are 10 s of work, which nothing can do in 
 `EquivocationAndLostDiskTest` now pauses the other home before the forger's offer, and kills it afterwards ("Stage the lone content with a pause"). Killing it first was a race, which the test lost every time on a busy machine. Its assertions are the same.
 
 `PledgeTest` had stopped catching its planted bug, since a home that was cut off for 2 s no longer took the forged text. The forger now sends it as the cut begins, and the bug is caught again.
+
+## The reading of the changes since 3b465e6e
+
+Somebody who wrote none of them read the diffs. They did not run these tests.
+
+| Change | Verdict |
+| --- | --- |
+| `UserLimitsTest`'s core time | Stricter. The refusals must now rise after the first offer is saved, where one during the set-up used to do. Only the set-up is tried again, for one named refusal. That a cold node refuses an honest first edit is the product's weakness. |
+| `sign-out.test.ts` | **A little looser.** It takes any number of 401s, also none, so it no longer shows that a node refused the made-up token. It should demand at least one. The erased storage and the sign-in page are checked as before. |
+| `exact-deletes.test.ts` scrolls first | As strict. No assertion changed. |
+| `ZooKeeperSecurityTest` | As strict about access: every try must fail, in one of two named ways. **A little looser** about the reason, which only one try has to hear. |
+| `OverduePledgesTest` | Stricter. A known bug must now pass. |
+| `MessageTap` | Stricter. A standby's edits and acknowledgements go to the oracle, and three more replies are violations. |
+| `WithheldCountsTest`, deleted | Sound. It counted a message that is gone, and checked no promise. |
+| `bareStop` in `judge-wire.js` | It was **looser**, as the last reader said. This reader has tightened it: no words of that item may be known to be out, and it may have no slug. Two spoilings cover that. |
+| `PROMISES.md` against a18607f3 | It promises more in 14, 18, 19, 21 and 24. It has **new limits** in 12 and 14, which are the accepted price of witnesses, and in 18 and 24, after a loss. It lacks the limits that docs/promises.md has added to 19 and 21. The judge allows 19's, so there it is looser than its list. |
+| The fault run's compressed record | As strict. The entries are the same, and a cut file is an error, not a shorter history. |
+| The fault run's light watchers | As strict about the nodes: each watcher must itself be sent every step, with the right checksum, within the five seconds. The checker is unchanged. **Looser about the Java client**, which runs on 300 of that story's 1,350 laptops. After a restart a light one resumes from its process's replica, so it can be credited with edits that only a neighbour was sent. |
+| `offline.test.ts` and `upgrade.test.ts` | Stricter: exact counts. |
+| `access.test.ts` | **A little looser.** A control must be reached in either direction, where Shift+Tab alone had to reach all. |
+| `FeedCheck`'s 410 for another load's words | As strict with one load. **Looser** with several: a 410 that comes before the kill was sent passes, except at the load that sent it. |
+| `SearchTest.withShardsOutOfReach…` | As strict: still an exact set. **The system gives less**, since a lone home lists nothing, and the answer says `partial`. |
+| `RemovedUserTest.aReportersClearing…` | Stricter: every millisecond, with twelve moments of death. It reads the embargo by the product's own rule, so it would not see a caller that reads the bare field. |
+| Promise 31's limit that a guessed id can be told to be taken | The proof holds for writers. For readers it follows from the public interface, as it says. |
+
+That reader changed the independent check too, and **nobody else has read those changes**. They add workloads, rounds and judges, and tighten `bareStop`. No limit was raised.
+Editors now also set a desk and a language, and `--doctor` takes several records.

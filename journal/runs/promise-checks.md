@@ -12,11 +12,12 @@ At 1a964505 **promise 7 was broken with little withheld**, and other runs and sc
 At d836722a a short run **broke 21**: a late PUT undid a newer one, just after a restart.
 At 3f7c976d one poll **broke 19**, and the first saves after a blackout **broke 14's five seconds** on busy cores.
 At 561564b2 a short run **broke 25**, by a known bug.
+At e0c1a882 **promises 14 and 31 were broken**, by two bugs that were then fixed, and at cee4bd1f **a kill missed its second**.
 
 The check is [`trials/promises`](../../trials/promises/README.md), and shares no code with the product. It starts each node
 as a process in its own network namespace, with TLS and HAProxy. In each round it causes one fault,
 or a mix, while 200 laptops type, scripts PUT, editors sign off and two wire systems poll. It records
-what clients send and get back, and judges that record. A full run has 51 rounds (29 at dde8ae29), and ends by
+what clients send and get back, and judges that record. A full run has 55 rounds (29 at dde8ae29), and ends by
 restoring a backup. A seed fixes the order of faults but not their timing. No seed was rerun to make
 it pass. [An earlier check](../decisions/independent-check.md) used other drivers.
 
@@ -747,3 +748,42 @@ This was the first run of all 51 rounds since the ledger, and came before any wo
   by its reason, and these now had none. It now finds the reason in the story's list. We did not check that those two were right to have none.
 
 The poll that missed a sign-off after a cut, in seed 3007, did not recur. Nor did the needless `partial` of seed 3009.
+
+## The check of the commit journal, sealed pages, ranges and standbys
+
+Somebody who wrote no product code added promises 31 to 34, the folder of `backup --follow`, and two targets: a kill's second (F1) and a lost site's
+two seconds (F2). The four promises are workloads that run through every fault, and not rounds, since each is to hold "whichever nodes fail".
+That adds to the load, so times from here on do not compare with earlier ones.
+
+These runs had chosen rounds and 20 or 30 laptops, on **three cores that were always full**. From seed 4002 on, the JVMs had no optimising compiler.
+So **every run broke promise 7**, and its times say little. Each seed ran once. No run lost a saved edit.
+
+| Commit | Seed | Nodes | Rounds | Edits | Also broken | What happened |
+| --- | --: | --: | --: | --: | --- | --- |
+| e0c1a882 | 4001 | 6 | 5 | 7,316 | 14, 21 | Power cuts and refills. We stopped it, as rounds took two minutes. A read and a PUT got no answer in 20 s. |
+| e0c1a882 | 4002 | 6 | 5 | 6,089 | 14 | The new workloads' first run. One read got 503 for 20 s. `urgent-kills` found no second set of homes, and did nothing. |
+| e0c1a882 | 4003 | 3 | 6 | 7,036 | 14 | Damaged and full disks. **A node could not start after `copied-over`**, which ended the run. |
+| e0c1a882 | 4004 | 6 | 5 | 11,923 | 21, F1 | Cuts and the rebuild. Kills took up to 6.7 s. One PATCH got no answer in three minutes. |
+| cee4bd1f | 4005 | 3 | 3 | 2,736 | 14 | Both fixes below held. Our mistake ended it: `reboot-beside-refill` on three nodes stalled, as promise 14's limit allows. |
+| cee4bd1f | 4006 | 6 | 9 | 2,654 | 14, F1 | Only typists and the wire, for a lighter load: 72% busy in calm. **Nine kills of 16 missed their second.** |
+| cee4bd1f | 4007 | 3 | 9 | 6,239 | none | Pastes, forgery and blackouts with power cuts, and both restores. |
+
+**What they found.**
+
+- **14: a node never started again.** An old copy of its folder had been copied over it, so the store had two logs with a gap between them.
+  The commit journal replayed across the gap, and threw an exception at every start. It had not checked that its records were consecutive.
+- **31: a removed user read a later edit**, in five tries of five, on three nodes at e0c1a882. We staged this after writing the workload, whose retries suggested it.
+  A grant went to a paused node and was given up. It was repeated elsewhere, and then taken back. The node woke and applied the old request as a new one.
+  The random workload had passed 3,300 cases without meeting it, so it is now the round `held-up-grants`. That round has run only on the fixed code.
+- **F1: a poll that is under way when a triple dies hangs for 2.3 to 2.8 s**, in four turns of four. In one, kills were acknowledged 0.19, 0.85 and 2.17 s after the death,
+  and all were listed at 2.43 s. A kill at 4 s took 0.15 s. So a timeout causes this, and not the load.
+- **Scripts' writes starve on full processors.** In seed 4004, 31 small writes by a story's only writer took over 20 s, some with no fault.
+  The script tries another node every 1.6 s. We think that each try cancels the turn of the one before, and have not confirmed it.
+
+A lost site cost 0.89, 0.27 and 1.56 s of changes, in seeds 4002, 4006 and 4007. In seed 4006 the four reboots took 4.6, **5.9**, 1.8 and 2.0 s, with the cores 99% busy.
+
+**Flaws in the check itself.** `late-items` had not been able to start since the wire's judge was rewritten, so a full run of `MACHINES` would have ended there.
+`wire-without-a-triple` did nothing if a replaced node had not yet got its shards back. It now waits for that, as `urgent-kills` does.
+
+**Shares.** A full run takes over 20 minutes, so `SHARE` deals one seed's rounds out to several runs. Half the rounds leave half the stories, and a refill's five seconds
+have mostly been missed late in a run. So a share first files as many stories as the others would have left. They are written by PUT, and so have shorter histories than typed ones.
