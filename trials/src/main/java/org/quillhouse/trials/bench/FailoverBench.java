@@ -20,7 +20,8 @@ import picocli.CommandLine.Option;
     name = "failover",
     description = {
       "desk, while the busiest node fails and returns, and then a whole rack does.",
-      "With --dir, run each node under trials/outages, which causes the faults."
+      "With --dir, run each node under trials/outages, which causes the faults.",
+      "trials/outages-here sets that up on one machine."
     })
 public final class FailoverBench extends ClusterBenchmark {
   @Option(
@@ -59,8 +60,8 @@ public final class FailoverBench extends ClusterBenchmark {
 
   @Override
   public List<Measurements> runAll(Barrier barrier) throws IOException {
-    if (options.dir == null ? !faults.stream().allMatch(Fault::isLocal) : beginAt == null) {
-      throw new BenchFailure("--fault is kill or pause, or any fault with --dir and --begin-at");
+    if (options.dir == null && !faults.stream().allMatch(Fault::isLocal)) {
+      throw new BenchFailure("--fault is kill or pause, or any fault with --dir");
     }
     return onCluster(
         barrier,
