@@ -3,6 +3,8 @@
 A standby is sent nothing until its node suspects the laptop's own, and then saves and streams beside that one.
 So hiding a delay no longer needs a move, and a laptop moves only when its node has been silent for over a second.
 
+**[Real processes](failover-on-real-processes.md) then showed what the simulator had hidden.** That entry has the later changes, and the try at breaking this design.
+
 ## The problem
 
 [Comparing two nodes](failover.md) had one tool, the move, and three complaints against it that pulled apart.

@@ -882,3 +882,7 @@ Somebody who wrote none of them read the diffs. They did not run these tests.
 
 That reader changed the independent check too, and **nobody else has read those changes**. They add workloads, rounds and judges, and tighten `bareStop`. No limit was raised.
 Editors now also set a desk and a language, and `--doctor` takes several records.
+"Keep a standby on a busy node, and leave no node that only stalls" changed five scripted tests of a laptop that a standby cannot serve: three in `LaptopStandbyTest` and two in `standby.test.ts`.
+They demanded a move within 40 ms, which is what moved laptops on full processors. They now demand it within 241 ms (245 in the browser), and a new test in each demands none after stalls of 200 ms.
+`LaptopFailsOverTest.afterGoingOffline…` waits as long. `StandInTest.aReaderWhoAlone…` lost its `@KnownBug`. The browser's "a standby that answers no ping…" failed by chance,
+and now waits 16.4 s, the sum of the product's longest timers, where it waited 14.8.

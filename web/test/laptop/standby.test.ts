@@ -56,12 +56,12 @@ test("a reader takes each edit from whichever node sends it first", async () => 
   expect([story.text(), laptop.node]).toEqual(["Not guilty", "a1"]);
 });
 
-test("a reader moves at once if the stand-in builds on edits that never came", async () => {
+test("a reader soon moves if the stand-in builds on edits that never came", async () => {
   const { fixture, laptop, story, standby } = await tabWithStandby();
 
   standby.say(SUSPECTED, 1);
   standby.say(...edits(SECOND));
-  fixture.pass(45);
+  fixture.passWithHealthyOthers(245);
 
   expect([story.text(), laptop.node]).toEqual(["", "c1"]);
 });
@@ -77,9 +77,46 @@ test("so does a clone if the stand-in builds on ids that it has used itself", as
   standby.say(
     ...edits(insertEdit(author, 3, undefined, { author, number: 2 }, "right", " guilty")),
   );
-  fixture.pass(45);
+  fixture.passWithHealthyOthers(245);
 
   expect([story.text(), laptop.node]).toEqual(["Now", "c1"]);
+});
+
+test("but not if its node only waits for a processor again and again", async () => {
+  const { fixture, laptop, current, standby } = await tabWithStandby();
+
+  for (let stalls = 0; stalls < 10; stalls++) {
+    standby.say(SUSPECTED, 1);
+    standby.say(...edits(SECOND));
+    fixture.passWithHealthyOthers(200);
+    current.answerPing();
+  }
+
+  expect(laptop.node).toBe("a1");
+});
+
+test("a reader who expects an edit in vain insists after two timeouts", async () => {
+  const { fixture, standby } = await tabWithStandby();
+
+  standby.say(SUSPECTED, 1);
+  fixture.pass(79);
+  expect(standby.count(MORE)).toBe(0);
+  fixture.pass(500);
+
+  expect(standby.count(MORE)).toBe(1);
+});
+
+test("a tab on a busy node still replaces its standby", async () => {
+  const { fixture, current, standby } = await tabWithStandby();
+
+  current.say(BUSY, 1);
+  standby.hangUp();
+  for (let beats = 0; beats < 16; beats++) {
+    fixture.pass(400);
+    current.answerPing();
+  }
+
+  expect(fixture.dialled[2]).toBe("b1");
 });
 
 test("a late key is saved by the standby, and so are the next without delay", async () => {
@@ -203,7 +240,8 @@ test("sent to its standby's rack, a tab keeps the node that it left as the stand
 test("a standby that answers no ping is replaced by one in the third rack", async () => {
   const { fixture, current } = await tabWithStandby();
 
-  for (let beats = 0; beats < 37; beats++) {
+  // A ping within 12.4 s, 2.75 s for its answer, and 1 s for the tab's turn.
+  for (let beats = 0; beats < 41; beats++) {
     fixture.pass(400);
     current.answerPing();
   }

@@ -6,8 +6,12 @@ import type { RoundTripEstimator } from "./round-trip-estimator";
 export const FLAPPING_MILLIS = 5_000;
 const MAX_TIMEOUT_MILLIS = 3_000;
 const MAX_DOUBLINGS = 7;
-/** A node that says it is busy gets this much longer, since moving would only add to the load. */
-const BUSY_MILLIS = 10_000;
+/** A node that says it is busy gets this much longer, since asking again adds to the load. */
+const BUSY_MILLIS = 100;
+/** An overloaded one gets this, and so does a busy one before it counts as stuck. */
+const OVERLOADED_MILLIS = 10_000;
+/** Longer than a healthy node waits for its collector or for a processor. */
+const STOPPED_MILLIS = 200;
 /** A catch-up may wait behind hundreds of others. */
 const STUCK_MILLIS = 3_000;
 /** A node that is working on a large edit says so in its receipts. */
@@ -16,9 +20,10 @@ const LARGE_EDIT_STUCK_MILLIS = 750;
 const STALL_MILLIS = 25;
 
 /**
- * When a laptop stops waiting for a node. There are four deadlines:
+ * When a laptop stops waiting for a node. There are five deadlines:
  *
  * - An answer is late after two round trips, and overdue after one timeout.
+ * - A suspected node that stays silent well beyond that has stopped.
  * - A node that has kept a story waiting for seconds is stuck.
  * - A connection that is silent, or does not answer a ping, is dead.
  */
@@ -62,12 +67,18 @@ export class Deadlines {
     return this.#excuse(sinceMillis + this.#timeoutMillis(connection));
   }
 
+  /** When `connection`, which has been suspected and silent since `sinceMillis`, will have stopped. */
+  stoppedAtMillis(connection: NodeConnection, sinceMillis: number): number {
+    return this.#excuse(sinceMillis + this.#timeoutMillis(connection) + STOPPED_MILLIS);
+  }
+
   stuckAtMillis(connection: NodeConnection): number {
+    const leastMillis = this.#timeoutMillis() + (connection.isOnlyBusy ? OVERLOADED_MILLIS : 0);
     const stuckAts = connection.subscriptions.map(({ outgoing, waitingSinceMillis }) => {
       const stuckMillis = outgoing.awaitsLargeEdit ? LARGE_EDIT_STUCK_MILLIS : STUCK_MILLIS;
       const allowedMillis = stuckMillis + this.#roundTrip.usualMillis;
       const since = connection.afterDownload(waitingSinceMillis);
-      return since + Math.max(allowedMillis, this.#timeoutMillis(connection));
+      return since + Math.max(allowedMillis, leastMillis);
     });
     return this.#excuse(Math.min(...stuckAts));
   }
@@ -80,9 +91,10 @@ export class Deadlines {
     return this.#clock.nowMillis() - this.#movedAtMillis < FLAPPING_MILLIS;
   }
 
-  #timeoutMillis(connection: NodeConnection | undefined): number {
+  #timeoutMillis(connection?: NodeConnection): number {
     const doubled = this.#roundTrip.timeoutMillis * 2 ** (this.#isFlapping ? this.#moves : 0);
-    return Math.min(doubled, MAX_TIMEOUT_MILLIS) + (connection?.isOnlyBusy ? BUSY_MILLIS : 0);
+    const busyMillis = connection?.isOverloaded ? OVERLOADED_MILLIS : BUSY_MILLIS;
+    return Math.min(doubled, MAX_TIMEOUT_MILLIS) + (connection?.isOnlyBusy ? busyMillis : 0);
   }
 
   #excuse(dueAtMillis: number): number {

@@ -17,6 +17,8 @@ const KEPT_MILLIS = 400;
  * A key whose acknowledgement is late is hedged: offered here too. That costs one packet, since the
  * standby reads it only if it suspects the current node. If a whole timeout then passes, the laptop
  * insists that it stand in, within a `HedgeBudget`.
+ *
+ * A reader insists too, if the standby has told her to expect an edit and neither node sends any.
  */
 export class StandbyWatch {
   readonly #clock: Clock;
@@ -30,6 +32,7 @@ export class StandbyWatch {
   #insistedSinceMillis: number | undefined;
   #hedgedAtMillis = -Infinity;
   #suspectedAtMillis = -Infinity;
+  #expectedAtMillis = -Infinity;
   #gapAtMillis = -Infinity;
   #refusedAtMillis = Infinity;
 
@@ -68,6 +71,13 @@ export class StandbyWatch {
       : Infinity;
   }
 
+  /** Since when the standby has had the story expect an edit in vain; infinite if it has not. */
+  get expectingSinceMillis(): number {
+    return this.#expectedAtMillis >= this.#current.heardAtMillis
+      ? this.#expectedAtMillis
+      : Infinity;
+  }
+
   /** Since when the story has needed more than a stand-in can give; infinite if it does not. */
   get unservedSinceMillis(): number {
     if (this.#gapAtMillis >= this.#current.heardAtMillis) return this.#gapAtMillis;
@@ -83,6 +93,7 @@ export class StandbyWatch {
   }
 
   insist(): void {
+    this.#expectedAtMillis = -Infinity;
     this.#standby.send({ kind: "more", subscriptionId: this.#id });
   }
 
@@ -113,10 +124,12 @@ export class StandbyWatch {
     const now = this.#clock.nowMillis();
     switch (reply.kind) {
       case "edits":
+        this.#expectedAtMillis = -Infinity;
         this.#subscription.applyFromStandby(reply.batch, reply.tags, () => this.#onGap());
         return;
       case "suspected":
         this.#suspectedAtMillis = Math.min(now, this.suspectedAtMillis);
+        this.#expectedAtMillis = Math.min(now, this.expectingSinceMillis);
         break;
       case "saved":
         this.#hedgedSinceMillis = undefined;

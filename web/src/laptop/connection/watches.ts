@@ -50,7 +50,14 @@ export class Watches {
       const hedgeAt = Math.max(lateAt, watch.mayHedgeAtMillis);
       const insistAt = deadlines.overdueAtMillis(current, lateAt);
       if (now >= hedgeAt) watch.hedge(now >= insistAt);
-      nextAt = Math.min(nextAt, ...[hedgeAt, insistAt].filter((at) => at > now));
+      // One timeout is for the edit, and one for the ping that follows.
+      const pingAt = deadlines.overdueAtMillis(
+        current,
+        current.afterDownload(watch.expectingSinceMillis),
+      );
+      const askAt = deadlines.overdueAtMillis(current, pingAt);
+      if (now >= askAt) watch.insist();
+      nextAt = Math.min(nextAt, ...[hedgeAt, insistAt, askAt].filter((at) => at > now));
     }
     return nextAt;
   }

@@ -31,6 +31,8 @@ export const Protocol = {
   HEARTBEAT_MILLIS: 2_000,
   /** How long a standby stands in after a laptop has insisted. */
   STAND_IN_MILLIS: 1_200,
+  /** A Busy with this gap holds no key back. A longer one means that the node is overloaded. */
+  LEAST_GAP_MILLIS: 1,
   /** The slowest network that a transfer is given time for, until it proves slower: 1 Mbit/s. */
   SLOWEST_BYTES_PER_MILLI: 125,
 } as const;

@@ -55,6 +55,10 @@ public final class Protocol {
   /// How long a standby stands in after a laptop has insisted.
   public static final int STAND_IN_MILLIS = 1_200;
 
+  /// A [Reply.Busy] with this gap holds no key back. A longer one means that the node is
+  /// overloaded.
+  public static final int LEAST_GAP_MILLIS = 1;
+
   /// A node hangs up on a laptop that has been silent for this long.
   public static final int LAPTOP_SILENCE_MILLIS = 120_000;
 

@@ -73,7 +73,8 @@ public sealed interface Reply {
   /// @param tags of a [Receipt] for each author in `batch`, in their order. A node gets none.
   record Edits(int subscriptionId, byte[] batch, List<Long> tags) implements OnSubscription {}
 
-  /// On a [Request.Watch]: the laptop's own node seems to have failed, so this one is standing in.
+  /// On a [Request.Watch]: the laptop should doubt its own node until that speaks. Either it seems
+  /// to have failed and this one is standing in, or it has a new edit to send.
   record Suspected(int subscriptionId) implements OnSubscription {}
 
   /// The acknowledgement: how far authors of the laptop's own user are saved.

@@ -119,6 +119,7 @@ class LaptopFailsOverTest {
     story.insert(0, "x".repeat(1_000));
     fixture.passWithHealthyOthers(100);
     fixture.calls.getLast().say(new Reply.Suspected(1));
+    fixture.passWithHealthyOthers(241);
 
     laptop.offline();
     assertThat(fixture.calls).allMatch(call -> call.closed);

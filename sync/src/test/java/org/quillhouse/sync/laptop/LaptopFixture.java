@@ -78,6 +78,10 @@ final class LaptopFixture implements Clock, Storage, LaptopListener {
       say(new Reply.Welcome(1, node, "ana", UserRole.REPORTER, MEMBERS, cluster));
     }
 
+    void welcomeAs(String name) {
+      say(new Reply.Welcome(1, name, "ana", UserRole.REPORTER, MEMBERS, ClusterIdentity.NONE));
+    }
+
     void goLive() {
       welcome();
       say(new Reply.Pong(1));

@@ -57,13 +57,13 @@ class LaptopStandbyTest {
   }
 
   @Test
-  void aReaderMovesAtOnceIfTheStandInBuildsOnEditsThatNeverCame() {
+  void aReaderSoonMovesIfTheStandInBuildsOnEditsThatNeverCame() {
     var ben = new Replica();
     ben.insert(new Author("ben", 1), 0, "Not", 0);
 
     standby.say(new Reply.Suspected(1));
     standby.say(edits(ben.insert(new Author("cleo", 1), 3, " guilty", 0)));
-    fixture.pass(40);
+    fixture.passWithHealthyOthers(241);
 
     assertThat(story.replica().text()).isEmpty();
     assertThat(fixture.links()).containsExactly("a1", "b2");
@@ -79,7 +79,7 @@ class LaptopStandbyTest {
 
     standby.say(new Reply.Suspected(1));
     standby.say(edits(twin.insert(shared, 3, " guilty", 0)));
-    fixture.pass(40);
+    fixture.passWithHealthyOthers(241);
 
     assertThat(story.replica().text()).isEqualTo("Now");
     assertThat(fixture.links()).containsExactly("a1", "b2");
@@ -92,8 +92,65 @@ class LaptopStandbyTest {
     assertThat(standby.offered).isEmpty();
 
     standby.say(new Reply.Suspected(1));
+    fixture.passWithHealthyOthers(241);
 
     assertThat(fixture.links()).containsExactly("a1", "b2");
+  }
+
+  @Test
+  void butNotIfItsNodeOnlyWaitsForAProcessorAgainAndAgain() {
+    story.insert(0, "x".repeat(1_000));
+
+    for (int stalls = 0; stalls < 10; stalls++) {
+      standby.say(new Reply.Suspected(1));
+      fixture.passWithHealthyOthers(200);
+      current.answerPing();
+    }
+
+    assertThat(fixture.links()).containsExactly("a1");
+  }
+
+  @Test
+  void aReaderWhoExpectsAnEditInVainPingsHerNodeAndThenInsists() {
+    fixture.pass(400);
+    standby.say(new Reply.Suspected(1));
+    fixture.pass(79);
+    assertThat(current.heard.getLast()).isEqualTo(new Request.Ping(2));
+    assertThat(standby.heard).doesNotContain(new Request.More(1));
+
+    fixture.pass(500);
+
+    assertThat(standby.heard).containsOnlyOnce(new Request.More(1));
+  }
+
+  @Test
+  void aLaptopOnABusyNodeStillReplacesItsStandby() {
+    current.say(new Reply.Busy(1));
+    standby.laptop.onClosed();
+
+    for (int beats = 0; beats < 16; beats++) {
+      fixture.pass(400);
+      current.answerPing();
+    }
+
+    assertThat(fixture.calls).element(2).extracting(call -> call.node).isEqualTo("c2");
+  }
+
+  @Test
+  void behindALoadBalancerItFollowsNoRedirect() {
+    var other = new LaptopFixture(1);
+    var laptop = other.start(new LaptopSettings("ana", "token", List.of("desk"), true, false));
+    laptop.open("budget", _ -> {}, _ -> {});
+    other.pass(0);
+    other.calls.getFirst().welcomeAs("a1");
+    other.calls.getFirst().say(new Reply.Live(1, List.of()));
+    Call second = awaitDialWhileAnswering(other);
+    second.welcomeAs("b2");
+
+    other.calls.getFirst().say(new Reply.Nearer(1, "b2"));
+    second.answerPing();
+
+    assertThat(other.links()).containsExactly("a1");
   }
 
   @Test

@@ -10,7 +10,6 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 import org.quillhouse.trials.simulator.world.SimHost;
 import org.quillhouse.trials.simulator.world.SimNetwork;
@@ -68,7 +67,6 @@ class StandInTest {
   }
 
   @Test
-  @KnownBug("that the reader waited")
   void aReaderWhoAloneLosesHerNodeIsStoodInForToo() {
     desk.seat("verdict", 2, cluster.servers);
     cluster.pass(8_000);
@@ -83,6 +81,17 @@ class StandInTest {
     cluster.network.cut(new SimNetwork.Cut(node, List.of(reader.host)));
 
     assertThat(desk.type(2_000).seenMillis()).as("the time that the reader waited").isLessThan(100);
+  }
+
+  /// A lost packet costs TCP 200 ms.
+  @Test
+  void aRackThatLosesPacketsIsStoodInForWithoutABreak() {
+    desk.seat("crowded", 120, cluster.servers);
+    settle(cluster.servers);
+    rack(1).forEach(server -> server.host.losesOneIn = 10);
+    desk.type(2_000);
+
+    assertThat(desk.type(6_000).seenMillis()).isLessThan(200);
   }
 
   @Test

@@ -5,9 +5,10 @@ import static org.quillhouse.sync.laptop.connection.NodeConnection.NEVER;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 
-/// When a laptop stops waiting for a node. There are four deadlines:
+/// When a laptop stops waiting for a node. There are five deadlines:
 ///
 /// - An answer is *late* after two round trips, and *overdue* after one timeout.
+/// - A suspected node that stays silent well beyond that has *stopped*.
 /// - A node that has kept a story waiting for seconds is *stuck*.
 /// - A connection that is silent, or does not answer a ping, is *dead*.
 final class Deadlines {
@@ -17,8 +18,14 @@ final class Deadlines {
   private static final long MAX_TIMEOUT_MILLIS = 3_000;
   private static final int MAX_DOUBLINGS = 7;
 
-  /// A node that says it is busy gets this much longer, since moving would only add to the load.
-  private static final long BUSY_MILLIS = 10_000;
+  /// A node that says it is busy gets this much longer, since asking again adds to the load.
+  private static final long BUSY_MILLIS = 100;
+
+  /// An overloaded one gets this, and so does a busy one before it counts as stuck.
+  private static final long OVERLOADED_MILLIS = 10_000;
+
+  /// Longer than a healthy node waits for its collector or for a processor.
+  private static final long STOPPED_MILLIS = 200;
 
   /// A catch-up may wait behind hundreds of others.
   private static final long STUCK_MILLIS = 3_000;
@@ -67,14 +74,20 @@ final class Deadlines {
     return after(sinceMillis, timeoutMillis(connection));
   }
 
+  /// When `connection`, which has been suspected and silent since `sinceMillis`, will have stopped.
+  long stoppedAtMillis(NodeConnection connection, long sinceMillis) {
+    return after(sinceMillis, timeoutMillis(connection) + STOPPED_MILLIS);
+  }
+
   long stuckAtMillis(NodeConnection connection) {
+    long leastMillis = timeoutMillis() + (connection.isOnlyBusy() ? OVERLOADED_MILLIS : 0);
     long stuckAt = NEVER;
     for (NodeConnection.Stream stream : connection.streams()) {
       long since = connection.afterDownload(stream.waitingSinceMillis());
       long allowedMillis =
           (stream.awaitsLargeEdit() ? LARGE_EDIT_STUCK_MILLIS : STUCK_MILLIS)
               + roundTrip.usualMillis();
-      stuckAt = Math.min(stuckAt, after(since, Math.max(allowedMillis, timeoutMillis(connection))));
+      stuckAt = Math.min(stuckAt, after(since, Math.max(allowedMillis, leastMillis)));
     }
     return stuckAt;
   }
@@ -84,8 +97,14 @@ final class Deadlines {
   }
 
   private long timeoutMillis(@Nullable NodeConnection connection) {
-    return Math.min(roundTrip.timeoutMillis() << (isFlapping() ? moves : 0), MAX_TIMEOUT_MILLIS)
-        + (connection != null && connection.isOnlyBusy() ? BUSY_MILLIS : 0);
+    if (connection == null || !connection.isOnlyBusy()) {
+      return timeoutMillis();
+    }
+    return timeoutMillis() + (connection.isOverloaded() ? OVERLOADED_MILLIS : BUSY_MILLIS);
+  }
+
+  private long timeoutMillis() {
+    return Math.min(roundTrip.timeoutMillis() << (isFlapping() ? moves : 0), MAX_TIMEOUT_MILLIS);
   }
 
   private boolean isFlapping() {

@@ -111,10 +111,10 @@ public final class NodeChooser {
     return best.isEmpty() ? null : best.get(random.nextInt(best.size()));
   }
 
-  /// The URL of the node with this name, if it may be dialled and its rack is not in doubt.
+  /// The own URL of the node with this name, if it may be dialled and its rack is not in doubt.
   Optional<String> ifTrusted(String node, long nowMillis) {
     return urls.stream()
-        .filter(url -> leadsTo(url, node))
+        .filter(url -> leadsTo(url, node) && !isLoadBalancer(url))
         .filter(url -> lately(rackDoubtedAt.get(rackOf(url)), nowMillis) == NEVER)
         .findFirst();
   }

@@ -16,6 +16,8 @@ import org.quillhouse.text.edit.Edit;
 /// A key whose acknowledgement is late is *hedged*: offered here too. That costs one packet, since
 /// the standby reads it only if it suspects the current node. If a whole timeout then passes, the
 /// laptop *insists* that it stand in, within a [HedgeBudget].
+///
+/// A reader insists too, if the standby has told her to expect an edit and neither node sends any.
 final class StandbyWatch {
   private static final int REOPEN_MILLIS = 1_000;
 
@@ -35,6 +37,7 @@ final class StandbyWatch {
   private long insistedSinceMillis = NEVER;
   private long hedgedAtMillis = Long.MIN_VALUE / 2;
   private long suspectedAtMillis = Long.MIN_VALUE;
+  private long expectedAtMillis = Long.MIN_VALUE;
   private long gapAtMillis = Long.MIN_VALUE;
   private long refusedAtMillis = NEVER;
 
@@ -68,6 +71,11 @@ final class StandbyWatch {
     return suspectedAtMillis >= current.heardAtMillis() ? suspectedAtMillis : NEVER;
   }
 
+  /// Since when the standby has had the story expect an edit in vain, or `NEVER`.
+  long expectingSinceMillis() {
+    return expectedAtMillis >= current.heardAtMillis() ? expectedAtMillis : NEVER;
+  }
+
   /// Since when the story has needed more than a stand-in can give, or `NEVER`.
   long unservedSinceMillis() {
     if (gapAtMillis >= current.heardAtMillis()) {
@@ -79,6 +87,7 @@ final class StandbyWatch {
   }
 
   void insist() {
+    expectedAtMillis = Long.MIN_VALUE;
     standby.send(new Request.More(number));
   }
 
@@ -118,9 +127,11 @@ final class StandbyWatch {
     switch (reply) {
       case Reply.Suspected _ -> {
         suspectedAtMillis = Math.min(now, suspectedAtMillis());
+        expectedAtMillis = Math.min(now, expectingSinceMillis());
         standby.failover().reviewBy(now);
       }
       case Reply.Edits edits -> {
+        expectedAtMillis = Long.MIN_VALUE;
         if (!stream.applyFromStandby(edits.batch(), edits.tags())) {
           onGap(now);
         }

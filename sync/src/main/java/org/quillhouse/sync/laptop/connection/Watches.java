@@ -57,6 +57,15 @@ final class Watches {
         watch.hedge(now >= insistAt);
       }
       nextAt = Math.min(nextAt, now < hedgeAt ? hedgeAt : now < insistAt ? insistAt : NEVER);
+      // One timeout is for the edit, and one for the ping that follows.
+      long pingAt =
+          deadlines.overdueAtMillis(current, current.afterDownload(watch.expectingSinceMillis()));
+      long askAt = deadlines.overdueAtMillis(current, pingAt);
+      if (now >= askAt) {
+        watch.insist();
+      } else {
+        nextAt = Math.min(nextAt, askAt);
+      }
     }
     return nextAt;
   }

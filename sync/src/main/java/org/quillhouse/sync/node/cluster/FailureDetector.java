@@ -4,8 +4,6 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.CoalescingTimer;
-import org.quillhouse.sync.node.env.Meter;
-import org.quillhouse.sync.node.env.Meters;
 import org.quillhouse.sync.node.env.NodeContext;
 
 /// Notices within about 20 ms that one peer has stopped, so that this node can stand in for it.
@@ -26,13 +24,18 @@ public final class FailureDetector {
   private static final int LEAST_TIMEOUT_MILLIS = 10;
   private static final int MOST_TIMEOUT_MILLIS = 40;
 
-  /// A busy node waits this much longer, since it has no time to spare for a false alarm.
-  private static final int BUSY_MILLIS = 100;
+  /// The more a node must batch its work, the less time it has for a false alarm. So it waits
+  /// longer by so many times its [NodeContext#slackMillis].
+  private static final int CAUTION_FACTOR = 4;
+
+  private static final int MOST_CAUTION_MILLIS = 100;
 
   /// A slow answer is remembered for between one and two of these.
   private static final int WINDOW_MILLIS = 2_000;
 
   private static final int MOST_RECOVERY_MILLIS = 1_000;
+
+  private static final int MOST_WARM_UP_MILLIS = 5_000;
 
   /// Three unforwarded keys start a suspicion, unless so many others come between each two.
   private static final int KEYS_A_COMPLAINT = 25;
@@ -64,7 +67,7 @@ public final class FailureDetector {
   }
 
   private final Clock clock;
-  private final Meters meters;
+  private final NodeContext context;
   private final Checks checks;
   private final Runnable probe;
   private final CoalescingTimer timer;
@@ -76,6 +79,8 @@ public final class FailureDetector {
   private long waitedMillis;
   private long failedAtMillis;
   private long recoveredAtMillis = Long.MIN_VALUE;
+  private long warmAtMillis = Long.MIN_VALUE;
+  private long distrustedUntilMillis = Long.MIN_VALUE;
   private long roundTripMillis = NEVER;
   private int complaints;
   private String lastComplainer = "";
@@ -86,7 +91,7 @@ public final class FailureDetector {
 
   FailureDetector(NodeContext context, Checks checks, Runnable probe) {
     this.clock = context.clock();
-    this.meters = context.meters();
+    this.context = context;
     this.checks = checks;
     this.probe = probe;
     timer = new CoalescingTimer(clock, this::check);
@@ -111,9 +116,24 @@ public final class FailureDetector {
     }
   }
 
-  /// A peer that is back has a backlog, so it stays suspected for as long again, up to a second.
   public boolean isSuspected() {
+    return wasSilent() || isDistrusted();
+  }
+
+  /// Whether it is worth waiting for, or sending laptops to. After an outage a peer first has
+  /// stories to copy, and perhaps code to compile: for as long again, up to five seconds.
+  public boolean isPrompt() {
+    return !isSuspected() && clock.nowMillis() >= warmAtMillis;
+  }
+
+  /// A peer that is back has a backlog, so this stays true for as long again, up to a second.
+  public boolean wasSilent() {
     return state == State.SUSPECTING || clock.nowMillis() < recoveredAtMillis;
+  }
+
+  /// Whether it is suspected on its laptops' word.
+  private boolean isDistrusted() {
+    return clock.nowMillis() < distrustedUntilMillis;
   }
 
   /// When a peer that is suspected was last known to work.
@@ -139,31 +159,43 @@ public final class FailureDetector {
       noteAnswer(Math.min(silentMillis, 2 * timeoutMillis()));
       recoveredAtMillis =
           Math.max(recoveredAtMillis, heardAtMillis + Math.min(silentMillis, MOST_RECOVERY_MILLIS));
+      warmAtMillis =
+          Math.max(warmAtMillis, heardAtMillis + Math.min(silentMillis, MOST_WARM_UP_MILLIS));
       become(State.IDLE);
     }
   }
 
-  /// An edit has come in a story that has laptops on the peer.
+  /// An edit has come from a laptop on the peer.
   public void onKey() {
     complaints = Math.max(0, complaints - 1);
   }
 
   /// A laptop has waited in vain for the peer to pass a key on. If several users do, the peer is
   /// losing their packets, and is suspected for some seconds: twice as long if that soon recurs.
+  /// Those seconds begin again for as long as it goes on.
   public void onUnforwardedKey(String user) {
-    if (isSuspected() || user.equals(lastComplainer)) {
+    // If this node is short of time, the peer's delay is probably a queue too.
+    if ((wasSilent() && !isDistrusted())
+        || context.isShortOfTime()
+        || user.equals(lastComplainer)) {
       return;
     }
     lastComplainer = user;
     complaints += KEYS_A_COMPLAINT;
-    if (complaints > 2 * KEYS_A_COMPLAINT) {
-      long now = clock.nowMillis();
-      boolean recurs = now - distrustMillis < recoveredAtMillis;
+    if (complaints <= 2 * KEYS_A_COMPLAINT) {
+      return;
+    }
+    complaints = 0;
+    long now = clock.nowMillis();
+    boolean begins = !isDistrusted();
+    if (begins) {
+      boolean recurs = now - distrustMillis < distrustedUntilMillis;
       distrustMillis =
           Math.clamp(recurs ? 2 * distrustMillis : 0, LEAST_DISTRUST_MILLIS, MOST_DISTRUST_MILLIS);
-      complaints = 0;
       failedAtMillis = now - COMPLAINTS_MILLIS;
-      recoveredAtMillis = now + distrustMillis;
+    }
+    distrustedUntilMillis = now + distrustMillis;
+    if (begins) {
       listeners.forEach(Runnable::run);
     }
   }
@@ -181,8 +213,7 @@ public final class FailureDetector {
     long probeInMillis = quietFromMillis + quietMillis() - clock.nowMillis();
     if (state == State.PROBING) {
       waitedMillis += STEP_MILLIS;
-      boolean isBusy = meters.get(Meter.OFFER_GAP_MILLIS) > 0;
-      if (waitedMillis >= timeoutMillis() + (isBusy ? BUSY_MILLIS : 0)) {
+      if (waitedMillis >= timeoutMillis() + cautionMillis()) {
         suspect();
       } else {
         timer.runWithin(STEP_MILLIS);
@@ -212,6 +243,10 @@ public final class FailureDetector {
   private void become(State next) {
     checks.running += next.checks() - state.checks();
     state = next;
+  }
+
+  private long cautionMillis() {
+    return Math.min(CAUTION_FACTOR * context.slackMillis(), MOST_CAUTION_MILLIS);
   }
 
   private long quietMillis() {

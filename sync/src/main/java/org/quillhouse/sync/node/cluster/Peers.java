@@ -72,10 +72,10 @@ public final class Peers {
     return millis < SAME_SITE_MILLIS ? 0 : millis;
   }
 
-  /// A laptop is never sent to a node that is farther away than this one, or seems to have stopped.
+  /// A laptop is never sent to a node that is farther away than this one, or is not prompt.
   public boolean mayRedirectTo(String name) {
     FailureDetector detector = detectorOf(name);
-    return detector != null && !detector.isSuspected() && distanceMillis(name) == 0;
+    return detector != null && detector.isPrompt() && distanceMillis(name) == 0;
   }
 
   /// The other two nodes of this one's triple, which hear from it all the time.

@@ -39,6 +39,8 @@ public final class NodeContext {
   }
 
   private OpenRecorder openRecorder = OpenRecorder.NONE;
+  private static final int SHORT_OF_TIME_MILLIS = 6;
+
   private final Member self;
   private final ClusterIdentity identity;
   private final Shards shards;
@@ -145,6 +147,11 @@ public final class NodeContext {
   /// again for what is only queued would add to the load.
   public long slackMillis() {
     return Math.max(meters.get(Meter.OFFER_GAP_MILLIS), meters.get(Meter.BATCH_DELAY_MILLIS));
+  }
+
+  /// Whether the node is near its limit, and should do no work that is only a precaution.
+  public boolean isShortOfTime() {
+    return slackMillis() >= SHORT_OF_TIME_MILLIS;
   }
 
   /// Encodes with the node's one buffer, so that a message costs one array.

@@ -196,11 +196,11 @@ public final class Upstreams {
     return upstreams.stream().filter(it -> it.isHome() && it.peer().hasQueue()).count() >= 2;
   }
 
-  /// How many homes are in sync for the story, answering and not suspected, this node included.
+  /// How many homes are in sync for the story, answering and prompt, this node included.
   public int healthyHomes() {
     int homes = sync.isInSync() ? 1 : 0;
     for (Upstream upstream : upstreams) {
-      homes += upstream.isHealthy() && !upstream.peer().detector().isSuspected() ? 1 : 0;
+      homes += upstream.isHealthy() && upstream.peer().detector().isPrompt() ? 1 : 0;
     }
     return homes;
   }

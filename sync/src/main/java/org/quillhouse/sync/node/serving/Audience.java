@@ -61,7 +61,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     this.story = story;
     this.meters = context.meters();
     this.pageChecks = pacing.pageChecks();
-    this.standbys = new Standbys(story, context, hurry);
+    this.standbys = new Standbys(story, context, pacing.reminders(), hurry);
     this.toNodes = new FanOut(meters, _ -> List.of());
     this.toLaptops =
         new FanOut(
@@ -162,9 +162,9 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     nodesHaveIt = false;
   }
 
-  /// The replica has a new edit, saved or not.
-  public void onApplied() {
-    standbys.onApplied();
+  /// The replica has a new edit by `user`, saved or not.
+  public void onApplied(String user) {
+    standbys.onApplied(user);
   }
 
   /// These parts of one transaction have just been saved.

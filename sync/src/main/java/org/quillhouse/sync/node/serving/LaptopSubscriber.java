@@ -332,9 +332,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
       hasReadOnWatch = true;
       context.openRecorder().record(caller(), storyId(), false, _ -> {});
     }
-    if (!session.isBehind() && session.hasRoomFor(batch.length)) {
-      send(new Reply.Edits(id(), batch, tags));
-    }
+    deliver(batch, tags);
   }
 
   @Override

@@ -17,6 +17,7 @@ import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.pacing.HomeAffinity;
+import org.quillhouse.sync.node.pacing.ReminderBudget;
 import org.quillhouse.sync.node.replica.ReceiptIssuer;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Reply;
@@ -25,23 +26,34 @@ import org.quillhouse.text.edit.Edit;
 
 /// The laptops that read a story from another node, and rely on this one if that fails.
 ///
-/// While all is well they are sent nothing, and their offers lie unread. This node *stands in* for
+/// While all is well they are sent no edits, and their offers lie unread. This node *stands in* for
 /// a laptop's own while its [FailureDetector] suspects that one, or the laptop insists. It then
 /// takes the offers and acknowledges them, and streams what is saved, starting with the
 /// [RecentSaves]. That needs no message from the laptop and no new read quorum, since the stream
 /// never claims to be complete.
+///
+/// Only a reader herself can tell that her own line has failed. So as far as the node can afford
+/// it, a new edit *reminds* the others to expect it.
 ///
 /// A passive home wakes only if it is standing in and the story is changing.
 final class Standbys {
   /// A node may have failed with edits that it had known of for this long and not yet passed on.
   private static final int UNDELIVERED_MILLIS = 100;
 
+  /// Once a story is served, a longer start costs little, and a gap would cost a move.
+  private static final int OVERLAP_MILLIS = 200;
+
+  /// A story has at most 100 reminders a second, so that a crowd leaves some for the others.
+  private static final int MILLIS_A_REMINDER = 10;
+
   private static final int MAX_OFFER_AGE_MILLIS = 500;
   private static final int AWAKE_MILLIS = 2_000;
-  private static final int TELL_AGAIN_MILLIS = 100;
+  private static final int TELL_AGAIN_MILLIS = 300;
 
   /// Sends are 1 ms apart for every so many readers, which leaves most of the thread for saves.
-  private static final int READERS_A_MILLI = 24;
+  private static final int READERS_A_MILLI = 12;
+
+  private static final int MOST_MILLIS_BETWEEN_SENDS = 40;
 
   private static final class Standby {
     final LaptopSubscriber subscriber;
@@ -78,12 +90,19 @@ final class Standbys {
       return insists(nowMillis) || isSuspected(nowMillis);
     }
 
+    /// A node that is only distrusted gets its full time, or nothing would show that it still
+    /// fails.
+    boolean needsOfferRead(long nowMillis) {
+      return insists(nowMillis) || isAccused(nowMillis) || (ownNode != null && ownNode.wasSilent());
+    }
+
     long missesFromMillis(long nowMillis) {
       if (isAccused(nowMillis)) {
         return Long.MIN_VALUE;
       }
       return (ownNode != null && ownNode.isSuspected() ? ownNode.failedAtMillis() : nowMillis)
-          - UNDELIVERED_MILLIS;
+          - UNDELIVERED_MILLIS
+          - OVERLAP_MILLIS;
     }
   }
 
@@ -93,8 +112,10 @@ final class Standbys {
   private final LoadedStory story;
   private final NodeContext context;
   private final Clock clock;
+  private final ReminderBudget reminders;
   private final Runnable hurry;
   private final Map<LaptopSubscriber, Standby> standbys = new LinkedHashMap<>(0);
+  private final Map<String, Standby> latestByUser = new HashMap<>(0);
   private final Map<FailureDetector, Integer> laptopsByNode = new LinkedHashMap<>(0);
   private final Set<Standby> awaitingAcks = new LinkedHashSet<>(0);
   private final RecentSaves recent = new RecentSaves();
@@ -104,10 +125,12 @@ final class Standbys {
   private long insistedAtMillis = Long.MIN_VALUE;
   private long awakeUntilMillis = Long.MIN_VALUE;
   private long serveAtMillis;
+  private long remindAtMillis = Long.MIN_VALUE;
   private long applied;
 
   /// @param hurry has the homes and this node save what is unsaved without delay
-  Standbys(LoadedStory story, NodeContext context, Runnable hurry) {
+  Standbys(LoadedStory story, NodeContext context, ReminderBudget reminders, Runnable hurry) {
+    this.reminders = reminders;
     this.story = story;
     this.context = context;
     this.hurry = hurry;
@@ -126,7 +149,9 @@ final class Standbys {
 
   /// @param ownNode null if the laptop has named none of this node's peers
   void add(LaptopSubscriber subscriber, @Nullable FailureDetector ownNode) {
-    standbys.put(subscriber, new Standby(subscriber, ownNode));
+    var standby = new Standby(subscriber, ownNode);
+    standbys.put(subscriber, standby);
+    latestByUser.put(subscriber.caller(), standby);
     if (ownNode != null) {
       laptopsByNode.merge(ownNode, 1, Integer::sum);
       ownNode.listen(onSuspicion);
@@ -140,6 +165,7 @@ final class Standbys {
   void remove(LaptopSubscriber subscriber) {
     Standby standby = standbys.remove(subscriber);
     awaitingAcks.remove(standby);
+    latestByUser.remove(subscriber.caller(), standby);
     FailureDetector node = standby == null ? null : standby.ownNode;
     if (node != null && laptopsByNode.merge(node, -1, Integer::sum) == 0) {
       laptopsByNode.remove(node);
@@ -147,11 +173,31 @@ final class Standbys {
     }
   }
 
-  void onApplied() {
+  void onApplied(String user) {
     applied++;
-    if (!isEmpty()) {
-      laptopsByNode.forEach((node, _) -> node.onKey());
-      onActivity();
+    if (isEmpty()) {
+      return;
+    }
+    Standby typist = latestByUser.get(user);
+    if (typist != null && typist.ownNode != null) {
+      typist.ownNode.onKey();
+    }
+    onActivity();
+    int readers = standbys.size() - (typist == null ? 0 : 1);
+    if (readers > 0
+        && activeAtMillis >= remindAtMillis
+        && !context.isShortOfTime()
+        && reminders.tryTake(readers, activeAtMillis)) {
+      remindAtMillis = activeAtMillis + (long) readers * MILLIS_A_REMINDER;
+      clock.schedule(0, () -> remindAllBut(typist));
+    }
+  }
+
+  private void remindAllBut(@Nullable Standby typist) {
+    for (Standby standby : List.copyOf(standbys.values())) {
+      if (standby != typist && standby.ownNode != null && !standby.needsStandIn(activeAtMillis)) {
+        standby.subscriber.send(new Reply.Suspected(standby.subscriber.id()));
+      }
     }
   }
 
@@ -188,7 +234,7 @@ final class Standbys {
     standby.unreadOffer = take;
     standby.offeredAtMillis = clock.nowMillis();
     onActivity();
-    if (standby.needsStandIn(standby.offeredAtMillis)) {
+    if (standby.needsOfferRead(standby.offeredAtMillis)) {
       takeOffer(standby);
     }
   }
@@ -257,7 +303,11 @@ final class Standbys {
     if (!needy.isEmpty() && story.hasUnsaved()) {
       wake();
     }
-    needy.forEach(this::takeOffer);
+    for (Standby standby : needy) {
+      if (standby.needsOfferRead(now)) {
+        takeOffer(standby);
+      }
+    }
     needy.removeIf(standby -> !standby.subscriber.isOpen());
     var deliveries = new HashMap<Start, Consumer<LaptopSubscriber>>();
     for (Standby standby : needy) {
@@ -271,7 +321,7 @@ final class Standbys {
           .accept(standby.subscriber);
       standby.sentSteps = story.replica().saved().steps();
     }
-    serveAtMillis = now + needy.size() / READERS_A_MILLI;
+    serveAtMillis = now + Math.min(needy.size() / READERS_A_MILLI, MOST_MILLIS_BETWEEN_SENDS);
   }
 
   private Consumer<LaptopSubscriber> delivery(Start start) {
