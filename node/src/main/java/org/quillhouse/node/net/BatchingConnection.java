@@ -3,6 +3,7 @@ package org.quillhouse.node.net;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Connection;
 
 /// The sending half of any connection: gathers what the core sends during a turn, so that it leaves
@@ -11,7 +12,10 @@ public abstract class BatchingConnection implements Connection {
   protected final CoreLoop core;
 
   private final AtomicLong takenBytes = new AtomicLong();
-  private List<byte[]> waiting = new ArrayList<>();
+
+  /// Null if empty, since a list that waited for the next message would survive a collection.
+  private @Nullable List<byte[]> waiting;
+
   private long sentBytes;
   private long flushedBytes;
   private boolean isOnlyBroadcasts = true;
@@ -33,6 +37,11 @@ public abstract class BatchingConnection implements Connection {
 
   /// Ends the socket, after a brief try at sending what was written.
   public abstract void hangUp();
+
+  /// Such connections are written first, since saves wait for them.
+  public boolean isToNode() {
+    return false;
+  }
 
   /// Whether [#write] may be called yet. When this becomes true, [#flush] must be called.
   public boolean isEstablished() {
@@ -87,7 +96,7 @@ public abstract class BatchingConnection implements Connection {
   public final boolean end() {
     boolean news = !ended;
     ended = true;
-    waiting.clear();
+    waiting = null;
     return news;
   }
 
@@ -103,10 +112,10 @@ public abstract class BatchingConnection implements Connection {
 
   final void flush() {
     urgent = false;
-    if (!waiting.isEmpty() && isEstablished()) {
-      List<byte[]> messages = waiting;
+    List<byte[]> messages = waiting;
+    if (messages != null && isEstablished()) {
       long bytes = sentBytes - flushedBytes;
-      waiting = new ArrayList<>(4);
+      waiting = null;
       flushedBytes = sentBytes;
       boolean mayYield = isOnlyBroadcasts;
       isOnlyBroadcasts = true;
@@ -120,6 +129,7 @@ public abstract class BatchingConnection implements Connection {
 
   private boolean enqueue(byte[] message) {
     if (!ended) {
+      waiting = waiting == null ? new ArrayList<>(2) : waiting;
       waiting.add(message);
       sentBytes += message.length;
     }

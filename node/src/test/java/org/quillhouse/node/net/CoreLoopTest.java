@@ -57,6 +57,42 @@ final class CoreLoopTest {
   }
 
   @Test
+  void theEndOfAnFsyncSendsItsVoteBetweenTwoWritesToLaptops() throws Exception {
+    var order = new ArrayList<String>();
+    var node = new NotingConnection(/* isToNode= */ true, () -> order.add("node"));
+    var ben = new NotingConnection(/* isToNode= */ false, () -> order.add("ben"));
+    var ana =
+        new NotingConnection(
+            /* isToNode= */ false,
+            () -> {
+              order.add("ana");
+              core.executeFirst(() -> node.send(new byte[1]));
+              core.runFirstTasks();
+            });
+
+    List<String> seen =
+        core.await(done -> {
+          List.of(ana, ben, node).forEach(connection -> connection.send(new byte[1]));
+          core.schedule(0, () -> core.schedule(0, () -> done.accept(order)));
+        });
+
+    assertThat(seen).containsExactly("node", "ana", "node", "ben");
+  }
+
+  @Test
+  void whatATaskSendsToALaptopBetweenTurnsNeedsNoOtherEvent() throws Exception {
+    core.setBatchDelay(40);
+    for (int key = 0; key < 20; key++) {
+      var written = new CompletableFuture<Boolean>();
+      var ana = new NotingConnection(/* isToNode= */ false, () -> written.complete(true));
+
+      core.executeFirst(() -> ana.send(new byte[1]));
+
+      assertThat(written.get()).isTrue();
+    }
+  }
+
+  @Test
   void whatATimerThrowsIsNeverSwallowed() throws Exception {
     var planted = new IllegalStateException("planted");
 
@@ -68,5 +104,29 @@ final class CoreLoopTest {
             }));
 
     assertThat(broken.get()).isSameAs(planted);
+  }
+
+  private final class NotingConnection extends BatchingConnection {
+    private final boolean isToNode;
+    private final Runnable onWrite;
+
+    NotingConnection(boolean isToNode, Runnable onWrite) {
+      super(CoreLoopTest.this.core);
+      this.isToNode = isToNode;
+      this.onWrite = onWrite;
+    }
+
+    @Override
+    public boolean isToNode() {
+      return isToNode;
+    }
+
+    @Override
+    public void write(List<byte[]> messages, long bytes) {
+      onWrite.run();
+    }
+
+    @Override
+    public void hangUp() {}
   }
 }

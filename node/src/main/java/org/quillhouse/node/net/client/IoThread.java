@@ -3,8 +3,6 @@ package org.quillhouse.node.net.client;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.net.Transport;
 import org.quillhouse.node.net.TurnSpacing;
@@ -17,7 +15,6 @@ final class IoThread extends SingleThreadIoEventLoop {
   private final CoreLoop core;
   private final TurnSpacing spacing = new TurnSpacing();
   private final ArrayDeque<Runnable> slices = new ArrayDeque<>();
-  private volatile @Nullable Thread resting;
 
   IoThread(CoreLoop core) {
     super(null, new DefaultThreadFactory("io-loop"), Transport.handlers());
@@ -27,7 +24,7 @@ final class IoThread extends SingleThreadIoEventLoop {
   /// Called on the core's thread.
   void fromCore(Runnable batch) {
     execute(() -> core.guard(batch));
-    LockSupport.unpark(resting);
+    spacing.interrupt();
   }
 
   /// Runs `slice` at the end of a turn, one in each.
@@ -37,11 +34,10 @@ final class IoThread extends SingleThreadIoEventLoop {
 
   @Override
   protected int runIo() {
-    resting = Thread.currentThread();
-    if (!hasTasks()) {
-      spacing.awaitTurn(core.turnNanos() / 2);
+    boolean isDue = false;
+    while (!isDue) {
+      isDue = spacing.awaitTurn(hasTasks() ? 0 : core.turnNanos() / 2);
     }
-    resting = null;
     return super.runIo();
   }
 
