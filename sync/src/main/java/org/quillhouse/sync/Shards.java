@@ -45,7 +45,11 @@ public record Shards(int count) {
   }
 
   public int bucketOf(String story) {
-    return Math.floorMod(hash(story) >>> 32, buckets());
+    return bucketOf(hash(story));
+  }
+
+  public int bucketOf(long hash) {
+    return Math.floorMod(hash >>> 32, buckets());
   }
 
   /// FNV-1a, then the finisher of SplitMix64, since FNV alone spreads similar names badly.

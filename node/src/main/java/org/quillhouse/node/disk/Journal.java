@@ -40,6 +40,9 @@ final class Journal {
   /// The memory of a [Waiting] and its entries in the maps.
   private static final int OVERHEAD_BYTES = 200;
 
+  private static final int MOST_SPARE_BYTES = 128;
+  private static final int USUAL_CHANGE_BYTES = 22;
+
   private static final int VALUE = 0;
   private static final int KEY_REPLACED = 1;
   private static final int RANGE_REPLACED = 2;
@@ -63,46 +66,69 @@ final class Journal {
       boolean showsEarly) {}
 
   /// It is comparable so that ids which were chosen to collide cannot make the hash map slow.
-  private record Key(byte[] bytes) implements Comparable<Key> {
+  private static sealed class Key implements Comparable<Key> permits Waiting {
+    final byte[] key;
+
+    Key(byte[] key) {
+      this.key = key;
+    }
+
     @Override
     public boolean equals(Object other) {
-      return other instanceof Key key && Arrays.equals(bytes, key.bytes);
+      return other instanceof Key that && Arrays.equals(key, that.key);
     }
 
     @Override
     public int hashCode() {
-      return Arrays.hashCode(bytes);
+      return Arrays.hashCode(key);
     }
 
     @Override
     public int compareTo(Key other) {
-      return Arrays.compareUnsigned(bytes, other.bytes);
+      return Arrays.compareUnsigned(key, other.key);
     }
   }
 
-  private static final class Waiting {
-    final byte[] key;
+  /// It is its own key in the map, which saves a read of cold memory.
+  private static final class Waiting extends Key {
     final long sinceRecord;
     final long sinceBytes;
     final long number;
-    byte[] value;
+
+    /// The value is its first `length` bytes. It is rewritten in place, since each new array would
+    /// survive a collection and lengthen its pause.
+    byte[] buffer;
+
+    int length;
 
     /// The last record that changes or checkpoints it. Nothing later in that record can build on
     /// it.
     long plannedIn = -1;
 
+    /// The one that was first changed just after it. A story's values always come in the same
+    /// order, and this finds them without hashing.
+    @Nullable Waiting successor;
+
+    boolean isForgotten;
+
     Waiting(long number, byte[] key, byte[] value, long sinceRecord, long sinceBytes) {
+      super(key);
       this.number = number;
-      this.key = key;
-      this.value = value;
+      this.buffer = value.clone();
+      this.length = value.length;
       this.sinceRecord = sinceRecord;
       this.sinceBytes = sinceBytes;
+    }
+
+    byte[] value() {
+      return Arrays.copyOf(buffer, length);
     }
   }
 
   private final long windowBytes;
   private final SequencedMap<Key, Waiting> oldestFirst = new LinkedHashMap<>();
   private final NavigableMap<byte[], Waiting> sorted = new TreeMap<>(Arrays::compareUnsigned);
+  private @Nullable Waiting lastFound;
   private long firstRecord;
   private long nextRecord;
   private long nextNumber;
@@ -155,14 +181,14 @@ final class Journal {
     int same = in.readInt();
     byte[] tail = in.readBytes();
     if (known != null) {
-      if (same > known.value.length - HEAD_BYTES) {
+      if (same > known.length - HEAD_BYTES) {
         throw new MalformedException("a record builds on more than the value has");
       }
       rewrite(
           known,
           ByteBuffer.allocate(HEAD_BYTES + same + tail.length)
               .put(head)
-              .put(known.value, HEAD_BYTES, same)
+              .put(known.buffer, HEAD_BYTES, same)
               .put(tail)
               .array());
     }
@@ -177,7 +203,7 @@ final class Journal {
     int checkpointed = checkpoint(stored);
     boolean showsEarly = false;
     var rewritten = new ArrayList<@Nullable Waiting>(changes.size());
-    var out = new ByteWriter(2 * Long.BYTES * (1 + changes.size()));
+    var out = new ByteWriter(USUAL_CHANGE_BYTES * (1 + changes.size()));
     out.writeVarint(nextNumber);
     out.writeVarint(changes.size());
     for (Disk.Change change : changes) {
@@ -215,7 +241,7 @@ final class Journal {
   }
 
   Optional<byte[]> waitingAt(byte[] key) {
-    return Optional.ofNullable(oldestFirst.get(new Key(key))).map(it -> it.value);
+    return Optional.ofNullable(oldestFirst.get(new Key(key))).map(Waiting::value);
   }
 
   /// A copy of the waiting values in a range, in order. An empty `to` is the end of all keys.
@@ -225,7 +251,7 @@ final class Journal {
       if (to.length > 0 && Arrays.compareUnsigned(each.key, to) >= 0) {
         break;
       }
-      entries.add(new Disk.Entry(each.key, each.value));
+      entries.add(new Disk.Entry(each.key, each.value()));
     }
     return entries;
   }
@@ -242,7 +268,7 @@ final class Journal {
         neededFrom = oldest.sinceRecord;
         break;
       }
-      stored.add(new Disk.Put(oldest.key, oldest.value));
+      stored.add(new Disk.Put(oldest.key, oldest.value()));
       oldest.plannedIn = nextRecord;
       keptBytes -= bytesOf(oldest);
     }
@@ -259,13 +285,12 @@ final class Journal {
   private @Nullable Waiting writeValue(Disk.Put put, ByteWriter out) {
     Waiting known = claim(put.key());
     byte[] value = put.value();
-    if (known == null || Math.min(value.length, known.value.length) < HEAD_BYTES) {
+    if (known == null || Math.min(value.length, known.length) < HEAD_BYTES) {
       write(out, VALUE, put.key()).writeBytes(value);
       return null;
     }
     int differsAt =
-        Arrays.mismatch(
-            value, HEAD_BYTES, value.length, known.value, HEAD_BYTES, known.value.length);
+        Arrays.mismatch(value, HEAD_BYTES, value.length, known.buffer, HEAD_BYTES, known.length);
     int tailAt = differsAt < 0 ? value.length : HEAD_BYTES + differsAt;
     out.writeByte(REWRITE);
     out.writeVarint(known.number);
@@ -294,7 +319,7 @@ final class Journal {
 
   /// The key's waiting value, unless the record that is being planned has already changed it.
   private @Nullable Waiting claim(byte[] key) {
-    Waiting known = oldestFirst.get(new Key(key));
+    Waiting known = find(key);
     if (known == null || known.plannedIn == nextRecord) {
       return null;
     }
@@ -302,24 +327,46 @@ final class Journal {
     return known;
   }
 
+  private @Nullable Waiting find(byte[] key) {
+    Waiting found = lastFound == null ? null : lastFound.successor;
+    if (found == null || found.key != key || found.isForgotten) {
+      found = oldestFirst.get(new Key(key));
+      if (lastFound != null
+          && !lastFound.isForgotten
+          && (lastFound.successor == null || lastFound.successor.isForgotten)) {
+        lastFound.successor = found;
+      }
+    }
+    lastFound = found;
+    return found;
+  }
+
   private Waiting keep(byte[] key, byte[] value) {
     forget(key);
     var added = new Waiting(nextNumber++, key, value, nextRecord, totalBytes);
-    oldestFirst.put(new Key(key), added);
+    oldestFirst.put(added, added);
     sorted.put(key, added);
     memoryBytes += bytesOf(added);
     return added;
   }
 
   private void rewrite(Waiting known, byte[] value) {
-    memoryBytes += value.length - known.value.length;
-    known.value = value;
+    if (value.length > known.buffer.length) {
+      int capacity =
+          Math.clamp(2L * known.buffer.length, value.length, value.length + MOST_SPARE_BYTES);
+      memoryBytes += capacity - known.buffer.length;
+      known.buffer = new byte[capacity];
+    }
+    System.arraycopy(value, 0, known.buffer, 0, value.length);
+    known.length = value.length;
   }
 
   private void forget(byte[] key) {
     Waiting known = oldestFirst.remove(new Key(key));
     if (known != null) {
       sorted.remove(key);
+      known.isForgotten = true;
+      known.successor = null;
       memoryBytes -= bytesOf(known);
     }
   }
@@ -340,7 +387,7 @@ final class Journal {
   }
 
   private static int bytesOf(Waiting waiting) {
-    return OVERHEAD_BYTES + waiting.key.length + waiting.value.length;
+    return OVERHEAD_BYTES + waiting.key.length + waiting.buffer.length;
   }
 
   private static void writeRange(ByteWriter out, byte[] value, int from, int to) {

@@ -52,6 +52,7 @@ public final class NodeContext {
   private final RandomGenerator random;
   private final Disk disk;
   private final ByteWriter encoding = new ByteWriter();
+  private final SharedReplies sharedReplies = new SharedReplies(this::encode);
   private final Meters meters = new Meters();
   private final PendingReads pendingReads = new PendingReads();
   private State state = State.STARTING;
@@ -161,6 +162,10 @@ public final class NodeContext {
 
   public byte[] encode(Reply reply) {
     return ReplyCodec.write(encoding, reply).take();
+  }
+
+  public SharedReplies sharedReplies() {
+    return sharedReplies;
   }
 
   public boolean isReady() {

@@ -14,6 +14,7 @@ import org.quillhouse.text.edit.Author;
 public final class ReceiptSigner {
   private final Checksum checksum;
   private final Mac mac;
+  private final ByteWriter signed = new ByteWriter();
   private final ByteBuffer digest = ByteBuffer.allocate(32);
 
   public ReceiptSigner(ReceiptKey key) {
@@ -33,12 +34,12 @@ public final class ReceiptSigner {
 
   /// The tag tells a laptop nothing of `sum`, which is the [#checksum] of the first `count` steps.
   public long tag(String story, Author author, int count, long sum) {
-    var signed = new ByteWriter(story.length() + author.user().length() + 32);
+
     signed.writeString(story);
     signed.writeAuthor(author);
     signed.writeVarint(count);
     signed.writeLong(sum);
-    mac.update(signed.toBytes());
+    mac.update(signed.take());
     try {
       mac.doFinal(digest.array(), 0);
     } catch (ShortBufferException e) {

@@ -91,6 +91,7 @@ public final class AuthorProgress {
   private int untoldPlace;
   private int unwrittenPlace;
   private int pledgingPlace;
+  private int unacknowledgedPlace;
 
   /// The pages among the unsaved edits, in order. One that is cut is forgotten, and its edits stay.
   private final List<SealedPage> pages = new ArrayList<>(0);
@@ -191,6 +192,7 @@ public final class AuthorProgress {
       case UNTOLD -> untoldPlace;
       case UNWRITTEN -> unwrittenPlace;
       case PLEDGING -> pledgingPlace;
+      case UNACKNOWLEDGED -> unacknowledgedPlace;
     };
   }
 
@@ -202,6 +204,7 @@ public final class AuthorProgress {
       case UNTOLD -> untoldPlace = place;
       case UNWRITTEN -> unwrittenPlace = place;
       case PLEDGING -> pledgingPlace = place;
+      case UNACKNOWLEDGED -> unacknowledgedPlace = place;
     }
   }
 

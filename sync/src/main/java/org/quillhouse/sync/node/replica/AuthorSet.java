@@ -20,7 +20,9 @@ public final class AuthorSet extends AbstractList<AuthorProgress> {
     /// They have steps that are not yet on their way to the disk.
     UNWRITTEN,
     /// They have such a pledge.
-    PLEDGING
+    PLEDGING,
+    /// More of them is saved than their laptops here have been told.
+    UNACKNOWLEDGED
   }
 
   private static final AuthorProgress[] NONE = {};

@@ -3,6 +3,7 @@ package org.quillhouse.sync.node.replica;
 import java.util.ArrayList;
 import java.util.List;
 import org.quillhouse.sync.ChangeTime;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -30,6 +31,7 @@ public final class StoryLog implements GroupCommit.Writer {
   }
 
   private final String story;
+  private final long storyHash;
   private final byte[] digestKey;
   private final byte[] changeTimeKey;
   private final LogRecords records;
@@ -67,6 +69,7 @@ public final class StoryLog implements GroupCommit.Writer {
       GroupCommit commit,
       Listener listener) {
     this.story = story;
+    this.storyHash = Shards.hash(story);
     this.replica = loaded.replica();
     this.pages = loaded.pages();
     this.digests = digests;
@@ -180,7 +183,7 @@ public final class StoryLog implements GroupCommit.Writer {
     whenDurable.add(() -> {
       writing = false;
       disputesOnDisk = disputesWritten;
-      digests.change(story, durableDigest, digest);
+      digests.change(storyHash, durableDigest, digest);
       if (!isUnsettled) {
         digests.setUnsettled(story, false);
       }

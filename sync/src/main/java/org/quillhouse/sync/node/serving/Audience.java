@@ -7,22 +7,23 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.Meters;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.node.env.SharedReplies;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.pacing.FanOut;
 import org.quillhouse.sync.node.pacing.FanOutTimer;
 import org.quillhouse.sync.node.pacing.Pacing;
 import org.quillhouse.sync.node.pacing.PageChecks;
+import org.quillhouse.sync.node.replica.AuthorSet;
 import org.quillhouse.sync.node.replica.ReceiptIssuer;
 import org.quillhouse.sync.node.replica.SavedPage;
 import org.quillhouse.sync.node.saving.EditSenders;
 import org.quillhouse.sync.node.saving.NodeSender;
 import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.sync.protocol.Reply;
-import org.quillhouse.sync.protocol.ReplyCodec;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 
@@ -39,18 +40,14 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   private final Set<NodeSubscriber> nodes = new LinkedHashSet<>();
   private final Set<LaptopSubscriber> laptops = new LinkedHashSet<>();
   private final Map<String, List<LaptopSubscriber>> laptopsByUser = new HashMap<>();
-  private final Set<Author> toAcknowledge = new LinkedHashSet<>();
+  private final AuthorSet toAcknowledge = new AuthorSet(AuthorSet.Kind.UNACKNOWLEDGED);
 
   // Nodes have their own fan-out, because some edits are not sent to them.
   private final FanOut toNodes;
   private final FanOut toLaptops;
   private final FanOutTimer timer;
 
-  /// The batch that is being delivered, as the reply for each subscription id. Most laptops use the
-  /// same few.
-  private final Map<Integer, byte[]> replies = new HashMap<>(2);
-
-  private byte @Nullable [] repliesBatch;
+  private final SharedReplies replies;
   private boolean nodesHaveIt;
   private boolean hasRedirected;
   private int laptopsElsewhere;
@@ -60,6 +57,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   public Audience(LoadedStory story, NodeContext context, Pacing pacing, Runnable hurry) {
     this.story = story;
     this.meters = context.meters();
+    this.replies = context.sharedReplies();
     this.pageChecks = pacing.pageChecks();
     this.standbys = new Standbys(story, context, pacing.reminders(), hurry);
     this.toNodes = new FanOut(meters, _ -> List.of());
@@ -85,25 +83,28 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
 
   @Override
   public boolean hasNode(String name) {
-    for (Subscriber subscriber : nodes) {
-      if (subscriber.caller().equals(name)) {
-        return true;
-      }
-    }
-    return false;
+    return anyNode(subscriber -> subscriber.caller().equals(name));
   }
 
   /// Whether anyone but another home has the story open.
   public boolean hasLaptopsOrGuests() {
     return !laptops.isEmpty()
         || standbys.isWaiting()
-        || nodes.stream().anyMatch(subscriber -> !subscriber.isFromHome());
+        || anyNode(subscriber -> !subscriber.isFromHome());
   }
 
   public boolean isWaiting() {
-    return !laptops.isEmpty()
-        || standbys.isWaiting()
-        || nodes.stream().anyMatch(NodeSubscriber::isAwaited);
+    return !laptops.isEmpty() || standbys.isWaiting() || anyNode(NodeSubscriber::isAwaited);
+  }
+
+  /// Every story asks each second, and a stream would make more garbage than a keystroke's vote.
+  private boolean anyNode(Predicate<NodeSubscriber> test) {
+    for (NodeSubscriber subscriber : nodes) {
+      if (test.test(subscriber)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /// The greatest need that another node has told this one of.
@@ -194,7 +195,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     }
     standbys.onSaved(parts);
     if (laptopsByUser.containsKey(author.user())) {
-      toAcknowledge.add(author);
+      toAcknowledge.include(story.replica().get(author));
     }
   }
 
@@ -232,8 +233,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   public void send() {
     toNodes.send();
     toLaptops.send();
-    replies.clear();
-    repliesBatch = null;
+    replies.forget();
   }
 
   boolean isCrowd() {
@@ -241,16 +241,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   }
 
   byte[] encodeEdits(int subscriptionId, byte[] batch, List<Long> tags) {
-    if (batch != repliesBatch) {
-      repliesBatch = batch;
-      replies.clear();
-    }
-    byte[] reply = replies.get(subscriptionId);
-    if (reply == null) {
-      reply = ReplyCodec.encode(new Reply.Edits(subscriptionId, batch, tags));
-      replies.put(subscriptionId, reply);
-    }
-    return reply;
+    return replies.encode(subscriptionId, batch, tags);
   }
 
   @Override
@@ -262,7 +253,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
 
   @Override
   public void onSavedAgain(Author author) {
-    toAcknowledge.add(author);
+    toAcknowledge.include(story.replica().get(author));
   }
 
   @Override
@@ -278,7 +269,8 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     if (toAcknowledge.isEmpty()) {
       return;
     }
-    for (Author author : toAcknowledge) {
+    for (int i = 0; i < toAcknowledge.size(); i++) {
+      Author author = toAcknowledge.get(i).author;
       for (LaptopSubscriber subscriber : laptopsByUser.getOrDefault(author.user(), List.of())) {
         acknowledge(subscriber, List.of(author));
       }

@@ -1,8 +1,8 @@
 package org.quillhouse.sync.node.serving;
 
-import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -15,20 +15,39 @@ final class RecentSaves {
   private static final int MAX_SAVES = 512;
   private static final int MAX_WEIGHT = 32 << 10;
 
-  /// @param stepsBefore how many steps of the whole story were saved before this one
-  private record Save(Author author, int from, long stepsBefore, long atMillis) {}
+  // Each save is four numbers. An object for each key would outlive a collection, and lengthen its
+  // pause.
+  private static final int AUTHOR_INDEX = 0;
+  private static final int FROM = 1;
 
-  private final ArrayDeque<Save> saves = new ArrayDeque<>(0);
+  /// How many steps of the whole story were saved before it.
+  private static final int STEPS_BEFORE = 2;
+
+  private static final int AT_MILLIS = 3;
+  private static final int FIELDS = 4;
+
+  /// The saves are from `start` up to `end`, oldest first.
+  private long[] saves = {};
+
+  private int start;
+  private int end;
 
   /// @param parts one author's, which `saved` has just taken
   void add(List<Edit> parts, History saved, long nowMillis) {
     forgetOld(nowMillis);
-    if (saves.size() == MAX_SAVES) {
-      saves.remove();
+    if (end - start == MAX_SAVES * FIELDS) {
+      start += FIELDS;
+    }
+    if (end == saves.length) {
+      makeRoom();
     }
     Edit first = parts.getFirst();
     long stepsBefore = saved.steps() - (parts.getLast().end() - first.number());
-    saves.add(new Save(first.author(), first.number(), stepsBefore, nowMillis));
+    saves[end + AUTHOR_INDEX] = Objects.requireNonNull(saved.logs.find(first.author())).index;
+    saves[end + FROM] = first.number();
+    saves[end + STEPS_BEFORE] = stepsBefore;
+    saves[end + AT_MILLIS] = nowMillis;
+    end += FIELDS;
   }
 
   /// The edits after the story's first `steps` that were saved from `fromMillis` on, or null if
@@ -36,9 +55,10 @@ final class RecentSaves {
   @Nullable List<Edit> since(long steps, long fromMillis, History saved, long nowMillis) {
     forgetOld(nowMillis);
     var starts = new LinkedHashMap<Author, Integer>();
-    for (Save save : saves) {
-      if (save.stepsBefore() >= steps && save.atMillis() >= fromMillis) {
-        starts.putIfAbsent(save.author(), save.from());
+    for (int at = start; at < end; at += FIELDS) {
+      if (saves[at + STEPS_BEFORE] >= steps && saves[at + AT_MILLIS] >= fromMillis) {
+        Author author = saved.logs.get((int) saves[at + AUTHOR_INDEX]).author;
+        starts.putIfAbsent(author, (int) saves[at + FROM]);
       }
     }
     if (starts.isEmpty()) {
@@ -54,8 +74,18 @@ final class RecentSaves {
   }
 
   private void forgetOld(long nowMillis) {
-    while (!saves.isEmpty() && saves.element().atMillis() < nowMillis - KEPT_MILLIS) {
-      saves.remove();
+    while (start < end && saves[start + AT_MILLIS] < nowMillis - KEPT_MILLIS) {
+      start += FIELDS;
     }
+  }
+
+  /// Leaves at least half of the array free, so that an addition costs O(1) on average.
+  private void makeRoom() {
+    int used = end - start;
+    long[] next = 2 * used < saves.length ? saves : new long[2 * (used + FIELDS)];
+    System.arraycopy(saves, start, next, 0, used);
+    saves = next;
+    start = 0;
+    end = used;
   }
 }

@@ -346,9 +346,12 @@ public final class DiskLayout {
 
   /// @param isUnsettled whether the story is more than saved edits: it has a log, or a quarantine
   public static byte[] digestValue(long digest, boolean isUnsettled) {
-    return isUnsettled
-        ? ByteBuffer.allocate(Long.BYTES + 1).putLong(digest).put((byte) 1).array()
-        : ByteBuffer.allocate(Long.BYTES).putLong(digest).array();
+    var out = new ByteWriter(Long.BYTES + (isUnsettled ? 1 : 0));
+    out.writeLong(digest);
+    if (isUnsettled) {
+      out.writeByte(1);
+    }
+    return out.toBytes();
   }
 
   static boolean isUnsettled(Disk.Entry digest) {

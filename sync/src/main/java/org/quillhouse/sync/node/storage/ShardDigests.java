@@ -107,8 +107,12 @@ public final class ShardDigests {
   }
 
   public void change(String story, long from, long to) {
-    long hash = Shards.hash(story);
-    int bucket = shards.bucketOf(story);
+    change(Shards.hash(story), from, to);
+  }
+
+  /// The same for the story with this [Shards#hash].
+  public void change(long hash, long from, long to) {
+    int bucket = shards.bucketOf(hash);
     recent.add(hash, from, to, bucket, buckets[bucket]);
     // Weighted by the id, or the same edits in two stories could stand in for each other.
     long change = (to - from) * (hash | 1);
