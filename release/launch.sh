@@ -25,6 +25,8 @@ launch() {
     node | up)
       # `up` hands its own options on to its nodes.
       options+=("@$node_options")
+      # On one processor, two threads of the collector would only wait for each other.
+      [[ $(nproc 2>/dev/null) == 1 ]] && options+=(-XX:ParallelGCThreads=1)
       # A cache that does not suit this JVM or its options is ignored. But the machine code in one
       # would be run unchecked, and crashes a processor that lacks an instruction of the builder's.
       # So AOTAdapterCaching is off. It gained nothing clear (starts of 797 and 783 ms, one run each:
@@ -46,7 +48,7 @@ launch() {
   read -d '' -ra extra <<<"${QUILLHOUSE_JAVA_OPTS:-}" || true
   [[ ${QUILLHOUSE_JAVA_OPTS:-} =~ \+Use[A-Za-z1]+GC ]] && options+=(-XX:-UseG1GC -XX:-UseZGC)
   [[ ${QUILLHOUSE_JAVA_OPTS:-} =~ -Xmx[12]?[0-9]{1,2}[mM] ]] &&
-    options+=(-XX:InitialHeapSize=16m -XX:MinHeapSize=16m -XX:NewSize=8m)
+    options+=(-XX:InitialHeapSize=16m -XX:MinHeapSize=16m -XX:NewSize=8m -XX:MaxNewSize=32m)
 
   exec "$JAVA_HOME/bin/java" "${options[@]}" ${extra[@]+"${extra[@]}"} -cp "$class_path" "$main" "$@"
 }

@@ -3,6 +3,8 @@
 Nodes keep G1, with a heap of at least 256 MB where it was 96. At the desk, some node is now paused
 2% of the time and not 6.5%, and the largest takes about 420 MB and not 305.
 
+[A later change](the-tail.md) set other sizes.
+
 ## The problem
 
 The hot story's last reader waits for the slowest of 30 nodes, so any node's pause is everybody's. A

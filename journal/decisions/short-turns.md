@@ -65,6 +65,8 @@ kill failed. That is less than four times a quiet node's capacity. `overload` pa
 
 ## What is next
 
+[The work on the tail](the-tail.md) has since taken up the first three.
+
 1. **The pauses are the likeliest cause of the tail.** Each node was paused for 1.5% of the time, so they are inside the p99. Half of a pause scans old objects that
    point to young ones, and half copies 3 to 4 MB of survivors. Less garbage makes them rarer, and keeping recent edits as bytes would make them shorter.
 2. **The C2 compiler** took 36 to 42% of a node's CPU in its first minute on starved cores, and 10% after that. On one core it competes with the core thread. Try a lower priority for it.

@@ -25,6 +25,10 @@ final class Niceness {
   /// unit does. See journal/decisions/failover-costs.md.
   private static final int NICE = Integer.getInteger("quillhouse.nice", 0);
 
+  /// On a node with one processor, the collector's marking would take half of it for most of a
+  /// second. This leaves it a tenth, and all that is idle.
+  private static final int MARKING_NICE = 10;
+
   private static final int PRIO_PROCESS = 0;
   private static final int CALLING_THREAD = 0;
 
@@ -37,26 +41,31 @@ final class Niceness {
         .daemon()
         .start(() -> {
           if (NICE > 0) {
-            lowerCallerAndCompilers();
+            lower("CompilerThre", NICE, /* withCaller= */ true);
+          }
+          if (Runtime.getRuntime().availableProcessors() == 1) {
+            lower("G1 Conc", MARKING_NICE, /* withCaller= */ false);
           }
           starter.run();
         });
   }
 
-  private static void lowerCallerAndCompilers() {
+  private static void lower(String name, int nice, boolean withCaller) {
     try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-      lower(CALLING_THREAD);
-      for (Path thread : threads.filter(Niceness::isCompiler).toList()) {
-        lower(Integer.parseInt(thread.getFileName().toString()));
+      if (withCaller) {
+        lower(CALLING_THREAD, nice);
+      }
+      for (Path thread : threads.filter(it -> isNamed(it, name)).toList()) {
+        lower(Integer.parseInt(thread.getFileName().toString()), nice);
       }
     } catch (Throwable e) {
       LOG.warn("Background work keeps its priority: {}", e.toString());
     }
   }
 
-  private static boolean isCompiler(Path thread) {
+  private static boolean isNamed(Path thread, String name) {
     try {
-      return Files.readString(thread.resolve("comm")).contains("CompilerThre");
+      return Files.readString(thread.resolve("comm")).contains(name);
     } catch (IOException _) {
       // The thread has just ended.
       return false;
@@ -64,12 +73,12 @@ final class Niceness {
   }
 
   @SuppressWarnings("restricted")
-  private static void lower(int threadId) throws Throwable {
+  private static void lower(int threadId, int nice) throws Throwable {
     Linker linker = Linker.nativeLinker();
     linker
         .downcallHandle(
             linker.defaultLookup().findOrThrow("setpriority"),
             FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
-        .invoke(PRIO_PROCESS, threadId, NICE);
+        .invoke(PRIO_PROCESS, threadId, nice);
   }
 }
