@@ -25,6 +25,7 @@ const OUTLINES = {
   suggest: "m13 3.5 3.5 3.5L8 15.5l-4.5 1 1-4.5zM11 5.5 14.5 9",
   passage: "M10 13V3M6.5 6.5 10 3l3.5 3.5M6 9.5H4V17h12V9.5h-2",
   laptop: "M4.5 5h11v8h-11zM2.5 15.5h15",
+  more: "M3.5 10h1M9.5 10h1M15.5 10h1",
   plus: "M10 4v12M4 10h12",
 };
 

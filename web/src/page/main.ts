@@ -43,8 +43,8 @@ async function start(): Promise<void> {
   if (earlier === undefined) leaveWhenSignedOut(claimsOf(token).user, () => running);
   if (isForFeed(token)) return showFeedOnly(claimsOf(token).user);
   const id = storyIdIn(location.pathname);
-  if (id === undefined && /^\/stories\/./.test(location.pathname)) return showBadAddress();
   if (location.pathname === "/cluster") return showCluster(token);
+  if (id === undefined && !/^\/(stories\/?)?$/.test(location.pathname)) return showBadAddress();
   claimAddress(claimsOf(token).user);
   const laptop = await Laptop.start({ token, servers: [location.origin] });
   running = laptop;
@@ -92,7 +92,7 @@ function showBadAddress(): void {
       element(
         "p",
         {},
-        "A story’s id has only letters, digits, dots, dashes and underscores. Check that the whole link was copied.",
+        "A story’s address ends in /stories/ and its id, which has only letters, digits, dots, dashes and underscores. Check that the whole link was copied.",
       ),
       element("a", { class: "button primary", href: "/" }, "Look on the desk"),
     ),

@@ -13,6 +13,17 @@ export class Notices {
   readonly element = element("section", { class: "notices", "aria-label": "Notices" });
   readonly #shown = new Map<string, { words: string; element: HTMLElement }>();
 
+  /** Shows a notice that the user can dismiss. */
+  tell(
+    topic: string,
+    title: string,
+    detail: string,
+    { alarm = false, actions }: Partial<Pick<Notice, "alarm" | "actions">> = {},
+  ): void {
+    const dismiss = () => this.set(topic, undefined);
+    this.set(topic, { alarm, title, detail, actions: { ...actions, Dismiss: dismiss } });
+  }
+
   /** Shows, replaces or (given nothing) removes the notice on a topic. */
   set(topic: string, notice: Notice | undefined): void {
     const words = notice ? notice.title + notice.detail : undefined;

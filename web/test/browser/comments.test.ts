@@ -74,7 +74,7 @@ test("a comment made offline follows its words through a merge, and outlives the
   await dev.select("said he would not now resign");
   await dev.press("Delete");
   await openPane(ana);
-  await cardsOf(ana).getByText("These words are no longer in the story.").waitFor();
+  await cardsOf(ana).getByText("These words have been deleted or moved.").waitFor();
   await cardsOf(ana).getByRole("button", { name: "said he would resign" }).waitFor();
   await highlighted(ana);
 });

@@ -26,7 +26,7 @@ test("Replace all changes the headline, the note and the body, says how often, a
   ]);
 });
 
-test("Next and Replace go on from the body into the headline", async () => {
+test("Next and Replace go on from the body into the headline, and Undo works from their box", async () => {
   const ana = await arrive("ana");
   await ana.headline.fill("12 dead");
   await ana.editor.fill("Toll: 12");
@@ -37,6 +37,8 @@ test("Next and Replace go on from the body into the headline", async () => {
 
   await ana.shows("14 dead", ana.headline);
   await ana.shows("Toll: 14");
+  await ana.press("ControlOrMeta+z");
+  await ana.shows("12 dead", ana.headline);
 });
 
 test("Replace all changes all that looks the same, and names what it leaves", async () => {

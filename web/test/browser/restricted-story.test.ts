@@ -59,3 +59,26 @@ test("a private story is closed to others from its first key", async () => {
   await expect.poll(() => statusFor("ana")).toBe(200);
   expect(await statusFor("ben")).toBe(404);
 });
+
+test("a member who may only read gets no way to edit, until they may write", async () => {
+  const dev = await arrive("dev");
+  await dev.type("A lead.");
+  await dev.says("Saved");
+  const grant = async (level: string) => {
+    const { status } = await fetch(`${cluster.node(0).url}/api/stories/${story}/access`, {
+      method: "PUT",
+      headers: { Authorization: `Bearer ${tokenOf("ana")}` },
+      body: JSON.stringify({ users: { ana: "manage", dev: level } }),
+    });
+    return status;
+  };
+
+  await expect.poll(() => grant("read")).toBe(200);
+  await dev.editor.and(dev.page.locator("[aria-readonly]")).press("x");
+
+  await dev.page.getByText("You may only read this story.").waitFor();
+  expect(await dev.text()).toBe("A lead.");
+  expect(await dev.button(/^(Bold|Suggest|Ready for the desk)$/).count()).toBe(0);
+  await expect.poll(() => grant("write")).toBe(200);
+  await dev.button("Bold").waitFor();
+});

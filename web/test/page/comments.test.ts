@@ -8,6 +8,7 @@ import {
   MAX_COMMENT_LENGTH,
   MAX_QUOTE_LENGTH,
 } from "../../src/laptop";
+import { pastedCopyOf } from "../../src/page/comments/moved-words";
 import { type Thread, Threads } from "../../src/page/comments/threads";
 import { Replica } from "../../src/text";
 
@@ -152,4 +153,23 @@ test.each([
   ana.annotations.unshift(replica.annotate(program, false, claim));
 
   expect(ana.all().map(({ resolved }) => resolved?.user)).toEqual([isTrue ? "ben" : undefined]);
+});
+
+test.each([
+  ["😀 Of 12 men, 12 died.", { from: 18, to: 20 }],
+  ["Of 12 dogs, 12 died.", undefined],
+])("a short passage is followed into %s only if that is its own sentence", (pasted, wanted) => {
+  const { replica, author } = new Commenter(Author.of("ana", "0".repeat(16)));
+  replica.insert(author, 0, "😀 Of 12 men, 12 died. End.", 0);
+  const words = { first: { author, number: 13 }, last: { author, number: 14 } };
+  const ben = Author.of("ben", "0".repeat(16));
+  replica.transact(ben, 0, () => replica.delete(ben, 0, 23, 0));
+  replica.transact(ben, 0, () => replica.insert(ben, 4, pasted, 0));
+  replica.insert(ben, replica.length, " More", 0);
+
+  const copy = pastedCopyOf(replica, words);
+
+  expect(copy && replica.rangeOf(copy.first, copy.last)).toEqual(
+    wanted && { section: "body", ...wanted },
+  );
 });

@@ -69,3 +69,14 @@ test("matches are those of a regular expression, wherever a slice ends", () => {
     { numRuns: 1000 },
   );
 });
+
+test.each([
+  ["jonson", "johnson", "Jonson", "Johnson"],
+  ["Jonson", "Johnson", "JONSON", "JOHNSON"],
+  ["UN", "United Nations", "UN", "United Nations"],
+  ["Police", "police", "Police", "police"],
+  ["phone", "iPhone", "Phone", "iPhone"],
+  ["a", "one", "A", "One"],
+])("replacing %s by %s turns %s into %s", (words, replacement, found, wanted) => {
+  expect(new Query(words).replacementOf(found, replacement)).toBe(wanted);
+});

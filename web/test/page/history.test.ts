@@ -83,6 +83,20 @@ test("each put of a script is a revision, however soon the next follows", () => 
   ]);
 });
 
+test("words that their writer took back at once are in no version, but can be shown", () => {
+  const [replica, author] = [new Replica(), AUTHORS[0] as Author];
+  replica.insert(author, 0, "Vera said", 0);
+  replica.delete(author, 0, 4, 18);
+  replica.insert(author, 0, "A source", 18);
+
+  const timeline = new Timeline(storyOf(replica));
+
+  expect(timeline.revisions).toMatchObject([{ takenBack: 4 }]);
+  expect(textOf(timeline.runsAt(0))).toBe("A source said");
+  expect(textOf(timeline.runsAt(0, "body", true), "added")).toBe("Vera");
+  expect(textOf(timeline.runsAt(0, "body", true), "cut")).toBe("A source said");
+});
+
 function changed(text: string, { changes }: Restoration): string {
   return changes.reduceRight(
     (text, { from, to, insert }) => text.slice(0, from) + insert + text.slice(to),

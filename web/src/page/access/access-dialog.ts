@@ -3,6 +3,8 @@ import { askCluster } from "../api";
 import { ask } from "../confirm-dialog";
 import { keepOpen, openDialog } from "../dialog";
 import { button, element, fill, say } from "../element";
+import { copies, noteCopy } from "../offline/copies";
+import { type Member, memberOf } from "../story/member";
 import { throttle } from "../throttle";
 import { isPrivateId } from "./private-ids";
 
@@ -12,22 +14,35 @@ type Kind = keyof typeof KINDS;
 type List = Record<Kind, Record<string, string>>;
 type Access = List & { restricted: boolean; yours: string; tag: string };
 
-/** Says whether the story is restricted, and opens the dialog that changes that. */
-export function accessButton(laptop: Laptop, story: Story): HTMLElement {
+/**
+ * Says whether the story is restricted, and opens the dialog that changes that. A user who may only read
+ * has other controls, so the page loads again when that changes.
+ */
+export function accessButton(laptop: Laptop, story: Story, member: Member): HTMLElement {
   const control = button({ class: "tool" }, () => void showAccess(laptop, story));
   const show = (isRestricted: boolean) => {
     say(control, isRestricted ? "Restricted" : "All staff");
     control.classList.toggle("restricted", isRestricted);
   };
-  let known = 0;
+  let known = copies().get(story.id)?.isReadOnly ? -1 : 0;
   const follow = async () => {
     const count = story.statementCount;
     if (count === known || !story.live) return;
-    show((await request(story, "GET")).restricted);
-    known = count;
+    const { restricted, yours } = await request(story, "GET");
+    show(restricted);
+    noteCopy(laptop.user, story.id, { isReadOnly: restricted && yours === "read" });
+    if (memberOf(laptop, story.id).mayWrite === member.mayWrite) known = count;
+    else if (story.unstored === 0) location.reload();
   };
   show(isPrivateId(story.id) || story.statementCount > 0);
-  const followSoon = throttle(1_000, () => void follow().catch(console.warn));
+  const followNow = () => void follow().catch(console.warn);
+  const followSoon = throttle(1_000, followNow);
+  // The first time is at once, or the user would begin to type what cannot be saved.
+  const stop = story.onStatus(() => {
+    if (!story.live) return;
+    stop();
+    followNow();
+  });
   story.onArrival(followSoon);
   story.onStatus(followSoon);
   followSoon();

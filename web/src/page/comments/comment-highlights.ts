@@ -1,9 +1,9 @@
 import { StateEffect, StateField } from "@codemirror/state";
 import { Decoration, type DecorationSet, EditorView } from "@codemirror/view";
+import type { Range } from "../anchored-range";
 import { redraw } from "../editor/unreported-selection";
 import { highlights } from "../review/highlights";
 import { drawn, type SuggestedChange } from "../suggestions/suggested-change";
-import type { Range } from "./passages";
 
 const COMMENTED = Decoration.mark({ class: "commented" });
 const CURRENT = Decoration.mark({ class: "current-comment" });

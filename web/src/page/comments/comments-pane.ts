@@ -1,18 +1,20 @@
-import type { Extension } from "@codemirror/state";
+import type { Extension, SelectionRange } from "@codemirror/state";
 import { EditorView, ViewPlugin } from "@codemirror/view";
-import { type Id, type Laptop, type Passage, type Story, spellId } from "../../laptop";
+import { type Id, type Passage, type Story, spellId } from "../../laptop";
+import type { Range } from "../anchored-range";
 import { button, element, say } from "../element";
 import { figure, quoted } from "../format";
 import { icon } from "../icons";
 import type { Notices } from "../notices";
+import type { Member } from "../story/member";
 import type { Pane, SidePanel } from "../story/side-panel";
 import { accept } from "../suggestions/accept";
 import { changeOf } from "../suggestions/suggested-change";
 import { throttle } from "../throttle";
 import { commentHighlights, highlightComments } from "./comment-highlights";
 import { Composer } from "./composer";
-import { findPassage, passageAt, quoteOf, type Range } from "./passages";
-import { announceReplies } from "./reply-notice";
+import { findPassage, passageAt, quoteOf } from "./passages";
+import { announceReplies, offerThread } from "./reply-notice";
 import { ThreadCard } from "./thread-card";
 import { type Thread, Threads } from "./threads";
 
@@ -23,6 +25,8 @@ const REFRESH_MILLIS = 250;
 /** Annotations are read for 4 ms and then not for 8 ms, so that they barely delay a key. */
 const WORK_MILLIS = 4;
 const DELAY_MILLIS = 8;
+
+type Caret = Pick<SelectionRange, "head" | "empty">;
 
 /**
  * The comments pane, and the highlights of its passages in the body. All its work is put off until
@@ -41,6 +45,7 @@ export class CommentsPane implements Pane {
   readonly element: HTMLElement;
   readonly #story: Story;
   readonly #panel: SidePanel;
+  readonly #notices: Notices;
   readonly #readOnly: boolean;
   readonly #threads: Threads;
   readonly #composer = new Composer("Add a comment", "Comment", (text) => this.#start(text));
@@ -67,10 +72,11 @@ export class CommentsPane implements Pane {
   /** Whether the user was last in the body. It keeps its selection while they are in a field. */
   #isInBody = true;
 
-  constructor(laptop: Laptop, story: Story, panel: SidePanel, notices: Notices) {
+  constructor(member: Member, story: Story, panel: SidePanel, notices: Notices) {
     this.#story = story;
     this.#panel = panel;
-    this.#readOnly = laptop.role === "reader";
+    this.#notices = notices;
+    this.#readOnly = !member.mayWrite;
     this.#threads = new Threads(story);
     const { box } = this.#composer;
     box.setAttribute("aria-describedby", this.#subject.id);
@@ -90,14 +96,10 @@ export class CommentsPane implements Pane {
     );
     this.opener.ariaKeyShortcuts = "Control+Alt+M Meta+Alt+M";
     panel.add(this);
-    announceReplies(laptop.user, story, notices, {
+    announceReplies(member.user, story, notices, {
       isShown: () => this.element.isConnected,
-      show: (key) => {
-        this.#which = "open";
-        this.#current = this.#threads.inTurn("open").find(({ comment }) => comment.key === key);
-        panel.show(this);
-        if (this.#current) this.#cards.get(this.#current)?.element.focus();
-      },
+      find: (id) => this.#threads.find(id),
+      show: (thread) => this.#showThread(thread),
     });
     this.opener.addEventListener("click", () => {
       if (this.element.isConnected && this.#passage) box.focus();
@@ -134,14 +136,11 @@ export class CommentsPane implements Pane {
         },
       };
     });
-    // On a narrow screen the pane would cover the words that were tapped.
-    const click = ({ target }: MouseEvent, { state }: EditorView) => {
+    const click = ({ target, clientX: x, clientY: y }: MouseEvent, view: EditorView) => {
       const isOnThread = target instanceof Element && target.closest(".commented, .suggested");
-      if (!isOnThread || !state.selection.main.empty || !matchMedia("(width >= 60rem)").matches)
-        return;
-      this.#which = "open";
-      this.#panel.show(this);
-      this.#followCaret();
+      // After a tap, the editor has yet to hear where the caret went.
+      if (isOnThread && view.state.selection.main.empty)
+        this.#onWordsClicked(view.posAtCoords({ x, y }, false));
     };
     return [commentHighlights, plugin, EditorView.domEventObservers({ click })];
   }
@@ -181,6 +180,26 @@ export class CommentsPane implements Pane {
 
   onHidden(): void {
     this.refresh();
+  }
+
+  /** On a narrow screen the pane and a keyboard would cover the text, so it is only offered. */
+  #onWordsClicked(head: number): void {
+    this.#which = "open";
+    if (matchMedia("(width >= 60rem)").matches) this.#panel.show(this);
+    this.#followCaret({ head, empty: true });
+    const thread = this.#current;
+    if (!thread || this.element.isConnected) return;
+    const { user, text } = thread.comment;
+    const title = `${thread.replaces ? "A suggestion" : "A comment"} by ${user}.`;
+    offerThread(this.#notices, title, text, () => this.#showThread(thread));
+  }
+
+  #showThread(thread: Thread): void {
+    this.#which = thread.resolved ? "resolved" : "open";
+    this.#current = thread;
+    this.#panel.show(this);
+    this.#showInText(thread);
+    this.#cards.get(thread)?.element.focus();
   }
 
   get #passageBeingWritten(): Passage | undefined {
@@ -322,8 +341,9 @@ export class CommentsPane implements Pane {
   });
 
   /** Makes the thread at the caret the current one, and returns its card. */
-  #followCaret(): HTMLElement | undefined {
-    const caret = this.#view?.state.selection.main;
+  #followCaret(
+    caret: Caret | undefined = this.#view?.state.selection.main,
+  ): HTMLElement | undefined {
     const isAtCaret = ({ passage }: Thread) => {
       const range = this.#find(passage);
       return caret?.empty && range && range.from <= caret.head && caret.head <= range.to;

@@ -1,13 +1,10 @@
 import type { Text } from "@codemirror/state";
 import { type Id, MAX_QUOTE_LENGTH, type Passage, type Story } from "../../laptop";
-import { placeOf } from "../character-place";
+import { type AnchoredRange, anchor, locate, placeOf, type Range } from "../anchored-range";
 import { remakesOf } from "./known-remakes";
+import { pastedCopyOf } from "./moved-words";
 
-export interface Range {
-  from: number;
-  to: number;
-}
-
+const MAX_MOVES = 8;
 /** How far from their old place deleted words are looked for. */
 const SEARCH_REACH = 5_000;
 /** Shorter words could well be there by chance, so they count only at their old place. */
@@ -15,10 +12,8 @@ const DISTINCTIVE_LENGTH = 16;
 
 /** The passage that a range of the body is, unless it is empty. `doc` is the story's text. */
 export function passageAt(story: Story, doc: Text, range: Range): Passage | undefined {
-  if (range.from === range.to) return undefined;
-  const first = story.caretAt(range.from + 1).left;
-  const last = story.caretAt(range.to).left;
-  return first && last && { first, last, quote: quoteOf(doc, range) };
+  const ends = anchor(story, range);
+  return ends && { ...ends, quote: quoteOf(doc, range) };
 }
 
 export function quoteOf(doc: Text, { from, to }: Range): string {
@@ -31,8 +26,8 @@ export function quoteOf(doc: Text, { from, to }: Range): string {
  * between them. It is empty if the words are gone, and undefined if they have yet to arrive.
  *
  * It follows words that release 0.1 typed again after a restore, by its notes.
- * An undo, a restore and a cut and paste all make new characters too. So if the old ones are gone, the
- * same words are taken in their place, provided that they are nearby and cannot be mistaken.
+ * An undo, a restore and a cut and paste all make new characters too. So if the old ones are gone, it
+ * takes their pasted copy, or else the same words, provided that they are nearby and cannot be mistaken.
  */
 export function findPassage(story: Story, doc: Text, passage: Passage): Range | undefined {
   const [first, last] = [placeOf(story, passage.first), placeOf(story, passage.last)];
@@ -41,6 +36,8 @@ export function findPassage(story: Story, doc: Text, passage: Passage): Range | 
   if (copied) return copied;
   if (!first || !last) return undefined;
   if (first.from < last.to) return { from: first.from, to: last.to };
+  const moved = followMoves(story, passage, MAX_MOVES);
+  if (moved) return moved;
 
   const { quote } = passage;
   const gone = { from: first.from, to: first.from };
@@ -50,6 +47,12 @@ export function findPassage(story: Story, doc: Text, passage: Passage): Range | 
   const at = nearby.indexOf(quote);
   const isUnique = at >= 0 && !nearby.includes(quote, at + 1);
   return isUnique ? { from: start + at, to: start + at + quote.length } : gone;
+}
+
+function followMoves(story: Story, words: AnchoredRange, moves: number): Range | undefined {
+  const copy = moves > 0 ? pastedCopyOf(story.replica, words) : undefined;
+  const range = copy && locate(story, copy);
+  return range && (range.from < range.to ? range : followMoves(story, copy, moves - 1));
 }
 
 /** Between other forms of the passage's ends: those that are shown, or else two that one author typed. */

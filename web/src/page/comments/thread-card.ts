@@ -150,7 +150,7 @@ function quoteOf({ replaces, comment }: Thread, quote: string): Child[] {
 
 function fateOf(quote: string, wordsNow: string | undefined): string {
   if (wordsNow === undefined) return "These words have not arrived yet.";
-  if (wordsNow === "") return "These words are no longer in the story.";
+  if (wordsNow === "") return "These words have been deleted or moved.";
   return wordsNow === quote ? "" : `Now reads: ${wordsNow}`;
 }
 

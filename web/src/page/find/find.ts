@@ -31,6 +31,8 @@ export class Find {
   #section: Section = "body";
   /** What Replace all did, until the user does something else. */
   #outcome = "";
+  /** Undo then takes that back, and not the typing in the box that has the focus. */
+  #hasJustReplaced = false;
 
   /** @param views is not called before the editors are mounted */
   constructor(story: Story, readOnly: boolean, views: () => SectionViews) {
@@ -44,7 +46,12 @@ export class Find {
       close: () => this.#close(),
     });
     this.#panel.element.addEventListener("keydown", (event) => {
-      if (runScopeHandlers(views().body, event, "find")) event.preventDefault();
+      const scopes = this.#hasJustReplaced ? ["find", "page"] : ["find"];
+      if (scopes.some((scope) => runScopeHandlers(views().body, event, scope)))
+        event.preventDefault();
+    });
+    this.#panel.element.addEventListener("input", () => {
+      this.#hasJustReplaced = false;
     });
     story.onFields(() => this.#showRemark());
   }
@@ -156,9 +163,11 @@ export class Find {
     const { state } = this.#view;
     const { from, to } = state.selection.main;
     const isMatch = this.#query?.matches(state.doc, from, to).next().value?.to === to;
-    if (isMatch && this.#query?.isAllOf(state.sliceDoc(from, to))) {
-      const replacement = state.replaceSelection(this.#panel.replacement.value);
-      this.#view.dispatch(replacement, { userEvent: "input.replace" });
+    const found = isMatch ? state.sliceDoc(from, to) : "";
+    if (this.#query?.isAllOf(found)) {
+      const words = this.#query.replacementOf(found, this.#panel.replacement.value);
+      this.#view.dispatch(state.replaceSelection(words), { userEvent: "input.replace" });
+      this.#hasJustReplaced = true;
     }
     this.#step(1);
   }
@@ -173,7 +182,7 @@ export class Find {
     const refusal = editTogether(this.#story, this.#views(), ({ state }) => {
       const changes = [...query.matches(state.doc)].flatMap((match) => {
         const found = state.sliceDoc(match.from, match.to);
-        if (query.looksLike(found)) return { ...match, insert };
+        if (query.looksLike(found)) return { ...match, insert: query.replacementOf(found, insert) };
         unlike.push(found);
         return [];
       });
@@ -182,6 +191,7 @@ export class Find {
       replaced += countChanged(changes, transaction.changes);
       return transaction;
     });
+    this.#hasJustReplaced ||= replaced > 0;
     const left =
       unlike.length > 0
         ? ` Left ${figure(unlike.length)} written differently, such as ${quoted(unlike[0] ?? "")}.`

@@ -59,6 +59,19 @@ export class Query {
     return looksTheSame(found, this.words, this.matchesCase);
   }
 
+  /** What replaces a match. It gets any capitals that the match has and the query lacks. */
+  replacementOf(found: string, replacement: string): string {
+    const hasCapital = (text: string) => text !== text.toLowerCase();
+    const isAllCapitals = (text: string) => /\p{Lu}.*\p{Lu}/u.test(text) && !/\p{Ll}/u.test(text);
+    if (isAllCapitals(found) && !isAllCapitals(this.words)) return replacement.toUpperCase();
+    // One that has a capital of its own, such as "iPhone", is meant as it is.
+    const isCapitalised =
+      hasCapital(found.charAt(0)) &&
+      !hasCapital(this.words.charAt(0)) &&
+      !/^\S*\p{Lu}/u.test(replacement);
+    return isCapitalised ? replacement.replace(/^./u, (first) => first.toUpperCase()) : replacement;
+  }
+
   /** An accent or an invisible character that is asked for by itself is looked for as it is. */
   #formOf(text: string): string {
     return this.#form === "" ? text : searchForm(text, this.matchesCase);

@@ -23,11 +23,6 @@ const TOOLS: { style: Style; label: string; key: string }[] = [
 
 /** The row of formatting buttons above the body, and all that formatting adds to the body's editor. */
 export class FormatBar {
-  readonly element = element("div", {
-    class: "format-bar",
-    role: "group",
-    "aria-label": "Formatting",
-  });
   readonly extension: Extension;
   readonly #buttons = new Map<Style, HTMLElement>();
   readonly #address = element("a", {
@@ -38,7 +33,7 @@ export class FormatBar {
   });
 
   /** @param editor is not called before the editor is mounted */
-  constructor(story: Story, readOnly: boolean, editor: () => EditorView) {
+  constructor(bar: HTMLElement, story: Story, readOnly: boolean, editor: () => EditorView) {
     const apply = (style: Style) =>
       style === "link" ? askForLink(story, editor()) : toggle(story, editor(), style);
     for (const { style, label, key } of readOnly ? [] : TOOLS) {
@@ -53,9 +48,9 @@ export class FormatBar {
       tool.ariaPressed = "false";
       this.#buttons.set(style, tool);
     }
-    this.element.append(...this.#buttons.values(), this.#address);
+    bar.append(...this.#buttons.values(), this.#address);
     // The selection stays in sight, and a phone keeps its keyboard up.
-    this.element.addEventListener("mousedown", (event) => event.preventDefault());
+    bar.addEventListener("mousedown", (event) => event.preventDefault());
 
     let drawn = story.formatting.count;
     story.onArrival(() => story.formatting.count !== drawn && redraw(editor()));

@@ -31,6 +31,8 @@ export interface Revision {
   /** In UTF-16 units of the body. */
   added: number;
   cut: number;
+  /** In any section, what it both typed and deleted. That is in no version, but it is stored. */
+  takenBack: number;
   isFormatting: boolean;
   /** Whose suggestion it accepted. */
   suggester?: string;
@@ -56,7 +58,7 @@ interface Lifetime {
   readonly died: number;
 }
 
-/** Text that was typed and deleted within one revision is never shown. */
+/** Text that was typed and deleted within one revision is in no version. */
 function isShown({ born, died }: Lifetime, index: number, withCuts: boolean): boolean {
   return born < died && born <= index && (withCuts ? index <= died : index < died);
 }
@@ -116,7 +118,10 @@ export class Timeline {
       if (accepting) accepting.suggester = user;
     }
     for (const { section, text, born, died } of this.#lifetimes) {
-      if (born === died) continue;
+      if (born === died) {
+        revision(born).takenBack += text.length;
+        continue;
+      }
       const [came, went] = [revision(born), this.revisions[died]];
       if (section === "body") {
         came.added += text.length;
@@ -128,14 +133,16 @@ export class Timeline {
     }
   }
 
-  /** The text after a revision, together with what that revision cut. */
-  runsAt(index: number, section: Section = "body"): Run[] {
+  /** The text after a revision, together with what that revision cut, and perhaps what it took back. */
+  runsAt(index: number, section: Section = "body", withTakenBack = false): Run[] {
+    const isWanted = (lifetime: Lifetime) =>
+      isShown(lifetime, index, true) || (withTakenBack && lifetime.born === index);
     return this.#lifetimes
-      .filter((lifetime) => lifetime.section === section && isShown(lifetime, index, true))
+      .filter((lifetime) => lifetime.section === section && isWanted(lifetime))
       .map(({ stretch, text, born, died }) => ({
         first: stretch.typed,
         text,
-        change: born === index ? "added" : died === index ? "cut" : undefined,
+        change: died === index ? "cut" : born === index ? "added" : undefined,
       }));
   }
 
@@ -182,6 +189,7 @@ export class Timeline {
           timeMillis,
           added: 0,
           cut: 0,
+          takenBack: 0,
           isFormatting: false,
           fields: new Map(),
           sections: new Set(),

@@ -8,6 +8,8 @@ const MAX_REMEMBERED = 500;
 export interface Copy {
   /** Whether the user has asked for it to be kept up to date. */
   isKept?: boolean;
+  /** Whether the story's access list let the user only read it, when a node was last asked. */
+  isReadOnly?: boolean;
   /** When this laptop last had all that was saved, by its own clock. */
   checkedMillis?: number;
   /** The time of its last change, as the list gave that when it was last fetched. */

@@ -1,8 +1,9 @@
 import type { EditorView } from "@codemirror/view";
-import type { IdRange, Laptop, Section, SectionRange, Story } from "../../laptop";
+import type { IdRange, Section, SectionRange, Story } from "../../laptop";
 import { alreadyChosen } from "../editor/exact-deletes";
 import { button, element } from "../element";
 import type { RecentArrivals } from "../recent-arrivals";
+import type { Member } from "../story/member";
 import type { Card } from "./card-set";
 import { describeCard, showWordings } from "./card-view";
 import type { Cards } from "./cards";
@@ -31,7 +32,7 @@ const HEADINGS: Record<CardStatus, { title: string; noun: string; remark: string
 };
 
 export interface CardListOptions {
-  laptop: Laptop;
+  member: Member;
   story: Story;
   annotations: ReviewAnnotations;
   recent: RecentArrivals;
@@ -70,7 +71,7 @@ export class CardList {
   }
 
   #draw(card: Card): Drawing {
-    const { laptop, story, annotations, cards } = this.#options;
+    const { member, story, annotations, cards } = this.#options;
     const wordings = wordingsOf(story.replica, card);
     this.#shown = { steps: card.steps, summary: this.#summaryOf(card, wordings) };
     const [clash] = card.clashes;
@@ -88,7 +89,7 @@ export class CardList {
         ),
         button({ class: "button" }, () => this.#showNextCopy(), "Show the copy"),
       );
-    if (!mayCheck(laptop, this.#status))
+    if (!mayCheck(member, this.#status))
       return { passage, actions: [...showWordings(wordings, undefined), copies] };
     const buttons = element(
       "div",
@@ -114,8 +115,8 @@ export class CardList {
   }
 
   #check(steps: readonly IdRange[]): void {
-    const { annotations, laptop, onChecked } = this.#options;
-    annotations.check(steps, laptop.isEditor);
+    const { annotations, member, onChecked } = this.#options;
+    annotations.check(steps, member.isEditor);
     onChecked();
   }
 

@@ -1,8 +1,9 @@
-import type { FieldChange, Laptop, Story } from "../../laptop";
+import type { FieldChange, Story } from "../../laptop";
 import { avatar } from "../avatar";
 import { button, element, fill } from "../element";
 import { FIELD_LABELS, inWords } from "../fields";
 import { moment } from "../format";
+import type { Member } from "../story/member";
 import { whoChecked } from "./card-view";
 import { type FieldCard, fieldCards } from "./field-clashes";
 import { ReadingDelay } from "./reading-delay";
@@ -12,7 +13,7 @@ import { rangeOf } from "./steps";
 export interface FieldReviewOptions {
   /** Holds the fields' controls, which get the cards. */
   header: HTMLElement;
-  laptop: Laptop;
+  member: Member;
   annotations: ReviewAnnotations;
   /** The values that the user did not see being set. */
   missed(): readonly FieldChange[];
@@ -77,11 +78,11 @@ export class FieldReview {
   }
 
   #card({ name, lost, sides, status }: FieldCard): HTMLElement {
-    const { laptop, annotations, onChecked } = this.#options;
+    const { member, annotations, onChecked } = this.#options;
     const steps = lost.map(({ set }) => rangeOf(set));
     const choose = (value?: string) => () => {
       if (value !== undefined) this.#story.setField(name, value);
-      annotations.check(steps, laptop.isEditor);
+      annotations.check(steps, member.isEditor);
       onChecked();
     };
     const row = (verb: string, { value, set }: FieldChange, action: Node | false) =>
@@ -95,7 +96,7 @@ export class FieldReview {
         action,
       );
     const kept = this.#story.fieldChange(name) as FieldChange;
-    const mayChoose = mayCheck(laptop, status);
+    const mayChoose = mayCheck(member, status);
     const others = sides.filter(({ value }) => value !== kept.value);
     return element(
       "div",

@@ -1,5 +1,5 @@
-import type { Laptop } from "../../laptop";
 import { button, element, fill } from "../element";
+import type { Member } from "../story/member";
 import { whoChecked } from "./card-view";
 import { ReadingDelay } from "./reading-delay";
 import { mayCheck, type ReviewAnnotations, type StoryAlert } from "./review-annotations";
@@ -20,13 +20,13 @@ export class StoryCards {
     element("h3", { class: "eyebrow" }, "The whole story"),
     this.#cards,
   );
-  readonly #laptop: Laptop;
+  readonly #member: Member;
   readonly #annotations: ReviewAnnotations;
   readonly #onChecked: () => void;
   #shown = "";
 
-  constructor(laptop: Laptop, annotations: ReviewAnnotations, onChecked: () => void) {
-    this.#laptop = laptop;
+  constructor(member: Member, annotations: ReviewAnnotations, onChecked: () => void) {
+    this.#member = member;
     this.#annotations = annotations;
     this.#onChecked = onChecked;
   }
@@ -50,7 +50,7 @@ export class StoryCards {
   #card(alert: StoryAlert): HTMLElement {
     const steps = [alert.steps];
     const check = () => {
-      this.#annotations.check(steps, this.#laptop.isEditor);
+      this.#annotations.check(steps, this.#member.isEditor);
       this.#onChecked();
     };
     return element(
@@ -59,7 +59,7 @@ export class StoryCards {
       element("h4", { class: "card-head" }, ALERT_TITLES[alert.kind]),
       element("p", { class: "remark why" }, why(alert)),
       element("ul", { class: "deeds" }, ...whoChecked(this.#annotations.checkersOf(steps))),
-      mayCheck(this.#laptop, this.#annotations.statusOf(steps)) &&
+      mayCheck(this.#member, this.#annotations.statusOf(steps)) &&
         element(
           "div",
           { class: "card-actions" },

@@ -1,5 +1,5 @@
 import { parseId, type Story } from "../../laptop";
-import { placeOf } from "../character-place";
+import { placeOf } from "../anchored-range";
 import type { Excerpt } from "./sign-offs";
 
 export interface Range {

@@ -55,7 +55,7 @@ export class SignOffPane implements Pane {
   constructor(laptop: Laptop, page: Omit<SignOffContext, "history" | "user">, notices: Notices) {
     const history = new SignOffHistory(page.story);
     this.#context = { ...page, history, user: laptop.user };
-    this.#maySign = laptop.role === "editor" || laptop.role === "admin";
+    this.#maySign = laptop.isEditor && !page.views.body.state.readOnly;
     this.element = element("div", { class: "wire-pane" }, this.#actions, this.#remark, this.#list);
     history.onChange(() => {
       this.#showState();
@@ -100,7 +100,11 @@ export class SignOffPane implements Pane {
       this.#limit = Infinity;
       this.#showItems();
     };
-    const whyNot = element("p", { class: "remark" }, "Only an editor can sign a story off.");
+    const whyNot = element(
+      "p",
+      { class: "remark" },
+      "Only an editor who may write in a story can sign it off.",
+    );
     fill(this.#actions, ...(this.#maySign ? this.#mainActions(items) : [whyNot]));
     fill(
       this.#list,

@@ -3,9 +3,9 @@
  * any edits. It holds none of the words, which may be under embargo.
  */
 import { EditorView } from "@codemirror/view";
-import type { Id, Story } from "../../laptop";
+import type { Story } from "../../laptop";
 import { parseId, spellId } from "../../laptop/spelled-id";
-import { placeOf } from "../character-place";
+import { type AnchoredRange, anchor, locate } from "../anchored-range";
 import { tint } from "../editor/tint";
 import { iconButton } from "../icons";
 import type { Notices } from "../notices";
@@ -24,15 +24,15 @@ export function copyLinkButton(story: Story, view: EditorView, notices: Notices)
     const link = linkTo(story, from, Math.min(Math.max(to, from + 1), story.length));
     try {
       await navigator.clipboard.writeText(link);
-      tell(
-        notices,
+      notices.tell(
+        TOPIC,
         "Link copied.",
         `It leads to ${main.empty ? "this paragraph" : "the selected words"}.`,
       );
       fading = setTimeout(() => notices.set(TOPIC, undefined), COPIED_MILLIS);
     } catch {
       // Plain HTTP to another machine has no clipboard, and a browser may refuse it.
-      tell(notices, "Copy this link:", link);
+      notices.tell(TOPIC, "Copy this link:", link);
     }
   });
 }
@@ -41,21 +41,22 @@ export function copyLinkButton(story: Story, view: EditorView, notices: Notices)
 export function followPassageLink(story: Story, view: EditorView, notices: Notices): void {
   const query = new URLSearchParams(location.search);
   if (!query.has("first")) return;
-  let ends: Id[];
+  let ends: AnchoredRange;
   try {
-    ends = [parseId(query.get("first")), parseId(query.get("last"))];
+    ends = { first: parseId(query.get("first")), last: parseId(query.get("last")) };
   } catch {
-    tell(notices, "This link is damaged.", "Check that all of it was copied.");
+    notices.tell(TOPIC, "This link is damaged.", "Check that all of it was copied.");
     return;
   }
-  const find = () => {
-    const [first, last] = ends.map((character) => placeOf(story, character));
-    return first && last && { from: first.from, to: last.to };
-  };
+  const find = () => locate(story, ends);
   const tellIfGone = () => {
     const passage = find();
     if (passage && passage.from >= passage.to)
-      tell(notices, "The linked words have been deleted or moved.", "This is where they were.");
+      notices.tell(
+        TOPIC,
+        "The linked words have been deleted or moved.",
+        "This is where they were.",
+      );
   };
   const go = () => {
     const passage = find();
@@ -75,13 +76,15 @@ export function followPassageLink(story: Story, view: EditorView, notices: Notic
     return;
   }
 
-  tell(
-    notices,
-    "The linked passage is not on this laptop yet.",
-    story.live
+  const tellOfWait = () => {
+    const detail = story.live
       ? "Nor is it saved. Its writer may be offline, or the link may be damaged."
-      : "It will be shown when it arrives.",
-  );
+      : "If the link is sound, it will be shown once you are connected.";
+    if (!find()) notices.tell(TOPIC, "The linked passage is not on this laptop yet.", detail);
+    if (story.live) stopWaiting();
+  };
+  const stopWaiting = story.onStatus(tellOfWait);
+  tellOfWait();
   // Moving the caret of somebody who is typing would put their next keys in the passage.
   let isAtWork = false;
   for (const event of ["keydown", "beforeinput", "pointerdown"])
@@ -95,7 +98,8 @@ export function followPassageLink(story: Story, view: EditorView, notices: Notic
   const stop = story.onArrival(() => {
     if (!find()) return;
     stop();
-    if (isAtWork) tell(notices, "The linked passage has arrived.", "", { "Show it": go });
+    if (isAtWork)
+      notices.tell(TOPIC, "The linked passage has arrived.", "", { actions: { "Show it": go } });
     else go();
   });
 }
@@ -103,11 +107,9 @@ export function followPassageLink(story: Story, view: EditorView, notices: Notic
 function linkTo(story: Story, from: number, to: number): string {
   const address = location.origin + storyAddress(story.id);
   // An empty last line has no character of its own, so it goes by the one before it.
-  const [first, last] = [Math.min(from + 1, to), to].map(
-    (position) => story.caretAt(position).left,
-  );
-  return first && last
-    ? `${address}?${new URLSearchParams({ first: spellId(first), last: spellId(last) })}`
+  const ends = anchor(story, { from: Math.max(0, Math.min(from, to - 1)), to });
+  return ends
+    ? `${address}?${new URLSearchParams({ first: spellId(ends.first), last: spellId(ends.last) })}`
     : address;
 }
 
@@ -122,9 +124,4 @@ function show({ from, to }: { from: number; to: number }, view: EditorView): voi
       ...(from < to ? [tint({ from, to })] : []),
     ],
   });
-}
-
-function tell(notices: Notices, title: string, detail: string, actions = {}): void {
-  const dismiss = () => notices.set(TOPIC, undefined);
-  notices.set(TOPIC, { alarm: false, title, detail, actions: { ...actions, Dismiss: dismiss } });
 }

@@ -12,8 +12,8 @@ const NAMES = Object.keys(LINES) as Line[];
 export function routingButton(story: Story, readOnly: boolean): HTMLElement {
   const control = button({ class: "tool" }, () => showRouting(story, readOnly));
   const show = () => {
-    const values = NAMES.map((name) => story.field(name)).filter(Boolean);
-    say(control, `Desk: ${values.join(" · ") || "none"}`);
+    const values = NAMES.map((name) => story.field(name) || (name === "desk" && "none"));
+    say(control, `Desk: ${values.filter(Boolean).join(" · ")}`);
   };
   story.onFields(show);
   show();

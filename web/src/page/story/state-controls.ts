@@ -23,9 +23,17 @@ export class StateControls {
   readonly #story: Story;
   readonly #wire: SignOffHistory;
   readonly #notices: Notices;
+  readonly #mayWrite: boolean;
   #shown = "";
 
-  constructor(laptop: Laptop, story: Story, wire: SignOffHistory, notices: Notices) {
+  constructor(
+    laptop: Laptop,
+    story: Story,
+    wire: SignOffHistory,
+    notices: Notices,
+    mayWrite: boolean,
+  ) {
+    this.#mayWrite = mayWrite;
     this.#laptop = laptop;
     this.#story = story;
     this.#wire = wire;
@@ -71,10 +79,10 @@ export class StateControls {
   }
 
   #actions(): Child[] {
-    const { role, isEditor } = this.#laptop;
+    const { isEditor } = this.#laptop;
     const story = this.#story;
     const action = (label: string, act: () => void) => button({ class: "button" }, act, label);
-    if (role === "reader") return [];
+    if (!this.#mayWrite) return [];
     if (story.state === "spiked")
       return [isEditor && action("Bring it back", () => story.setState("draft"))];
     return [

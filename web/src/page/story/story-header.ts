@@ -82,8 +82,12 @@ export function storyHeader(
     { class: "story-header", "aria-label": "Story details" },
     field("slug", line("Slug")),
     element("div", { class: "field headline" }, hosts.headline),
-    field("byline", line("Add a byline")),
-    field("dateline", line("Add a place")),
+    element(
+      "div",
+      { class: "credits" },
+      field("byline", line("Add a byline")),
+      field("dateline", line("Add a place")),
+    ),
     field("urgency", element("select", {}, ...urgencies)),
     ...embargoField(story, setField, readOnly),
     element(

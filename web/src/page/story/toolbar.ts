@@ -1,36 +1,29 @@
-import type { Story } from "../../laptop";
-import { colourByAuthor, colouredByAuthor } from "../editor/authorship";
-import type { SectionViews } from "../editor/editor";
-import type { UndoOrder } from "../editor/undo-order";
-import type { Find } from "../find/find";
+import { element } from "../element";
 import { iconButton } from "../icons";
-import { repeatable } from "../single-press";
-import { themeButton } from "../theme";
-import { download } from "./download";
 
-/** The top bar's buttons that act on the text. */
-export function toolbar(
-  story: Story,
-  views: SectionViews,
-  find: Find,
-  undoOrder: UndoOrder,
-): HTMLElement[] {
-  const view = views.body;
-  const authors = iconButton("authors", "Colour by author", () => {
-    const on = !view.state.field(colouredByAuthor);
-    for (const each of Object.values(views)) each.dispatch({ effects: colourByAuthor.of(on) });
-    authors.setAttribute("aria-pressed", String(on));
+/** The faces are first, since the bar is set from the right: so a new one moves no other button. */
+const FIRST = ["people", "undo", "redo", "find"] as const;
+/** A phone has these behind one button, so that the others are wide enough for a finger. */
+const RARE = ["authors", "download", "theme", "link"] as const;
+const LAST = ["history", "comments", "review", "wire"] as const;
+
+type ToolName = (typeof FIRST | typeof RARE | typeof LAST)[number];
+export type Tools = Partial<Record<ToolName, HTMLElement>>;
+
+/** Puts the top bar's buttons in order. */
+export function toolbar(tools: Tools): HTMLElement[] {
+  const pick = (names: readonly ToolName[]) => names.flatMap((name) => tools[name] ?? []);
+  const more = iconButton("more", "More tools", () => {
+    more.ariaExpanded = String(more.ariaExpanded !== "true");
   });
-  authors.setAttribute("aria-pressed", "false");
-  const editing = [
-    iconButton("undo", "Undo my last edit", () => undoOrder.reverse("undo")),
-    iconButton("redo", "Redo", () => undoOrder.reverse("redo")),
-  ].map(repeatable);
-  return [
-    ...(view.state.readOnly ? [] : editing),
-    iconButton("find", "Find and replace", () => find.open()),
-    authors,
-    iconButton("download", "Download a copy", () => download(story)),
-    themeButton(),
-  ];
+  more.classList.add("more");
+  more.ariaExpanded = "false";
+  addEventListener("click", (event) => {
+    if (!event.composedPath().includes(more)) more.ariaExpanded = "false";
+  });
+  addEventListener("keydown", ({ key }) => {
+    if (key === "Escape") more.ariaExpanded = "false";
+  });
+  const rare = element("div", { class: "rare-tools" }, ...pick(RARE));
+  return [...pick(FIRST), more, rare, ...pick(LAST)];
 }

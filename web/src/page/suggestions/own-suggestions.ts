@@ -1,6 +1,6 @@
 import type { Text } from "@codemirror/state";
 import { type Id, type Passage, type Replaced, type Story, spellId } from "../../laptop";
-import type { Range } from "../comments/passages";
+import type { Range } from "../anchored-range";
 import { type Thread, Threads } from "../comments/threads";
 import type { Direction } from "../editor/undo-order";
 import { changeOf, isTooLong, passageOf, type SuggestedChange } from "./suggested-change";

@@ -1,13 +1,7 @@
 import type { Range as Decorated, Text } from "@codemirror/state";
 import { Decoration, WidgetType } from "@codemirror/view";
-import {
-  type Id,
-  MAX_SUGGESTION_LENGTH,
-  type Passage,
-  type Replaced,
-  type Story,
-} from "../../laptop";
-import type { Range } from "../comments/passages";
+import { MAX_SUGGESTION_LENGTH, type Passage, type Replaced, type Story } from "../../laptop";
+import { type AnchoredRange, anchor, type Range } from "../anchored-range";
 import type { Thread } from "../comments/threads";
 import { element } from "../element";
 
@@ -34,8 +28,8 @@ export function passageOf(
 ): { passage: Passage; replaces: Replaced } {
   const before = /\s?\S*$/.exec(doc.sliceString(Math.max(0, from - WORD_LENGTH), from))?.[0] ?? "";
   const after = /^\S*\s?/.exec(doc.sliceString(to, to + WORD_LENGTH))?.[0] ?? "";
-  const first = story.caretAt(from - before.length + 1).left as Id;
-  const last = story.caretAt(to + after.length).left as Id;
+  const words = { from: from - before.length, to: to + after.length };
+  const { first, last } = anchor(story, words) as AnchoredRange;
   const whole = story.replica.rangeOf(first, last) as Range;
   return {
     passage: { first, last, quote: doc.sliceString(whole.from, whole.to) },

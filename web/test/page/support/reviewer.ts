@@ -1,4 +1,5 @@
 import { deepStrictEqual } from "node:assert";
+import type { UnseenReason } from "../../../src/laptop/review-codec";
 import type { Card } from "../../../src/page/review/card-set";
 import { Cards } from "../../../src/page/review/cards";
 import {
@@ -6,7 +7,6 @@ import {
   type CardStatus,
   claimUnseen,
   ReviewAnnotations,
-  type UnseenReason,
 } from "../../../src/page/review/review-annotations";
 import { type Wording, wordingsOf } from "../../../src/page/review/wordings";
 import { Author, type Edit, Replica, type SectionChange } from "../../../src/text";

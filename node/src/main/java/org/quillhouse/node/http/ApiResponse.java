@@ -64,6 +64,10 @@ public record ApiResponse(
     return new ApiResponse(304, contentType, new byte[0], headers, null, false, null);
   }
 
+  ApiResponse withStatus(int other) {
+    return new ApiResponse(other, contentType, body, headers, gzipped, isShared, longBody);
+  }
+
   /// For an answer that the node keeps anyway.
   public ApiResponse shared() {
     return new ApiResponse(status, contentType, body, headers, gzipped, true, longBody);

@@ -20,4 +20,12 @@ public record RawRequest(
   @Nullable String authorization() {
     return headers.get(HttpHeaderNames.AUTHORIZATION);
   }
+
+  boolean wantsPage() {
+    return method.equals("GET") && headers.get(HttpHeaderNames.ACCEPT, "").contains("text/html");
+  }
+
+  RawRequest withTarget(String other) {
+    return new RawRequest(method, other, headers, body, from, isConnected, arrivedNanos);
+  }
 }

@@ -1,0 +1,177 @@
+import { Prec } from "@codemirror/state";
+import { accessButton } from "../access/access-dialog";
+import { closeIfDenied } from "../access/denied-story";
+import { CommentsPane } from "../comments/comments-pane";
+import { authorship, colourByAuthor, colouredByAuthor } from "../editor/authorship";
+import { remoteCarets } from "../editor/remote-carets";
+import { element } from "../element";
+import { Find } from "../find/find";
+import { FormatBar } from "../formatting/format-bar";
+import { showHistory } from "../history/history-dialog";
+import { iconButton } from "../icons";
+import { keepButton, noteWhileLive } from "../offline/keep-button";
+import { reportLargeDeletes } from "../review/large-deletes";
+import { Review } from "../review/review";
+import { SignOffPane } from "../sign-off/sign-off-pane";
+import { repeatable } from "../single-press";
+import { Suggesting } from "../suggestions/suggesting";
+import { followIfArchived } from "./archived-story";
+import { warnIfNew, warnUntilFetched } from "./blank-story";
+import { caretAboveNotices } from "./caret-above-notices";
+import { download } from "./download";
+import type { Feature } from "./feature";
+import { Following } from "./following";
+import { copyLinkButton, followPassageLink } from "./passage-link";
+import { PeoplePane } from "./people-pane";
+import { printWhole } from "./print";
+import { keepReadingPosition } from "./reading-position";
+import { routingButton } from "./routing-dialog";
+import { StateControls } from "./state-controls";
+import { guardUnsavedWork } from "./unsaved-work";
+
+const warnings: Feature = ({ laptop, story, member, notices }) => {
+  guardUnsavedWork(laptop, story, notices);
+  followIfArchived(story, notices);
+  return {
+    extensionFor: (text) => (text === story ? caretAboveNotices(notices.element) : []),
+    onMounted() {
+      warnUntilFetched(story, notices);
+      warnIfNew(story, !member.mayWrite, notices);
+    },
+  };
+};
+
+const deskAndAccess: Feature = ({ laptop, story, member, notices, places, onRefused }) => {
+  closeIfDenied(story, places.sheet, notices);
+  const buttons = [routingButton(story, !member.mayWrite), accessButton(laptop, story, member)];
+  places.header.append(element("div", { class: "routing" }, ...buttons));
+  const whyNot =
+    laptop.role === "reader"
+      ? "Your role is reader. Ask an operator for one that may write."
+      : "You may only read this story. Ask somebody who manages it.";
+  return {
+    onMounted(views) {
+      for (const { contentDOM } of member.mayWrite ? [] : Object.values(views))
+        contentDOM.addEventListener("beforeinput", () => onRefused(whyNot));
+    },
+  };
+};
+
+const commentsAndSuggestions: Feature = (page) => {
+  const { story, member, undoOrder, onRefused } = page;
+  const comments = new CommentsPane(member, story, page.panel, page.notices);
+  const suggesting = new Suggesting(story, {
+    user: member.user,
+    editor: () => page.views().body,
+    undoOrder,
+    onRefused,
+    onWritten: (unfinished) => comments.onSuggested(unfinished),
+  });
+  return {
+    extensionFor: (text) =>
+      text === story ? [suggesting.extension, Prec.low(comments.extension)] : suggesting.guard,
+    onMounted() {
+      if (member.mayWrite) page.places.formatBar.append(...suggesting.elements);
+      return { comments: comments.opener };
+    },
+  };
+};
+
+const colleagues: Feature = ({ story, member, notices, panel }) => ({
+  extensionFor: (text) => [remoteCarets(text), authorship(text)],
+  onMounted(views) {
+    const people = new PeoplePane(member.user, story, views, new Following(story, views, notices));
+    panel.add(people);
+    const authors = iconButton("authors", "Colour by author", () => {
+      const on = !views.body.state.field(colouredByAuthor);
+      for (const each of Object.values(views)) each.dispatch({ effects: colourByAuthor.of(on) });
+      authors.ariaPressed = String(on);
+    });
+    authors.ariaPressed = "false";
+    return { people: people.opener, authors };
+  },
+});
+
+const reviewAndWire: Feature = ({ laptop, story, member, notices, panel, places, setField }) => {
+  const review = new Review(member, story, places.header, notices, panel);
+  return {
+    extensionFor: (text) => review.extensionFor(text.sectionName),
+    onMounted(views) {
+      const wire = new SignOffPane(laptop, { story, views, setField, review }, notices);
+      panel.add(wire);
+      panel.addShortcut(wire, "Enter");
+      places.tools.before(wire.tags);
+      places.foot.prepend(wire.narrowTags);
+      const state = new StateControls(laptop, story, wire.history, notices, member.mayWrite);
+      places.header.prepend(state.element);
+      return { review: review.opener, wire: wire.opener };
+    },
+  };
+};
+
+const findAndReplace: Feature = ({ story, member, views }) => {
+  const find = new Find(story, !member.mayWrite, views);
+  return {
+    extensionFor: (text) => find.extensionFor(text.sectionName),
+    onMounted: () => ({ find: iconButton("find", "Find and replace", () => find.open()) }),
+  };
+};
+
+const undo: Feature = ({ member, undoOrder, places }) => ({
+  extensionFor: () => undoOrder.extension,
+  onMounted() {
+    undoOrder.listenOnPage(places.header);
+    if (!member.mayWrite) return undefined;
+    return {
+      undo: repeatable(iconButton("undo", "Undo my last edit", () => undoOrder.reverse("undo"))),
+      redo: repeatable(iconButton("redo", "Redo", () => undoOrder.reverse("redo"))),
+    };
+  },
+});
+
+const formatting: Feature = ({ story, member, places, views }) => ({
+  extensionFor: (text) =>
+    text === story
+      ? new FormatBar(places.formatBar, story, !member.mayWrite, () => views().body).extension
+      : [],
+});
+
+const pastVersions: Feature = ({ story, member, notices }) => ({
+  onMounted(views) {
+    const open = () => showHistory(story, views);
+    reportLargeDeletes(member.user, story, notices, open);
+    return { history: iconButton("history", "History", open) };
+  },
+});
+
+const ownCopies: Feature = ({ story, member, places }) => ({
+  onMounted() {
+    printWhole(story);
+    places.foot.append(keepButton(story.id));
+    noteWhileLive(member.user, story);
+    return { download: iconButton("download", "Download a copy", () => download(story)) };
+  },
+});
+
+const placeInStory: Feature = ({ story, notices }) => ({
+  onMounted({ body }) {
+    keepReadingPosition(story, body);
+    followPassageLink(story, body, notices);
+    return { link: copyLinkButton(story, body, notices) };
+  },
+});
+
+/** An earlier one's keys come first, and its transaction filters last. Suggesting's must be the last. */
+export const FEATURES: readonly Feature[] = [
+  warnings,
+  deskAndAccess,
+  commentsAndSuggestions,
+  colleagues,
+  reviewAndWire,
+  findAndReplace,
+  undo,
+  formatting,
+  pastVersions,
+  ownCopies,
+  placeInStory,
+];
