@@ -8,7 +8,12 @@ import { paragraphKeys, selectedLooks, toggle } from "./commands";
 import { formattedCopy } from "./formatted-copy";
 import { keptFormatting, pendingLooks } from "./kept-formatting";
 import { askForLink, selectedLink } from "./link-dialog";
-import { styledText } from "./styled-text";
+import { type StyleSource, styledText } from "./styled-text";
+
+const MARKS_BEFORE_SHOWING = 300;
+/** These take about 5 ms. */
+const MARKS_AT_ONCE = 1_000;
+const PLAIN: StyleSource = { count: 0, inlineSpans: () => [], paragraphStyle: () => undefined };
 
 const TOOLS: { style: Style; label: string; key: string }[] = [
   { style: "bold", label: "Bold", key: "Mod-b" },
@@ -52,21 +57,28 @@ export class FormatBar {
     // The selection stays in sight, and a phone keeps its keyboard up.
     bar.addEventListener("mousedown", (event) => event.preventDefault());
 
-    let drawn = story.formatting.count;
-    story.onArrival(() => story.formatting.count !== drawn && redraw(editor()));
+    // A heavily formatted story is shown plain until its marks are read, or the user edits it.
+    let isRead = story.formatting.readAhead(MARKS_BEFORE_SHOWING);
+    const styles = () => (isRead ? story.formatting : PLAIN);
+    let drawn = styles().count;
+    const drawNewMarks = () => styles().count !== drawn && redraw(editor());
+    const readOn = () => {
+      isRead = story.formatting.readAhead(MARKS_AT_ONCE);
+      if (isRead) drawNewMarks();
+      else setTimeout(readOn);
+    };
+    if (!isRead) requestAnimationFrame(() => setTimeout(readOn));
+    story.onArrival(drawNewMarks);
     this.extension = [
       keptFormatting(story),
       formattedCopy(story),
-      styledText(
-        () => story.formatting,
-        (state) => state.field(pendingLooks).paragraph,
-      ),
+      styledText(styles, (state) => state.field(pendingLooks).paragraph),
       keymap.of([
         ...TOOLS.map(({ style, key }) => ({ key, run: () => apply(style) })),
         ...paragraphKeys(story),
       ]),
       EditorView.updateListener.of(({ view, transactions }) => {
-        if (transactions.length === 0) return;
+        if (transactions.length === 0 || !isRead) return;
         drawn = story.formatting.count;
         this.#refresh(story, view);
       }),

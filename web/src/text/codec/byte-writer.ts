@@ -1,6 +1,9 @@
 import type { Author } from "../edit/author";
 import { utf8 } from "../edit/unicode";
 
+/** Each page of a download has a receipt for each of its authors, and a `TextEncoder` is slow to call. */
+const encodedAuthors = new WeakMap<Author, Uint8Array>();
+
 /** Writes the primitives of `docs/encoding.md` into a buffer that grows. */
 export class ByteWriter {
   #bytes = new Uint8Array(64);
@@ -29,7 +32,7 @@ export class ByteWriter {
 
   /** Takes sixteen hex digits. */
   writeLong(hex: string): this {
-    for (let at = 0; at < 16; at += 2) this.writeByte(Number.parseInt(hex.slice(at, at + 2), 16));
+    for (let at = 0; at < 16; at += 2) this.writeByte(16 * digitAt(hex, at) + digitAt(hex, at + 1));
     return this;
   }
 
@@ -48,8 +51,13 @@ export class ByteWriter {
     return this.writeBytes(utf8(text));
   }
 
-  writeAuthor({ user, nonce }: Author): this {
-    return this.writeString(user).writeLong(nonce);
+  writeAuthor(author: Author): this {
+    let bytes = encodedAuthors.get(author);
+    if (!bytes) {
+      bytes = new ByteWriter().writeString(author.user).writeLong(author.nonce).toBytes();
+      encodedAuthors.set(author, bytes);
+    }
+    return this.writeRaw(bytes);
   }
 
   toBytes(): Uint8Array<ArrayBuffer> {
@@ -63,4 +71,10 @@ export class ByteWriter {
       this.#bytes = larger;
     }
   }
+}
+
+/** In ASCII the figures begin at 0x30, and the letters at 0x41 and 0x61. */
+function digitAt(hex: string, at: number): number {
+  const code = hex.charCodeAt(at);
+  return (code & 0xf) + (code > 0x40 ? 9 : 0);
 }

@@ -46,6 +46,12 @@ export class Formatting {
     return formatting;
   }
 
+  /** Reads up to `most` more marks, and says whether that was all. Any other method reads all the rest. */
+  readAhead(most: number): boolean {
+    this.#catchUp(most);
+    return this.#editsRead === this.#history.nonTextEdits.length;
+  }
+
   /** How many marks are in effect or have been. */
   get count(): number {
     this.#catchUp();
@@ -105,9 +111,11 @@ export class Formatting {
     };
   }
 
-  #catchUp(): void {
+  #catchUp(most = Infinity): void {
     const history = this.#history;
-    for (const { nonTextEdits } = history; this.#editsRead < nonTextEdits.length; ) {
+    const { nonTextEdits } = history;
+    for (const full = this.#waiting.length + most; this.#waiting.length < full; ) {
+      if (this.#editsRead === nonTextEdits.length) break;
       const edit = nonTextEdits[this.#editsRead++];
       if (edit?.kind !== "field" || edit.name !== MARK_FIELD) continue;
       const mark = parseMark(edit.value);
