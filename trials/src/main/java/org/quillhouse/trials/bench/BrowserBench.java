@@ -51,11 +51,11 @@ public final class BrowserBench extends ClusterBenchmark {
       String story = run.hotStory(0);
       String address = testbed.cluster().urls().getFirst() + "/stories/" + story;
       String signInUrl = address + "#token=" + testbed.cluster().token(USER, "reporter");
-      format(testbed, story);
       var reporter = new OfflineReporter(0);
       int offlineKeys = options.scaled(BigStory.OFFLINE_KEYS);
       reporter.typeOffline(testbed, run, offlineKeys);
       run.arrive();
+      format(testbed, story);
       run.showCarets();
       int seconds = OPENING_SECONDS + options.seconds() + MERGING_SECONDS;
       run.begin(seconds + 2);
