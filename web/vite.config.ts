@@ -62,15 +62,26 @@ const ANDROID_PATCHES = {
     if (!applyDOMChange(this, domChange)`,
 };
 
-const PATCHES = { ...LONG_PARAGRAPH_PATCHES, ...ANDROID_PATCHES };
+/** These keys indent code, and bring 42 kB of parsers with them. The editor binds its own. */
+const PROSE_PATCHES = {
+  '{ key: "Enter", run: insertNewlineAndIndent, shift: insertNewlineAndIndent },': "",
+  "run: deleteCharBackward, shift: deleteCharBackward,": "",
+  '{ key: "Ctrl-h", run: deleteCharBackward },': "",
+};
+
+const PATCHES = {
+  "@codemirror/view/dist/index.js": { ...LONG_PARAGRAPH_PATCHES, ...ANDROID_PATCHES },
+  "@codemirror/commands/dist/index.js": PROSE_PATCHES,
+};
 
 function patchCodeMirror(): Plugin {
   return {
     name: "patch-codemirror",
     enforce: "pre",
     transform(code, id) {
-      if (!id.endsWith("@codemirror/view/dist/index.js")) return undefined;
-      return Object.entries(PATCHES).reduce((patched, [old, wanted]) => {
+      const [, patches] = Object.entries(PATCHES).find(([file]) => id.endsWith(file)) ?? [];
+      if (!patches) return undefined;
+      return Object.entries(patches).reduce((patched, [old, wanted]) => {
         if (!patched.includes(old)) throw new Error(`CodeMirror no longer has ${old}`);
         return patched.replace(old, wanted);
       }, code);
@@ -86,7 +97,7 @@ export default defineConfig({
     emptyOutDir: true,
     // The licences of the packages in the bundle. A release copies the file out of the jar.
     license: { fileName: "THIRD-PARTY-LICENSES.md" },
-    // One script is one request, and the service worker keeps it. This is its budget, in kB.
+    // One script signs in and lists stories, and fetches the editor's. This is each one's budget, in kB.
     chunkSizeWarningLimit: 600,
     // The content security policy allows no data: URLs.
     assetsInlineLimit: 0,

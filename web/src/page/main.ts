@@ -13,8 +13,8 @@ import { followSignInLink } from "./sign-in-link";
 import { eraseSavedStories, leaveWhenSignedOut, signOut } from "./sign-out";
 import { dropRepeatedPresses } from "./single-press";
 import { keepPressesOnTheirControls } from "./steady-press";
+import { editorScript } from "./story/editor-script";
 import { startNewStory } from "./story/new-story";
-import { showStory } from "./story/story-page";
 import { applyChosenTheme } from "./theme";
 import { currentToken, currentUser, onNewToken, recoverToken } from "./token";
 import { topBar } from "./top-bar";
@@ -56,7 +56,7 @@ async function start(): Promise<void> {
   if (id !== undefined) document.fonts.load('1em "Source Serif 4 Variable"').catch(console.warn);
   if (id === undefined)
     showHome(laptop, (idPrefix) => startNewStory(laptop, idPrefix).catch(showFailure));
-  else await showStory(laptop, await laptop.open(id));
+  else await (await editorScript()).showStory(laptop, await laptop.open(id));
   fetchAhead(laptop);
 
   // Both are missing on plain HTTP to another machine, where the page needs a network to load.

@@ -11,7 +11,7 @@ import { element } from "./element";
 import { count } from "./format";
 import { forgetCopies } from "./offline/copies";
 import { planSignOutAtProvider } from "./oidc-provider";
-import { forgetReadingPositions } from "./story/reading-position";
+import { forgetReadingPositions } from "./story/stored-places";
 import { currentToken, currentUser, describeLeaverWith, keepToken, onTokenChange } from "./token";
 
 /** What a restored cluster says to an old token. What the old cluster saved may then be lost. */

@@ -1,5 +1,14 @@
 import { expect, test } from "vitest";
-import { arrive, cluster, forgive, Machine, savedText, story, tokenOf } from "./support/fixtures";
+import {
+  arrive,
+  cluster,
+  expectRefusal,
+  forgive,
+  Machine,
+  savedText,
+  story,
+  tokenOf,
+} from "./support/fixtures";
 
 const ONLY_PROTOCOLS_8_TO_9 = Buffer.of(31, 8, 9);
 
@@ -78,6 +87,18 @@ test.each(["js", "css"])(
     forgive(/status of 404|Refused to apply style/);
   },
 );
+
+test("so does one that is refused the editor's script", async () => {
+  const machine = await Machine.start();
+  await machine.context.route(/assets\/story-page/, (route) => route.fulfill({ status: 404 }), {
+    times: 1,
+  });
+
+  const ana = await machine.open(tokenOf("ana"));
+
+  expect(await ana.text()).toBe("");
+  expectRefusal(404);
+});
 
 test("a script or style sheet that an extension adds in vain does not load the page again", async () => {
   const ana = await arrive("ana");

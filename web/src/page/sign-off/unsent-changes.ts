@@ -14,6 +14,7 @@ export function watchUnsentChanges(
 ): void {
   let sent: SignOff | undefined;
   let isBodySame = true;
+  let marks = 0;
   let pause: ReturnType<typeof setTimeout> | undefined;
   const show = () => report(sent !== undefined && !(isBodySame && hasFields(story, sent.fields)));
   const compareAfter = (millis: number, isSameMeanwhile: boolean) => {
@@ -35,10 +36,12 @@ export function watchUnsentChanges(
     const whole = last?.excerpt === null ? last : undefined;
     if (whole?.id === sent?.id) return;
     sent = whole;
+    marks = story.formatting.count;
     compareAfter(0, true);
   });
-  let marks = story.formatting.count;
   const onEdit = EditorView.updateListener.of(({ docChanged }) => {
+    // Counting the marks reads them all, which a story that is opening should be spared.
+    if (!sent) return;
     if (docChanged || story.formatting.count !== marks) compareAfter(PAUSE_MILLIS, false);
     marks = story.formatting.count;
   });

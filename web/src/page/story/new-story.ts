@@ -1,7 +1,7 @@
 import type { Laptop } from "../../laptop";
 import { element } from "../element";
 import { newStoryId, pushAddress, storyAddress } from "../urls";
-import { showStory } from "./story-page";
+import { editorScript } from "./editor-script";
 
 /**
  * Replaces the story list with a new story, and keeps every key from this moment on. A page that is loading
@@ -13,6 +13,7 @@ export async function startNewStory(laptop: Laptop, idPrefix = ""): Promise<void
   typedAhead.focus();
   const id = newStoryId(idPrefix);
   pushAddress(storyAddress(id));
+  const { showStory } = await editorScript();
   const { body } = await showStory(laptop, await laptop.open(id));
   body.dispatch(body.state.replaceSelection(typedAhead.value.toWellFormed()), {
     userEvent: "input.type",

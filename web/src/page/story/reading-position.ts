@@ -3,23 +3,10 @@ import type { Caret, Story } from "../../laptop";
 import { Author } from "../../text";
 import { SCROLL_MARGINS } from "../editor/editor";
 import { tint } from "../editor/tint";
-import { recall, remember } from "../preferences";
 import { bestHit } from "../search-terms";
 import { currentUser } from "../token";
 import { takeSearchedWords } from "../urls";
-
-const PREFERENCE = "places";
-const MAX_STORIES = 100;
-
-/** The character left of a position, as its author's user and nonce and its step. */
-type Anchor = [string, string, number] | null;
-
-interface Place {
-  story: string;
-  caret: Anchor;
-  /** The character at the top of the screen. Null if the page was not scrolled into the body. */
-  top: Anchor;
-}
+import { type Anchor, recallPlace, rememberPlace } from "./stored-places";
 
 /**
  * Opens a story at the words that were searched for, or else where this browser left it. A place is
@@ -57,13 +44,8 @@ function goToHit(searched: string, view: EditorView): boolean {
   return true;
 }
 
-/** The places name stories and their authors, so they go when the user signs out. */
-export function forgetReadingPositions(): void {
-  remember(PREFERENCE, undefined);
-}
-
 function goBack(story: Story, view: EditorView): void {
-  const place = placeOf(story);
+  const place = recallPlace(story.id);
   if (!place) return;
   const [caret, top] = [place.caret, place.top].map((each) => story.positionOf(caretOf(each)));
   view.dispatch({
@@ -88,16 +70,7 @@ function leave(story: Story, view: EditorView): void {
     caret: anchorAt(view.state.selection.main.head),
     top: anchorAt(top),
   };
-  const others = places().filter((each) => each.story !== story.id);
-  remember(PREFERENCE, JSON.stringify([place, ...others].slice(0, MAX_STORIES)));
-}
-
-function placeOf({ id }: Story): Place | undefined {
-  return places().find(({ story }) => story === id);
-}
-
-function places(): Place[] {
-  return JSON.parse(recall(PREFERENCE) ?? "[]");
+  rememberPlace(place);
 }
 
 function caretOf(anchor: Anchor): Caret {
