@@ -62,11 +62,10 @@ const ANDROID_PATCHES = {
     if (!applyDOMChange(this, domChange)`,
 };
 
-/** These keys indent code, and bring 42 kB of parsers with them. The editor binds its own. */
+/** Its Enter and Backspace indent code, and bring 40 kB of parsers with them. Prose has no indents. */
 const PROSE_PATCHES = {
   '{ key: "Enter", run: insertNewlineAndIndent, shift: insertNewlineAndIndent },': "",
-  "run: deleteCharBackward, shift: deleteCharBackward,": "",
-  '{ key: "Ctrl-h", run: deleteCharBackward },': "",
+  "col % getIndentUnit(state) || getIndentUnit(state)": "1",
 };
 
 const PATCHES = {

@@ -59,17 +59,14 @@ const emptyItems = StateField.define<readonly EmptyParagraph[]>({
 
 /** It is first asked for before the story has the edit, and so is kept. An unformatted story needs none. */
 function planOf(transaction: Transaction): EditPlan | undefined {
-  if (!plans.has(transaction)) {
-    const { startState, docChanged } = transaction;
+  if (transaction.docChanged && !plans.has(transaction)) {
+    const { startState } = transaction;
     const [story, pending] = [startState.facet(boundStory), startState.field(pendingLooks)];
     const hasStyles =
       story.formatting.count > 0 ||
       Object.values(pending).some(Boolean) ||
       transaction.annotation(formattedAs);
-    plans.set(
-      transaction,
-      docChanged && hasStyles ? planEdit(story, transaction, pending) : undefined,
-    );
+    plans.set(transaction, hasStyles ? planEdit(story, transaction, pending) : undefined);
   }
   return plans.get(transaction);
 }
