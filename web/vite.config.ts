@@ -62,7 +62,7 @@ const ANDROID_PATCHES = {
     if (!applyDOMChange(this, domChange)`,
 };
 
-/** Its Enter and Backspace indent code, and bring 40 kB of parsers with them. Prose has no indents. */
+/** Its Enter and Backspace indent code, and bring parsers with them. Prose has no indents. */
 const PROSE_PATCHES = {
   '{ key: "Enter", run: insertNewlineAndIndent, shift: insertNewlineAndIndent },': "",
   "col % getIndentUnit(state) || getIndentUnit(state)": "1",

@@ -59,7 +59,7 @@ These are CPU times in Node, for 2 million characters in 166,000 scattered burst
 | The whole HTML, ms | | 293 | 308 |
 
 So a key is not slowed, but **opening such a story is**, by a large part of its one second. Half of that is placing 55,000 characters in the piece tree, one cache miss at a time.
-One walk of the tree could place them all, as Java does, and is the next thing to try. `bench browser` now has these marks, and `--marks 0` leaves them out. It has been run once, at a scale of 0.1 and a load of 220.
+One walk of the tree could place them all, as Java does, but they are now [read after the story is shown](opening-a-formatted-story.md). `bench browser` now has these marks, and `--marks 0` leaves them out. It has been run once, at a scale of 0.1 and a load of 220.
 Every copy was equal, and it **missed** every target: 2,720 ms to open, and a p99 of 267 ms from key to paint. Its own keys were 55 ms late, so that run is void as a timing.
 
 ## Facts in plain text

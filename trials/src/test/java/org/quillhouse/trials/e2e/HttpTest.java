@@ -124,6 +124,9 @@ final class HttpTest {
     for (var asset : Pattern.compile("/assets/[^\"]+").matcher(page.body()).results().toList()) {
       assertThat(send(cluster.request(n1, asset.group())).statusCode()).isEqualTo(200);
     }
+    var lost = send(cluster.request(n1, "/nowhere").header("Accept", "text/html"));
+    assertThat(lost.statusCode()).isEqualTo(404);
+    assertThat(lost.body()).isEqualTo(page.body());
     assertProblem(send(cluster.request(n1, "/assets/absent.js")), 404);
     assertProblem(send(cluster.request(n1, "/assets/..%2Findex.html")), 400);
     assertProblem(send(cluster.request(n1, "/assets/../../META-INF/MANIFEST.MF")), 404);
