@@ -1,7 +1,7 @@
 # Failover on real processes: busy is not overloaded
 
 A laptop keeps a standby even if its node is busy, and a node's caution about false alarms follows how much it has to batch.
-A paused rack then cost the full desk's worst key 0.13 s where it had cost 3.5 s, which still misses the target of 25 ms above calm.
+A paused rack then cost the full desk's worst key 0.16 s where it had cost 3.5 s, which still misses the target of 25 ms above calm.
 
 ## The problem
 
@@ -36,3 +36,70 @@ leaves nothing for the burst of work, or for code that has never run.
 7. **A stand-in's stream to a crowd is half as frequent**, is encoded once, and starts 200 ms earlier.
 8. **The Java laptop follows no redirect through a load balancer**, as the browser never did. That was `train`'s needless connection.
 
+## The figures
+
+`trials/outages-here` on a quiet machine of 32 cores: six nodes of two cores, disks on loop devices, TLS, and 4,200 light laptops for 30 s. The hot story was cut to
+40,000 characters, to save time. Each cell is the worst key, saved or seen, in ms, and **not** above calm. Calm's worst was 40 to 80. **Each row is one run.**
+
+| Fault | Code | Node fails | Rack fails | Rack returns | Generator late at p99, ms |
+| --- | --- | --: | --: | --: | --: |
+| Pause | Before | 382 | 3,466 | 232 | 22 |
+| Pause | After | 134 | 160 | 214 | 1.7 |
+| Kill | Before | 272 | 1,429 | 1,667 | 33 |
+| Kill | After | 486 | 702 | 956 | 3.0 |
+| Kill | After, with `-Dquillhouse.nice=10` | 131 | 208 | 771 | 1.8 |
+| Stalled disks | Before | 118 | 158 | 102 | 15 |
+
+**The rows for "before" are void as timings.** Two ran side by side, with four cores for each generator, where "after" had the machine to itself. So only
+the seconds that went away count as a gain. "After" is a draft, in which a busy node waited twice as long in place of change 2. **The final code was not timed at
+this size, and every target is missed.** In the rack's pause, the first second cost 129 ms, and the laptops' moves 3 s later cost the 160.
+
+A kill costs more than a pause because ZooKeeper notices it at once. That is our reading: its host had to batch for 40 ms and the other node for 3, and lowering
+ZooKeeper's and the compilers' priority removes most of the difference. That stays off by default, because it could starve them on a shared machine. The systemd unit sets it.
+
+The changes were not timed one by one on real processes. What each is known to gain:
+
+| Change | Evidence | Before | After |
+| --- | --- | --: | --: |
+| 1 | The rack's pause above, ms. One laptop was then caught without a standby. | 3,466 | 160 |
+| 3 | A scripted laptop with an upload: the silence that moves it, ms | 0 | 240 |
+| 4 | Simulator: a reader whose own line fails, ms | 2,809 | Under 100 |
+| 4 and 5 | Simulator: a rack that loses a tenth of its packets, after the first 2 s, ms | About 400 | 63 to 78 |
+
+The simulator's figures for "before" are from [the earlier entry](standing-in.md), on a larger load. The first 2 s of lost packets still cost 94 to 240 ms.
+The gains of changes 2, 6 and 7 are unmeasured, and so is what changes 1, 2 and 4 cost `capacity`.
+
+## What failed
+
+- **Compiling without uncommon traps** (`-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`), so that a failure would deoptimise nothing. A node's pause cost 333 ms against 382,
+  its kill 506 against 272, and calm's worst key doubled.
+- **Renewing distrust by any hedge that was news.** On starved cores that fed itself, and nodes streamed 8,000 extra batches a second for ten seconds. Now only a key
+  that had its full time counts, and none does while this node is near its limit.
+- **Probing at once on a hedge**, which we thought would save 8 ms. The simulator's pause cost 41 to 43 ms with it and without, since on a busy desk another key has
+  started the probe already. We removed it.
+- We expected full processors to move hundreds of laptops in `capacity`. With 2,500 on four cores and waits of 5 s, the old code made 383 moves, all redirects after opening.
+
+## Options that were only reasoned about
+
+| Option | Why not |
+| --- | --- |
+| The node reads `TCP_INFO`, and tells the standby which readers it cannot reach | A system call for each delivery, on Linux only, and blind behind a balancer. |
+| Laptops leave a node that loses packets | To a laptop that looks like a node that stalls, which must cause no move. With two streams nobody waits for it. |
+| Stop waiting for a third vote that is always late | It would cut the median under a stalled disk, 38 ms, but not the worst key, since each new try waits in full. |
+
+## A try at breaking it
+
+Nothing was lost, and no answer was wrong.
+
+- Twenty TypeScript laptops and a Java one typed, deleted and pasted on three real nodes for 45 s, under 164 overlapping faults: pauses of 15 ms to 2.6 s, and single
+  connections held up one way for up to 3.5 s. Standbys sent about 5,000 acknowledgements and batches. All 2,658 keys were there exactly once, and each of 806 HTTP reads had
+  what a laptop had just seen or had acknowledged. The longest wait was 2.3 s.
+- With three sites 30, 60 and 80 ms apart, none of 3,562 keys was redirected, where 56% had been. A save took 85 ms at the median.
+- `bench failover` checked every copy after kills, pauses, cuts and stalled disks.
+
+## What is left
+
+- Time the final code against the release, with `capacity`, behind the balancer, and under ten desks.
+- When a node returns, each fellow subscribes to all its stories in one turn. We think that is why the fellows then stall and suspect each other.
+- A killed node's laptops move in the very second in which ZooKeeper elects. Moving later would part the two peaks.
+- A standby that is a passive home must hear of the story's access list before it reads its first hedge, which is one more round trip.
