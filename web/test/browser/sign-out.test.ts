@@ -71,7 +71,9 @@ test("signing out erases saved stories from every tab, and a made-up token opens
 
   for (const tab of [home, ana]) await tab.page.getByText("Sign in to the desk").waitFor();
   expect(await storedStories(home, "ana")).toEqual([]);
+  const refusal = ana.machine.context.waitForEvent("response", (it) => it.status() === 401);
   const thief = await ana.machine.visit(`${desk}/stories/${story}#token=${forged("ana")}`);
+  await refusal;
   await thief.button("Close").click();
   await thief.page.getByText("Sign in to the desk").waitFor();
   // A story's page makes several requests before the first is refused.
