@@ -3,12 +3,13 @@ package org.quillhouse.cli.backup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.SetupException;
 
 /// `backup --follow`: one whole backup, and then one of the difference after another, for ever. A
-/// round that the cluster cannot answer is repeated. A folder that cannot be written ends it.
+/// shard that does not answer is left to a later round. A folder that cannot be written ends it.
 final class BackupFollower {
   /// A folder lacks at most this and the time of one round.
   private static final Duration PERIOD = Duration.ofMillis(500);
@@ -20,6 +21,7 @@ final class BackupFollower {
   private final ChangeSources changes;
   private final Duration timeout;
   private boolean isRebuilt;
+  private Optional<String> gap = Optional.empty();
   private String lastSaid = "";
 
   BackupFollower(
@@ -51,7 +53,10 @@ final class BackupFollower {
         }
         folder.append(this::copyChanges);
         RestoreTrail.clear(path, origin);
-        say(path + " has caught up, and follows the cluster.");
+        say(
+            path
+                + gap.map(why -> " is falling behind in some shards: " + why)
+                    .orElse(" has caught up, and follows the cluster."));
       } catch (SetupException e) {
         say(path + " is falling behind: " + e.getMessage());
       }
@@ -66,14 +71,21 @@ final class BackupFollower {
 
   private void copyChanges(BackupWriter writer) throws IOException, InterruptedException {
     HeldStories held = folder.held().orElseThrow();
-    BackupRun.Outcome outcome = new BackupRun(changes, timeout).copyTo(writer);
+    BackupRun.Outcome outcome = BackupRun.ofWhatAnswers(changes).copyTo(writer);
     // A rebuild gives saved edits up, which no difference can express.
     isRebuilt = outcome.moment().rebuild() != held.moment().rebuild();
     if (isRebuilt) {
       throw new SetupException("shards were rebuilt, so all is copied anew");
     }
-    writer.finish(
-        outcome.archived().stream().filter(it -> !held.has(it)).toList(), origin, outcome.moment());
+    gap = outcome.gap();
+    BackupMoment moment = outcome.moment();
+    if (gap.isPresent()) {
+      moment =
+          writer.stories() == 0
+              ? held.moment()
+              : new BackupMoment(held.moment().began(), moment.rebuild(), moment.began());
+    }
+    writer.finish(outcome.archived().stream().filter(it -> !held.has(it)).toList(), origin, moment);
   }
 
   private void say(String state) {

@@ -65,7 +65,11 @@ final class BackupReader {
   private static Summary readEnd(DataInputStream in, long stories) throws IOException {
     try {
       var origin = new BackupOrigin(in.readLong(), in.readLong(), Path.of(in.readUTF()));
-      var moment = new BackupMoment(Instant.ofEpochMilli(in.readLong()), in.readLong());
+      var moment =
+          new BackupMoment(
+              Instant.ofEpochMilli(in.readLong()),
+              in.readLong(),
+              Instant.ofEpochMilli(in.readLong()));
       return new Summary(
           stories,
           OptionalLong.of(origin.firstClusterId()),

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -28,6 +29,7 @@ import org.quillhouse.sync.Names;
 /// One backup: what is copied in which order, and how long it is waited for. Used once.
 final class BackupRun {
   private static final String FEED = "_wire.";
+  private static final String REBUILT = "shards were rebuilt during the backup; run it again";
 
   /// So many failures in a row, and the story may be too large for any node.
   private static final int TRIES_BEFORE_DISKS = 3;
@@ -41,7 +43,9 @@ final class BackupRun {
   private static final List<String> PREFIXES = List.of("_signoffs", FEED, "_", "");
 
   /// What a backup ends with.
-  record Outcome(List<Succession> archived, BackupMoment moment) {}
+  ///
+  /// @param gap why some shard was left behind, if one was
+  record Outcome(List<Succession> archived, BackupMoment moment, Optional<String> gap) {}
 
   private interface Question<T> {
     Optional<T> ask() throws InterruptedException;
@@ -61,9 +65,22 @@ final class BackupRun {
   private final AtomicInteger shardsCopied = new AtomicInteger();
   private final Set<Long> rebuilds = ConcurrentHashMap.newKeySet();
 
+  private final boolean mayLeaveGaps;
+  private final ConcurrentSkipListSet<String> gaps = new ConcurrentSkipListSet<>();
   private volatile boolean hasEnded;
 
+  /// One that fails if a shard does not answer for `timeout`.
   BackupRun(BackupSource source, Duration timeout) {
+    this(source, timeout, /* mayLeaveGaps= */ false);
+  }
+
+  /// One that waits for no shard, and goes on without those that do not answer.
+  static BackupRun ofWhatAnswers(BackupSource source) {
+    return new BackupRun(source, Duration.ZERO, /* mayLeaveGaps= */ true);
+  }
+
+  private BackupRun(BackupSource source, Duration timeout, boolean mayLeaveGaps) {
+    this.mayLeaveGaps = mayLeaveGaps;
     this.source = source;
     this.timeout = timeout;
     workers =
@@ -98,8 +115,12 @@ final class BackupRun {
         Predicate<String> isWanted = prefix.equals(FEED) ? volumesSoFar() : it -> isFor(prefix, it);
         forEachGroup(prefix, (shard, contents) -> copy(shard, contents, isWanted, file::add));
       }
+      if (rebuilds.size() != 1) {
+        throw new SetupException(rebuilds.isEmpty() ? gaps.first() : REBUILT);
+      }
       archived.addAll(copyArchivedSince(archived, file));
-      return new Outcome(archived, new BackupMoment(began, rebuilds.iterator().next()));
+      return new Outcome(
+          archived, new BackupMoment(began, rebuilds.iterator().next()), gaps.stream().findFirst());
     } finally {
       // An interrupt would close a file that a worker is writing.
       hasEnded = true;
@@ -186,16 +207,28 @@ final class BackupRun {
       throws IOException, InterruptedException {
     Optional<BackupSource.Contents> contents = source.contentsOf(group, prefix);
     if (contents.isPresent()) {
-      task.run(group.getFirst(), checked(contents.get()));
+      forShard(group.getFirst(), () -> contents, task);
       return;
     }
     // They may no longer have the same homes.
     for (int shard : group) {
-      String trouble =
-          "two homes of shard "
-              + shard
-              + " do not answer for it, or the wire is still being repaired after `cluster recover`";
-      task.run(shard, checked(await(() -> source.contentsOf(List.of(shard), prefix), trouble)));
+      forShard(shard, () -> source.contentsOf(List.of(shard), prefix), task);
+    }
+  }
+
+  private void forShard(int shard, Question<BackupSource.Contents> listing, Task task)
+      throws IOException, InterruptedException {
+    String trouble =
+        "two homes of shard "
+            + shard
+            + " do not answer for it, or the wire is still being repaired after `cluster recover`";
+    try {
+      task.run(shard, checked(await(listing, trouble)));
+    } catch (SetupException e) {
+      if (!mayLeaveGaps) {
+        throw e;
+      }
+      gaps.add(e.getMessage());
     }
   }
 
@@ -204,7 +237,7 @@ final class BackupRun {
   private BackupSource.Contents checked(BackupSource.Contents contents) {
     rebuilds.add(contents.rebuild());
     if (rebuilds.size() > 1) {
-      throw new SetupException("shards were rebuilt during the backup; run it again");
+      throw new SetupException(REBUILT);
     }
     return contents;
   }
@@ -227,7 +260,9 @@ final class BackupRun {
         entries = source.fetchFromDisks(first).stream().toList();
       }
       if (entries.isEmpty()) {
-        pause(progressAt, "two homes do not give the story " + first);
+        if (failures >= TRIES_BEFORE_DISKS) {
+          pause(progressAt, "two homes do not give the story " + first);
+        }
         url = source.bestFirst(shard).getFirst();
         continue;
       }

@@ -31,7 +31,7 @@ interface BackupSource {
   Optional<Contents> contentsOf(List<Integer> group, String prefix) throws InterruptedException;
 
   /// The first few of `wanted`, in order, or none if the node does not give them.
-  List<BackupEntry> fetch(String url, List<Wanted> wanted) throws IOException;
+  List<BackupEntry> fetch(String url, List<Wanted> wanted) throws IOException, InterruptedException;
 
   /// A story as two homes' disks have it, which no node has to load.
   Optional<BackupEntry> fetchFromDisks(String story);

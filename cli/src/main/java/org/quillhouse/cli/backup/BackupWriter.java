@@ -78,6 +78,7 @@ final class BackupWriter implements AutoCloseable {
     out.writeUTF(origin.folder().toString());
     out.writeLong(moment.began().toEpochMilli());
     out.writeLong(moment.rebuild());
+    out.writeLong(moment.partly().toEpochMilli());
     out.flush();
     zip.finish();
   }

@@ -1,13 +1,15 @@
 package org.quillhouse.cli.backup;
 
-import java.io.IOException;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorCompletionService;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.quillhouse.cli.common.AdminClient;
@@ -15,6 +17,7 @@ import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes.Listing;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
+import org.quillhouse.node.backup.FollowRoutes;
 import org.quillhouse.sync.node.replica.HeldEdits;
 
 /// A cluster that seems to have only what a [FollowedFolder] lacks, so that an ordinary [BackupRun]
@@ -32,7 +35,9 @@ final class ChangeSources implements BackupSource {
   private final ShardSources sources;
   private final Supplier<HeldStories> held;
   private final Map<String, FollowedNode> nodes = new ConcurrentHashMap<>();
+  private final Map<String, NodeWatch> watches = new ConcurrentHashMap<>();
   private final AtomicBoolean mayHaveMoved = new AtomicBoolean(true);
+  private volatile Future<?> locating = CompletableFuture.completedFuture(null);
 
   ChangeSources(AdminClient admin, ShardSources sources, Supplier<HeldStories> held) {
     this.admin = admin;
@@ -42,8 +47,11 @@ final class ChangeSources implements BackupSource {
 
   @Override
   public void locate() {
-    if (mayHaveMoved.getAndSet(false) || sources.byHomes().isEmpty()) {
+    if (sources.byHomes().isEmpty()) {
       sources.locate();
+    } else if (locating.isDone() && mayHaveMoved.getAndSet(false)) {
+      // It waits for nodes that hang.
+      locating = CompletableFuture.runAsync(sources::locate, Thread::startVirtualThread);
     }
   }
 
@@ -66,11 +74,17 @@ final class ChangeSources implements BackupSource {
   public Optional<Contents> contentsOf(List<Integer> group, String prefix)
       throws InterruptedException {
     HeldStories folder = held.get();
-    List<String> homes = sources.bestFirst(group.getFirst());
+    List<String> homes = answeringHomes(group.getFirst());
+    if (homes.size() < 2) {
+      mayHaveMoved.set(true);
+      return Optional.empty();
+    }
     var answers = new ExecutorCompletionService<Answer>(Thread::startVirtualThread);
     for (String url : homes) {
       FollowedNode node = nodes.computeIfAbsent(url, _ -> new FollowedNode(admin, sources, url));
-      var _ = answers.submit(() -> new Answer(url, node.differences(group, folder)));
+      var _ =
+          answers.submit(
+              () -> new Answer(url, watchOf(url).ask(() -> node.differences(group, folder))));
     }
     var quorum = new ListingQuorum();
     for (int left = homes.size(); left > 0; left--) {
@@ -86,7 +100,7 @@ final class ChangeSources implements BackupSource {
   }
 
   @Override
-  public List<BackupEntry> fetch(String url, List<Wanted> wanted) throws IOException {
+  public List<BackupEntry> fetch(String url, List<Wanted> wanted) throws InterruptedException {
     var asked = new ArrayList<Wanted>();
     int bytes = 0;
     for (Wanted each : wanted) {
@@ -99,16 +113,35 @@ final class ChangeSources implements BackupSource {
       }
       asked.add(new Wanted(each.story(), each.digest(), after));
     }
-    return sources.fetch(url, asked);
+    return watchOf(url).ask(() -> Optional.of(sources.fetch(url, asked))).orElse(List.of());
   }
 
   @Override
   public Optional<BackupEntry> fetchFromDisks(String story) {
-    return sources.fetchFromDisks(story);
+    return answeringHomes(sources.sharding().of(story)).size() < 2
+        ? Optional.empty()
+        : sources.fetchFromDisks(story);
   }
 
   @Override
   public List<String> bestFirst(int shard) {
-    return sources.bestFirst(shard);
+    List<String> answering = answeringHomes(shard);
+    return answering.isEmpty() ? sources.bestFirst(shard) : answering;
+  }
+
+  private List<String> answeringHomes(int shard) {
+    return sources.bestFirst(shard).stream().filter(url -> watchOf(url).mayAnswer()).toList();
+  }
+
+  private NodeWatch watchOf(String url) {
+    return watches.computeIfAbsent(
+        url,
+        _ ->
+            new NodeWatch(
+                () ->
+                    admin
+                        .bytes(admin.request(url + FollowRoutes.LAG).build())
+                        .thenApply(Optional::isPresent),
+                InstantSource.system()));
   }
 }

@@ -23,6 +23,7 @@ import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.disk.BulkLoader;
 import org.quillhouse.node.net.peer.GossipMap;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.WireInBackup;
 import org.quillhouse.sync.node.env.ReceiptKey;
 import org.quillhouse.sync.node.storage.DiskLayout;
@@ -141,21 +142,30 @@ public final class RestoreCommand implements Runnable {
       }
       var orders = new HashMap<>(archivings.orders());
       orders.putAll(wire.orders());
+      if (found.moment().filter(BackupMoment::isUneven).isPresent()) {
+        orders.putAll(Rebuilds.repairFirst(Instant.now(), nodes.getFirst().name()));
+      }
       for (ClusterFile.Entry node : nodes) {
         GossipMap.write(configOf(node).data(), orders);
         DurableFiles.move(hidden(node), Path.of(node.config()));
       }
       System.out.printf(
           "Restored %s onto %d nodes.%n", Plurals.stories(found.stories()), nodes.size());
-      found
-          .moment()
-          .ifPresent(
-              it -> System.out.printf("They have all that was saved before %s.%n", it.began()));
+      found.moment().ifPresent(RestoreCommand::print);
       System.out.print(wire.report());
     } catch (IOException | MalformedException e) {
       throw new SetupException("cannot restore " + path, e);
     } finally {
       disks.values().forEach(BulkLoader::close);
+    }
+  }
+
+  private static void print(BackupMoment moment) {
+    System.out.printf("They have all that was saved before %s.%n", moment.began());
+    if (moment.isUneven()) {
+      System.out.printf(
+          "Some shards then stopped answering, and the others were followed until %s. So the wire answers 503 until the new nodes have checked every sign-off.%n",
+          moment.partly());
     }
   }
 

@@ -70,6 +70,11 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
     return Map.of(RESTORED, new GossipMap.Entry(time.getEpochSecond(), time.toString()));
   }
 
+  /// The order with which a restored cluster has `node` repair the wire before anybody uses it.
+  public static Map<String, GossipMap.Entry> repairFirst(Instant time, String node) {
+    return Map.of(LATEST, new GossipMap.Entry(time.getEpochSecond(), node));
+  }
+
   /// Returns once nodes in two racks know that this one is about to rebuild shards.
   ///
   /// @param givenUp former homes that it goes on without, though they may hear of it

@@ -2,13 +2,17 @@ package org.quillhouse.trials.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -59,6 +63,58 @@ class LostSiteTest {
       try (var desk = new SignOffFixture(restored, dir.resolve("new"))) {
         assertThat(SignOffFixture.ids(desk.poll(node))).isNotEmpty().isEqualTo(feed);
         assertThat(desk.signOffs(node, "crash")).hasSize(2);
+      }
+    }
+  }
+
+  @Test
+  void itHasAKillThatWasMadeWhileAnotherTripleHung() {
+    Path offSite = dir.resolve("off-site");
+    String story;
+    String kill;
+    try (var site = LocalCluster.brief(6).initOptions("--shards", "16").start()) {
+      List<Node> hung =
+          site.homes(
+              IntStream.iterate(0, i -> i + 1)
+                  .mapToObj(i -> "s" + i)
+                  .filter(id -> Shards.positionOf(id) == Shards.positionOf("_wire.0"))
+                  .findFirst()
+                  .orElseThrow());
+      story =
+          IntStream.iterate(0, i -> i + 1)
+              .mapToObj(i -> "crash" + i)
+              .filter(id -> Collections.disjoint(site.homes(id), hung))
+              .findFirst()
+              .orElseThrow();
+      var eve = new ApiUser(site, site.homes(story).getFirst(), site.token("eve", "editor"));
+      eve.json("PUT", "/stories/" + story + "/text", "Forty dead.");
+      String release = eve.sign(story, "release", null);
+      Process follower = follow(site, offSite);
+      try {
+        awaitFollower(site);
+        site.pause(hung.subList(0, 2));
+        kill = eve.sign(story, "kill", release);
+        // The second is in a round that began after the kill, and the third shows that it has
+        // ended.
+        for (String slug : List.of("first-mark", "second-mark", "third-mark")) {
+          eve.json("PATCH", "/stories/" + story + "/fields", "{'slug':'" + slug + "'}");
+          Eventually.eventually(() ->
+              assertThat(offSite.resolve("stories"))
+                  .content(StandardCharsets.ISO_8859_1)
+                  .contains(slug));
+        }
+      } finally {
+        Launcher.kill(follower);
+      }
+    }
+
+    try (var restored = small().init()) {
+      assertThat(restored.restore(offSite).orThrow()).contains("Some shards then stopped");
+      restored.nodes().forEach(restored::start);
+      restored.awaitReady();
+      try (var desk = new SignOffFixture(restored, dir.resolve("new"))) {
+        assertThat(SignOffFixture.ids(desk.poll(restored.node("n2")))).endsWith(kill);
+        assertThat(desk.signOffs(restored.node("n2"), story)).hasSize(2);
       }
     }
   }
