@@ -79,6 +79,8 @@ public final class BackupBench extends ClusterBenchmark {
       try (var restored = new ClusterDirectory(nodes.dir())) {
         restored.awaitReady();
         measurements.add("restored and ready", "s", secondsSince(beganNanos));
+        IndexCoverage.awaitWholeAnswer(restored);
+        measurements.atMost("restored, with a whole search", "s", secondsSince(beganNanos), 60.0);
         IndexCoverage.awaitWhole(restored, restored.nodes());
         measurements.atMost("restored, with every index", "s", secondsSince(beganNanos), 60.0);
         Node node = nodes.nodes().getLast();

@@ -1,6 +1,5 @@
 package org.quillhouse.trials.bench;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -8,9 +7,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
+import org.quillhouse.node.config.NodeConfig;
+import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.laptop.LaptopListener;
+import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.trials.bench.harness.BenchFailure;
 import org.quillhouse.trials.bench.harness.BenchOptions;
 import org.quillhouse.trials.bench.harness.BoundedWaits;
@@ -41,9 +43,9 @@ public final class CatchUpBench extends ClusterBenchmark {
   enum Fault {
     PAUSE,
     RESTART,
-    /// It restarts in a copy of its folder, and so proves what a rebooted node must.
-    COPY,
-    EMPTY
+    EMPTY,
+    /// It misses nothing, but then all three reboot, with a log for each story.
+    BLACKOUT
   }
 
   @Option(names = "--stories", description = "How many are begun meanwhile (default: 2,000).")
@@ -52,7 +54,7 @@ public final class CatchUpBench extends ClusterBenchmark {
   @Option(
       names = "--faults",
       split = ",",
-      description = "Some of pause, restart, copy and empty (default: all).")
+      description = "Some of ${COMPLETION-CANDIDATES} (default: all).")
   List<Fault> faults = List.of(Fault.values());
 
   public CatchUpBench() {
@@ -87,6 +89,8 @@ public final class CatchUpBench extends ClusterBenchmark {
       write(testbed, ids);
       if (fault == Fault.PAUSE) {
         cluster.resume(away);
+      } else if (fault == Fault.BLACKOUT) {
+        rebootAll(cluster);
       } else {
         cluster.start(away);
         cluster.awaitListening(away);
@@ -99,7 +103,8 @@ public final class CatchUpBench extends ClusterBenchmark {
             while (!polled.isEmpty() && hasText(cluster, away, polled.getLast())) {
               polled.removeLast();
             }
-            return polled.isEmpty() && isInSync(cluster, away);
+            return polled.isEmpty()
+                && cluster.nodes().reversed().stream().allMatch(it -> isInSync(cluster, it));
           },
           PATIENCE_SECONDS,
           "the node has not caught up");
@@ -121,16 +126,21 @@ public final class CatchUpBench extends ClusterBenchmark {
   private static void takeAway(LocalCluster cluster, Node node, Fault fault) {
     if (fault == Fault.PAUSE) {
       cluster.pause(node);
-      return;
+    } else if (fault != Fault.BLACKOUT) {
+      cluster.kill(node);
     }
-    cluster.kill(node);
     if (fault == Fault.EMPTY) {
       cluster.wipe(node);
-    } else if (fault == Fault.COPY) {
-      Path copy = cluster.dir().resolve("copy-" + System.nanoTime());
-      cluster.copyData(node, copy);
-      cluster.restoreData(node, copy);
     }
+  }
+
+  private static void rebootAll(LocalCluster cluster) {
+    cluster.kill(cluster.nodes());
+    for (Node node : cluster.nodes()) {
+      DataFolder.prepare(NodeConfig.read(node.config()), List.of(DiskLayout.unverifiedFolder()));
+    }
+    cluster.nodes().forEach(cluster::start);
+    cluster.nodes().forEach(cluster::awaitListening);
   }
 
   /// Each story's text is its id.
