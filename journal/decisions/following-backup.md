@@ -19,8 +19,7 @@ A restore built and encoded it again on one thread, and all of it passed through
 | The order | Each round is a `BackupRun` over a source that seems to have only the difference. So the rules for sign-offs, the feed and archivings exist once. | Independent streams from each triple could leave a sign-off without its words. |
 | The folder | One file that only grows, of parts that each have a checksum, and that is replaced by a rename. | With RocksDB, or a file for each round, a plain copy can catch it between two states. |
 
-The price of the fourth row is that one triple with two homes down stops the whole folder, and raises the alarm.
-A home that hangs between a poll and its fetch delays one round by 15 s. A restart of the follower lists all digests again, at about 45 bytes a story from each home.
+A restart of the follower lists all digests again, at about 45 bytes a story from each home.
 
 With 210 light laptops on three nodes, over loopback, the lag was read once a second. It was 0.5 to 1.0 s in calm, and at most 1.5 s while one node
 was paused and resumed, and another killed. All 133 stories then had the same digests as in a whole backup. What following costs a key was not measured.
@@ -28,6 +27,41 @@ was paused and resumed, and another killed. All 133 stories then had the same di
 **Wrong guesses.** I first took a version to say what the folder has. But a cloned laptop's edits can be replaced by others under the same ids,
 and the folder would have kept the wrong ones for ever, under the right digest. So a request also has the checksum of what is held.
 I also meant to store digests in the backup. They are sums under a key that must stay secret, so it stores a SHA-256 of each.
+
+## Shards and nodes that do not answer
+
+At first, one triple with two homes down stopped the whole folder, with the kills that other triples went on saving. And a home that hung between a poll
+and its fetch cost a round 15 s.
+
+Now a round leaves such shards behind, and its part names two moments. What that can break is just what a rebuilt shard can: a ledger without its line in the
+feed, or a volume after a gap. So `restore` gives the new cluster the order to repair its wire, and no rule for sign-offs was added. The price is that
+the restored wire answers 503 until every sign-off has been read. That was not timed at full size.
+
+| For a node that hangs | Verdict, by reasoning |
+| --- | --- |
+| A shorter timeout | A large story or a slow link would never arrive. |
+| Asking a second home too | It still waits 15 s if two hang, and sends each large story twice. |
+| **Wait only while the node answers pings** | Chosen (`NodeWatch`). A ping may take 300 ms, and twice the slowest of the last ten seconds. |
+
+## A try at breaking it
+
+Six real nodes ran scripts that wrote, restricted, released and killed stories. The follower was killed four times at random. One node lost its disk and was killed
+again 2 to 4 s into its restart. One home hung, then two of one triple, and then a node died and was replaced. The folder was copied with `cp` while in use.
+Each copy was restored, and compared with what had been acknowledged before the moment that it named. This was one run, and nothing was missing or open.
+
+| The folder was taken | Acknowledged changes before its moment | Lag, s |
+| --- | --: | --: |
+| With one home hung for 3 s | 194 | 0.2 |
+| With two hung for 9 s | 230 | 9.3 for their shards, and 1.5 for the rest |
+| After all six nodes were killed | 378 | 0.5 |
+
+The second also had three kills from after its first moment. Reading the code found two bugs, which are fixed:
+
+- **A merge passed over damage.** It stopped at a part that had been damaged on the disk, and then appended the newest parts. So the folder named the latest moment
+  and lacked what lay between. Now the follower stops, and its next start copies that again (`FollowedFolderTest`).
+- **A backup took a damaged story.** One that failed its digest was loaded instead, and no load checks that. Now it is verified first (`RangeCopyTest.norIsItGivenToABackup`).
+
+I read the commit journal and saw nothing wrong. The independent check then found that it replayed across a gap.
 
 ## Speed
 
