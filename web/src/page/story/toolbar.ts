@@ -17,6 +17,9 @@ export function toolbar(tools: Tools): HTMLElement[] {
     more.ariaExpanded = String(more.ariaExpanded !== "true");
   });
   more.classList.add("more");
+  const wide = matchMedia("(width >= 38rem)");
+  more.hidden = wide.matches;
+  wide.addEventListener("change", () => more.toggleAttribute("hidden", wide.matches));
   more.ariaExpanded = "false";
   addEventListener("click", (event) => {
     if (!event.composedPath().includes(more)) more.ariaExpanded = "false";
