@@ -65,9 +65,13 @@ The changes were not timed one by one on real processes. What each is known to g
 | 3 | A scripted laptop with an upload: the silence that moves it, ms | 0 | 240 |
 | 4 | Simulator: a reader whose own line fails, ms | 2,809 | Under 100 |
 | 4 and 5 | Simulator: a rack that loses a tenth of its packets, after the first 2 s, ms | About 400 | 63 to 78 |
+| 8 | `train` on three nodes, one run each: new connections for two drops. A key took 32 and 31 bytes. | 4 | 2 |
 
 The simulator's figures for "before" are from [the earlier entry](standing-in.md), on a larger load. The first 2 s of lost packets still cost 94 to 240 ms.
 The gains of changes 2, 6 and 7 are unmeasured, and so is what changes 1, 2 and 4 cost `capacity`.
+
+Cuts and lost packets ran only at a tenth of the desk, on four shared cores. A cut cost 142 ms for a node and 495 for a rack, before the changes. Lost packets cost up to 321 ms
+after them, where calm's worst was 212. There about 300 laptops did leave the lossy node, as stuck or dead, which none did in the simulator. A power loss gave no figures, since the rack took too long to start.
 
 ## What failed
 
@@ -95,7 +99,7 @@ Nothing was lost, and no answer was wrong.
   connections held up one way for up to 3.5 s. Standbys sent about 5,000 acknowledgements and batches. All 2,658 keys were there exactly once, and each of 806 HTTP reads had
   what a laptop had just seen or had acknowledged. The longest wait was 2.3 s.
 - With three sites 30, 60 and 80 ms apart, none of 3,562 keys was redirected, where 56% had been. A save took 85 ms at the median.
-- `bench failover` checked every copy after kills, pauses, cuts and stalled disks.
+- `bench failover` checked every copy after kills, pauses, cuts, lost packets and stalled disks.
 
 ## What is left
 
