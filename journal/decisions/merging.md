@@ -3,6 +3,8 @@
 A Java laptop works out a backlog's text and its difference on another thread, and shows them up to a second later, so that keys typed on top of it find
 slower laptops ready. A guest node loads a saved page straight into its history, and a first download is merged like a backlog.
 
+**At full size every target is still missed, and one run of fifty backlogs took 67 s to save, for a reason that we have not found.** See [the last section](#at-full-size).
+
 ## The problem
 
 With [sealed pages](sealed-pages.md), one reporter's 40,000 edits were saved four times as soon. But the others' seen p99 meanwhile rose from 39 to 96 ms to 241 to 324.
@@ -80,3 +82,40 @@ Three new nodes and fifty reporters shared three cores, and the laptops threw aw
 0.8 s collecting garbage, and **2.8 s compiling**. A home that is behind gets a page as saved before its own check has ended, and then decodes it again on its core thread. That was the largest single cost there.
 
 Next, such a home could load the page as a guest does. The trap is that its log must not get a page that overlaps earlier records, which loading takes for damage.
+
+## At full size
+
+Each column is **one run** on a quiet machine of 32 cores, with `--runs 1 --warm-up 6` and 8 to 14 measured seconds. Times are in ms. Every run that ended had equal copies.
+"Early" had all of the above but the present rule for when pages have stopped, and its heap was not grown first. 0db49981 also has an hour of other changes to the nodes.
+The release, 71ee7eca, had not ended the full case when it was stopped, 111 s after measuring began. So there is no pair for it.
+
+| `bench reconnect` | Early | 0db49981 | Early, `--typists 12 --nodes 9` | 0db49981, the same | Target |
+| --- | --: | --: | --: | --: | --: |
+| One reporter saved | 327 | 337 | 165 | 336 | 200 |
+| The others' saved p99 | 91 | 202 | 63 | 21 | 50 |
+| The others' seen p99 | 132 | 304 | 68 | 21 | 50 |
+| Fifty saved | 8,021 | **67,315** | 3,635 | 2,379 | 1,500 |
+| Fifty on every screen | 31,554 | 67,507 | 9,629 | 6,087 | 3,000 |
+| The others' worst save | 3,365 | **41,419** | 1,305 | 297 | 250 |
+| The others' seen p99 | 30,212 | 65,929 | 7,033 | 4,764 | 50 |
+| The longest that a laptop held up its own key | 1,707 | 172 | 1,064 | 92 | 100 |
+
+Both full runs are worse than [84e0c135's](sealed-pages.md#at-full-size) for one reporter's save and for fifty, and we did not repeat that commit in turn with them.
+
+In the run of 67 s the laptops were not the limit: they used 8.9 cores and pressed their keys on time. The busiest node used a whole core, and 132 laptops moved.
+We have no log of it. Suspects, none checked:
+
+- Pages that are overdue are relayed in rows and admitted edit by edit, which makes more of them overdue.
+- A guest that falls behind is made to subscribe again, and `PeerDownload.onChunk` takes chunks edit by edit.
+- The other changes to the nodes between the two runs.
+
+Run that case with the nodes' flight recordings before anything else. We also do not know why one reporter now takes 336 ms at both sizes.
+
+| `bench open --nodes 9` | 71ee7eca, `-Xms26g` | Early | 0db49981 | Target |
+| --- | --: | --: | --: | --: |
+| The big story alone, median | 230 | 181 | 175 | 500 |
+| 600 at once, the last | 5,943 | 10,207 | 7,590 | 3,000 |
+| 600 while `hot` runs, the last | It has no such case | 11,739 | 10,576 | 5,000 |
+| The typists' seen p99 meanwhile | | 1,007 | 1,028 | 50 |
+
+So a crowd opens more slowly than with the release. The ratio is about that of 32 threads to the 24 that merges may now use, and those free processors did not save the typists' p99.
