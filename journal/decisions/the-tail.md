@@ -1,7 +1,7 @@
 # The tail of a key's wait on a full node
 
-The collector now pauses a node under half as often and does no work between pauses, and the end of an fsync no longer waits for its turn.
-That cuts the tail by about a third, but **a key still costs 150 to 220 µs, so the targets for capacity are missed.**
+The collector now pauses a node about half as often and does no work between pauses, and the end of an fsync no longer waits for its turn.
+In single runs that cut the tail by about a third, but **a key still costs 150 to 220 µs, so the targets for capacity are missed.**
 
 ## The problem
 
@@ -49,7 +49,7 @@ All are at 4,000 laptops.
 | 1 | None | 66 | 153 | 170 | 8 |
 | 1 | `CoreLoop.executeFirst` | 60 | 144 | 388 | 8 |
 | 1 | The sweep spread over 600 ms | 61 | 144 | 159 | 7 |
-| 1 | A longer first slice in `FairQueue`, since removed | 67 | 152 | 304 | 8 |
+| 1 | [A longer first slice](the-tail-longer-slice.patch.txt) in `FairQueue`, not kept | 67 | 152 | 304 | 8 |
 | 2 | None | 61 | 145 | 190 | 7 |
 | 2 | No concurrent refinement, and cards of 128 bytes | 55 | 126 | 146 | 2 |
 | 2 | A young generation of up to 112 MB, tenuring after one collection, and later marking | 41 | 101 | 162 | 2 |
@@ -67,6 +67,35 @@ young objects fell from 38,000 at 3,000 laptops to 24,000 at 4,000, partly throu
 
 A larger young generation touches all of the heap. At 112 MB of 256, a node took 484 MB at 4,000 laptops against 414, and 508 at 5,000. At 96 MB, writing
 40,000 stories peaked at 518 MB against 486. So the least heap is now 232 MB, of which at most 96 are young.
+Those final sizes were not timed on the quiet machine, and the 40,000 stories were not written again. As the old generation fills, the young one shrinks back to 48 MB, and its gain goes.
+
+`saturation --holds 2000 --times 1,4` ran once each, with light laptops on three one-core nodes. Other programs shared the cores and the generator was
+124 and 627 ms late, so **both runs are void**, and they differ by other work too. Every answer was right.
+
+| At 8,000 laptops | Before (e0c1a882) | After (fef4f8b1) |
+| --- | --: | --: |
+| Keys saved, a second | 31,314 | 42,128 |
+| Worst wait until saved or refused, s (target 2) | 12.8 | 4.7 |
+| Holds and kills that failed | 6 | 0 |
+| Longest pause, ms | 78 | 211 |
+| Largest node, MB (limit 512) | 481 | **516** |
+
+## The search
+
+One search of each ran side by side, under the same rule, with seed 71, 5 s of warm-up and 10 s measured. **It is void**: the host withheld three to five of the
+32 processors, and the relay held half of its usual figure. A time limit also cut most searches short, so these are only the largest sizes that passed.
+
+| | Within 100 ms | Missed | Within 20 ms | Missed |
+| --- | --: | --: | --: | --: |
+| The release (71ee7eca) | 750 | 1,000 | None | 250 |
+| With these changes | 1,250 | 1,750 | 250 | 500 |
+| The relay | 6,000 | 8,250 | 1,750 | 3,750 |
+
+The new nodes' tries at 3,750 had p99s of 1.7 to 6.3 s there. On another machine 3,500 had 0.2 to 1.3 s, with no full collection.
+The release took 2.2 cores for 10,000 idle laptops. Our one run of that with these changes passed its time limit while it checked the answers.
+
+A node that has just started gives 40% of its core to the optimising compiler for its first ten seconds of load, and had a p99 of 1.4 s at 2,500 laptops.
+The next try had 64 ms. We changed nothing there.
 
 ## What failed, and wrong guesses
 
