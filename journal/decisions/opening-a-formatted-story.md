@@ -38,3 +38,9 @@ Placing only the marks near the screen cannot work, since where a mark lies is k
 - The first split left CodeMirror in the first script, since signing out imported the module that keeps the reading position.
 - `bench browser` made its marks before the story was typed, all in its first 20,000 characters. They then grew a hundredfold, and nearly every word was an italic link.
   A screenshot showed it. The profiles above are of that story. The benchmark now formats the finished one.
+
+## The targets have not been shown to be met
+
+`bench browser` ran once at 1d2d9560, at a scale of 0.1, on three cores of a machine whose load was 135. Every copy was equal. It **missed** four of its five targets:
+1,686 and 1,277 ms to open, a p99 of 70 ms from key to paint, and 169 ms for the worst key in a merge. Its own keys were 8 to 13 ms late, so it is void as a timing.
+It has yet to run at full size on a quiet machine. If opening misses there, the next step is to decode pages on a worker.
