@@ -15,6 +15,7 @@ test("the wire gets the excerpt that the editor read, whatever is typed meanwhil
   for (const tab of [ana, rui]) await tab.button("Wire").click();
   await ana.button("Sign off…").click();
 
+  await expect.poll(() => ben.text()).toContain("not guilty");
   await ben.read();
   await ben.select("not ");
   await ben.press("Backspace");

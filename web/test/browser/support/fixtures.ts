@@ -109,8 +109,17 @@ beforeEach(() => {
   complaints = [];
 });
 
-afterEach(async () => {
+/** A wait that times out does not say what the page showed instead. */
+async function printPages(context: BrowserContext): Promise<void> {
+  for (const page of context.pages()) {
+    const shown = await page.locator("body").innerText({ timeout: 2_000 }).catch(String);
+    console.error(`${page.url()} showed: ${shown.replaceAll(/\s+/g, " ").slice(-1_500)}`);
+  }
+}
+
+afterEach(async ({ task }) => {
   for (const { context, proxy } of machines) {
+    if (task.result?.state === "fail") await printPages(context);
     await context.close();
     proxy.close();
   }
