@@ -39,3 +39,26 @@ A laptop with a wrong clock only loses the sharing.
 ## IPTC's own file did not load
 
 It repeats a key, which our strict JSON reader refused. The hand-written sample in the test did not. `SignOffTest` now loads the real file.
+
+## Waiting instead of polling
+
+A page now waits at its node with `GET /api/ready`, which replaces the polls described above. They could not meet 2 s even on an idle machine: the indexer rested for up to 1 s,
+the page for 1 s, and each of two answers could be 0.6 s old. Now a change of state wakes the indexer, and all who wait share one count each half second.
+No answer from before a hand-in is shared with somebody who may know of it. So the floor is a median of 250 ms, plus two lists.
+
+Each row is one run of 20 s, with three nodes and all 1,200 editors on three cores.
+
+| Design | TLS | Warm-up, s | Median, ms | p99, ms | Worst, ms | 503 or partial, % | Nodes' cores |
+| --- | --- | --: | --: | --: | --: | --: | --: |
+| Polling, on a busier machine | Yes | 25 | 19,923 | 46,039 | 46,858 | 61 | 2.5 |
+| Waiting | Yes | 25 | 11,919 | 41,878 | 42,336 | 62 | 2.4 |
+| Waiting, with [an unfinished patch](../unfinished/waiting-editors.md) | No | 60 | 387 | 979 | 8,155 | 0 | 1.4 |
+
+**The target is missed in all three.** The first two filled the cores, with the generator taking about a third, and code that was not yet compiled. The third differs in three ways at once,
+so it does not say which helped. Its worst case looks like a missed wake-up that the page's 10 s poll made good, but the cause is unknown.
+In a real browser, with six nodes and a rack down, one hand-in's row came 808 ms after the click.
+
+These came with it, and none was measured alone: retries back off, a busy node asks a second home later, a home drops a question that has outlived its asker, and the members of a group
+share their question about restricted stories. `--searches` has not been run.
+
+**A wrong guess.** I had a partial count wake every waiter, to tell them of trouble. That makes 70 desks ask at once, of a node that takes 64 questions and is already busy.

@@ -136,3 +136,10 @@ connection to be a dead one to the *old* cluster, and the new cluster to have be
 That was wrong in two more ways. The hedge vouched for earlier steps that the restored cluster might lack, and the standby's receipts were filed under the
 old cluster's name. So the rule is now that **both connections are to one cluster**: a laptop that another cluster welcomes drops the old ones. A restore always
 has a new identity. No message changed.
+
+## A try through browsers, guests and cuts
+
+On six real nodes, an outsider's Chromium had the story open through a guest node while it was restricted. That was done with no cut, with the guest cut off, and with the guest and a home cut off together.
+A member then typed a secret, and tried to mention the outsider in a comment. Both of those nodes answered the outsider 404 or 503, with empty lists, counts and "For me". The outsider's old and new tabs said that they had no access.
+
+The search of the outsider's socket frames for the secret, the comment and the member's presence found nothing, but **it proves nothing**: its control found nothing either, probably since the script overwrote its own record. It needs repeating.
