@@ -7,7 +7,18 @@
 **Cause.** Catching up takes processor time for each shard and each story that differs, and a node that has just started runs cold code.
 We did not repeat these runs on idle cores, so there may be a wait in them that is the product's.
 
-**Fix.** None was tried. Promise 7 excepts processors that cannot carry the load, but the brief does not.
+`bench catch-up --scale 0.25` shows it with 2,000 stories in use, and everything on three cores of a busy machine. In one run at 1e3ef46f a pause took 7.2 s,
+a restart 5.2 s, a copied folder 6.3 s and an empty disk 7.7 s. Profiles of the returning node gave these seconds of CPU:
+
+| While it caught up | The two compilers | The core thread |
+| --- | --: | --: |
+| After a restart | 2.3 | 1.5 |
+| With an empty disk | 4.0 | 2.0 |
+
+The core's profile is flat. The empty node also spent about 1 s on ZooKeeper and Helix, which it starts at once. Copying such stories in bulk was not built:
+the other homes subscribe to each when the node returns, so it would load them all the same.
+
+**Fix.** [One is unfinished](../../unfinished/blackout-congestion.md), and is mostly for blackouts. Promise 7 excepts processors that cannot carry the load, but the brief does not.
 
 **Test.** `RefillTimeTest.soItDoesThoughItsProcessorIsSlow` is expected to fail. It simulates a cost for each story. Its twin without that
 cost passes, so in the simulator no timer holds a restarted home up.
