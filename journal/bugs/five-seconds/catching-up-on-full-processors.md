@@ -15,10 +15,10 @@ a restart 5.2 s, a copied folder 6.3 s and an empty disk 7.7 s. Profiles of the 
 | After a restart | 2.3 | 1.5 |
 | With an empty disk | 4.0 | 2.0 |
 
-The core's profile is flat. The empty node also spent about 1 s on ZooKeeper and Helix, which it starts at once. Copying such stories in bulk was not built:
+The core's profile is flat. The empty node also spent about 1 s on ZooKeeper and Helix, which it then started at once. Copying such stories in bulk was not built:
 the other homes subscribe to each when the node returns, so it would load them all the same.
 
-**Fix.** [One is unfinished](../../unfinished/blackout-congestion.md), and is mostly for blackouts. Promise 7 excepts processors that cannot carry the load, but the brief does not.
+**Fix.** [Nodes now send less](../../decisions/blackout-congestion.md), which is mostly for blackouts, and was not timed. Promise 7 excepts processors that cannot carry the load, but the brief does not.
 
 **Test.** `RefillTimeTest.soItDoesThoughItsProcessorIsSlow` is expected to fail. It simulates a cost for each story. Its twin without that
 cost passes, so in the simulator no timer holds a restarted home up.

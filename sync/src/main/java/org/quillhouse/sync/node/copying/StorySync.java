@@ -46,16 +46,22 @@ public final class StorySync {
     if (inSync || !story.isHome() || !shard.isSettled()) {
       return;
     }
-    // An unclean newcomer casts no vote until it is complete. So if it is replaced before that, its
-    // successor needs none of its pledges, of which some may be stale.
-    if (shard.isInSync()
-        || (!shard.isUncleanNewcomer()
-            && shard.isEnoughToBeInSync(copiedFrom())
-            && shard.prepareToVote(copiedFrom()))) {
+
+    if (shard.isInSync() || hasCaughtUpAlone()) {
       inSync = true;
       story.onCaughtUp();
       onChange.run();
     }
+  }
+
+  private boolean hasCaughtUpAlone() {
+    Map<String, Completeness> sources = copiedFrom();
+    // An unclean newcomer casts no vote until it is complete. So if it is replaced before that, its
+    // successor needs none of its pledges, of which some may be stale.
+    return !sources.isEmpty()
+        && !shard.isUncleanNewcomer()
+        && shard.isEnoughToBeInSync(sources)
+        && shard.prepareToVote(sources);
   }
 
   /// Whatever was true before the placement or the node's state in the shard changed must be shown

@@ -1,12 +1,16 @@
 package org.quillhouse.sync.node.following;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.node.cluster.Peer;
 import org.quillhouse.sync.node.copying.CopyProof;
 import org.quillhouse.sync.node.copying.PeerDownload;
 import org.quillhouse.sync.node.copying.PeerDownloads;
+import org.quillhouse.sync.node.copying.StorySync;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.quorum.Objections;
 import org.quillhouse.sync.node.quorum.ReadQuorum;
@@ -53,6 +57,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
   private final PeerDownload download;
   private final CopyProof proof;
   private final Clock clock;
+  private final StorySync sync;
 
   /// The peer's index among the homes, or -1 for a former home that is only copied from.
   private final int slot;
@@ -67,6 +72,10 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
   /// A relay was refused or put off, so [#tick] must relay all that lacks the home's vote.
   private boolean owesRelay;
 
+  private boolean awaitsReportToRelay;
+  private @Nullable Report lastReport;
+  private long lastProbe;
+
   Upstream(
       Peer peer, Upstreams upstreams, HomeListener listener, FollowedStory followed, Clock clock) {
     this.peer = peer;
@@ -74,6 +83,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
     this.listener = listener;
     this.clock = clock;
     this.story = followed.story();
+    this.sync = followed.sync();
     this.writeQuorum = followed.writeQuorum();
     this.readQuorum = followed.readQuorum();
     this.objections = followed.objections();
@@ -151,7 +161,9 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
           .dated()
           .ifPresent(it -> peer.send(new ReplicationRequest.TellDated(subscriptionId, it)));
     }
-    relay(story.replica().unsaved(_ -> true));
+    // What a home that is catching up has unsaved is its log, which the other mostly has too.
+    awaitsReportToRelay = story.isHome() && !sync.isInSync();
+    relay(story.replica().unsaved(it -> it.fromLaptop() || !awaitsReportToRelay));
     listener.onSubscribed();
   }
 
@@ -249,10 +261,30 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
       owesRelay = true;
       story.requestTicks();
     } else {
-      var lacking = edits.stream().filter(e -> !writeQuorum.hasVoted(slot, e.author(), e.end()));
+      Map<Author, Integer> reported = reportedSteps();
+      var lacking =
+          edits.stream()
+              .filter(e ->
+                  !writeQuorum.hasVoted(slot, e.author(), e.end())
+                      && e.end() > reported.getOrDefault(e.author(), 0));
       EditLists.cut(lacking.toList())
           .forEach(part -> offer(Batch.encode(part), story.replica().checksumsAfter(part)));
     }
+  }
+
+  /// How far the home has each author saved, or with the same content as here. A guest offers such
+  /// steps all the same, since it gets votes only for what it has offered.
+  private Map<Author, Integer> reportedSteps() {
+    if (lastReport == null || !story.isHome()) {
+      return Map.of();
+    }
+    var counts = new HashMap<>(lastReport.saved().counts());
+    for (Vote vote : lastReport.unsaved()) {
+      if (story.replica().has(vote)) {
+        counts.put(vote.author(), vote.count());
+      }
+    }
+    return counts;
   }
 
   public void askToPledge(List<Vote> votes, byte[] batch) {
@@ -319,9 +351,20 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
     wantsReport = true;
   }
 
+  /// Whether the peer has answered every probe.
+  boolean hasReported() {
+    return lastReport != null && lastReport.probe() >= lastProbe;
+  }
+
+  /// Whether the home answers, and has yet to say that it is in sync.
+  boolean isCatchingUp() {
+    return isHome() && peer.isAnswering() && (lastReport == null || !lastReport.inSync());
+  }
+
   void sendProbeIfWanted(long probe, boolean urgent) {
     if (wantsReport && state != State.CLOSED) {
       wantsReport = false;
+      lastProbe = probe;
       peer.send(new ReplicationRequest.Probe(subscriptionId, probe, urgent));
     }
   }
@@ -349,8 +392,10 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
 
   private void onReport(Report report) {
     boolean current = report.placement() == story.shard().fingerprint();
-    if (!inSync && current && report.inSync()) {
-      // A home objects to edits only when it is in sync, so offer them again.
+    lastReport = report;
+    // A home objects to edits only when it is in sync, so they are then offered again.
+    if (awaitsReportToRelay || (!inSync && current && report.inSync())) {
+      awaitsReportToRelay = false;
       relay(story.replica().unsaved(_ -> true));
     }
     inSync = current && isHome() && report.inSync();
@@ -395,6 +440,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
 
   private void forgetSubscription() {
     state = State.CLOSED;
+    lastReport = null;
     download.onUnsubscribed();
     if (isHome()) {
       writeQuorum.forget(slot);

@@ -219,6 +219,15 @@ public final class Upstreams {
     return accessAsOfMillis >= millis || story.shard().caughtUpAt(millis).isPresent();
   }
 
+  /// If so, no other node could serve the story either, and a laptop's move would only add work.
+  private boolean areTwoHomesCatchingUp() {
+    int homes = story.isHome() && !sync.isInSync() ? 1 : 0;
+    for (Upstream upstream : upstreams) {
+      homes += upstream.isCatchingUp() ? 1 : 0;
+    }
+    return homes >= 2;
+  }
+
   public void introduceEditor(String user) {
     upstreams.forEach(upstream -> upstream.introduceEditor(user));
   }
@@ -249,8 +258,10 @@ public final class Upstreams {
     unfinished |= !checkQuorum(now);
     if (unfinished && now - askedMillis >= ASK_AGAIN_MILLIS) {
       // A home can become complete or in sync without telling this story.
+      // One that is slow to answer would only be slowed further by more probes.
       askedMillis = now;
-      probeAll();
+      upstreams.stream().filter(Upstream::hasReported).forEach(Upstream::wantReport);
+      drawProbe();
     }
     return tellNeedIfSlow(now) || unfinished;
   }
@@ -291,7 +302,9 @@ public final class Upstreams {
     if (withoutQuorumSinceMillis == NEVER) {
       withoutQuorumSinceMillis = now - silentMillis;
     }
-    if (now - withoutQuorumSinceMillis >= ELSEWHERE_MILLIS) {
+    if (areTwoHomesCatchingUp()) {
+      withoutQuorumSinceMillis = now;
+    } else if (now - withoutQuorumSinceMillis >= ELSEWHERE_MILLIS) {
       withoutQuorumSinceMillis = now;
       listener.onNoQuorum();
     }

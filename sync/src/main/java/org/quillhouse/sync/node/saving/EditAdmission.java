@@ -153,7 +153,7 @@ final class EditAdmission {
       sender.refuse(true, "too many edits are waiting to be saved");
     } else if (sync.isCopying() && (sender.isLaptop() || !copyRules.isTrusted(sender.caller()))) {
       sender.refuse(true, "this home is still copying the story");
-      if (sender.isLaptop()) {
+      if (sender.isLaptop() && upstreams.healthyHomes() >= 2) {
         // The other two homes can save it, so any other node will do better.
         sender.send(new Reply.Elsewhere(sender.id()));
       }

@@ -1,7 +1,7 @@
 # Sending less to nodes that are catching up
 
-[The patch](blackout-congestion.patch) stops nodes from sending each other their logs again and again after a blackout, and has background work wait until the shards are in sync.
-It passes the simulator, but its gain has not been timed on real nodes, and the tests of membership have not run with it.
+Nodes no longer send each other their logs again and again after a blackout, and background work waits until the shards are in sync.
+It passes the simulator, but its gain has not been timed on real nodes.
 
 ## The problem
 
@@ -11,7 +11,7 @@ One triple logged almost no shards in sync after 10 s, which looked like a timeo
 A log comes back from the disk unsaved. Each home relayed all of it to both others, was refused while those were copying, and relayed it again ten times a second.
 So the slower the nodes were, the more they were sent. That this caused the 19 s is inferred from the simulator, and was not reproduced at that size.
 
-## What the patch changes
+## What changed
 
 These counts are from six simulated nodes that all reboot, with 40 stories of 100 logged keys. Each row adds one change to the row above.
 A hop is the time that the disk or the network takes.
@@ -25,18 +25,15 @@ A hop is the time that the disk or the network takes.
 
 The last four columns are for hops of 200 ms. Why 24,780 steps still cross there is not known. Three more changes were not measured:
 
-- `StartUp` waits up to 5 s for all shards before it starts ZooKeeper, Helix and the index. A node that is up before its fellows, or has an empty disk, now starts them at once.
-- `LeftoverLogs` settles the logs that a crash leaves. Today they stay until the story is next loaded, so no range carries it and every reboot compares it by itself.
+- `StartUp` waits up to 5 s for all shards before it starts ZooKeeper, Helix and the index. A node that is up before its fellows, or has an empty disk, had started them at once.
+- `LeftoverLogs` settles the logs that a crash leaves. They had stayed until the story was next loaded, so no range carried it and every reboot compared it by itself.
 - Choosing the next bucket no longer scans the same ones again, which took 8% of a restarted node's core thread.
 
 **Wrong guesses.** Keeping laptops only once two homes had *reported* that they were behind did little, since most were sent away before any report.
 And the new test first demanded under 20 moves with hops of 50 ms, and got 66. A copying home still sends laptops away once both others are in sync,
 so that part of the test became a scene in which two homes stay behind.
 
-## Next steps
+## What is left
 
-1. Apply it. On an earlier base the simulator's existing scenes and 500 seeds passed. On ef7cc6f8, 300 seeds and five classes of scenes did.
-2. Run the tests in `node.membership`, and `SearchTest`. Some replace a node after 3 s, and the change to `StartUp` can delay its joining by 5 s.
-3. Run the planted bug `unclean-newcomer-votes`, whose quote the patch changes.
-4. Compare `./quillhouse bench catch-up --scale 0.25 --runs 1` on three cores, with and without it.
-5. Then try holding back the compilers, which [take more than the node's own work](../bugs/five-seconds/catching-up-on-full-processors.md).
+- Time it: `./quillhouse bench catch-up --scale 0.25 --runs 1` on three cores, before and after.
+- Try holding back the compilers, which [take more than the node's own work](../bugs/five-seconds/catching-up-on-full-processors.md).

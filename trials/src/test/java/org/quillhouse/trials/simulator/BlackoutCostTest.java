@@ -1,0 +1,109 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.laptop.OpenStory;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.env.Meter;
+import org.quillhouse.sync.protocol.ReplicationRequest;
+import org.quillhouse.sync.protocol.Reply;
+import org.quillhouse.sync.protocol.ReplyCodec;
+import org.quillhouse.sync.protocol.RequestCodec;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.trials.simulator.UncheckedCluster.Server;
+import org.quillhouse.trials.simulator.world.SimSocket;
+
+/// What nodes say to each other after all have rebooted. Their code is cold then, so each message
+/// takes much of the five seconds.
+class BlackoutCostTest {
+  private static final int STORIES = 40;
+  private static final int KEYS = 100;
+
+  private final UncheckedCluster cluster = new UncheckedCluster(6, 512 << 20);
+  private final List<OpenStory> stories = new ArrayList<>();
+  private final List<UncheckedCluster.Laptop> laptops = new ArrayList<>();
+  private long stepsForwarded;
+  private int laptopsSentElsewhere;
+
+  @Test
+  void noLogIsSentToAHomeThatHasIt() {
+    type();
+    reboot(cluster.servers);
+    cluster.diskMillis = 50;
+    cluster.delayBetweenServers(50);
+
+    stories.forEach(story -> story.insert(0, "y"));
+    cluster.millisUntil(() -> stories.stream().allMatch(it -> it.unsaved() == 0));
+
+    assertThat(stepsForwarded).isPositive().isLessThan(STORIES * KEYS);
+  }
+
+  @Test
+  void aLaptopIsNotSentFromNodeToNodeWhileTwoHomesAreCatchingUp() {
+    List<Server> homes = cluster.servers.stream().filter(it -> it.isHomeOf("s")).toList();
+    OpenStory story = cluster.laptop("ana", homes.getFirst(), true).open("s");
+    // Without the third home and their witnesses, the two must wait.
+    cluster.servers.stream()
+        .filter(it -> !homes.subList(0, 2).contains(it))
+        .forEach(it -> it.process().pause());
+    reboot(homes.subList(0, 2));
+
+    story.insert(0, "y");
+    cluster.pass(5_000);
+
+    assertThat(story.unsaved()).isPositive();
+    assertThat(laptopsSentElsewhere).isZero();
+  }
+
+  @Test
+  void theLogsThatItLeavesAreSettledSoThatRangesCarryTheirStories() {
+    type();
+    laptops.forEach(it -> it.machine.stop(() -> {}));
+    List.copyOf(cluster.servers).forEach(cluster::restart);
+    cluster.pass(20_000);
+
+    Node emptied = cluster.wipe(cluster.servers.getFirst()).node;
+    cluster.pass(5_000);
+
+    assertThat(emptied.meter(Meter.RANGE_STORIES_TOTAL)).isPositive();
+    assertThat(emptied.meter(Meter.STORIES_REPAIRED_TOTAL)).isZero();
+  }
+
+  private void reboot(List<Server> servers) {
+    cluster.observe((_, _) -> new Counter());
+    for (Server server : List.copyOf(servers)) {
+      server.disk.markedAsRebooted();
+      cluster.restart(server);
+    }
+  }
+
+  private void type() {
+    for (int i = 0; i < STORIES; i++) {
+      laptops.add(cluster.laptop("u" + i, cluster.servers.get(i % 6), false));
+      stories.add(laptops.getLast().open("s" + i));
+    }
+    for (int key = 0; key < KEYS; key++) {
+      stories.forEach(story -> story.insert(0, "x"));
+      cluster.pass(20);
+    }
+    cluster.pass(2_000);
+  }
+
+  private final class Counter implements SimSocket.Observer {
+    @Override
+    public void onRequest(byte[] message) {
+      if (RequestCodec.decode(message) instanceof ReplicationRequest.Forward forward) {
+        Batch.decode(forward.batch(), Integer.MAX_VALUE)
+            .forEach(it -> stepsForwarded += it.end() - it.number());
+      }
+    }
+
+    @Override
+    public void onReply(byte[] message) {
+      laptopsSentElsewhere += ReplyCodec.decode(message) instanceof Reply.Elsewhere ? 1 : 0;
+    }
+  }
+}
