@@ -14,6 +14,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A returning reporter's backlog, and everybody else's keys](decisions/backlogs.md)
 - [Backup and restore, and a put that can be repeated](decisions/backup.md)
 - [A balancer pays by the packet](decisions/balancer.md)
+- [Sending less to nodes that are catching up](decisions/blackout-congestion.md)
 - [Opening the big story in a browser](decisions/browser-opening.md)
 - [A busy node batches, and what a core holds](decisions/busy-batching.md)
 - [Cards on changes](decisions/cards.md)
@@ -35,6 +36,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Steps, bursts, and the bytes that carry them](decisions/edits-and-bursts.md)
 - [The engine: Helix runs the cluster, and edits need no leader](decisions/engine.md)
 - [What a failure costs the nodes that are left](decisions/failover-costs.md)
+- [Failover on real processes: busy is not overloaded](decisions/failover-on-real-processes.md)
 - [Failover: compare two nodes, and do not guess](decisions/failover.md)
 - [Fan-out: at once, or in batches](decisions/fan-out.md)
 - [What features are handed, and who decides access](decisions/feature-ports.md)
@@ -59,11 +61,14 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The editor adapts to a paragraph's line end and direction](decisions/line-ends-and-direction.md)
 - [Winning back the cost of transactions](decisions/loading.md)
 - [A machine with many cores](decisions/many-cores.md)
+- [What a key costs on many nodes](decisions/many-nodes.md)
 - [Keeping a node inside its heap](decisions/memory.md)
 - [Review after a merge, by words](decisions/merge-review.md)
+- [Merging a backlog without holding up anybody's keys](decisions/merging.md)
 - [A model of the rules](decisions/model.md)
 - [News that is newer than the request: built, and removed](decisions/news-after-the-request.md)
 - [One gesture makes one action, by rules at the top of the page](decisions/one-action-for-each-gesture.md)
+- [A story is shown before its marks are read, and the editor is a script of its own](decisions/opening-a-formatted-story.md)
 - [What a laptop costs: opening the big story, and watching it](decisions/opening.md)
 - [A crowd that a node could not catch up with](decisions/overload.md)
 - [A snapshot is a list of pages](decisions/pages.md)
@@ -99,9 +104,11 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Browser storage that only grows](decisions/storage-that-only-grows.md)
 - [Storage](decisions/storage.md)
 - [Splitting a story by job, and messages by family](decisions/story-packages.md)
+- [A story's page is a list of features](decisions/story-page-features.md)
 - [Each user has a share of a story, and the homes judge it](decisions/story-shares.md)
 - [A suggestion is a comment, and accepting it is a script's write](decisions/suggestions.md)
 - [The suite on two cores](decisions/suite.md)
+- [The tail of a key's wait on a full node](decisions/the-tail.md)
 - [Threads](decisions/threads.md)
 - [The tie rule: own-first Fugue](decisions/tie-rule.md)
 - [A large edit is whole or not there](decisions/transactions.md)
@@ -125,6 +132,12 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A first try at breaking the editor](runs/first-try-at-the-editor.md)
 - [The limits, checked](runs/limits-checked.md)
 - [Checks of the promises](runs/promise-checks.md)
+- [Questions for separate machines](runs/separate-machines.md)
+
+## Unfinished work
+
+- [Twelve milliseconds for a third vote](unfinished/third-vote-floor.md)
+- [Waking waiting editors only for news](unfinished/waiting-editors.md)
 
 ## Bugs
 
@@ -185,6 +198,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A blackout during a move needed an operator](bugs/disks/a-blackout-during-a-move-needs-an-operator.md)
 - [One flipped bit in the log gave old text](bugs/disks/a-damaged-log-gave-old-text.md)
 - [A start that ran out of files made an intact folder a copy](bugs/disks/a-failed-start-broke-the-seal.md)
+- [A gap in the commit journal stopped every start](bugs/disks/a-gap-in-the-journal-stopped-every-start.md)
 - [A machine that was reverted with its memory went unnoticed](bugs/disks/a-machine-reverted-with-its-memory.md)
 - [A passing read error emptied two homes](bugs/disks/a-passing-read-error-emptied-two-homes.md)
 - [After a reboot, late news of an old rollback voided a good mark](bugs/disks/a-reboot-let-old-news-void-a-mark.md)
@@ -436,6 +450,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [After a wrong `--trust-copy`, a kill came back to its story and never reached customers](bugs/wire-scripts-and-backups/a-wrong-trust-hid-a-kill.md)
 - [An abandoned PUT replaced a later text](bugs/wire-scripts-and-backups/abandoned-put-replaced-a-later-text.md)
 - [`archive` chose an archived story as the successor](bugs/wire-scripts-and-backups/an-archived-story-became-a-successor.md)
+- [An embargo ended late on full processors](bugs/wire-scripts-and-backups/an-embargo-ended-late.md)
 - [`backup` and `archive` could take an emptied disk for a copy, and leave out saved words](bugs/wire-scripts-and-backups/an-emptied-disk-was-read-as-a-copy.md)
 - [An empty disk vouched for a revoked admin](bugs/wire-scripts-and-backups/an-empty-disk-vouched-for-a-revoked-admin.md)
 - [One hour's embargoes could grow until they stopped the feed](bugs/wire-scripts-and-backups/an-hours-embargoes-had-no-bound.md)
