@@ -886,3 +886,29 @@ Editors now also set a desk and a language, and `--doctor` takes several records
 They demanded a move within 40 ms, which is what moved laptops on full processors. They now demand it within 241 ms (245 in the browser), and a new test in each demands none after stalls of 200 ms.
 `LaptopFailsOverTest.afterGoingOffline…` waits as long. `StandInTest.aReaderWhoAlone…` lost its `@KnownBug`. The browser's "a standby that answers no ping…" failed by chance,
 and now waits 16.4 s, the sum of the product's longest timers, where it waited 14.8.
+
+## The reading of the changes from cee4bd1f to fef4f8b1
+
+| Change | Verdict |
+| --- | --- |
+| `EquivocationAndLostDiskTest`, `InheritedQuarantineTest` and `CopyingHomeTest.aNewcomerThatInherits…` | As strict. Each demands that its scene happened, and no assertion changed. The first repeats only its set-up. |
+| `PledgeTest` | As strict again. But it still does not assert that the cut-off home has the forged text. |
+| `ForkedRunTest` | The same assertions, but **doubtful**: it is among the scenes below. |
+| `SlowProcessorsTest.fifty…` and `StandInTest` | Stricter. |
+| `LaptopStandbyTest`, `LaptopFailsOverTest` and `standby.test.ts` | **Looser, because the system is weaker there**: a laptop that its standby cannot serve moves within 241 ms, not 40. A silent standby gets 16.4 s, not 14.8. |
+| `story-state.test.ts`, and the planted bug `range-goes-unchecked` | As strict. |
+
+**Scenes that R20 may have emptied.** A node that has been cut off for 1.9 s no longer takes an offer. In a copy of 95881df3 we printed each time that an offer
+waited for that reason, and ran 30 scripted classes that cut the network. All passed. In these 18 cases offers waited for over a second in all. We have not checked whether each still does what its name says.
+
+| Class | Cases |
+| --- | --- |
+| `StalePledgeTest` | All five |
+| `CopyingHomeTest` | `aNewcomerThatRestartsWhileItCopies…`, both of `aNewcomerThatWasGivenUpIsNoEvidence…`, and `anOldDiskQuarantinesNobodyOnRequest` |
+| `InterruptedMovesTest` | `aLiveRivalGivesWay…`, `aNewcomerMayCrashBetween…` and `aNewcomerThatHasBeenInSyncForJustOneStory…` |
+| `DisputeTest` | `aRestoredFolderIsNoEvidence…` and `anOldQuarantineDoesNotOverrule…` |
+| `StalledShardTest` | `aNodeThatRejoinsWithAQuarantine…` and `norDoesOneThatTakesAPart…` |
+| `ClonedLaptopTest` | `whenEachHomeHasOtherWords…` |
+| `ForkedRunTest` | Its one case |
+
+In the independent check, `forgery` offers at most 1.5 s after its cut, so the last third of those offers is near that limit. `node-cut` and `rack-cut` now give a lone node edits to withhold only in their first 1.9 s.

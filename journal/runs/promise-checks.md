@@ -756,7 +756,7 @@ two seconds (F2). The four promises are workloads that run through every fault, 
 That adds to the load, so times from here on do not compare with earlier ones.
 
 These runs had chosen rounds and 20 or 30 laptops, on **three cores that were always full**. From seed 4002 on, the JVMs had no optimising compiler.
-So **every run broke promise 7**, and its times say little. Each seed ran once. No run lost a saved edit.
+So **every run that finished a round broke promise 7**, and its times say little. Each seed ran once. No run lost a saved edit.
 
 | Commit | Seed | Nodes | Rounds | Edits | Also broken | What happened |
 | --- | --: | --: | --: | --: | --- | --- |
@@ -767,6 +767,8 @@ So **every run broke promise 7**, and its times say little. Each seed ran once. 
 | cee4bd1f | 4005 | 3 | 3 | 2,736 | 14 | Both fixes below held. Our mistake ended it: `reboot-beside-refill` on three nodes stalled, as promise 14's limit allows. |
 | cee4bd1f | 4006 | 6 | 9 | 2,654 | 14, F1 | Only typists and the wire, for a lighter load: 72% busy in calm. **Nine kills of 16 missed their second.** |
 | cee4bd1f | 4007 | 3 | 9 | 6,239 | none | Pastes, forgery and blackouts with power cuts, and both restores. |
+| 95881df3 | 4008 | 3 | 0 | 201 | Unfinished | **A node stopped answering HTTP, with no fault.** |
+| 95881df3 | 4009 | 3 | 8 | 28,134 | Unfinished | The second of two short shares. It ran out of time in `large-pastes`. All else that it checked held. |
 
 **What they found.**
 
@@ -776,9 +778,11 @@ So **every run broke promise 7**, and its times say little. Each seed ran once. 
   A grant went to a paused node and was given up. It was repeated elsewhere, and then taken back. The node woke and applied the old request as a new one.
   The random workload had passed 3,300 cases without meeting it, so it is now the round `held-up-grants`. That round has run only on the fixed code.
 - **F1: a poll that is under way when a triple dies hangs for 2.3 to 2.8 s**, in four turns of four. In one, kills were acknowledged 0.19, 0.85 and 2.17 s after the death,
-  and all were listed at 2.43 s. A kill at 4 s took 0.15 s. So a timeout causes this, and not the load.
+  and all were listed at 2.43 s. A kill at 4 s took 0.15 s. So a timeout causes this, and not the load. A fix followed, on which the round has not run.
+- **14: a node's HTTP hung**, once, and the cause is unknown. It began 41 s after the start, as the workloads began, and lasted until the run gave up 56 s later. Even `/ready` got no answer.
+  The node's laptops kept saving, and its log has nothing. We guess that both carriers of its virtual threads were held. A scan of the node's own classes found no cycle among their initialisers.
 - **Scripts' writes starve on full processors.** In seed 4004, 31 small writes by a story's only writer took over 20 s, some with no fault.
-  The script tries another node every 1.6 s. We think that each try cancels the turn of the one before, and have not confirmed it.
+  The script tries another node every 1.6 s. We think that each try cancels the turn of the one before, and have not confirmed it. Turns have since been given a back-off.
 
 A lost site cost 0.89, 0.27 and 1.56 s of changes, in seeds 4002, 4006 and 4007. In seed 4006 the four reboots took 4.6, **5.9**, 1.8 and 2.0 s, with the cores 99% busy.
 
