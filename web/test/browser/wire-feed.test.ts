@@ -21,6 +21,7 @@ test("the wire gets the excerpt that the editor read, whatever is typed meanwhil
   await ben.press("Backspace");
   await ana.page.getByText("The story has changed since").waitFor();
   await expectNothingFromAxe(ana);
+  await ana.page.getByLabel("Send it at once").check();
   await ana.button("Send to the wire").click();
 
   for (const tab of [ana, rui]) await tab.page.getByRole("heading", { name: "Released" }).waitFor();
