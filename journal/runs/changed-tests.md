@@ -912,3 +912,6 @@ waited for that reason, and ran 30 scripted classes that cut the network. All pa
 | `ForkedRunTest` | Its one case |
 
 In the independent check, `forgery` offers at most 1.5 s after its cut, so the last third of those offers is near that limit. `node-cut` and `rack-cut` now give a lone node edits to withhold only in their first 1.9 s.
+
+Scripted scenes that isolate nodes now run without the access lease, as they did before it existed ("Test the other rules without the access lease"). That covers the 18 cases above, and all pass.
+They no longer run with it; the random simulation does. `CopiedFolderTest` also puts back a file that a compaction had removed, where it threw. Neither change has had a second reader.

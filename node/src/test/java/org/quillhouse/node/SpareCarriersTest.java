@@ -21,8 +21,7 @@ final class SpareCarriersTest {
                 PinnedScene.class.getName())
             .start();
 
-    assertThat(scene.inputReader().readAllLines())
-        .containsExactly("alone: false", "watched: true");
+    assertThat(scene.inputReader().readAllLines()).containsExactly("alone: false", "watched: true");
     assertThat(scene.waitFor()).isZero();
   }
 

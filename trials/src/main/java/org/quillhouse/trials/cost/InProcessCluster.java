@@ -78,7 +78,8 @@ final class InProcessCluster implements Clock, NodeListener {
                   limits,
                   NodeSettings.LARGE_AUDIENCE,
                   ClusterIdentity.NONE,
-                  true),
+                  true,
+                  /* hasAccessLease= */ true),
               new NodePorts(
                   this,
                   new SplittableRandom(names.size()),

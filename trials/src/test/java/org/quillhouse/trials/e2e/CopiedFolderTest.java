@@ -199,7 +199,7 @@ final class CopiedFolderTest {
     try (var files = Files.list(backup)) {
       for (Path file : files.toList()) {
         Path original = store.resolve(backup.relativize(file));
-        if (Files.mismatch(file, original) >= 0) {
+        if (Files.notExists(original) || Files.mismatch(file, original) >= 0) {
           run("cp", "-p", file.toString(), original.toString());
         }
       }

@@ -24,7 +24,7 @@ class ClonedLaptopTest {
   private static final String USER = ReferenceText.EQUIVOCATOR + "-clone";
   private static final long SAME_AUTHORS = 7;
 
-  private final ScriptedCluster scene = new ScriptedCluster(3, 1);
+  private final ScriptedCluster scene = ScriptedCluster.withoutAccessLease(3, 1);
   private final ClonedLaptop twin = startOffline();
   private final ClonedLaptop clone = startOffline();
 

@@ -17,7 +17,7 @@ class ForkedRunTest {
   private static final String USER = ReferenceText.EQUIVOCATOR + "-clone";
   private static final long SAME_AUTHORS = 7;
 
-  private final ScriptedCluster scene = new ScriptedCluster(6, 1);
+  private final ScriptedCluster scene = ScriptedCluster.withoutAccessLease(6, 1);
   private final SimServer guest = scene.spareBeside(scene.a);
   private final ClonedLaptop twin = startOffline(guest);
   private final ClonedLaptop clone = startOffline(scene.b);

@@ -39,7 +39,7 @@ class InterruptedMovesTest {
   })
   void aNewcomerThatWasNeverInSyncGivesWayToARival(
       int seed, boolean replacesTheDead, boolean restart) {
-    var scene = new ScriptedCluster(6, seed);
+    var scene = ScriptedCluster.withoutAccessLease(6, seed);
     save(scene, scene.a, "not guilty");
     SimServer leaving = replacesTheDead ? scene.c : scene.b;
     SimServer one = scene.spareBeside(scene.a);
@@ -280,7 +280,7 @@ class InterruptedMovesTest {
 
   @Test
   void aHomeThatTakesItsSlotBackCopiesFromTheNewcomerThatWasGivenUp() {
-    var scene = new ScriptedCluster(6, 1);
+    var scene = ScriptedCluster.withoutAccessLease(6, 1);
     giveUpANewcomerAndLoseAHome(scene);
 
     scene.partition();
@@ -292,7 +292,7 @@ class InterruptedMovesTest {
   @ParameterizedTest(name = "it is the newcomer: {0}")
   @ValueSource(booleans = {false, true})
   void aReturningHomeStaysOutOfSyncIfItOrTheNewcomerHasLostItsDisk(boolean newcomer) {
-    var scene = new ScriptedCluster(6, 1);
+    var scene = ScriptedCluster.withoutAccessLease(6, 1);
     giveUpANewcomerAndLoseAHome(scene);
     scene.world.oracle.onTwoDisksLost();
     scene.restartWith(newcomer ? scene.spareBeside(scene.b) : scene.b, new DurableState());
@@ -305,7 +305,7 @@ class InterruptedMovesTest {
 
   @Test
   void aFormerHomeThatDeletesTheShardAfterAskingToJoinIsStillANewcomer() {
-    var scene = new ScriptedCluster(6, 1);
+    var scene = ScriptedCluster.withoutAccessLease(6, 1);
     SimServer successor = scene.spareBeside(scene.b);
     save(scene, scene.a, "not guilty");
     scene.join(successor, scene.b);
@@ -331,7 +331,7 @@ class InterruptedMovesTest {
 
   @Test
   void aNewcomerWhoseLostDiskAskedToJoinCopiesFromTheHomeThatItReplaces() {
-    var scene = new ScriptedCluster(6, 1);
+    var scene = ScriptedCluster.withoutAccessLease(6, 1);
     SimServer newcomer = scene.spareBeside(scene.b);
     save(scene, scene.a, "not guilty");
     Placement first = scene.world.cluster.placementOf(STORY);
@@ -418,7 +418,7 @@ class InterruptedMovesTest {
             .flatMap(seed ->
                 Stream.of(
                     ScriptedCluster.withoutWitnesses(nodes, seed),
-                    new ScriptedCluster(nodes, seed)))
+                    ScriptedCluster.withoutAccessLease(nodes, seed)))
             .filter(test)
             .count();
     assertThat(staged).as("scenes staged").isPositive();

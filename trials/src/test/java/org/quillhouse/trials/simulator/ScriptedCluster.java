@@ -53,12 +53,21 @@ final class ScriptedCluster {
 
   /// @param nodes 3, or 6 or 9 for spare nodes in each rack
   ScriptedCluster(int nodes, int seed) {
-    this(nodes, seed, true);
+    this(nodes, seed, true, true);
   }
 
   /// A scene that isolates nodes should run both ways, since a wait for a witness can hide the lack
-  /// of another rule.
+  /// of another rule. So can the wait for word of the access list, which these nodes go without.
   ScriptedCluster(int nodes, int seed, boolean hasWitnesses) {
+    this(nodes, seed, hasWitnesses, false);
+  }
+
+  /// For a scene in which a node takes edits long after it was cut off.
+  static ScriptedCluster withoutAccessLease(int nodes, int seed) {
+    return new ScriptedCluster(nodes, seed, true, false);
+  }
+
+  private ScriptedCluster(int nodes, int seed, boolean hasWitnesses, boolean hasAccessLease) {
     Simulation.silenceLogs();
     var shape =
         new RunShape(
@@ -78,6 +87,7 @@ final class ScriptedCluster {
     world = new World(shape, new SeededRandom(seed), new EventQueue(null));
     hostileClient = new HostileClient(world);
     world.cluster.restoresSnapshots = hasWitnesses;
+    world.cluster.hasAccessLease = hasAccessLease;
     world.cluster.found(true);
     List<String> homes = world.cluster.placementOf(STORY).names();
     a = world.cluster.server(homes.get(0));

@@ -36,7 +36,7 @@ class StalledShardTest {
   }
 
   private void found(int seed) {
-    scene = new ScriptedCluster(6, seed);
+    scene = ScriptedCluster.withoutAccessLease(6, seed);
     forger = new HostileClient(scene.world);
     a = scene.a;
     b = scene.b;

@@ -275,7 +275,8 @@ final class UncheckedCluster {
                   limits,
                   NodeSettings.LARGE_AUDIENCE,
                   new ClusterIdentity(receiptKeys.getFirst().issuer(), 1),
-                  true),
+                  true,
+                  /* hasAccessLease= */ true),
               new NodePorts(
                   process,
                   random.fork(),

@@ -44,6 +44,7 @@ public final class NodeContext {
   private final Member self;
   private final ClusterIdentity identity;
   private final Shards shards;
+  private final boolean hasAccessLease;
   private final ReceiptSigner signer;
   private final Map<Long, ReceiptSigner> signersByIssuer = new HashMap<>();
   private final Clock realClock;
@@ -65,6 +66,7 @@ public final class NodeContext {
       Member self,
       ClusterIdentity identity,
       Shards shards,
+      boolean hasAccessLease,
       List<ReceiptKey> receiptKeys,
       Clock realClock,
       RandomGenerator random,
@@ -72,6 +74,7 @@ public final class NodeContext {
     this.self = self;
     this.identity = identity;
     this.shards = shards;
+    this.hasAccessLease = hasAccessLease;
     this.signer = new ReceiptSigner(receiptKeys.getFirst());
     receiptKeys.forEach(key -> signersByIssuer.put(key.issuer(), new ReceiptSigner(key)));
     this.realClock = realClock;
@@ -102,6 +105,11 @@ public final class NodeContext {
 
   public Shards shards() {
     return shards;
+  }
+
+  /// See [NodeSettings#hasAccessLease].
+  public boolean hasAccessLease() {
+    return hasAccessLease;
   }
 
   public Checksum checksum() {

@@ -16,6 +16,8 @@ import org.quillhouse.sync.quota.Limit;
 /// @param limits those that differ from their defaults
 /// @param largeAudience from this many readers, a story's broadcasts are batched
 /// @param restoresSnapshots whether this machine may ever be put back from a snapshot (R16)
+/// @param hasAccessLease whether edits wait for recent word of the access list (R20). Every real
+///   node has. Tests of the other rules go without, so that this wait cannot hide the lack of one.
 public record NodeSettings(
     Member self,
     Shards shards,
@@ -26,6 +28,7 @@ public record NodeSettings(
     Map<Limit, Long> limits,
     int largeAudience,
     ClusterIdentity identity,
-    boolean restoresSnapshots) {
+    boolean restoresSnapshots,
+    boolean hasAccessLease) {
   public static final int LARGE_AUDIENCE = 10;
 }

@@ -62,7 +62,9 @@ final class SubscriptionAccess {
 
   /// Edits have come from the laptop.
   void onEdits() {
-    neededAsOfMillis = context.freshness().since(AccessRecord.LEASE_MILLIS);
+    if (context.hasAccessLease()) {
+      neededAsOfMillis = context.freshness().since(AccessRecord.LEASE_MILLIS);
+    }
   }
 
   /// Whether the node has every record that was acknowledged before the laptop's last edits came.

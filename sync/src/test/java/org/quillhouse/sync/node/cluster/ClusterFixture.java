@@ -73,6 +73,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
           FOUNDERS.getFirst(),
           ClusterIdentity.NONE,
           SHARDS,
+          /* hasAccessLease= */ true,
           List.of(ReceiptKey.seeded(0, 7)),
           this,
           new SplittableRandom(1),

@@ -52,6 +52,9 @@ public final class SimCluster implements Authenticator {
   /// If false, nodes take no witnesses (R18), and do not look for missed time (R16).
   public boolean restoresSnapshots = true;
 
+  /// See [NodeSettings#hasAccessLease].
+  public boolean hasAccessLease = true;
+
   private final World world;
   private final long checksumKey;
   private final List<Member> founders;
@@ -316,7 +319,8 @@ public final class SimCluster implements Authenticator {
                 // sooner.
                 checksumKey % 4 == 0 ? 2 : NodeSettings.LARGE_AUDIENCE,
                 ClusterIdentity.NONE,
-                restoresSnapshots));
+                restoresSnapshots,
+                hasAccessLease));
     servers.put(member.name(), server);
     return server;
   }
