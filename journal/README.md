@@ -142,6 +142,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 ## Bugs
 
 - [Bugs that were found before commit dde8ae29](bugs/earlier.md)
+- [A node's HTTP hung with no fault](bugs/http-hung-with-no-fault.md)
 
 ### Clients
 
