@@ -119,3 +119,46 @@ Run that case with the nodes' flight recordings before anything else. We also do
 | The typists' seen p99 meanwhile | | 1,007 | 1,028 | 50 |
 
 So a crowd opens more slowly than with the release. The ratio is about that of 32 threads to the 24 that merges may now use, and those free processors did not save the typists' p99.
+
+## A relay storm, seen but not fixed
+
+We gave 96520a1d [counters and a sampler of the core thread](merging-counters.patch.txt), and ran the full case twice, for at most 90 s each.
+**Neither run ended, so there are no times.** The limit was too short, and the machine was not quiet: its processors waited 948 s for their host's, and ran for 2,594.
+The first run, with no change but the counters, was stopped before any reporter returned.
+
+The second gave each page 20 s of grace, so that none could become overdue. It was stopped about five seconds after the fifty returned. These are thousands of edits, over all nodes:
+
+| Second | 1 | 2 | 3 | 4 | 5 |
+| --- | --: | --: | --: | --: | --: |
+| Admitted as pages | 493 | 264 | 40 | 47 | 226 |
+| Relayed in rows | 18 | 391 | 458 | 588 | 612 |
+| Offered to homes to admit edit by edit | 15 | 151 | 267 | 327 | 364 |
+| Taken in chunks by guests that were catching up | 196 | 156 | 66 | 77 | 71 |
+
+Guests relayed 1.6 of those 2.1 million. They parked a download 340 times and subscribed 277 times. The homes refused 73 offers for having too much unsaved.
+Of the guests' 1,350 or so busy samples, 430 were in `PeerDownload.onChunk`, and 198 in `resumeIfParked`, nearly all of those in `Upstream.onConnected`.
+
+From that and the code, we think that this is the loop. No run has tested it by taking a link out.
+
+1. A reporter's node is still catching up on the story when it takes the reporter's pages.
+2. A busy home sends no chunk for 400 ms. `PeerDownloads.tick` takes that for a stall, parks it, and subscribes again to the parked homes.
+3. A new subscription forgets the home's votes, and `Upstream.onConnected` relays **all** that is unsaved, in rows. So does a refusal, by `owesRelay`.
+4. A home decodes rows on its core thread, ahead of the pages in its `OfferQueue`, and admits them edit by edit. So its next chunk is late too.
+
+Since bfedfb24 and 910159f4, a crowd is gathered on a few nodes and the other guests drop the story, which should make step 1 the usual case.
+0db49981 has both, so they are now the first suspects for the 67 s.
+
+### Wrong guesses
+
+- That overdue pages start the storm. It came with none overdue, though they may add to it.
+- That offers which waited for the access lease overflow `OfferQueue`. Offers did wait, but no queue overflowed, and only 35 pages took the slow path, 32 of them in the last second.
+  The run without the lease was never reached.
+
+### What to try next
+
+- Relay a whole unsaved page as `ForwardPage`, with its author's later rows kept behind it. A home then checks it off its core thread, and drops it if it is saved.
+- Double the wait for a stalled source each time, or count no stall while that home answers pings.
+- Have a guest load chunks as bytes, as it does live pages.
+
+Allow each run three minutes. One reporter's 336 ms may be step 1 as well: guests took 232,000 edits in chunks in the two seconds of that return.
+The slower 600 opens were not looked into.
