@@ -79,3 +79,5 @@ Each of four runs in a row failed one or two of 2,900 tests, nearly always diffe
 | Tab reaches every control | The page's fault: a notice was removed and made again while the laptop moved to a nearer home. | We first blamed the focus's trip through the browser's own controls, and rewrote the test. It failed again in the next run. |
 
 The Java tests and the linter now run at a lower priority than the browser's, since the simulator and the model fill every core for minutes.
+They also run in alphabetical order, which puts those two after the tests of real processes. One run at 27991a44, with little beside it, took 16.2 minutes for 3,027 tests, so the 15 are still missed.
+A browser test that fails now prints what its pages showed. The first time, that gave the cause at once, after a wrong guess from the message alone.
