@@ -3,6 +3,8 @@
 A crowd is gathered on as few triples as it needs, and a guest drops a story once it has steered its laptops away.
 The desk on 30 nodes fell from about 15.5 cores to about 14, so **the target of 6 is missed**; batching that reached 9 is not turned on.
 
+**Gathering makes fifty backlogs [five times slower](merging.md#gathering-crowds-is-the-cause)**, which we learned after keeping it.
+
 ## The problem
 
 A key cost 3,100 µs on the desk's 30 nodes, and about 200 on three full ones. On 30 separate machines each node sent 5,300 packets a second

@@ -162,3 +162,20 @@ Since bfedfb24 and 910159f4, a crowd is gathered on a few nodes and the other gu
 
 Allow each run three minutes. One reporter's 336 ms may be step 1 as well: guests took 232,000 edits in chunks in the two seconds of that return.
 The slower 600 opens were not looked into.
+
+## Gathering crowds is the cause
+
+We ran `bench reconnect --runs 1 --warm-up 6 --seconds 12 --seed 3351` on a quiet machine, on e06fe317 and on that code after `git revert 1a4cb995 910159f4 bfedfb24`, in turn.
+The generator was 63 to 786 ms late at p99, so only the large differences count.
+
+| Pair | Code | One saved, ms | Fifty saved, s | On every screen, s | Others' worst save, s |
+| --: | --- | --: | --: | --: | --: |
+| 1 | With gathering | | Stopped after 65 | | |
+| 1 | Without | 248 | 8.8 | 19.9 | 3.9 |
+| 2 | With gathering | 307 | 39.2 | 48.0 | 33.3 |
+| 2 | Without | 226 | 7.5 | 18.7 | 2.2 |
+| 3 | With gathering | 343 | 37.6 | 40.7 | 31.7 |
+| 3 | Without | 233 | 7.3 | 20.8 | 1.2 |
+
+Those commits saved the desk about 1.5 cores of 15, which is not worth this. **They should be reverted, unless the relay storm is cured.** They are still in, since the
+revert has not been through the suite. It applies cleanly and compiles. Even without them, fifty backlogs are slower than the 4.3 to 5.0 s and 9 to 11 s of 84e0c135, for a reason that we have not found.

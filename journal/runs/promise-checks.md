@@ -791,3 +791,22 @@ A lost site cost 0.89, 0.27 and 1.56 s of changes, in seeds 4002, 4006 and 4007.
 
 **Shares.** A full run takes over 20 minutes, so `SHARE` deals one seed's rounds out to several runs. Half the rounds leave half the stories, and a refill's five seconds
 have mostly been missed late in a run. So a share first files as many stories as the others would have left. They are written by PUT, and so have shorter histories than typed ones.
+
+## Seed 4101, at fbd07aaa
+
+The whole check ran once, as two shares and `MACHINES=1` side by side, with 6 nodes and 200 laptops each. The cores were 82 to 89% busy in calm, where 60% is the aim.
+**No saved edit was lost in 826,616, and promises 31, 33 and 34 held. Six others were broken.**
+
+| Part | Rounds | Slowest match, s | Broken |
+| --- | --: | --: | --- |
+| Share 1 | 29 | 5.6 | 7, 32, F1 |
+| Share 2 | 28 | 6.7 | 7 |
+| Machines | 37 | 11.6 | 7, 14, 15, 19 with D5 |
+
+- **7 and 14.** The cores were 92 to 100% busy in the late rounds. After a power cut with one machine dead, all was saved and read in 6.8 s, and with one disk empty in 14.1 s. Five are promised.
+- **15.** In `power+dead-node`, n1 was not replaced in 150 s. The logs have members of ZooKeeper with damaged files, and nodes that could not join. We have not shown that this is the listed case of an emptied member.
+- **19.** In `power+mixed`, n4 answered 403 three times for words that were out. It had just been paused. We guess that its median clock was old, and that it should have answered 503.
+- **32.** A customer got revision 2, then 13 s later revision 1, and 0.14 s after that revision 2 again. We think that a second deliverer took over from an older cursor, and did not know that the first had left revision 1 out.
+- **F1.** Three of 16 kills took 1.07 to 1.88 s to reach the feed while a triple was down.
+
+A lost site cost 0.18 and 0.52 s. `--doctor` was not run on these records.
