@@ -2,12 +2,14 @@
 
 A decision gives the problem, the options with their numbers, and what failed. A run records a check
 or a measurement, and a bug its cause and what found it. Entries describe the code of their day.
+Its writers, testers, reviewers and second readers were language models, and its labels are model-labelled.
 Start with [the guide](guide.md). `journal/index` writes this list.
 
 ## Decisions
 
 - [What a key costs between the homes](decisions/a-key-between-homes.md)
 - [A restore is a merge](decisions/a-restore-is-a-merge.md)
+- [Answering while a node catches up](decisions/answering-while-catching-up.md)
 - [Anti-entropy: how homes find what they missed](decisions/anti-entropy.md)
 - [Archives across backups and restores](decisions/archives-across-restores.md)
 - [Getting a ruined story back](decisions/archiving.md)
@@ -64,6 +66,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [What a key costs on many nodes](decisions/many-nodes.md)
 - [Keeping a node inside its heap](decisions/memory.md)
 - [Review after a merge, by words](decisions/merge-review.md)
+- [Merging a crowd's backlogs once](decisions/merging-once.md)
 - [Merging a backlog without holding up anybody's keys](decisions/merging.md)
 - [A model of the rules](decisions/model.md)
 - [News that is newer than the request: built, and removed](decisions/news-after-the-request.md)
@@ -128,16 +131,13 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Tests that were changed after a failure](runs/changed-tests.md)
 - [What the fixes cost the main job](runs/cost-of-the-fixes.md)
 - [Fault runs on real processes](runs/fault-runs.md)
+- [The figures of release 0.2.0](runs/final-figures.md)
 - [A first try at breaking scripts' writes, restores and the heap budget](runs/first-try-at-scripts-and-restores.md)
 - [A first try at breaking the editor](runs/first-try-at-the-editor.md)
 - [The limits, checked](runs/limits-checked.md)
 - [Checks of the promises](runs/promise-checks.md)
 - [Questions for separate machines](runs/separate-machines.md)
-
-## Unfinished work
-
-- [Twelve milliseconds for a third vote](unfinished/third-vote-floor.md)
-- [Waking waiting editors only for news](unfinished/waiting-editors.md)
+- [Upgrading a used cluster, and first use](runs/upgrade-and-first-use.md)
 
 ## Bugs
 
@@ -237,6 +237,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A tab with unsent edits stayed signed in for good](bugs/editor/a-tab-outlived-a-sign-out.md)
 - [A wipe went unreported if the page was moving to another node](bugs/editor/a-wipe-went-unreported-during-a-failover.md)
 - [A word that was put back, or typed, where a colleague had cut others had no mark](bugs/editor/a-word-among-cut-words-had-no-mark.md)
+- [A key just after opening the big story waited three seconds](bugs/editor/an-early-key-waited-for-every-stamp.md)
 - [On Android, Backspace or a letter took the words that had been selected before](bugs/editor/android-deleted-at-the-earlier-selection.md)
 - [On Android, Enter gave two line breaks after a stall](bugs/editor/android-enter-gave-two-lines.md)
 - [Android's keyboard wrote over a colleague's words](bugs/editor/android-keyboard-overwrote-words.md)
@@ -319,6 +320,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [`init` and `up` overwrote the keys of a cluster that had lost its `cluster.json`](bugs/membership/a-new-cluster-overwrote-old-keys.md)
 - [After a restore, a repeated `archive` misplaced the corrections that laptops brought back](bugs/membership/a-repeated-archiving-misplaced-corrections.md)
 - [A first set-up that was stopped left a folder that `up` refused](bugs/membership/a-stopped-set-up-spoiled-its-folder.md)
+- [An empty member of ZooKeeper kept a dead node from being replaced](bugs/membership/an-empty-member-kept-a-dead-node.md)
 - [A retirement's reservation was granted although it could not be saved](bugs/membership/an-unsaved-reservation-was-granted.md)
 - [`archive` and `revoke` hid a node's reason for refusing](bugs/membership/commands-hid-a-refusal.md)
 - [A damaged snapshot of ZooKeeper went unnoticed](bugs/membership/damaged-zookeeper-snapshot-unnoticed.md)
@@ -432,15 +434,19 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A clock that was set back shut admins out of a node](bugs/wire-scripts-and-backups/a-clock-set-back-shut-admins-out.md)
 - [`restore` and `up` in a copied cluster folder changed the original](bugs/wire-scripts-and-backups/a-copied-folder-changed-the-original.md)
 - [A node that was cut off searched for revoked users](bugs/wire-scripts-and-backups/a-cut-off-node-searched-for-revoked-users.md)
+- [A node that started with a fast clock broke an embargo](bugs/wire-scripts-and-backups/a-fast-clock-broke-an-embargo.md)
 - [A story's first PUT showed as an empty story](bugs/wire-scripts-and-backups/a-first-put-showed-as-an-empty-story.md)
 - [With many delayed items, the feed withheld kills from healthy shards](bugs/wire-scripts-and-backups/a-full-cursor-withheld-kills.md)
 - [A story with too many sign-offs refused kills](bugs/wire-scripts-and-backups/a-full-story-refused-kills.md)
 - [A kill in a heavy story waited behind its readers, and got 503](bugs/wire-scripts-and-backups/a-kill-waited-behind-readers.md)
 - [A long headline was cut when it was read](bugs/wire-scripts-and-backups/a-long-headline-was-cut-when-read.md)
+- [A paused node took an expired token's edits](bugs/wire-scripts-and-backups/a-paused-node-took-an-expired-tokens-edits.md)
 - [A PUT of new figures moved a colleague's note to another row (partly open)](bugs/wire-scripts-and-backups/a-put-moved-a-note-to-another-row.md)
 - [A PUT of a few words could end a node (fixed)](bugs/wire-scripts-and-backups/a-put-took-memory-unasked.md)
 - [A kill that got 422 went out through an archived story's successor (open during an upgrade)](bugs/wire-scripts-and-backups/a-refused-kill-went-out-through-a-successor.md)
 - [A retry was refused for lack of room, although its first attempt went out](bugs/wire-scripts-and-backups/a-refused-retry-went-out.md)
+- [A repeated PUT got a tag that no text had had](bugs/wire-scripts-and-backups/a-repeated-put-got-a-made-up-tag.md)
+- [A restore listed a refused update, and renumbered a hold (partly open)](bugs/wire-scripts-and-backups/a-restore-listed-a-refused-update.md)
 - [After a restore, a refused sign-off went out, and one that had gone out was called withdrawn](bugs/wire-scripts-and-backups/a-restore-lost-the-votes.md)
 - [After an outage, a kill that was sent again got 503 for good](bugs/wire-scripts-and-backups/a-retried-kill-got-503-for-good.md)
 - [One poll at a node with a slow clock made the feed miss an item for good](bugs/wire-scripts-and-backups/a-slow-clock-lost-a-delayed-item.md)
@@ -492,5 +498,6 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Sign-offs, even refused ones, could fill the disks past every quota](bugs/wire-scripts-and-backups/sign-offs-passed-the-daily-limit.md)
 - [A PUT with `If-Match` deleted words that its script had not seen](bugs/wire-scripts-and-backups/tagged-put-deleted-other-words.md)
 - [The repair after `cluster recover` kept the wire closed for eight minutes](bugs/wire-scripts-and-backups/the-repair-kept-the-wire-closed-for-minutes.md)
+- [`token` did not give an old folder its id](bugs/wire-scripts-and-backups/token-did-not-write-an-old-folders-id.md)
 - [Copies of votes could outgrow the bound on a story's sign-offs](bugs/wire-scripts-and-backups/votes-outgrew-a-storys-sign-offs.md)
 - [After sign-offs had crossed, the desk showed the wrong state](bugs/wire-scripts-and-backups/wrong-state-after-crossed-sign-offs.md)

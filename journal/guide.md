@@ -20,6 +20,7 @@ The [words](#words) that the entries share are at the end.
 | [Transactions](decisions/transactions.md) | A paste is saved whole or not at all. The big story now misses its size targets. |
 | [The headline](decisions/shared-headline.md) | It is CRDT text in the body's tree, at no cost that we could measure. |
 | [Cost of an edit](decisions/cost.md) | A delete is handled as a range. One attack fell from 466 MB to 0.6 MB; ordinary work is up to 7% slower. |
+| [Formatting](decisions/formatting.md) | Marks on characters, stored as changes to one field. No rule of replication changed. |
 
 ## Replication
 
@@ -34,6 +35,8 @@ The [words](#words) that the entries share are at the end.
 | [Shards and placement](decisions/placement.md) | 1,024 shards on fixed triples of nodes: two peers each, not 20. The targets for growth are missed. |
 | [The protocol](decisions/protocol.md) | One binary protocol for laptops and nodes. A keystroke costs 33 bytes, both ways together. |
 | [Formats](decisions/formats.md) | Each build states a range of versions. The upgrade test runs this release as the old one, against a patched successor. |
+| [A key between the homes](decisions/a-key-between-homes.md) | Passive homes stay passive. One frame a turn was built, gained nothing, and was removed. |
+| [Ranges](decisions/ranges.md) | A refill copies quiet stories as bytes, about thirty times as fast. Anti-entropy is still the only proof. |
 
 ## Failures
 
@@ -47,6 +50,12 @@ The [words](#words) that the entries share are at the end.
 | [Cut-off nodes](decisions/cut-off-nodes.md) | A node is ready only while it hears another rack. Laptops behind a balancer escape in 0.24 s. |
 | [Restarting a rack](decisions/restarting.md) | Faster TLS, wider repair and a start-up cache. Five seconds hold on four cores, though mostly because the check changed. |
 | [Healing](decisions/healing.md) | Laptops hang up their spare dials. The whole desk is back in 2.2 to 2.5 s, from 2.7 to 4.1. |
+| [Witnesses](decisions/witnesses.md) | Two nodes outside a shard note how far each disk has got, so a rebooted home needs one fellow home and not both. Losing both witnesses is a new stall. |
+| [Covered refills](decisions/covered-refills.md) | After its first round, a refill no longer keeps the other two homes from rebooting. |
+| [Standing in](decisions/standing-in.md) | A laptop's second node saves beside a suspected one, and the laptop leaves only a dead node. |
+| [Failover on real processes](decisions/failover-on-real-processes.md) | A busy node keeps its standbys. A paused rack cost a key 0.16 s, from 3.5; the target is missed. |
+| [Answering while catching up](decisions/answering-while-catching-up.md) | A restarted node spares its core thread. The five seconds are still missed after a blackout. |
+| [A restore is a merge](decisions/a-restore-is-a-merge.md) | Laptops return anybody's original edits against receipts, so no word is ever made again. |
 
 ## Storage and memory
 
@@ -57,6 +66,10 @@ The [words](#words) that the entries share are at the end.
 | [Memory](decisions/memory.md) | Stories wait for memory in one order on every node. Reading a huge idle story still misses the 512 MB limit. |
 | [Backup, and `put`](decisions/backup.md) | Copy from one disk where two homes' digests agree. A million stories took 162 s. |
 | [Writing over HTTP](decisions/http-put.md) | The node runs `put` on a laptop inside itself, so a repeat on any node is safe and the core is unchanged. |
+| [The commit journal](decisions/commit-journal.md) | One record for each commit. About thirty keys share a checkpoint. |
+| [The heap budget](decisions/heap-budget.md) | One budget counts the whole heap, and a real JVM checks the count. |
+| [A backup that follows](decisions/following-backup.md) | The difference is appended twice a second, and a restore merges the parts. |
+| [Scripts' writes](decisions/script-writes.md) | A write names its text and takes the story's turn. An unanswered one can still land beside later keys. |
 
 ## Speed
 
@@ -83,6 +96,13 @@ The [words](#words) that the entries share are at the end.
 | [Opening in a browser](decisions/browser-opening.md) | A row of transactions names a crowd once, and pages load as rows of integers. A first open meets 1 s on one machine, and misses it on two. |
 | [Loading](decisions/loading.md) | The walk joins a typist's stamped spans, and is 40% faster. Load time and size on the wire are missed. |
 | [Opening](decisions/opening.md) | A download is put in order once, at its end. One open is three times faster; 600 at once miss their 3 s. |
+| [The yardsticks](decisions/yardsticks.md) | The nodes, a bare relay and Hocuspocus are measured in one run, with light laptops. |
+| [Short turns](decisions/short-turns.md) | A node batches just enough to stay a quarter idle, and writes to a crowd in slices. |
+| [The tail](decisions/the-tail.md) | Fewer pauses of the collector cut the tail by a third. |
+| [Many nodes](decisions/many-nodes.md) | Gathering a crowd saved a tenth of the cores, made backlogs five times slower, and was removed. Six cores for the desk are missed. |
+| [Sealed pages](decisions/sealed-pages.md) | A backlog is checked once, and then logged and forwarded as the same bytes. The throttle went. |
+| [Merging once](decisions/merging-once.md) | A laptop shows only the pages that a colleague's key needs, and merges the rest at the end. |
+| [Separate machines](runs/separate-machines.md) | Ninety nodes hold 1.9 times what thirty do. Real power cuts lost nothing, and ten desks are too many. |
 
 ## Laptops and the editor
 
@@ -98,6 +118,12 @@ The [words](#words) that the entries share are at the end.
 | [States and comments](decisions/states-and-comments.md) | A field and annotations, so the replication is unchanged. Undoing a spike or closing a thread covers only what was seen. |
 | [Review by words](decisions/merge-review.md) | The first rule for marks, since replaced by sentence marks. |
 | [Search](decisions/search.md) | Each home indexes its own disk in Lucene. A million stories: p99 38 to 89 ms. |
+| [Cards](decisions/cards.md) | A card opens wherever an edit met an unaware one, and only a person closes it. It replaced the sentence marks. |
+| [Storage that only grows](decisions/storage-that-only-grows.md) | A tab only adds records, so a frozen tab holds up no other. |
+| [Suggestions](decisions/suggestions.md) | A suggestion is a comment, and accepting it is a script's write, so two accepts insert it once. |
+| [Keeping stories offline](decisions/keep-offline.md) | The page opens and closes them, which needed no new message or format. |
+| [Opening a formatted story](decisions/opening-a-formatted-story.md) | The text is shown before its marks are read. |
+| [Desks](decisions/desks.md) | Desks and assignees are ordinary fields, and all users share the answer to a list. |
 
 ## The wire
 
@@ -106,6 +132,9 @@ The [words](#words) that the entries share are at the end.
 | [Sign-off and the feed](decisions/sign-off.md) | The feed is a row of internal stories, so it is saved and repaired like any other. |
 | [The wire apart from drafts](decisions/wire-apart.md) | Signed words are stored outside the draft. Fetching got faster, and signing off slower. |
 | [The sign-off dialog](decisions/sign-off-dialog.md) | No default wherever a guess could send wrong words. |
+| [The ledger](decisions/ledger.md) | All that goes on the wire follows from one agreed list for each story. |
+| [Spare lanes](decisions/feed-lanes.md) | A sign-off needs only its own story's homes. |
+| [Delivery](decisions/delivery.md) | Nodes decide who gets each item, and one deliverer follows the feed once for all who have caught up. |
 
 ## Users and abuse
 
@@ -116,6 +145,7 @@ The [words](#words) that the entries share are at the end.
 | [Large transactions](decisions/large-transactions.md) | Parts are measured as they arrive. The longest turn for 500,000 edits is about 0.1 s, from up to 1.7; it is not sliced. |
 | [Story shares](decisions/story-shares.md) | Each user has a share of a story's memory and authors, so nobody can fill it for the rest. |
 | [Archiving](decisions/archiving.md) | A ruined story is closed, and its text goes on under a new id. |
+| [Restricted stories](decisions/restricted-stories.md) | The access list travels ahead of votes and edits, so a removed user gets no later edit, with no clock. |
 
 ## Testing
 
@@ -127,15 +157,15 @@ The [words](#words) that the entries share are at the end.
 | [Changed tests](runs/changed-tests.md) | A second reader judges each test that was changed after a failure. Several had been loosened. |
 | [What the simulator allows](decisions/simulator-allowances.md) | Each allowance was removed or has a reason. An operator comes only for a named cause. |
 | [The independent check](decisions/independent-check.md) | At 1a04bef and c0786e5 every promise held, in 34 of 36 kinds of fault at full size. |
-| [Checks of the promises](runs/promise-checks.md) | One independent check, repeated, with a row for each run. At dde8ae29 it found promises 7, 15, 19 and 25 broken. |
+| [Checks of the promises](runs/promise-checks.md) | One independent check, repeated, with a row for each run. |
 | [The attacks, run again](runs/attacks-run-again.md) | All 21 failed to harm f1555088. Of three earlier fixes that were attacked too, one broke. |
-| [The suite](decisions/suite.md) | It passes on two cores, in 28.5 minutes. We had hoped for 15. |
+| [The suite](decisions/suite.md) | It takes about 15 minutes on 32 cores. It has not passed on two since it was much smaller. |
 | [Bugs](bugs/earlier.md) | Every bug in code that was thought finished, and what found it. |
 | [What the fixes cost](runs/cost-of-the-fixes.md) | Typing and saving take about 1 ms longer than at dde8ae29, at three tenths of the full size. One run was far slower. |
 
 ## Words
 
-R1 to R17 are the rules in [docs/design.md](../docs/design.md), which has the full vocabulary.
+R1, R2 and so on are the rules in [docs/design.md](../docs/design.md), which has the full vocabulary.
 
 | Word | Meaning |
 | --- | --- |

@@ -13,3 +13,5 @@ first use one class hold both carriers. If the initialiser then waits for a lock
 | A platform thread for each request | It cannot hang so, but thousands of long polls would each have a stack. |
 | Initialise every class at the start | Slower starts, and libraries' classes cannot be listed. |
 | **Double the carriers for each second in which a new virtual thread cannot run** | Built. The staged hang ends, and the number then goes back to two. |
+
+The hang did not recur in the 94 rounds of seed 4101. So it is no longer listed as open, though its cause was never proved.

@@ -36,4 +36,4 @@ so that part of the test became a scene in which two homes stay behind.
 ## What is left
 
 - Time it: `./quillhouse bench catch-up --scale 0.25 --runs 1` on three cores, before and after.
-- Try holding back the compilers, which [take more than the node's own work](../bugs/five-seconds/catching-up-on-full-processors.md).
+- The compilers [take more than the node's own work](../bugs/five-seconds/catching-up-on-full-processors.md). One has [since been held back](answering-while-catching-up.md).

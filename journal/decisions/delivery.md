@@ -32,9 +32,10 @@ older items. So a user's first poll without a record leaves a mark.
 
 ## A flash to 200 customers
 
-`bench delivery` has run once, with three nodes, the deliverer and the customers on four cores of a machine whose load average was 230.
+`bench delivery` first ran with three nodes, the deliverer and the customers on four cores of a machine whose load average was 230.
 The last customer had a flash after 293 ms in the median and 436 ms at worst, against a target of 250 ms. The sign-off itself took 131 ms.
-It has yet to run on a quiet machine.
+That miss was the machine's. With no change for speed, on four cores that ran nothing else, one run of 15 s with TLS had 135 ms in the median and 181 ms at worst.
+The sign-off itself took 94 ms of that.
 
 ## A try at breaking it
 
@@ -52,3 +53,21 @@ Somebody who had not written it pushed to seven mock customers from three real n
 
 Reading showed one more fault. Nodes were asked in the order of `cluster.json`, so a silent first rack of ten would have cost each turn 10 s. The racks now alternate.
 A pause between the check of the turn and the write can still send one old post, so customers must keep the highest version.
+
+## Revisions in order
+
+The [independent check](../runs/promise-checks.md#seed-4101-at-fbd07aaa) saw a customer get revision 2, and 13 s later revisions 1 and 2. The feed lists a revision while an earlier one is delayed in another lane.
+The deliverer posted it, and remembered to leave the earlier one out. Its successor did not have that memory. `FeedLanesTest` now stages such a feed. That this run had one is inferred, and not read from its logs.
+
+| Option | Why not |
+| --- | --- |
+| Save what each customer has had with its place | A deliverer can die between the post and the save. |
+| Never post a revision that the ledger shows to be overtaken | This was my first thought. A customer who was down would miss a correction that an update had followed. And of two deliverers that overlap, one could skip what the other is retrying. |
+| Hold a revision back until nothing is delayed | A kill would wait for another story's homes. |
+| Post all earlier revisions that this deliverer has not posted | After each restart, yesterday's corrected words would go out again. |
+| **The node puts before each revision the earlier ones that may have come out since the customer last had everything** | Chosen. Nothing but killed words is left out, so every deliverer posts the same sequence. |
+
+The ledger is read for the entitlement anyway, so this costs no request. A takeover can now repeat an item's revision of the minute before.
+It relies on the same bound as `cursor=recent`: a sign-off is filed within a minute of being taken. One that took longer, and was then also overtaken, is treated as before.
+
+A second run of the check, from before the fix, did show it. The feed listed revisions 1 and 3, and 51 s later revision 2, a correction. One customer was never pushed that one, and two got it after revision 3.

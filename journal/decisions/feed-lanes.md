@@ -26,7 +26,7 @@ Only the last was built. The others' figures are worked out, for 30 nodes and 1,
 
 - Lane N lies in the shard of the story id `laneN`, so it means the same after a move or a restore.
 - A writer tries the main lane, then the lowest lane in reach, then the lowest with its story's homes. So one dead triple opens one lane.
-- A lane is opened by an order that reaches two racks, and all nodes in reach, before anything is filed there. A node that hears
+- A lane is opened by an order that reaches two of its homes before anything is filed there. A node that hears
   of it late reads it from its start. A repair and a restore find lanes by their stories' names.
 - A reader passes over a volume that it cannot read if a later one has been begun, and names it in its cursor like a delayed item.
 - Homes that are silent, or at which a read has just timed out, are not waited for.
@@ -66,8 +66,38 @@ no run had shown it: *during* a cut between whole triples, the side with the mai
 Two of a lane's own homes must now know of it before it is used. The reads run beside the poll's own: none on three nodes, and ten on thirty.
 The price is that `delayed` is above 0 while any triple is out of reach, since a dead triple looks like one that is signing off beyond a cut.
 
+## A kill's second
+
+In seed 4101, three kills took 1.07 to 1.88 s to reach the feed just after a triple died. The logs show no timeout. The three live nodes had restarted about
+10 s before, on full processors, and one took the controller over just then. Two of the kills ended within 0.1 s of each other, on different nodes, which suggests a shared wait.
+The third took 0.88 s on a node whose polls took 0.83 s, which suggests none.
+
+So we timed each step of a sign-off, in the same round with six nodes and 40 laptops on four cores. A kill is about 14 reads and writes in a row, and had three other waits.
+
+| Wait | Before, ms | After, ms | Change |
+| --- | --: | --: | --- |
+| Opening the lane | 165 to 2,156 | 202 to 1,014 | It waited for every node that had been in reach as it began, even one that then died. Each request also waited for its own entry to be written twice, behind the others'. It now needs only two homes to gossip the lane's order. |
+| A kill's wait for the cluster's time | 16 to 680 | 0 to 20 | It now counts from the request's arrival, and comes after the first two reads. A slow reading of a clock no longer replaces a quick one of the last 2.5 s that it agrees with. |
+| A write, or a read that had just been cleared, whose homes die | 2,500 | 25 | `HomesWatch` ends it. Both figures are from the code, since no trace showed this wait. |
+
+Two short runs timed a kill from the editor to a waiting customer, on six nodes and four cores with no other load. Each had four turns, with the live nodes freshly started.
+
+| The kill is sent | Before, s | After, s |
+| --- | --: | --: |
+| 20 ms before the triple dies | 0.34 to 0.41 | 0.24 to 0.36 |
+| As it dies | 0.31 to 0.39 | 0.22 to 0.30 |
+| 0.7 or 2 s after | 0.10 to 0.16 | 0.09 to 0.16 |
+
+**On full processors the second is still missed, and the run after the changes was the worse:** 7 kills of 16 missed it before, and 10 after. Everything
+was slower in the second run. The start took 82 s against 65, and the slowest match 29 s. The machine was shared, at a load average of 100. We did not
+show that this was the whole cause: pollers that wait less for the clock also ask more often. Each step then takes 30 to 600 ms, so only fewer steps would help.
+
+We did not file the request while the lane is being opened. If the opening failed, words that got 503 could go out whenever that lane was next opened.
+
 ## What is left
 
+- A kill that was filed just *before* its lane's homes died is `delayed` until they are back, for a customer who had not read it yet.
+  That happened to three of eight kills that were sent 40 ms before. Filing each kill in two lanes would close it.
 - A lane is never closed. Each adds up to about 400 characters to a cursor on 30 nodes, and more while it has a delayed item.
 - A node's first request after a triple stalls waits 2.5 s, and so does one about every minute after that.
 

@@ -1,9 +1,10 @@
 # What a key costs on many nodes
 
-A crowd is gathered on as few triples as it needs, and a guest drops a story once it has steered its laptops away.
-The desk on 30 nodes fell from about 15.5 cores to about 14, so **the target of 6 is missed**; batching that reached 9 is not turned on.
+A crowd stays spread over all nodes: gathering it on a few triples took the desk from about 15.5 cores to 14, but made fifty backlogs
+[five times slower](merging.md#gathering-crowds-is-the-cause), so we removed it. **The target of 6 cores is missed**, and batching that reached 9 with gathering is not turned on.
 
-**Gathering makes fifty backlogs [five times slower](merging.md#gathering-crowds-is-the-cause)**, which we learned after keeping it.
+The design that lost is in bfedfb24 (gathering), 910159f4 (guests that leave, and the test) and 1a4cb995 (the recorded messages). The three commits that begin with "Revert" remove it.
+The rest of this entry was written while it was in, so rows 2 to 8 below all have it, and only row 1 is today's product.
 
 ## The problem
 
@@ -61,8 +62,12 @@ We did not build first-fit, in which a laptop goes to the first node with room. 
 **Guests that leave.** A guest followed a story for 20 s after it had steered its last laptop to a home, and so kept all three homes from being passive.
 A typist changes story each minute. This was not timed apart from gathering.
 
-**The third vote.** Rounds of pledges fell from 17 a second on each node to under one. It is [not applied](../unfinished/third-vote-floor.md), because a fault test fails with it.
-Its price is that while one home is slow but not suspected, each save waits 12 ms, where it waited 2 to 9.
+**The third vote.** A node with 50 saves a second or more waited at least 12 ms before it asked for pledges. Rounds of pledges fell from 17 a second on each node to under one,
+and the desk from 14.1 cores to 12.5, in one noisy run. Its price is that while one home is slow but not suspected, each save waits 12 ms, where it waited 2 to 9.
+
+**That design lost.** It passed 300 seeds of the simulator, but in `StandInTest.aRackThatLosesPacketsIsStoodInForWithoutABreak` a reader then waited 439 ms, where under 200 are allowed.
+Ten milliseconds cannot explain that by themselves, so other packets were probably lost, and showed a gap in standing in. We did not find the cause, and one noisy run does not pay for a slower failure.
+Commit 85801579 holds the patch, as `journal/unfinished/third-vote-floor.patch`.
 
 ## Why rows 4 to 8 are off
 

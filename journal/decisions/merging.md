@@ -3,7 +3,8 @@
 A Java laptop works out a backlog's text and its difference on another thread, and shows them up to a second later, so that keys typed on top of it find
 slower laptops ready. A guest node loads a saved page straight into its history, and a first download is merged like a backlog.
 
-**At full size every target is still missed, and one run of fifty backlogs took 67 s to save, for a reason that we have not found.** See [the last section](#at-full-size).
+**[At full size](#at-full-size) every target is still missed.** One run of fifty backlogs took 67 s to save, because of [the gathering of crowds](#gathering-crowds-is-the-cause), which we then removed.
+[A later entry](merging-once.md) has the cure for the relay storm, and a second cause of the slowness.
 
 ## The problem
 
@@ -120,7 +121,7 @@ Run that case with the nodes' flight recordings before anything else. We also do
 
 So a crowd opens more slowly than with the release. The ratio is about that of 32 threads to the 24 that merges may now use, and those free processors did not save the typists' p99.
 
-## A relay storm, seen but not fixed
+## A relay storm
 
 We gave 96520a1d [counters and a sampler of the core thread](merging-counters.patch.txt), and ran the full case twice, for at most 90 s each.
 **Neither run ended, so there are no times.** The limit was too short, and the machine was not quiet: its processors waited 948 s for their host's, and ran for 2,594.
@@ -177,5 +178,4 @@ The generator was 63 to 786 ms late at p99, so only the large differences count.
 | 3 | With gathering | 343 | 37.6 | 40.7 | 31.7 |
 | 3 | Without | 233 | 7.3 | 20.8 | 1.2 |
 
-Those commits saved the desk about 1.5 cores of 15, which is not worth this. **They should be reverted, unless the relay storm is cured.** They are still in, since the
-revert has not been through the suite. It applies cleanly and compiles. Even without them, fifty backlogs are slower than the 4.3 to 5.0 s and 9 to 11 s of 84e0c135, for a reason that we have not found.
+Those commits saved the desk about 1.5 cores of 15, which is not worth this. **So we reverted all three.** Even without them, fifty backlogs are slower than the 4.3 to 5.0 s and 9 to 11 s of 84e0c135, for a reason that we have not found.

@@ -43,4 +43,59 @@ Placing only the marks near the screen cannot work, since where a mark lies is k
 
 `bench browser` ran once at 1d2d9560, at a scale of 0.1, on three cores of a machine whose load was 135. Every copy was equal. It **missed** four of its five targets:
 1,686 and 1,277 ms to open, a p99 of 70 ms from key to paint, and 169 ms for the worst key in a merge. Its own keys were 8 to 13 ms late, so it is void as a timing.
-It has yet to run at full size on a quiet machine. If opening misses there, the next step is to decode pages on a worker.
+
+## At full size, on four busy cores
+
+Three nodes, 150 light laptops and Chromium shared four cores of a machine whose load was 60 to 110. Light laptops show no carets. **Every target was missed in every run**, and
+none is a fair timing. Two had the profiler on, and failed because the others had stopped typing first. The other failed [its check](../bugs/editor/an-early-key-waited-for-every-stamp.md).
+
+| Code | First open, ms | From its own copy, ms | Key to paint p99, ms | Worst in a merge, ms |
+| --- | --: | --: | --: | --: |
+| 38992134, profiled | 3,943 | 3,596 | 155 | 230 |
+| 38992134 | 2,601 | 1,948 | 2,992 | 213 |
+| With all that was kept below but the last row, profiled | 5,526 | 4,514 | 149 | 157 |
+
+The worst gap was the second run's stall, which is fixed. With nobody typing, a profiled first open of 1,755 ms went like this:
+
+| Part | ms |
+| --- | --: |
+| Starting the page, until the first chunk | 290 |
+| Decoding 255,000 edits, a third of it inflating | 322 |
+| Filing them | 248 |
+| Receipts, storage, messages, collecting garbage and waiting | 450 |
+| Putting the text in order | 224 |
+| Building the text, and mounting the editors | 166 |
+
+Copying the story's bytes once would take under 10 ms, so the hardware is not the limit. The time goes on cold code, and on cache misses among half a million small objects.
+
+| Change | Alone | Kept |
+| --- | --- | --- |
+| Store receipts once for each write, and not for each page | Medians of three: 2,028 to 1,942 ms, and from its own copy 1,489 to 1,246 | Yes |
+| Copy ASCII of up to 160 bytes without a `TextDecoder` | 1,942 to 1,845, and 1,246 to 1,322. The profile had 39 ms in those calls. | Yes |
+| Both of those, in five more turns | 1,990 to 1,742, and 1,498 to 1,395 | |
+| Decode pages on a worker | 1,742 to 1,837, and 1,395 to 1,446 | No |
+| Compare marks' positions before their ids | No change in the profile | No |
+| Read 300 marks in a slice, and not 1,000 | The same work. A slice had taken 15 to 25 ms, where 5 was meant. | Yes |
+| List a field's changes without filtering every mark | It removes a task of up to 22 ms that ran four times a second. Not timed afterwards. | Yes |
+
+Single opens of the same code ranged from 1,371 to 3,098 ms, so **none of those differences is beyond the noise**.
+
+I expected the worker to save 280 ms. It took about 270 off the page's thread and put 150 back: 83 to receive rows, 38 to find their authors again, and 28 to post pages.
+With idle cores it might still gain 5%, which is not worth 200 lines and a second thread. It is the commit "Decode a long story's pages on a worker", and the next one removes it.
+
+Opening the story while the editor's script loads was not tried. The review must be listening before a catch-up ends, or it cannot say what changed while the user was away.
+
+A large gain needs fewer objects: spans and pieces in typed arrays, as in Java, or pieces that are made only when they are read.
+
+Last, b56a2f64 ran once each way at a scale of 0.2, with 30 real laptops on the same four cores, at a load of 30 to 40. Every copy was equal. The marks made no clear difference.
+
+| Marks | First open, ms | From its own copy, ms | Key to paint p99, ms | Worst in a merge, ms |
+| --: | --: | --: | --: | --: |
+| 4,000 | 1,270, missed | 752 | 38, missed | 98 |
+| 0 | 1,123, missed | 880 | 43, missed | 117, missed |
+
+## A backlog is still merged in slices
+
+In that profile 40,000 edits took 2.8 s of the page's thread: 0.8 to decode and place them, and 1.9 for CodeMirror to take their changes. Merging in bulk would mean ordering the text and
+building the document again, which are the last two rows above, or about 390 ms in one task. A key may wait 100. So it was not built, and fifty backlogs stay slow in a browser.
+A slice places edits for 5 ms, but takes about 17 with the editor's part. If the worst key in a merge misses on a quiet machine, try a shorter slice first.

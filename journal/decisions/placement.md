@@ -134,7 +134,7 @@ the cluster:
   At 90 nodes and 7,500 laptops the p99 was 155 ms against 125 before, with no fewer
   packets, so it was removed. The two builds also differ in other commits.
 
-The runs are in `trials/results/placement` and `trials/results/current`. Some name a commit as it
+The runs are in `trials/results/placement` and `trials/results/earlier`. Some name a commit as it
 was before a rebase: 8782c81 is de5d6059, 9e1f41cd is 7210bd4b, and 51ef3224 is 80ff4219. The swapped
 search in triples was stopped before it wrote its file, so its 85 ms is from its log.
 

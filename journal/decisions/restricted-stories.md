@@ -106,7 +106,22 @@ The independent check paused a node that had been sent a grant, removed the user
 | **Refuse any bare change for 5 s after a stall of 1.5 s** | Chosen, in `Stalls`. A removal takes 3 s while a node is away, so a node that missed all of one has had such a stall. |
 
 A `PATCH` of fields could clear a later embargo in the same way, and a customer's record could bring back an old purchase. Both now make the same check.
-No node can see a delay that was only on the caller's side.
+
+### Held up before it reaches a node
+
+No rule closes this while a bare change must work. Take two runs. In one, Ana restricts a story and then opens it with a bare DELETE. In the other, she sent that
+DELETE before the PUT, and a proxy held it. The node gets the same bytes at the same times, and the interface demands that the first run's story opens. So the second's does.
+The answers are still those of one order of the requests, since one that got no answer may take effect at any later time. But Ana may not expect that.
+
+| Option | Outcome |
+| --- | --- |
+| A bare change may only narrow the list | Exact, and the rule to build if the interface may change. Every bare DELETE would get 428. |
+| Refuse a bare PUT of a list that the story has had before | Adding somebody again would get 428, and a grant that was never repeated would still land. |
+| Redirect a bare change to an address with the tag in it | Exact unless the proxy follows it, but plain `curl` would change nothing. |
+| **Drop it if its caller has hung up** | Added, though we had turned it down as the only guard. A caller who gives up closes the socket, and TCP delivers that behind the late request. The shipped balancer passes it on. It misses a proxy that does not, or a close that is delayed by itself. |
+
+Looking again found a hole *with* `If-Match`. A PUT of the unchanged list passed for a repeat, and kept the tag. So a manager who gave up on a grant, and saved the old list
+to be sure, could still have the grant land. A request that names the present tag now always makes a record.
 
 ## Why a guessed id can be told to be taken
 
@@ -142,4 +157,10 @@ has a new identity. No message changed.
 On six real nodes, an outsider's Chromium had the story open through a guest node while it was restricted. That was done with no cut, with the guest cut off, and with the guest and a home cut off together.
 A member then typed a secret, and tried to mention the outsider in a comment. Both of those nodes answered the outsider 404 or 503, with empty lists, counts and "For me". The outsider's old and new tabs said that they had no access.
 
-The search of the outsider's socket frames for the secret, the comment and the member's presence found nothing, but **it proves nothing**: its control found nothing either, probably since the script overwrote its own record. It needs repeating.
+The search of the outsider's socket frames for the secret, the comment and the member's presence found nothing, but **it proves nothing**: its control found nothing either, probably since the script overwrote its own record.
+
+It was repeated as a test in `restricted-story.test.ts`, by somebody who had not written restricted stories, on three real nodes and once on six, so with guests. A removed user and an outsider each have a tab from every node.
+One member only opens the story, and another comments and mentions both. No tab was sent either name or the comment, and all were once their users had been added. No node failed meanwhile.
+That control failed at first, because a download is compressed. So the test now inflates the frames.
+
+Reading suggested a leak, since a node that lacks a story's list takes a laptop's presence before it has a read quorum. But nodes send each other the list before any presence.

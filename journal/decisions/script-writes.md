@@ -88,6 +88,25 @@ that it did not see. That puts a write and a key in an order, and each home sees
 
 The first is the one to build if a dispute ever becomes cheap.
 
+### A second look
+
+Another reader tried again, and also found none. "Only on the very text that it named" has two readings.
+
+- **No node begins a write unless its tag is current.** That holds, however late the request is. So does "never after another script's write".
+- **No write appears after a read has shown a later key without it.** That fails for up to 30 s, and needs a change to how edits are saved (R5).
+
+Let A hold the write and fail, and let B and C save a key and answer a read. Their votes for that key must have killed the write, since nothing else need happen before the read.
+So a home that has voted for such a key must never vote for the write. But today a home votes for every valid edit, in any order, and a logged edit leaves a disk only by a dispute.
+Any exact rule is therefore a new way to refuse and drop a logged edit, with a check on each key's path. The first option above is one, and "a key cancels" is the other.
+
+| Also tried, on paper | Why not |
+| --- | --- |
+| Save the plan unseen, and show it with one small step | That step can be alone on A in the same way. |
+| Decide the write in the ledger first | Keys are not in the ledger. The decided write then lands beside later keys, as it did in the first release. |
+| Have B and C log it before A does | The only copy is then in A's socket, or on B when B fails. |
+
+For a PATCH, the second reading cannot hold at all. Typing elsewhere may not refuse one, and no node knows whether its answer arrived.
+
 ## Wrong guesses
 
 - We first listed that open case as a limit of any system. A second reader showed that it is not.

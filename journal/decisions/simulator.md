@@ -186,3 +186,18 @@ written later, and are not driven.
 Work takes no time here, so it says nothing about overload of the processor. RocksDB, Netty, TLS and
 Helix are not in it: a node's write is whole or absent, and a corrupt disk is one that reports it.
 Slow readers are mostly made by pretending that a queue is long.
+
+## New seeds on the last build of 0.2.0
+
+Over 20,000 seeds from 40,000,000 passed at 38992134. The eight large scenarios of `quillhouse model` held there too, in 54 million states.
+
+At f0c71d1c, **seed 50000215 fails**: two racks do not answer a read while the third is cut off. Two of its five nodes die in the first half second, and a third is cut off at 2.2 s.
+The last two pledge every edit, but one has no witness left to note that, and so says nothing. By its trace this is the listed stall of a node whose witnesses go within 5 s of each other.
+The oracle allows that stall at the end of a run, but not in this earlier check. We left the oracle as it is. Nothing is lost or wrong up to that point.
+**Seed 60000894 fails in the same way,** with nine nodes: one witness dies, and the other's rack is cut off 1.7 s later. Release 0.1.0 had no witnesses, and would have gone on with those two homes.
+That search ran for half an hour on two starved threads, and passed over 5,000 other seeds.
+
+At af76c0e1, five minutes on 32 cores ran over 20,000 seeds from 70,000,000, and four failed.
+Seeds 70006684, 70008988 and 70012217 fail the same check of two racks. We did not read their traces.
+**Seed 70018035 is of a new kind.** With a cloned laptop, a wiped disk and one-way cuts among its faults, a node delivers the clone's steps 10 and 11, and the oracle has not seen step 9 published.
+The receiver may have had that step as its own, in which case the oracle is wrong. There was no time to find out.

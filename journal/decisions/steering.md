@@ -56,7 +56,7 @@ to 163, 190 to 196 and 1,670 to 1,697.
 
 ## Spreading a large audience again
 
-Crowds have since come to be [gathered on a few triples](many-nodes.md), and are spread only among those.
+We later tried [gathering crowds on a few triples](many-nodes.md), and removed that again.
 
 At first nothing did: after a rack had failed and returned, the hot story's readers stayed on the
 other two. Now a node with many of a story's laptops asks one other node each second how many it has,

@@ -77,3 +77,6 @@ In Chromium against three real nodes, on a desktop and a phone's viewport, onlin
 | Ctrl+Backspace; Redo | One letter went. Redo did not know suggestions. | A word goes. Redo makes it again. |
 
 Two users' suggestions in one word still spoil each other, and say so. Suggesting offline, and accepting on a phone, worked at once.
+
+A third person looked at the screenshots. A struck-out 12 and its 13 touched, and read as 1213, so there is now a sliver of space between them. A card also showed a pilcrow
+for the line break beside the passage, as if that were being changed.

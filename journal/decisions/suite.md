@@ -81,3 +81,8 @@ Each of four runs in a row failed one or two of 2,900 tests, nearly always diffe
 The Java tests and the linter now run at a lower priority than the browser's, since the simulator and the model fill every core for minutes.
 They also run in alphabetical order, which puts those two after the tests of real processes. One run at 27991a44, with little beside it, took 16.2 minutes for 3,027 tests, so the 15 are still missed.
 A browser test that fails now prints what its pages showed. The first time, that gave the cause at once, after a wrong guess from the message alone.
+
+## Two cores again
+
+The suite now takes about 290 CPU minutes, so it would take about two and a half hours on two cores. We tried at 38992134, on two cores of a full machine, and stopped after 46 minutes, still in the browser's tests.
+One of those had failed, "an upload that breaks off saves nothing", and stopping the run lost its message. So **the suite has not been shown to pass on two cores** since it grew.

@@ -105,3 +105,10 @@ Moves added two rules:
 - A cleared home first waited for any third or former home that answered. One whose story did not load stalled it for good, in 3 of 170 runs of dense disputes. It now waits a second.
 - A machine that has missed time is not cleared. Reverted with its memory, it goes on counting writes under the same incarnation, and could
   pass its witness's number. The same could hide a revert that is followed by a reboot before any peer is reached.
+
+## Two questions from a reading of the code
+
+A reader who compared docs/design.md with the source raised these. Neither was tried.
+
+- `Voter.report` and `PledgeRound.tick` pass on a pledge before it is witnessed. We think that this is safe: it only makes another home pledge, or a read wait, and a save counts only pledges that were witnessed.
+- `SourceRule.mayYetBeFoundOld` lets a cleared home be a source before both other homes have greeted it. R16 does not name that exception.

@@ -915,3 +915,48 @@ In the independent check, `forgery` offers at most 1.5 s after its cut, so the l
 
 Scripted scenes that isolate nodes now run without the access lease, as they did before it existed ("Test the other rules without the access lease"). That covers the 18 cases above, and all pass.
 They no longer run with it; the random simulation does. `CopiedFolderTest` also puts back a file that a compaction had removed, where it threw. Neither change has had a second reader.
+
+## The last second readings
+
+The reader wrote none of these changes, and no product code.
+
+| Change | Verdict |
+| --- | --- |
+| `trials/promises` since 53bbe53e: the old rounds, judges and spoilings | As strict. No limit moved, and all the old spoilings remain. `bareStop` excuses only what promise 19's limit names. A share's earlier stories have shorter histories than typed ones, and are not compared after each round, which is **a little looser** than one whole run. The load is heavier. |
+| Its judges of promises 31, 33 and 34, and of F1 and F2 | True to the documents. F1 does not count the time of attempts that the editor abandons, as its README says. |
+| Its judge of promise 32 | It was **too kind in three ways**, now mended. It judged nothing in a run that was cut short. It let a buyer be served killed words, and buyers alone ask for those as HTML and NewsML. It let a buyer get 404 for an item that had been listed to it. |
+| `PROMISES.md` | It lagged docs/promises.md in 22, 31, 34 and 35, and now promises as much. It still lacks the limits that were added to 19 and 21, since it may not gain any. |
+| Scripted scenes without the access lease | Right, since the lease had emptied them, but **looser**: twelve classes no longer ran as real nodes do. They now run both ways, and pass. The few scenes that need two isolated homes to save still run only without witnesses or the lease. |
+| `CopiedFolderTest` puts back a missing file | As strict. That is what `rsync` does, and no assertion changed. |
+| `QueuedReadsTest` | It took any error for the refusal. We demanded "short of memory" again, and that **failed**: the read is refused earlier, by the node's core, as "cannot be sure". It now demands the 503. So this test does not reach the renderer's own refusal. |
+| `access.test.ts` | As strict again: Shift+Tab must reach the first control, and Tab alone must then reach all. |
+| `FeedCheck`'s 410 for another load's words | As the last reader found. A run on one machine has one load, and is judged as before. |
+| The standby tests' 241 ms | **Still looser, and nobody asked for it.** The tests are exact about the product, which was made slower on purpose, so that laptops do not move on full processors. The known issues have the miss of the target for a failure. |
+| The fault run's light watchers and compressed record | Two readers have judged them above, and `trials.faults` has not changed since, but for `FeedCheck`. |
+| `sign-out.test.ts`, `wire-feed.test.ts`, `BackupFileTest` and the planted bug `unclean-newcomer-votes` (not listed) | The first is strict again, since it waits for a 401. The others are as strict. |
+
+This reader's own changes only add demands, but for one spoiling's pattern ([why](promise-checks.md#promise-35-and-a-stricter-judge-of-delivery)). Nobody else has read them.
+"Replace a dead host of ZooKeeper though another member is empty" changes a rule, and with it one expectation of `RejoinPolicyTest`: a copied member beside an intact one is now let in if a fourth node has seen no more than they hold.
+Seven new cases demand the wait. `EmptyMemberTest` is no longer expected to fail, and waits for the replacement where it slept 15 s.
+
+The same reader then read every test that has lost a line since 38992134.
+
+| Change | Verdict |
+| --- | --- |
+| `RejoinPolicyTest` | **Looser in one expectation, because the system is weaker there.** ZooKeeper can now forget a write after an emptied member too, if no node that answers remembers it. That loses no text by itself, and buys the replacement of a dead host. |
+| `EmptyMemberTest` | Stricter in that it must pass. It no longer bounds the replacement by 15 s. |
+| `SignOffLimitTest`, `EmbargoClockTest`, `ClusterTimeTest`, `RestrictedStoryTest`, `SealedPagesTest`, `ScatterGatherTest` and `ZooKeeperFolderTest` | As strict: new arguments and new cases. |
+
+"Let a fetch fail on Firefox's cut line" changes `firefox.test.ts`, which failed by chance when the page asked another node for sign-offs while the test had cut its line. Firefox reports that as an error of the page,
+and Chromium does not. Only a request that got no answer is passed over, and one that CORS refuses still fails the test.
+The new `SignOffLimitTest.aFullStoryLoadsThough…` showed its bug only if enough threads happened to race. They now all wait for each other before they claim.
+A second reader finds the first **a little looser**, and sound: it passes over that one message even when no line is cut, but a rejection that the page leaves unhandled still fails. The second is as strict.
+
+"Have the check's forger obey Reopen" came after [a run that it ended](promise-checks.md#seeds-6101-to-6103-at-3edabaf1). The forger now subscribes again when a node tells it to, as the protocol demands. Its 10 s, its offers and the judge are unchanged.
+
+"Leave another load's killed words to that load" changes `FeedCheck`. It demanded to know the kill behind a 410, though it keeps no sign-off of another load's stories, so every such 410 failed.
+It now passes over those, as it does everything else about such stories. Their own load still judges the same words. A run with one load is judged as before ([more](separate-machines.md#faults-at-full-size-at-f7fde6cb)).
+
+A second reader found "Have the check's forger obey Reopen" as strict. It has the same ten seconds and the same judge, and counts each story once.
+
+A second reader found "Leave another load's killed words to that load" as strict with one load, which its new test shows. With several it is **looser**: a wrong 410 is seen only if the story's own load gets one too. The old rule failed every right one there.

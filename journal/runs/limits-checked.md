@@ -1,7 +1,7 @@
 # The limits, checked
 
 An entry belongs in [docs/limits.md](../../docs/limits.md) only if no system can fix it. Somebody who wrote none of them checked each proof,
-by asking three things. Do the two situations really look alike to whoever must answer? Do the brief or the promises really need different answers?
+by asking three things. Do the two situations really look alike to whoever must answer? Do the agency's brief or the promises really need different answers?
 And would another design get round it? This was reasoning only: nothing was run. The three that fail have since left the list.
 
 | Entry | Verdict |
@@ -20,3 +20,18 @@ And would another design get round it? This was reasoning only: nothing was run.
 | Two snapshots can lose a saved edit. | Holds. Every disk and message is as after a power cut. That it takes two, and not more, is a choice. |
 | A machine that is reverted with its memory can give old text. | Holds. It matches a pause, which must not stop the story. |
 | No node is replaced if a host of ZooKeeper dies before an emptied member has caught up. | **Fails.** The proof shows that a confirmed write to ZooKeeper could be undone. Here that does no harm, since the nodes write its data back. Two members could start afresh. |
+
+## A second reading
+
+Another reader, who wrote none of them, asked the same of five more. This too was reasoning only. The list of limits is closed: it takes only the first
+release's bugs that have such a proof, and not the stall after a reboot. The first four below are not in it, but beside their promises, and stay there.
+
+| Entry | Where it is | Verdict |
+| --- | --- | --- |
+| Staff can tell that a guessed id is taken. | Promise 31, access.md | [The proof](../decisions/restricted-stories.md#why-a-guessed-id-can-be-told-to-be-taken) **holds for those who may write**. Refusing in both worlds breaks "a story exists from its first edit", and a decoy gives one id two texts. For a `reader` it follows only from our interface. access.md gave the writer's reason for all staff, and is corrected. |
+| Whoever has a backup's receipt keys can forge receipts. | Promise 16, operations.md | **A choice.** With public-key signatures a backup would need only the key that verifies. That would cost a signature for each delivery. |
+| After a restore, customers can hear of the kill of an item that never went out. | Promise 19, wire.md | Holds. In one run an update after the backup sent the words early, and in the other it did not. The restored cluster is the same, and the first run's customers must get the kill. Only a customer knows which run it was, so it takes a feed that trusts what each says it has. |
+| Of two addresses given to one link at once, one is kept. | Promise 33, formatting.md | **A choice.** A link has one address, so one must win. But a card could show the other, as it does for a field. |
+| Two homes that reach nobody else cannot both save and recover. | Was in limits.md | The proof holds. But it explains what is left of the stall after a reboot, which is a known issue. **Moved to design.md.** |
+
+Each of the nine entries that remain in limits.md was a listed bug of the first release, and passed the first reading.

@@ -810,3 +810,79 @@ The whole check ran once, as two shares and `MACHINES=1` side by side, with 6 no
 - **F1.** Three of 16 kills took 1.07 to 1.88 s to reach the feed while a triple was down.
 
 A lost site cost 0.18 and 0.52 s. `--doctor` was not run on these records.
+
+Another reader ran it on them later, and it **caught all 151** spoilings.
+
+## Promise 35, and a stricter judge of delivery
+
+The round `courtroom` has a browser fetch stories ahead while a home loses its disk and another stalls. The judge of delivery gained three demands, which
+[a second reading](changed-tests.md#the-last-second-readings) found missing. The three records of seed 4101 were judged again, and showed nothing more. They lack the times that two of those demands need.
+
+**Seed 5001 broke nothing**, at cef35d70. It had only `warm-up` and `courtroom`, with 3 nodes and 10 laptops on two full cores, and no optimising compiler.
+Each copy had 16 to 22 of a colleague's words, and lacked none that was saved before it was asked for.
+
+All 11 new spoilings were caught. In this small record `--doctor` reported one old spoiling as missed. The judge had caught it, but said that two items were lacking, where the doctor looked for one. It now takes either.
+
+The deliverer then stopped leaving out overtaken revisions, so the judge now excuses only killed words. **Seed 5002 broke promise 7**, in 34 of 61 cases, and held all else. It tried that judge
+just after 0ee0b106, at the same size, with `dead-deliverers`, `held-up-grants` and `browser-review`. Its two cores were always full, and copies took up to 14 s to match.
+
+## Seeds 6101 to 6103, at 3edabaf1
+
+The fixes that these runs led to came after this commit, and only [seed 6104](#seed-6104-at-af76c0e1) has run on them. Each part ran once, with the usual load and limits. **Each had 16 cores, where seed 4101 had 10 or 11**, since those had been far busier than the 60% that the check asks for.
+So these times do not compare with that run's, and do not show that its misses are cured.
+
+| Seed | Part | Rounds | Edits | Busy in calm, % | Slowest match, s | Broken |
+| --: | --- | --: | --: | --: | --: | --- |
+| 6101 | Share 1 | 29 | 174,775 | 73 | 2.5 | none |
+| 6101 | Share 2 | **2 of 29** | 29,874 | | 0.9 | Unfinished |
+| 6101 | Machines | 37 | 262,708 | 89 | 4.1 | **14** |
+| 6102 | Share 1 | 29 | 214,458 | 75 | 3.4 | **16, 19, and 18 with 24 and D4** |
+| 6102 | Share 2 | 29 | 269,319 | 74 | 7.0 | **7, D2, F1** |
+| 6102 | Machines | 37 | 266,161 | 84 | 5.5 | **7, 14** |
+| 6103 | Share 1 | 29 | 169,062 | 70 | 3.9 | **D4** |
+| 6103 | Share 2 | 29 | 252,410 | 65 | 5.1 | **7, F1** |
+| 6103 | Machines | 37 | 249,023 | 75 | 4.8 | none |
+
+**No seed passed. No saved edit was lost in 1,887,790**, and promises 15 and 31 to 35 held. A lost site cost 0.20 to 0.43 s.
+
+- **14, seed 6101: half the shards saved nothing for 48 s**, in `power+one-stays-down`, until the dead node was back. Two rounds earlier n5 had replaced n2, and it still held 1,011 shards.
+  So its witnesses were its fellow homes n0 and n1, and it was n1 that stayed down after the power cut. That is a [known issue](../../docs/known-issues.md#stalls-which-lose-nothing).
+  We had been warned that this order of rounds would meet it, and chose not to add a wait that would hide it.
+- **14, seed 6101:** after a power cut that cost a disk, all was saved and read in 5.57 s. Five are promised.
+- **Seed 6101's second share ended in its third round**, and was not run again. The forger could not open its stories on n3 in the 10 s in which n3 handed their shards back after `dead-node`.
+  A node then sends `Reopen`, which that hand-written client ignored. We think that this was the cause, but it kept no record of what it was sent. It obeys `Reopen` from seed 6102 on.
+- **7, seed 6102:** both misses were in `site-lost`, where all nodes restart together late in the run, with the cores 98% busy. Laptops still had unsaved keys near the limit, and with a power cut after it.
+- **14 and F1, seed 6102:** the power cut that cost a disk took 5.08 s. One kill of 16, sent just as a triple died, took 1.02 s.
+- **7, seed 6103:** `site-lost` again.
+- **F1, seed 6103: four kills took 5.4 to 17.7 s.** `urgent-kills` followed `dead-node`, and n0 had got back only 493 of its 512 shards when n3, n4 and n5 died. By their logs, n1 and n2 then waited for their witnesses.
+  Each kill took about 2.8 s to be acknowledged, and polls took 5 to 7.5 s. We think that a volume of the feed was in one of the other 19 shards, and have not confirmed it.
+- **D4, seed 6103: a kill had lost its slug and language after the restore.** Its item's embargo ended during the backup, and the kill was taken within half a second. The backup seems to have lacked the record that the words went out.
+  [wire.md](../../docs/wire.md#after-a-restore-or-a-rebuild) says that such a kill has no slug, but also that it has no reason, and this one kept its reason. Customers got the kill, with the right revision. We left the judge as it is.
+
+### The wrong answers of seed 6102
+
+The causes are from reading the code. We did not stage them.
+
+- **19: one wrong clock broke an embargo.** In `clock-hours-off`, n0 restarted two hours fast. A poll reached it 0.1 s before it logged that it was ready, and was answered 3.4 s later
+  with two releases whose embargo had 0.58 s to run. Until a node has read a peer's clock, the median is its own, and nothing made the poll wait for that. So it could have been early by the whole two hours.
+  That is [fixed](../bugs/wire-scripts-and-backups/a-fast-clock-broke-an-embargo.md).
+- **18, 24 and D4: a restore took a refused update.** During the backup a hold and an update raced. The hold became revision 2, and the update got 422. The restored story had the update as revision 2,
+  and the same hold as 3. No customer got the words. A restore decides again any request that the feed's log has without its verdict, and we think that the log was copied in that half second.
+- **16: three of eight edits were saved with a token that had expired a second before.** Their node was paused through the expiry. A session looks at the expiry only on its timer, and after a pause waiting messages can come first.
+  That is [fixed](../bugs/wire-scripts-and-backups/a-paused-node-took-an-expired-tokens-edits.md).
+- **D2: a repeated PUT got a tag that no text ever had**, from a node that had been paused while two more writes were made. It had the hash of what was sent, and the present count of writes. The text was right.
+  That is [fixed](../bugs/wire-scripts-and-backups/a-repeated-put-got-a-made-up-tag.md).
+
+## Seed 6104, at af76c0e1
+
+This commit has those fixes. Both shares ran once, on 16 cores each. There was no time for `MACHINES`. **It broke promise 7**, in 39 cases, and held all else.
+
+| Part | Rounds | Edits | Busy in calm, % | Slowest match, s | Broken |
+| --- | --: | --: | --: | --: | --- |
+| Share 1 | 29 | 211,277 | 74 | 3.1 | none |
+| Share 2 | 29 | 271,232 | 80 | 6.1 | **7** |
+
+- The miss was in `site-lost`, with the cores 99% busy. That round has missed four times in its last six.
+- Kills took at most 0.48 s, and the lost site cost 0.05 s.
+- `sign-ins`, `clock-hours-off` and `abandoned-puts` held. But they had also held in seed 6103, without their fixes, so that says little about those.
+- No node has told the forger to reopen while it was opening its stories, so the cause of seed 6101's end is still a guess. `--doctor` was not run on these four seeds' records.

@@ -11,7 +11,8 @@ and the run fails. `browser.log`, which is kept with the nodes' logs after a fai
 request and what the page logged.
 
 **Looked for again.** Four more runs at scale 0.05, on an overloaded machine, all ended in 54 to 75 s.
-Reading the script and its caller showed no cause. It was not run at full size.
+Reading the script and its caller showed no cause. Later, three runs at full size and one at half, on four busy cores, all ended within 120 s.
+The runs that were taken to hang had been given only 150 s, so they may just have been slow.
 
 **Test.** `ChromiumTest`, with a script that hangs.
 

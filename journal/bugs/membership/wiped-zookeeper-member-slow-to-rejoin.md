@@ -17,7 +17,7 @@ that one silent node cost seconds in each round.
 which it had itself acknowledged. All those are older than the first full round of answers, so that
 round sets the mark. While all three hosts answer, only they are asked, four times a second.
 
-**Still open.** If a second host dies in the seconds that remain, ZooKeeper waits until it is started
+**Left open then**, and [since fixed](an-empty-member-kept-a-dead-node.md). If a second host dies in the seconds that remain, ZooKeeper waits until it is started
 or retired, and no shard moves. `status` says so, and stories save on their other two homes. A write
 may have been on only the emptied disk and the dead one, so the last member cannot know that it has
 every write. Letting the empty member vote after some time would heal this, but ZooKeeper could then

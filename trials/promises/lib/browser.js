@@ -85,6 +85,11 @@ class Browser {
     await closed;
   }
 
+  async crash() {
+    await this.kill();
+    await this.#launch();
+  }
+
   get editor() { return this.page.getByRole('textbox', { name: 'Story text' }); }
   button(name) { return this.page.getByRole('button', { name, exact: true }); }
   look() { return this.page.evaluate(() => window.check?.look()).catch(() => undefined); }
@@ -107,17 +112,20 @@ class Browser {
   async restart({ crash }) {
     await sleep(ON_DISK_AFTER_MS);
     for (const edit of this.#unsaved) edit.outlived = true;
-    if (crash) await this.kill();
-    if (crash) await this.#launch();
+    if (crash) await this.crash();
     this.life++;
     await this.page.goto(`${this.url}/stories/${this.story}`);
     await this.editor.waitFor().catch(async () => {
       throw new Error(`${this.name} shows no story after a ${crash ? 'crash' : 'reload'}, but: ${await this.page.locator('body').innerText()}`);
     });
-    // Until it has read its storage, the page shows no text and takes none.
+    await this.readyToType();
+    await this.view();
+  }
+
+  /** Until it has read its storage, the page shows no text and takes none. */
+  async readyToType() {
     await within(30_000, async () => (await this.look())?.text && await this.editor.getAttribute('contenteditable') === 'true', 50);
     await this.#putCaretAtEnd();
-    await this.view();
   }
 
   async #putCaretAtEnd() {
@@ -234,4 +242,4 @@ class Browser {
   }
 }
 
-module.exports = { Browser };
+module.exports = { Browser, ON_DISK_AFTER_MS };

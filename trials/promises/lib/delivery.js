@@ -61,8 +61,8 @@ class Buyer {
     const { story, id } = this.random.pick(record.signOffs.slice(-60)) ?? {};
     if (!id) return;
     const target = `/api/stories/${story}/sign-offs/${id}/${this.random.pick(['text', 'html', 'ninjs', 'newsml'])}`;
-    const { status, answered } = await this.desk.anyNode(this.random).http(target, { token: this.token, timeout: 2000 });
-    this.entry.fetched.push({ id, status, at: answered });
+    const { status, asked, answered } = await this.desk.anyNode(this.random).http(target, { token: this.token, timeout: 2000 });
+    this.entry.fetched.push({ id, status, asked, at: answered });
   }
 }
 

@@ -1,10 +1,13 @@
-// Judges the copy desk's work: formatting and suggestions (promises 33 and 34).
+// Judges the copy desk's work: formatting, suggestions and offline copies (promises 33 to 35).
 const { escaped } = require('./formatting');
 const { clip, tries } = require('./judging');
 const { seconds } = require('./util');
 
 /** All the markup that docs/formatting.md allows. */
 const MARKUP = /<\/?(p|h2|ul|ol|li|table|tbody|tr|td|strong|em|sup)>|<a href="(https?|mailto|tel):[^"<>]*">|<\/a>/g;
+const [MINUTE_MS, DAY_MS] = [60_000, 86_400_000];
+/** A copy that is up to date can lack what is still on its way, for which promise 7 allows this long. */
+const ON_ITS_WAY_MS = 5000;
 const unbroken = text => text.replace(/[\n\t]/g, '');
 
 function judgeFormats({ formats }, { check }) {
@@ -28,4 +31,34 @@ function judgeSuggestions({ suggestions }, { check }) {
   }
 }
 
-module.exports = { judgeFormats, judgeSuggestions };
+/** When the minute began that a page's "Copy from 3:07 PM" names, on the day that puts it nearest to when that was read. */
+function minuteOf({ says, at }, epoch) {
+  const [, hour, minute, half] = /Copy from.*?(\d+):(\d\d)\s?([AP]M)?/.exec(says) ?? [];
+  const named = new Date(epoch + at).setHours(half ? hour % 12 + (half === 'PM' ? 12 : 0) : Number(hour), Number(minute), 0, 0) - epoch;
+  return named - Math.round((named - at) / DAY_MS) * DAY_MS;
+}
+
+function judgeOfflineCopies({ offlineCopies, about: [{ epoch }] }, { check }) {
+  for (const { story, why, draft, words, wanted, unplugged, claim, offlineClaim, shown, typed, afterCrash, last } of offlineCopies) {
+    const where = `${story} (${why}):`;
+    if (why === 'restricted') {
+      check(35, shown === '', () => `${where} it was fetched, though she never opened it`);
+      continue;
+    }
+    check(35, shown !== '', () => `${where} it is blank offline, and the list said ${clip(claim.says)}`);
+    if (shown === '') continue;
+    const whole = draft + words.map(({ word }) => word).join('');
+    const lacked = words.find(({ word }) => !shown.includes(word));
+    check(35, shown === (lacked ? whole.slice(0, whole.indexOf(lacked.word)) : whole), () => `${where} offline it reads ${clip(shown)}, which it never did`);
+    check(35, !(lacked?.saved < wanted), () => `${where} its copy lacks a word that was saved ${seconds(wanted - lacked.saved)} before it was asked for`);
+    for (const { says, at } of [claim, offlineClaim]) {
+      const minute = minuteOf({ says, at }, epoch);
+      check(35, minute < unplugged && !(lacked?.saved < minute - ON_ITS_WAY_MS), () => `${where} the page says ${clip(says)}, and the copy is not that new`);
+      check(35, minute + MINUTE_MS > wanted, () => `${where} the page says ${clip(says)}, and the copy is not that old`);
+    }
+    check(35, afterCrash === shown + typed, () => `${where} after her edit and a crash it reads ${clip(afterCrash)}`);
+    check(35, last.includes(typed) && last.replace(typed, '') === whole, () => `${where} after she came back the nodes have ${clip(last)}`);
+  }
+}
+
+module.exports = { judgeFormats, judgeOfflineCopies, judgeSuggestions };

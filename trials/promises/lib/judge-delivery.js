@@ -8,19 +8,23 @@ function isFor(terms, entry, known, isOut) {
   return isBought || (entry.kind !== 'update' && known.wordsBefore(entry).some(words => isOut(words) && isFor(terms, words, known, isOut)));
 }
 
-function judgeEntitlement({ name: who, terms, listed, pushed, fetched }, known, check) {
+function judgeEntitlement({ name: who, terms, listed, pushed, fetched, completeAt }, known, check) {
   const mayHave = entry => isFor(terms, entry, known, words => !known.staysIn(words));
   for (const [how, got] of Object.entries({ listed, pushed, served: fetched.filter(({ status }) => status === 200) })) {
     for (const { id, at } of got) {
       const entry = known.byId.get(id);
-      check(32, entry, () => `${who} was ${how} ${id}, which no editor was told of`, 0);
+      // In a run that was cut short, an editor may not have had her answer yet.
+      check(32, entry || !completeAt, () => `${who} was ${how} ${id}, which no editor was told of`, 0);
       if (!entry) continue;
       check(32, mayHave(entry), () => `${name(entry)} was ${how} to ${who}, who has not bought it`);
       check(19, known.mayHaveEnded(entry, at) && !known.staysIn(entry), () => `${name(entry)} was ${how} to ${who} at ${seconds(at)}, though it was not out`);
     }
   }
-  for (const { id, status } of fetched.filter(fetch => ![0, 200, 503].includes(fetch.status))) {
+  for (const { id, status, asked } of fetched.filter(fetch => ![0, 503].includes(fetch.status))) {
     const entry = known.byId.get(id);
+    if (!isStop(entry) && known.killOf(entry)?.acknowledged < asked) check(19, status !== 200, () => `${name(entry)} was served to ${who} at ${seconds(asked)}, after its item was killed`);
+    if (status === 200) continue;
+    if (status === 404) check(32, !listed.some(item => item.id === id && item.at < asked), () => `${name(entry)} had been listed to ${who}, who got 404 for it at ${seconds(asked)}`, 0);
     if (!isFor(terms, entry, known, () => true)) check(32, status === 404, () => `${name(entry)} is not for ${who}, who got ${status} for it, not 404`);
   }
 }
@@ -44,15 +48,17 @@ function judgeCompleteness({ name: who, terms, listed, pushed, completeAt }, kno
   const [wasListed, wasPushed] = [listed, pushed].map(got => new Set(got.map(({ id }) => id)));
   for (const entry of known.taken.filter(each => each.acknowledged < completeAt && isOut(each) && isFor(terms, each, known, isOut))) {
     check(32, wasListed.has(entry.id), () => `${name(entry)} was never listed to ${who}`);
-    // A push may be left out for a later revision.
-    check(32, [entry, ...known.after(entry)].some(({ id }) => wasPushed.has(id)), () => `${name(entry)}, acknowledged at ${seconds(entry.acknowledged)}, was never pushed to ${who}`);
+    // Only words that were killed may be left out.
+    check(32, wasPushed.has(entry.id) || (!isStop(entry) && wasPushed.has(known.killOf(entry)?.id)), () => `${name(entry)}, acknowledged at ${seconds(entry.acknowledged)}, was never pushed to ${who}`);
   }
 }
 
 function judgeDelivery(record, { check }) {
   const known = study(record);
-  for (const buyer of record.buyers.filter(({ completeAt }) => completeAt)) {
-    for (const judge of [judgeEntitlement, judgePushes, judgeCompleteness]) judge(buyer, known, check);
+  for (const buyer of record.buyers) {
+    judgeEntitlement(buyer, known, check);
+    judgePushes(buyer, known, check);
+    if (buyer.completeAt) judgeCompleteness(buyer, known, check);
   }
 }
 

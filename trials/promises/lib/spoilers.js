@@ -52,6 +52,8 @@ const withheld = (how, test) => record => {
 };
 const reformatted = change => ({ formats: [entry] }) => { for (const copy of entry.copies) copy.html = change(copy.html); };
 const lostSite = record => record.backups.find(backup => backup.destroyed && backup.isRead);
+const offline = (why, change) => record => { const copy = record.offlineCopies.find(each => each.why === why); Object.assign(copy, change(copy, record.about[0].epoch)); };
+const claiming = laterMs => ({ offlineClaim: { at }, unplugged }, epoch) => ({ offlineClaim: { at, says: `Copy from ${new Date(epoch + unplugged + laterMs).toTimeString()}` } });
 const bare = { reason: '', fields: {} };
 
 /** [promise, what is spoiled, what the judge must say, how]. `story` is the one story of tags that the record is cut down to. */
@@ -110,7 +112,7 @@ const SPOILERS = [
   [26, 'the successor lacks a word', /successor lacks/, record => { record.archives[0].newText = record.archives[0].newText.replace('word1 ', ''); }],
   [28, 'half a paste is read', /part of a paste/, record => { record.pastes[0].seen[0].sha256 = sha256('<half'); }],
   [19, 'an update that crossed a kill goes out', /withdrawn under embargo/, record => list(record, crossed(record))],
-  [19, 'a late stop works for one customer', /lacks 1,/, record => {
+  [19, 'a late stop works for one customer', /system0 .* lacks [12],/, record => {
     const { taken, isWithdrawn, mayBeWithdrawn } = study(record);
     const { id } = taken.find(entry => mayBeWithdrawn(entry) && !isWithdrawn(entry));
     record.lists.flatMap(each => each.signOffs).find(item => item.id === id).withdrawn = false;
@@ -240,8 +242,20 @@ const SPOILERS = [
   [32, 'an unbought item is pushed', /pushed to sports, who has not/, record => { sports(record).pushed.push(unbought(record)); }],
   [32, 'an unbought item is served', /served to sports, who has not/, record => { sports(record).fetched.push({ ...unbought(record), status: 200 }); }],
   [32, 'an unbought item gets 403', /not 404/, record => { sports(record).fetched.push({ ...unbought(record), status: 403 }); }],
+  [32, 'a listed item gets 404', /had been listed/, record => { const [{ id, at }] = sports(record).listed; sports(record).fetched.push({ id, status: 404, asked: at + 1, at: at + 2 }); }],
+  [19, 'killed words are served as HTML', /everything .* after its item was killed/, record => {
+    const [{ id }, { acknowledged }] = killed(record);
+    record.buyers[0].fetched.push({ id, status: 200, asked: acknowledged + 1, at: acknowledged + 2 });
+  }],
+  [32, 'a wrong push in a run that was cut short', /signature/, record => { const buyer = sports(record); buyer.pushed[0].isSigned = false; delete buyer.completeAt; }],
   [32, 'a kill is not pushed', /the kill .* never pushed/, withheld('pushed', entry => entry.kind === 'kill')],
   [32, "another desk's correction is not listed", /the correction .* never listed/, withheld('listed', entry => entry.kind === 'correction' && entry.fields.desk !== 'sport')],
+  [32, 'an overtaken release is not pushed', /the release .* never pushed/, record => {
+    const [{ byId, after, killOf }, buyer] = [study(record), record.buyers[0]];
+    const pushed = buyer.pushed.map(push => byId.get(push.id));
+    const { id } = pushed.find(entry => entry.kind === 'release' && !killOf(entry) && after(entry).some(next => pushed.includes(next)));
+    buyer.pushed = buyer.pushed.filter(push => push.id !== id);
+  }],
   [32, 'pushes come out of order', /after a later revision/, record => { sports(record).pushed.reverse(); }],
   [32, 'a push has other words', /not what was approved/, record => { sports(record).pushed[0].text += ' not'; }],
   [32, 'a push is wrongly signed', /signature/, record => { sports(record).pushed[0].isSigned = false; }],
@@ -255,6 +269,14 @@ const SPOILERS = [
   [34, 'a late acceptance inserts again', /after three acceptances/, ({ suggestions: [{ texts }] }) => { texts.last = texts.after.replace('thirteen', 'thirteenthirteen'); }],
   [34, 'a rejection beats an acceptance', /acceptance got 409/, record => { record.suggestions[0].acceptances[0].status = 409; }],
   [34, 'a changed passage is accepted', /had changed got 200/, record => { record.suggestions[0].stale.status = 200; }],
+  [35, 'an assigned story is blank offline', /is blank/, offline('assigned', () => ({ shown: '' }))],
+  [35, 'a kept copy is older than its request', /before it was asked for/, offline('kept', ({ draft }) => ({ shown: draft }))],
+  [35, 'a copy has a gap', /never did/, offline('own', ({ shown }) => ({ shown: shown.replace('word0 ', '') }))],
+  [35, 'a copy is dated after the cut', /not that new/, offline('own', claiming(61_000))],
+  [35, 'a copy is dated an hour early', /not that old/, offline('own', claiming(-3_600_000))],
+  [35, 'a crash loses an offline edit', /and a crash/, offline('kept', ({ shown }) => ({ afterCrash: shown }))],
+  [35, 'an offline edit is never sent', /came back/, offline('kept', ({ last, typed }) => ({ last: last.replace(typed, '') }))],
+  [35, 'a restricted story is fetched', /never opened/, offline('restricted', ({ draft }) => ({ shown: draft }))],
   [14, 'a save after a reboot takes 5.1 s', /after 5.10 s/, factAbout(14, /saved within 5 s of the nodes listening/, 'after 5.10 s')],
   ['F1', 'a kill takes 1.1 s', /after 1.10 s/, ({ urgentKills: [kill] }) => { Object.assign(kill, { attempts: [], listed: kill.sent + 1100 }); }],
   ['F1', 'a kill never comes', /after never/, ({ urgentKills: [kill] }) => { delete kill.listed; }],

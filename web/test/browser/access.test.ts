@@ -51,6 +51,8 @@ test("the keyboard alone reaches every control, and the text is no trap", async 
     }, index);
   // Past either end the focus leaves the page, and returns at a time of the browser's choosing.
   for (let left = 60; left > 0 && !(await isAt(0)); left--) await ana.press("Shift+Tab");
+  await controls.evaluate(({ reached }) => reached.clear());
+  expect(await isAt(0)).toBe(true);
   for (let left = 60; left > 0 && !(await isAt(-1)); left--) await ana.press("Tab");
 
   const missed = await controls.evaluate(({ all, reached }) =>

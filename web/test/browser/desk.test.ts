@@ -58,6 +58,28 @@ test("a story that is given a desk and an assignee is in their lists, which keep
   await ben.page.getByText("1 in all").waitFor();
 });
 
+test("going back from a story returns to its place in the list", async () => {
+  for (let i = 0; i < 25; i++) {
+    const url = `${cluster.node(0).url}/api/stories/${story}-${i}/text`;
+    const headers = { Authorization: `Bearer ${tokenOf("ana")}` };
+    const put = async () => (await fetch(url, { method: "PUT", headers, body: "Wombats." })).status;
+    await expect.poll(put).toBe(200);
+  }
+  const ben = await atTheDesk("ben");
+  await ben.page.getByRole("searchbox").fill("wombats");
+  await ben.page.getByText("25 in all").waitFor({ timeout: 40_000 });
+  const position = () => ben.page.locator(".home").evaluate((it) => it.scrollTop);
+  await rowOf(ben).nth(15).scrollIntoViewIfNeeded();
+  const before = await position();
+  expect(before).toBeGreaterThan(500);
+
+  await rowOf(ben).nth(15).click();
+  await ben.shows("Wombats.");
+  await ben.page.goBack();
+
+  await expect.poll(position).toBe(before);
+});
+
 test("a search shows the passage that matched, deep in a story", async () => {
   const ana = await arrive("ana");
   await ana.paste(`${"Nothing happened. ".repeat(100)}Then <b>Ørsted</b> bought the Café Noir.`);

@@ -59,6 +59,12 @@ async function expectEverything(cluster: Cluster, answers: Answers): Promise<voi
   for (const [path, words] of Object.entries(answers.usable))
     expect(await customer.text(`${path}/text`)).toBe(words);
 
+  const { signOffs } = JSON.parse(await editor.text("stories/rates/sign-offs"));
+  const audit = cluster.command("audit", "--story", "rates").split("\n");
+  expect(audit.map((line) => JSON.parse(line))).toContainEqual(
+    expect.objectContaining({ action: "sign-off", at: signOffs[0].signedAt }),
+  );
+
   // The old release left its log of puts in this story.
   const tally = "stories/tally/text";
   const headers = { "If-Match": String((await editor.send(tally)).headers.get("ETag")) };

@@ -1,5 +1,15 @@
+import { inflateRawSync } from "node:zlib";
 import { expect, test } from "vitest";
-import { arrive, cluster, expectRefusal, Machine, story, tokenOf } from "./support/fixtures";
+import type { ClusterNode } from "./support/cluster";
+import {
+  arrive,
+  cluster,
+  expectRefusal,
+  forgive,
+  Machine,
+  story,
+  tokenOf,
+} from "./support/fixtures";
 import type { Tab } from "./support/tab";
 
 const NO_ACCESS = "You have no access to this story.";
@@ -26,6 +36,80 @@ test("a colleague who is left off the list loses the story, and gets it back whe
   await restrict(ana, "Restricted", "ben");
   await ben.shows("The source is Vera.");
   await ben.page.getByText(NO_ACCESS).waitFor({ state: "detached" });
+});
+
+/** A download is compressed, from some byte of its frame on. */
+function readable(frame: Buffer): string {
+  const inflated = Array.from(frame.subarray(0, 64).keys(), (from) => {
+    try {
+      return inflateRawSync(frame.subarray(from)).toString();
+    } catch {
+      return "";
+    }
+  });
+  return frame.toString() + inflated.join("");
+}
+
+/** Opens the story through each node, and keeps all that each tab's sockets are sent. */
+function listenOnEveryNode(user: string) {
+  const listen = async ({ url }: ClusterNode) => {
+    const tab = await (await Machine.start()).visit("about:blank");
+    const listener = { tab, heard: "" };
+    tab.page.on("websocket", (socket) =>
+      socket.on("framereceived", ({ payload }) => {
+        listener.heard += readable(Buffer.from(payload));
+      }),
+    );
+    await tab.page.goto(`${url}/stories/${story}#token=${tokenOf(user)}`);
+    return listener;
+  };
+  return Promise.all(cluster.nodes.map(listen));
+}
+
+async function visitAs(user: string): Promise<Tab> {
+  return (await Machine.start()).open(cluster.tokens([user], "--role", "reporter")[0], 1);
+}
+
+async function commentAs(user: string, words: string): Promise<void> {
+  const tab = await visitAs(user);
+  await tab.shows("A lead.");
+  await tab.select("lead");
+  await tab.press("ControlOrMeta+Alt+m");
+  await tab.type(words);
+  await tab.press("Enter");
+}
+
+test("no node tells a removed user or an outsider who is in the story, or what they comment", async () => {
+  const ana = await arrive("ana");
+  await ana.type("A lead.");
+  const removed = await listenOnEveryNode("ben");
+  for (const { tab } of removed) await tab.shows("A lead.");
+  await commentAs("early-visitor", "Who says so?");
+  for (const it of removed) await expect.poll(() => it.heard).toContain("Who says so?");
+
+  await restrict(ana, "All staff", "silent-lawyer", "late-visitor");
+  const outsiders = await listenOnEveryNode("cleo");
+  // This user writes nothing, so only their presence or the list could give their name away.
+  await visitAs("silent-lawyer");
+  await commentAs("late-visitor", "Vera does, @ben and @cleo.");
+  await ana.button(/^Who is here/).click();
+  await ana.button("Follow silent-lawyer").waitFor();
+  await ana.button(/^Comments/).click();
+  await ana.page.getByText("Vera does").waitFor();
+
+  for (const it of [...removed, ...outsiders]) {
+    await it.tab.page.getByText(NO_ACCESS).waitFor();
+    expect(it.heard).not.toMatch(/silent-lawyer|late-visitor|Vera does/);
+    expect(await it.tab.page.getByText("You can write in it.").count()).toBe(0);
+  }
+  for (const it of outsiders) expect(it.heard).not.toMatch(/early-visitor|Who says so/);
+  // The same tabs do hear both once they may, so the silence was no fault of the recording.
+  await restrict(ana, "Restricted", "ben", "cleo");
+  for (const it of [...removed, ...outsiders]) {
+    await expect.poll(() => it.heard).toContain("Vera does");
+    await expect.poll(() => it.heard).toContain("silent-lawyer");
+  }
+  forgive(/status of 404/);
 });
 
 test("the desk erases a stored story that its user has lost", async () => {

@@ -136,15 +136,12 @@ export class ThreadCard {
 
 function quoteOf({ replaces, comment }: Thread, quote: string): Child[] {
   if (!replaces) return [quote.trim() || "(a space)"];
-  const [old, words] = [quote, comment.text].map((text) => text.replaceAll("\n", "¶")) as [
-    string,
-    string,
-  ];
+  const shown = (text: string) => text.replaceAll("\n", "¶");
   return [
-    old.slice(0, replaces.from),
-    element("del", {}, old.slice(replaces.from, replaces.to)),
-    element("ins", {}, words),
-    old.slice(replaces.to),
+    shown(quote.slice(0, replaces.from).trimStart()),
+    element("del", {}, shown(quote.slice(replaces.from, replaces.to))),
+    element("ins", {}, shown(comment.text)),
+    shown(quote.slice(replaces.to).trimEnd()),
   ];
 }
 

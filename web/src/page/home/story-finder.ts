@@ -112,7 +112,7 @@ export class StoryFinder {
       this.#foot,
     );
     this.#list.element.addEventListener("click", () =>
-      history.replaceState({ ...history.state, listY: scrollY }, ""),
+      history.replaceState({ ...history.state, listY: this.element.parentElement?.scrollTop }, ""),
     );
     let { node } = laptop;
     const readLocal = async () => {
@@ -228,7 +228,7 @@ export class StoryFinder {
       this.#drawFoot(listing);
     }
     if (this.#returnToY && rows.length > 0) {
-      scrollTo(0, this.#returnToY);
+      this.element.parentElement?.scrollTo(0, this.#returnToY);
       this.#returnToY = undefined;
     }
   }

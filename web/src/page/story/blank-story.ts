@@ -4,7 +4,7 @@ import { wasBegunHere } from "../urls";
 
 /** A story that has yet to arrive looks just like one that nobody has written. */
 export function warnUntilFetched(story: Story, notices: Notices): void {
-  if (!story.isBlank || story.live || wasBegunHere(story.id)) return;
+  if (!story.isBlank || story.live || story.denial || wasBegunHere(story.id)) return;
   const dismiss = () => notices.set("unfetched", undefined);
   notices.set("unfetched", {
     alarm: false,
@@ -12,7 +12,7 @@ export function warnUntilFetched(story: Story, notices: Notices): void {
     detail: "You can write in it. What others have written will come when you are connected.",
     actions: { Dismiss: dismiss },
   });
-  story.onStatus(() => story.live && dismiss());
+  story.onStatus(() => (story.live || story.denial) && dismiss());
 }
 
 /** A mistyped id looks just like a new story. */

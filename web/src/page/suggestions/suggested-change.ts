@@ -10,6 +10,7 @@ const WORD_LENGTH = 24;
 /** This leaves room for the words around it. */
 const MAX_LENGTH = MAX_SUGGESTION_LENGTH - 100;
 const STRUCK = Decoration.mark({ tagName: "del", class: "suggested" });
+const REPLACED = Decoration.mark({ tagName: "del", class: "suggested replaced" });
 
 /** Words that would replace a range of the body. */
 export interface SuggestedChange extends Range {
@@ -54,7 +55,8 @@ export function changeOf(
 
 export function drawn({ from, to, text }: SuggestedChange): Decorated<Decoration>[] {
   const words = Decoration.widget({ widget: new NewWords(text), side: -1, text });
-  return [...(from < to ? [STRUCK.range(from, to)] : []), ...(text ? [words.range(to)] : [])];
+  const old = text ? REPLACED : STRUCK;
+  return [...(from < to ? [old.range(from, to)] : []), ...(text ? [words.range(to)] : [])];
 }
 
 class NewWords extends WidgetType {

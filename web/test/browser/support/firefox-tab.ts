@@ -23,14 +23,16 @@ export function launchFirefox(executablePath: string, socksPort: number): Promis
   });
 }
 
+/** Unlike Chromium, Firefox reports a WebSocket or a fetch on a cut line as an error of the page. */
+const CUT_LINE = /connection.* ws:|Reason: CORS request did not succeed/;
+
 /** One page in Firefox, used as a `Tab` is. */
 export class FirefoxTab {
   readonly errors: string[] = [];
 
   constructor(readonly page: Page) {
     page.on("pageerror", (error) => {
-      // Firefox reports a WebSocket on a cut line as an error of the page.
-      if (!/connection.* ws:/.test(String(error))) this.errors.push(String(error));
+      if (!CUT_LINE.test(String(error))) this.errors.push(String(error));
     });
   }
 

@@ -61,6 +61,7 @@ final class TokenCommand implements Runnable {
               .formatted(Tokens.USER_RULE, Tokens.MAX_GROUPS_BYTES));
     }
     var folder = new ClusterFolder(dir);
+    folder.writeMissingId();
     var tokens = new Tokens(folder.secret(), InstantSource.system());
     folder.tokenHolders().add(users);
     System.out.println(

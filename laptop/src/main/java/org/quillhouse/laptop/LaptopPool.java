@@ -21,7 +21,7 @@ import org.quillhouse.sync.laptop.LaptopListener;
 /// The threads that any number of laptops share. Any thread may call it.
 ///
 /// Each laptop has its own connection, replicas and folder, and stays on one event loop. It holds
-/// two open files, its socket and its lock, so a limit of 20,000 allows about 9,000 laptops.
+/// three open files: its lock, its connection and its standby.
 public final class LaptopPool implements AutoCloseable {
   /// These threads mostly wait in fsync, and a disk serves many concurrent fsyncs as fast as one.
   private static final int DISK_THREADS = 64;

@@ -99,7 +99,8 @@ final class CustomerPusher {
     }
   }
 
-  /// The feed may repeat a sign-off, or list it after one that has replaced it.
+  /// A node gives no revision ahead of an earlier one, so a lower one is a repeat. After a loss of
+  /// disks it may be another branch's, which matters only if it is a kill.
   private boolean isNews(FeedRoutes.Push item) {
     Sent last = sent.get(item.uri());
     return last == null

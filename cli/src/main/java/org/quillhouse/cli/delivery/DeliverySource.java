@@ -106,11 +106,12 @@ final class DeliverySource {
   ///
   /// @param waits whether the node is to wait a second for an item
   FeedRoutes.Pushes after(FeedPlace place, boolean waits) throws InterruptedException {
-    String query = "?wait=" + (waits ? 1 : 0) + "&cursor=" + place.cursor();
-    HttpResponse<byte[]> answer = insist(FeedRoutes.PUSHES_PATH + query, 409);
+    String path = FeedRoutes.PUSHES_PATH + "?caught-up=" + place.at().getEpochSecond();
+    HttpResponse<byte[]> answer =
+        insist(path + "&wait=" + (waits ? 1 : 0) + "&cursor=" + place.cursor(), 409);
     if (answer.statusCode() == 409) {
       long since = Math.max(0, place.at().minus(RESTORE_OVERLAP).getEpochSecond());
-      answer = insist(FeedRoutes.PUSHES_PATH + "?since=" + since, 200);
+      answer = insist(path + "&since=" + since, 200);
     }
     return Json.readAnswer(answer.body(), FeedRoutes.Pushes.class);
   }

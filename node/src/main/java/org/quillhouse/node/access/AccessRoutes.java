@@ -108,19 +108,23 @@ public final class AccessRoutes implements Feature {
     return view(request, lists.current(story));
   }
 
-  /// A repeated request finishes the first one's work, and makes no new record.
+  /// A repeated request finishes the first one's work, and makes no new record. One that names the
+  /// present list is no repeat. It always changes the tag, so that no earlier request can follow
+  /// it.
   private AccessRecord recordFor(List<AccessList> wanted, StoryAccess access, ApiRequest request) {
     List<AccessRecord> standing = access.standing();
-    if (standing.size() == 1
+    Conditions conditions = Conditions.of(request);
+    boolean namesTheList = conditions.ifMatch().contains(tagOf(access));
+    if (!namesTheList
+        && standing.size() == 1
         && !access.hasStandIns()
         && standing.getFirst().by().equals(request.user())
         && standing.getFirst().lists().equals(wanted)) {
       return standing.getFirst();
     }
-    Conditions conditions = Conditions.of(request);
     if (conditions.failsIfMatch(tagOf(access))) {
       throw new HttpProblem(412, "The list has been changed meanwhile. Look at it again.");
-    } else if (!standing.isEmpty() && !conditions.ifMatch().contains(tagOf(access))) {
+    } else if (!standing.isEmpty() && !namesTheList) {
       stalls.refuseIfHeldUp(request);
     }
     return access.next(random.nextLong(), request.user(), core.epochMillis(), wanted);

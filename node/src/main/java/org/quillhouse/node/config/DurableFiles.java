@@ -74,7 +74,8 @@ public final class DurableFiles {
     move(draft, file);
   }
 
-  private static void syncFolder(Path folder) throws IOException {
+  /// Makes the names in a folder durable.
+  public static void syncFolder(Path folder) throws IOException {
     try (var channel = FileChannel.open(folder, READ)) {
       channel.force(true);
     }

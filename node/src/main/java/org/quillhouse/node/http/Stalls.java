@@ -7,7 +7,8 @@ import org.quillhouse.sync.node.feature.ClusterView;
 
 /// Notices when this node was paused, or cut off from all others. A request may have waited in a
 /// socket meanwhile, while its caller gave up, went to another node and made later changes. So one
-/// that replaces a value without naming the old one is refused just after such a stall.
+/// that replaces a value without naming the old one is refused just after such a stall. It is also
+/// refused if its caller has hung up, which is the only sign of a delay in the network.
 public final class Stalls {
   private static final int TICK_MILLIS = 200;
   private static final int STALL_MILLIS = 1_500;
@@ -40,6 +41,7 @@ public final class Stalls {
   public void refuseIfHeldUp(ApiRequest request) {
     try {
       if (!core.ask(this::isWary)
+          && !request.isAbandoned()
           && Duration.ofNanos(System.nanoTime() - request.raw().arrivedNanos()).toMillis()
               < 2 * STALL_MILLIS) {
         return;

@@ -22,7 +22,11 @@ public record CoreStatementStore(CoreLoop core, StatementLog log) implements Sta
       throws InterruptedException, CoreBusyException {
     if (!statements.isEmpty()
         && !core.<Boolean>await(answer -> log.appendAll(story, statements, answer))) {
-      throw HttpProblem.notNow("This may or may not be saved. Send the same request again.");
+      throw mayBeSaved();
     }
+  }
+
+  public static HttpProblem mayBeSaved() {
+    return HttpProblem.notNow("This may or may not be saved. Send the same request again.");
   }
 }

@@ -22,6 +22,7 @@ final class Replacement implements ScriptWrite {
   private final Planner planner;
   private final WriteRecord record;
   private List<Edit> plan = List.of();
+  private boolean isThereAlready;
 
   /// @param onlyOwnWords whether it refuses a text in which somebody else has had the last word
   Replacement(
@@ -50,7 +51,8 @@ final class Replacement implements ScriptWrite {
     boolean exists = StoryExistence.exists(TextSnapshot.of(history));
     boolean holds = conditionsHold(text, exists, history);
     boolean namesTheText = !conditions.ifMatch().isEmpty() && !conditions.wantsAny();
-    if (holds && exists && text.equals(wanted)) {
+    isThereAlready = holds && exists && text.equals(wanted);
+    if (isThereAlready) {
       return List.of();
     } else if (holds && (namesTheText || text.isEmpty())) {
       return planFrom(text, story);
@@ -63,9 +65,13 @@ final class Replacement implements ScriptWrite {
         : new HttpProblem(412, "It is not the text that the request expects. Read it again.");
   }
 
-  /// The tag is of what was sent, so it never vouches for words that the caller has not seen.
+  /// The tag that this write left, so it never vouches for a later one that the caller has not
+  /// seen.
   String tagIn(History story) {
-    return TextTag.of(record.text(), section, story.fieldChanges());
+    return TextTag.of(
+        record.text(),
+        section,
+        isThereAlready ? story.fieldChanges() : record.fieldChangesUpTo(planner.user(), story));
   }
 
   /// For `If-None-Match: *` an empty text is none, since a story has both texts once it has either.

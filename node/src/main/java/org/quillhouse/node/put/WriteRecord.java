@@ -43,6 +43,15 @@ record WriteRecord(Section section, String request, String text) {
     return latestBy(user, section, story).equals(Optional.of(this));
   }
 
+  /// The story's field changes, ending with the last time that `user` made this write.
+  List<Edit.Field> fieldChangesUpTo(String user, History story) {
+    String value = spelled();
+    return story.fieldChanges().reversed().stream()
+        .dropWhile(it -> !it.author().user().equals(user) || !it.value().equals(value))
+        .toList()
+        .reversed();
+  }
+
   String spelled() {
     return PutField.recordPrefix(section) + request + " " + text;
   }

@@ -14,6 +14,7 @@ import org.quillhouse.node.access.AuditLog;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.ClockCheck;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.net.CoreBusyException;

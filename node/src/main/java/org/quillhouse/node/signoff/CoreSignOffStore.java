@@ -1,5 +1,6 @@
 package org.quillhouse.node.signoff;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -7,12 +8,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.ledger.CoreStatementStore;
-import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.net.peer.GossipMap;
@@ -42,12 +42,13 @@ record CoreSignOffStore(
     HeapBudget heapBudget,
     Rebuilds rebuilds,
     StalledHomes stalled,
+    HomesWatch watch,
     List<String> probes)
     implements SignOffStore {
   /// For a story's place in inventories and backups, and for a ledger's own statements.
   private static final long STORY_BYTES = 4 << 10;
 
-  private static final int REACH_CHECK_MILLIS = 100;
+  private static final Duration OPENING_TIME = Duration.ofSeconds(2);
 
   /// Starts the key of an order, which the lane's number ends.
   private static final String OPEN_LANE = "wire-lane/";
@@ -69,6 +70,7 @@ record CoreSignOffStore(
         heapBudget,
         rebuilds,
         new StalledHomes(),
+        new HomesWatch(core, node.sharding(), story -> hasTwoHomesInReach(node, story)),
         probesFor(node.sharding()));
   }
 
@@ -87,9 +89,11 @@ record CoreSignOffStore(
 
   @Override
   public void openLane(int number) throws InterruptedException, CoreBusyException {
-    List<String> unaware = rebuilds.quorum().spreadInReach(orderToOpen(number));
-    List<String> homes = core.ask(() -> node.placementOf(FeedLanes.anchorOf(number)).names());
-    if (homes.stream().filter(unaware::contains).count() > 1) {
+    List<String> names = core.ask(() -> node.placementOf(FeedLanes.anchorOf(number)).names());
+    Predicate<Set<String>> areEnough =
+        holders -> names.stream().filter(holders::contains).count() >= 2;
+    if (!areEnough.test(
+        rebuilds.quorum().orders().putShared(orderToOpen(number), areEnough, OPENING_TIME))) {
       throw HttpProblem.notNow("Two homes of a spare lane are out of reach.");
     }
   }
@@ -114,7 +118,7 @@ record CoreSignOffStore(
   public boolean isInReach(String story) throws InterruptedException, CoreBusyException {
     return core.ask(() -> {
       Set<String> homes = Set.copyOf(node.placementOf(story).names());
-      return node.isReady() && !stalled.contains(homes) && hasTwoHomesInReach(story);
+      return node.isReady() && !stalled.contains(homes) && watch.isInReach(story);
     });
   }
 
@@ -122,18 +126,8 @@ record CoreSignOffStore(
   public List<Edit.SignOff> read(String story) throws InterruptedException, CoreBusyException {
     try {
       ReadResult<List<Edit.SignOff>> result =
-          core.await(answer -> {
-            var isAnswered = new AtomicBoolean();
-            log.read(
-                story,
-                read -> {
-                  isAnswered.set(true);
-                  answer.accept(read);
-                });
-            if (hasTwoHomesInReach(story)) {
-              whenHomesAreLost(story, isAnswered, () -> answer.accept(new ReadResult.NotNow<>()));
-            }
-          });
+          core.await(answer ->
+              log.read(story, watch.unlessLost(story, answer, new ReadResult.NotNow<>())));
       return TextRenderer.contentOf(result).orElse(List.of());
     } catch (HttpProblem problem) {
       noteStall(story);
@@ -141,23 +135,7 @@ record CoreSignOffStore(
     }
   }
 
-  /// A read that was under way as its homes died must not keep a kill elsewhere from its poll.
-  private void whenHomesAreLost(String story, AtomicBoolean isAnswered, Runnable giveUp) {
-    core.schedule(
-        REACH_CHECK_MILLIS,
-        () -> {
-          if (isAnswered.get()) {
-            return;
-          }
-          if (hasTwoHomesInReach(story)) {
-            whenHomesAreLost(story, isAnswered, giveUp);
-          } else {
-            giveUp.run();
-          }
-        });
-  }
-
-  private boolean hasTwoHomesInReach(String story) {
+  private static boolean hasTwoHomesInReach(ClusterView node, String story) {
     return node.isReady()
         && node.placementOf(story).names().stream().filter(node::isReachable).count() >= 2;
   }
@@ -168,17 +146,17 @@ record CoreSignOffStore(
     String empty = probes.get(node.sharding().of(story));
     stalled.add(
         Set.copyOf(core.ask(() -> node.placementOf(story).names())),
-        () -> statements().read(empty));
-  }
-
-  private StatementStore statements() {
-    return new CoreStatementStore(core, log);
+        () -> new CoreStatementStore(core, log).read(empty));
   }
 
   @Override
   public void enterAll(String story, List<String> statements)
       throws InterruptedException, CoreBusyException {
-    statements().enterAll(story, statements);
+    if (!statements.isEmpty()
+        && !core.<Boolean>await(
+            answer -> log.appendAll(story, statements, watch.unlessLost(story, answer, false)))) {
+      throw CoreStatementStore.mayBeSaved();
+    }
   }
 
   @Override

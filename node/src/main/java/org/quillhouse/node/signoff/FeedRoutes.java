@@ -29,11 +29,11 @@ import org.quillhouse.node.signoff.customer.Entitlement;
 import org.quillhouse.node.signoff.customer.FeedPlace;
 import org.quillhouse.node.signoff.feed.Feed;
 import org.quillhouse.node.signoff.feed.FeedCursor;
+import org.quillhouse.node.signoff.feed.RevisionOrder;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.sync.node.access.UserAction;
-import org.quillhouse.sync.node.feature.ClusterView;
 import org.quillhouse.sync.node.feature.SignOffNews;
 
 /// The feed over HTTP: for a customer, with only what it has bought, and for `deliver`, with who is
@@ -70,7 +70,7 @@ public final class FeedRoutes implements Feature {
       new AtomicReference<>(new CountDownLatch(1));
 
   public FeedRoutes(
-      ClusterView node,
+      EmbargoClock clock,
       SignOffNews signOffs,
       FeedAfterRebuilds feeds,
       Customers customers,
@@ -78,7 +78,7 @@ public final class FeedRoutes implements Feature {
     this.feeds = feeds;
     this.customers = customers;
     cursors = new CursorSignatures(secret);
-    clock = new EmbargoClock(node.clusterTime());
+    this.clock = clock;
     signOffs.listenToSignOffs(
         () -> Objects.requireNonNull(nextSignOff.getAndSet(new CountDownLatch(1))).countDown());
   }
@@ -101,6 +101,7 @@ public final class FeedRoutes implements Feature {
 
   /// Where a customer that begins now begins.
   public String recentCursor() throws InterruptedException, CoreBusyException {
+    clock.newReadings().await();
     FeedAfterRebuilds.Current current = feeds.current();
     return cursors.sign(current.feed().recent(clock.instant()).encode(), current.rebuild());
   }
@@ -110,7 +111,9 @@ public final class FeedRoutes implements Feature {
     Feed.Page page = await(request, items -> items);
     List<Customer> pushed = customers.all().stream().filter(it -> it.pushFrom() != null).toList();
     var items = new ArrayList<Push>();
-    entitlementsTo(page.items())
+    Map<String, SignOffs> ledgers = ledgersOf(page.items());
+    Instant caughtUpAt = Instant.ofEpochSecond(numberIn(request, "caught-up"));
+    entitlementsTo(RevisionOrder.withoutGaps(page.items(), ledgers, caughtUpAt), ledgers)
         .forEach((item, entitlement) ->
             items.add(
                 new Push(
@@ -137,21 +140,26 @@ public final class FeedRoutes implements Feature {
     Optional<Customer> customer = items.isEmpty() ? Optional.empty() : customers.limiting(request);
     return customer.isEmpty()
         ? items
-        : entitlementsTo(items).entrySet().stream()
+        : entitlementsTo(items, ledgersOf(items)).entrySet().stream()
             .filter(it -> it.getValue().includes(customer.get()))
             .map(Map.Entry::getKey)
             .toList();
   }
 
-  private Map<SignOffSummary, Entitlement> entitlementsTo(List<SignOffSummary> items)
+  private Map<String, SignOffs> ledgersOf(List<SignOffSummary> items)
       throws InterruptedException, CoreBusyException {
     var ledgers = new HashMap<String, SignOffs>();
+    for (String story : items.stream().map(SignOffSummary::story).distinct().toList()) {
+      ledgers.put(story, feeds.current().feed().publisher().signOffsOf(story));
+    }
+    return ledgers;
+  }
+
+  private static Map<SignOffSummary, Entitlement> entitlementsTo(
+      List<SignOffSummary> items, Map<String, SignOffs> ledgers) {
     var entitlements = new LinkedHashMap<SignOffSummary, Entitlement>();
     for (SignOffSummary item : items) {
-      SignOffs known = ledgers.get(item.story());
-      SignOffs signOffs =
-          known != null ? known : feeds.current().feed().publisher().signOffsOf(item.story());
-      ledgers.put(item.story(), signOffs);
+      SignOffs signOffs = Objects.requireNonNull(ledgers.get(item.story()));
       entitlements.put(item, Entitlement.to(item.id(), signOffs));
     }
     return entitlements;

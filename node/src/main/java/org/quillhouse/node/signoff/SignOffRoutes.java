@@ -1,5 +1,6 @@
 package org.quillhouse.node.signoff;
 
+import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -29,7 +30,6 @@ import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.access.UserAction;
-import org.quillhouse.sync.node.feature.ClusterView;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapLoan;
 
@@ -67,7 +67,7 @@ public final class SignOffRoutes implements Feature {
 
   /// @param polls counts the polls of the feed that are under way
   public SignOffRoutes(
-      ClusterView node,
+      EmbargoClock clock,
       HeapBudget heapBudget,
       FeedAfterRebuilds feeds,
       TextRenderer renderer,
@@ -84,13 +84,13 @@ public final class SignOffRoutes implements Feature {
 
     this.renderer = renderer;
     this.heapBudget = heapBudget;
-    this.clock = new EmbargoClock(node.clusterTime());
+    this.clock = clock;
   }
 
   @Override
   public List<Route> routes() {
     return List.of(
-        Route.post(SIGN_OFFS, UserAction.SIGN_OFF, clock.caughtUp(this::sign)),
+        Route.post(SIGN_OFFS, UserAction.SIGN_OFF, this::sign),
         Route.get(SIGN_OFFS, UserAction.BROWSE, clock.caughtUp(this::list)),
         Route.get("/api/stories/{story}/proof", UserAction.READ, proofs.serving(this::proof)),
         Route.get(SIGN_OFFS + "/{id}/text", UserAction.READ_WIRE, item(SignedBodies::asText)),
@@ -109,9 +109,14 @@ public final class SignOffRoutes implements Feature {
     SignOffs signOffs = signOffsOf(story);
     return signOffs.ids().stream()
         .flatMap(id -> signOffs.find(id).stream())
-        .map(it ->
-            new AuditEntry(it.takenAt(), it.by(), "sign-off", it.kind().word() + " " + it.id()))
+        .map(SignOffRoutes::auditEntryOf)
         .toList();
+  }
+
+  private static AuditEntry auditEntryOf(SignOffRecord signOff) {
+    // An earlier release's `takenAt` may be only a bound, which is five minutes early.
+    Instant at = signOff.cameBeforeLedgers() ? signOff.signedAt() : signOff.takenAt();
+    return new AuditEntry(at, signOff.by(), "sign-off", signOff.kind().word() + " " + signOff.id());
   }
 
   /// Under way or waiting. Any thread may ask.
@@ -143,6 +148,7 @@ public final class SignOffRoutes implements Feature {
     String user = request.user();
     FeedAfterRebuilds.Current wire = feeds.current();
     SignOffs known = signOffsOf(draft);
+    clock.catchUp(request.raw().arrivedNanos());
     var attempt =
         new Signing.Attempt(
             signOffRequest, user, draft, words -> prove(request, words), request.checkTokenAgain());
@@ -212,7 +218,7 @@ public final class SignOffRoutes implements Feature {
   /// Answers with one sign-off and its words, in the given `form`.
   private Route.Handler item(Form form) {
     return request -> {
-      clock.catchUp();
+      clock.catchUp(request.raw().arrivedNanos());
       SignOffRecord signOff = lookUps.serve(request, () -> signOffFor(request));
       try (var bodies =
           new SignedBodies(

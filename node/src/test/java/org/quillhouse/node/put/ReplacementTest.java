@@ -35,6 +35,32 @@ class ReplacementTest {
   }
 
   @Test
+  void aRepeatGetsTheTagThatItsWriteHadThoughOthersHaveWrittenSince() {
+    put("zoe", "Dead: 12");
+    String named = desk.tag();
+    put("robot", "Dead: 13", named);
+    String written = desk.tag();
+    put("ana", "Dead: 14", written);
+
+    Replacement repeat = desk.put("robot", "Dead: 13", named);
+
+    assertThat(desk.statusOf(repeat)).isEqualTo(200);
+    assertThat(repeat.tagIn(desk.read())).isEqualTo(written);
+  }
+
+  @Test
+  void oneThatFindsItsTextThereGetsTheCurrentTag() {
+    put("robot", "Dead: 12");
+    put("ana", "Dead: 13", desk.tag());
+    put("ana", "Dead: 12", desk.tag());
+
+    Replacement again = desk.put("robot", "Dead: 12");
+
+    assertThat(desk.statusOf(again)).isEqualTo(200);
+    assertThat(again.tagIn(desk.read())).isEqualTo(desk.tag());
+  }
+
+  @Test
   void aLateCopyDoesNotLandOnceTheOldTextIsBack() {
     put("robot", "Dead: 12");
     String tag = desk.tag();

@@ -65,9 +65,7 @@ public sealed interface ReplicationReply extends Reply.ToNodeOnSubscription {
 
   /// This home has just sent a batch to a large audience, and the other node should send its own
   /// now. While the typing goes on, another follows in about `periodMillis`. It is only advice.
-  ///
-  /// @param laptops about how many have the story open on all nodes
-  record Flush(int subscriptionId, int periodMillis, int laptops) implements ReplicationReply {}
+  record Flush(int subscriptionId, int periodMillis) implements ReplicationReply {}
 
   /// In place of [Reply.Edits], for a sealed page that has just been saved.
   ///

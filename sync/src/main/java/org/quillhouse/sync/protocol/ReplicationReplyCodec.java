@@ -63,10 +63,9 @@ final class ReplicationReplyCodec {
         out.writeBoolean(votes.provisional());
         writeList(out, votes.votes(), ValueCodecs::writeVote);
       }
-      case Flush(int subscriptionId, int periodMillis, int laptops) -> {
+      case Flush(int subscriptionId, int periodMillis) -> {
         begin(out, FLUSH, subscriptionId);
         out.writeVarint(periodMillis);
-        out.writeVarint(laptops);
       }
       case SavedPage(int subscriptionId, Vote end, byte[] batch) -> {
         begin(out, SAVED_PAGE, subscriptionId);
@@ -118,7 +117,7 @@ final class ReplicationReplyCodec {
               readList(in, ByteReader::readAuthor));
       case SAVED_PAGE -> new SavedPage(in.readInt(), ValueCodecs.readVote(in), in.readBytes());
       case DATED -> new Dated(in.readInt(), ValueCodecs.readDated(in));
-      case FLUSH -> new Flush(in.readInt(), in.readInt(), in.readInt());
+      case FLUSH -> new Flush(in.readInt(), in.readInt());
       case ACCESS_RECORDS -> new ReplicationReply.AccessRecords(in.readInt(), in.readBytes());
       default -> throw new MalformedException("unknown kind of reply: " + tag);
     };

@@ -43,9 +43,7 @@ public sealed interface ReplicationRequest extends Request.FromNodeOnSubscriptio
 
   /// Says whether a user is waiting at the asker. Until one is, the receiver may defer votes and
   /// edits to its next heartbeat.
-  ///
-  /// @param laptops how many have the story open at the asker. None counts as one.
-  record Pace(int subscriptionId, boolean awaited, int laptops) implements ReplicationRequest {}
+  record Pace(int subscriptionId, boolean awaited) implements ReplicationRequest {}
 
   /// An edit, a read or a repair at the asker is waiting for the story. For the next second, it
   /// goes ahead of stories of lower need if the receiver is short of memory.

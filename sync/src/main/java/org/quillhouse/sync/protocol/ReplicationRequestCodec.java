@@ -76,10 +76,9 @@ final class ReplicationRequestCodec {
         out.writeVarint(id);
         out.writeBoolean(urgent);
       }
-      case Pace(int subscriptionId, boolean awaited, int laptops) -> {
+      case Pace(int subscriptionId, boolean awaited) -> {
         begin(out, PACE, subscriptionId);
         out.writeBoolean(awaited);
-        out.writeVarint(laptops);
       }
       case Needed(int subscriptionId, Need need) -> {
         begin(out, NEEDED, subscriptionId);
@@ -108,7 +107,7 @@ final class ReplicationRequestCodec {
       case EDITOR -> new Editor(in.readInt(), in.readString());
       case PROBE -> new Probe(in.readInt(), in.readVarint(), in.readBoolean());
       case TELL_DATED -> new TellDated(in.readInt(), ValueCodecs.readDated(in));
-      case PACE -> new Pace(in.readInt(), in.readBoolean(), in.readInt());
+      case PACE -> new Pace(in.readInt(), in.readBoolean());
       case NEEDED -> new Needed(in.readInt(), ValueCodecs.readEnum(in, Need.values()));
       case ANNOUNCE -> new Announce(in.readInt(), readList(in, ValueCodecs::readPresence));
       case ACCESS_RECORDS -> new ReplicationRequest.AccessRecords(in.readInt(), in.readBytes());

@@ -6,9 +6,11 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.laptop.Laptop;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.sync.laptop.LaptopListener;
+import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.format.Style;
 import org.quillhouse.trials.bench.fixture.Chromium;
 import org.quillhouse.trials.bench.harness.BenchFailure;
+import org.quillhouse.trials.bench.harness.BoundedWaits;
 import org.quillhouse.trials.bench.harness.ClusterBenchmark;
 import org.quillhouse.trials.bench.harness.LatencyHistogram;
 import org.quillhouse.trials.bench.harness.Measurements;
@@ -71,8 +73,16 @@ public final class BrowserBench extends ClusterBenchmark {
       }
       run.end();
 
-      run.answerCheck()
-          .expectSaved(story, USER, KEYS_A_SECOND * (options.seconds() + MERGING_SECONDS));
+      int keys = KEYS_A_SECOND * (options.seconds() + MERGING_SECONDS);
+      BoundedWaits.until(
+          () -> stepsOfUser(reporter.story(), Edit.Insert.class) >= keys,
+          PATIENCE.toSeconds(),
+          "the browser's keys did not all reach a colleague");
+      // A key may come with a mark, or with a claim that it met a colleague's change unnoticed.
+      int others =
+          stepsOfUser(reporter.story(), Edit.Field.class)
+              + stepsOfUser(reporter.story(), Edit.Annotation.class);
+      run.answerCheck().expectSaved(story, USER, keys + others);
       run.answerCheck().expectSaved(story, reporter.user(), offlineKeys);
       run.answerCheck().expectEqual(reporter.story());
       run.answerCheck().checkAll();
@@ -106,6 +116,15 @@ public final class BrowserBench extends ClusterBenchmark {
     }
     story.saved().join();
     laptop.stop().join();
+  }
+
+  private static int stepsOfUser(Story story, Class<? extends Edit> kind) {
+    return story.read(copy ->
+        copy.history().authorsOf(USER).stream()
+            .flatMap(by -> copy.history().editsOf(by, 0, copy.history().count(by)).stream())
+            .filter(kind::isInstance)
+            .mapToInt(edit -> edit.end() - edit.number())
+            .sum());
   }
 
   private JsonNode type(Chromium browser, int seconds) {

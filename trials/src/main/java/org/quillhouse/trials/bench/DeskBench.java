@@ -21,13 +21,14 @@ public final class DeskBench extends ClusterBenchmark {
   @Override
   public void run(Testbed testbed, Measurements measurements) {
     RunLatencies latencies = LoadRun.run(testbed, LoadShape.desk().scaled(options.scale()));
-    Targets hot =
-        options.laptops == BenchOptions.Laptops.REAL
-            ? new Targets(25.0, null, 60.0)
-            : new Targets(15.0, null, 35.0);
+    boolean areReal = options.laptops == BenchOptions.Laptops.REAL;
+    Targets hot = areReal ? new Targets(25.0, null, 60.0) : new Targets(15.0, null, 35.0);
     latencies.addAgainst(measurements, "hot story: ", true, hot);
     latencies.addAgainst(measurements, "other stories: ", false, hot);
     measurements.atMost("refusals", "", latencies.refusals(), 0.0);
     latencies.addCosts(measurements, "", 512.0);
+    if (areReal) {
+      measurements.holdTo("CPU, all nodes", 6);
+    }
   }
 }

@@ -47,6 +47,7 @@ public final class DesksBench extends ClusterBenchmark {
   private final Map<String, Long> handedInAtNanos = new ConcurrentHashMap<>();
   private final LongAdder answers = new LongAdder();
   private final LongAdder badAnswers = new LongAdder();
+  private volatile long lastBadNanos;
   private int stories;
 
   @Override
@@ -67,6 +68,8 @@ public final class DesksBench extends ClusterBenchmark {
       }
       int editors = options.scaled(1_200);
       var isOver = new AtomicBoolean();
+      long arrivedNanos = System.nanoTime();
+      lastBadNanos = arrivedNanos;
       var pages =
           CompletableFuture.supplyAsync(
               () ->
@@ -96,6 +99,8 @@ public final class DesksBench extends ClusterBenchmark {
       measurements.atMost("hand-in to list, worst", "ms", seen.worst(), 2_000.0);
       measurements.add(
           "answers that were 503 or partial", "%", 100.0 * badAnswers.sum() / answers.sum());
+      measurements.add(
+          "last such answer, after editors arrived", "s", (lastBadNanos - arrivedNanos) / 1e9);
       measurements.add("all nodes' CPU", "cores", cores);
     }
   }
@@ -145,7 +150,10 @@ public final class DesksBench extends ClusterBenchmark {
           JsonNode page =
               JsonMapper.shared().readTree(answer.status() == 200 ? answer.body() : "{}");
           answers.increment();
-          badAnswers.add(page.path("partial").asBoolean(true) ? 1 : 0);
+          if (page.path("partial").asBoolean(true)) {
+            badAnswers.increment();
+            lastBadNanos = System.nanoTime();
+          }
           return page;
         };
     var seen = new ConcurrentHashMap<String, Long>();
@@ -156,12 +164,19 @@ public final class DesksBench extends ClusterBenchmark {
     var changes = new Semaphore(0);
     Thread.startVirtualThread(() -> {
       int failures = 0;
-      for (String digest = ""; !isOver.get(); ) {
-        JsonNode queue = list.apply("ready?desk=" + desk + "&unlike=" + digest);
-        String latest = queue.path("digest").asString(digest);
-        changes.release(latest.equals(digest) || digest.isEmpty() ? 0 : 1);
-        digest = latest;
-        failures = queue.path("partial").asBoolean(true) ? failures + 1 : 0;
+      String whole = "";
+      for (String unlike = ""; !isOver.get(); ) {
+        JsonNode queue = list.apply("ready?desk=" + desk + "&unlike=" + unlike);
+        unlike = queue.path("digest").asString("");
+        boolean isWhole = !queue.path("partial").asBoolean(true);
+        boolean isFirst = whole.isEmpty() && failures == 0;
+        changes.release(isWhole && !isFirst && !unlike.equals(whole) ? 1 : 0);
+        if (unlike.isEmpty()) {
+          failures++;
+        } else {
+          whole = isWhole ? unlike : "";
+          failures = isWhole ? 0 : 1;
+        }
         BoundedWaits.sleepMillis(failures > 0 ? inStep(editor, failures) : 0);
       }
     });

@@ -1,6 +1,6 @@
-/// Generates `docs/performance.md` and its plots from the results in `trials/results`.
+/// Generates `docs/performance.md` and its plot from the results in `trials/results`.
 ///
-/// Start at [PerformancePage], which fills in a hand-written template. [Series] reads the runs of
-/// one load, [Tables] and [Plots] present them, and [LineChart] draws. `PerformancePageTest` fails
-/// when the page is out of date.
+/// Start at [PerformancePage], which fills in a hand-written template. A [Series] holds each [Run]
+/// of one load, and a [Sample] is one figure over those runs. `PerformancePageTest` fails when the
+/// page is out of date.
 package org.quillhouse.trials.results;

@@ -10,7 +10,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.disk.FileTrees;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -19,16 +18,11 @@ import org.quillhouse.trials.cluster.LocalCluster;
 /// n2 and n3, and n4 shares n1's rack.
 @SuppressWarnings("NullAway.Init")
 final class EmptyMemberTest {
-  /// Several times what a replacement takes with `--replace-after 3`.
-  private static final long REPLACEMENT_MILLIS = 15_000;
-
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path dir;
 
   @Test
-  @KnownBug("n1 was replaced with no operator")
-  void aDeadHostIsReplacedThoughAnotherMemberIsStillEmpty()
-      throws IOException, InterruptedException {
+  void aDeadHostIsReplacedThoughAnotherMemberIsStillEmpty() throws IOException {
     try (var cluster =
         LocalCluster.brief(4)
             .in(dir.resolve("cluster"))
@@ -45,17 +39,14 @@ final class EmptyMemberTest {
       FileTrees.empty(emptied.data().resolve("zookeeper"));
       cluster.start(emptied);
       cluster.awaitReady(emptied);
-      Thread.sleep(REPLACEMENT_MILLIS);
-      String unaided = operate("status").stdout();
 
-      // What the operator is told, and the way out, must work meanwhile.
-      assertThat(unaided).contains("n1 hosts ZooKeeper, and does not answer");
+      ProcessWaits.until(
+          "n1 to be replaced with no operator",
+          () -> operate("status").stdout().contains("All 16 shards have three copies"));
+
+      assertThat(operate("status").stdout()).contains("n1 hosts ZooKeeper, and does not answer");
       operate("cluster", "retire", "n1").orThrow();
       ProcessWaits.until("status to pass again", () -> operate("status").status() == 0);
-
-      assertThat(unaided)
-          .as("n1 was replaced with no operator")
-          .contains("All 16 shards have three copies");
     }
   }
 

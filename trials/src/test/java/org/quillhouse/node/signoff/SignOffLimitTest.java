@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -16,6 +17,7 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.text.history.History;
+import org.quillhouse.trials.KnownBug;
 
 /// An editor who signs off as much as one story will take. `SignOffFloodTest` has real nodes.
 class SignOffLimitTest {
@@ -165,12 +167,34 @@ class SignOffLimitTest {
     assertCanBeLoaded();
   }
 
+  @Test
+  @KnownBug("the bytes of the story's sign-offs")
+  void aFullStoryLoadsThoughThirtyNodesRaceForEachOfItsKills() {
+    List<String> items = fillWithReleases("");
+    items.forEach(item -> sign(SignOffKind.HOLD, item, "", "\1".repeat(2_000)));
+
+    for (String item : items) {
+      FakeWire.Ask kill = wire.ask("live", user, SignOffKind.KILL, item, "\"".repeat(100));
+      var allHaveRead = new Phaser(30);
+      // All of them file it, and then all claim the ledger's next place.
+      onThirtyNodes(each ->
+          each.beforeWrite(0, allHaveRead::arriveAndAwaitAdvance)
+              .beforeWrite(1, allHaveRead::arriveAndAwaitAdvance)
+              .statusOf(kill));
+      assertCanBeLoaded();
+    }
+  }
+
   /// Each write takes a moment, so that they overlap.
   private void onThirtyNodesAtOnce(Consumer<FakeWire.FakeNode> request) {
+    onThirtyNodes(
+        each -> request.accept(each.beforeEachWrite(_ -> LockSupport.parkNanos(20_000_000))));
+  }
+
+  private void onThirtyNodes(Consumer<FakeWire.FakeNode> request) {
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       for (int i = 0; i < 30; i++) {
-        FakeWire.FakeNode each =
-            wire.node().beforeEachWrite(_ -> LockSupport.parkNanos(20_000_000));
+        FakeWire.FakeNode each = wire.node();
         threads.execute(() -> request.accept(each));
       }
     }
@@ -179,7 +203,9 @@ class SignOffLimitTest {
   private void assertCanBeLoaded() {
     var history = new History();
     node.read(SignOffs.storedAs("live")).forEach(history::apply);
-    assertThat(history.sizeBytes()).isLessThan(HEAP_BYTES / 8 * 3);
+    assertThat(history.sizeBytes())
+        .as("the bytes of the story's sign-offs")
+        .isLessThan(HEAP_BYTES / 8 * 3);
   }
 
   private List<String> fillWithReleases(String slug) {

@@ -28,6 +28,7 @@ import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.WireItem;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.trials.KnownBug;
 
 /// The wire after a restore, a rebuild, and the return of a disk that was given up.
 /// `AfterRecoverTest` and `BackupTest` have real nodes.
@@ -162,6 +163,74 @@ class WireAfterLossTest {
   }
 
   @ParameterizedTest
+  @EnumSource(names = {"UPDATE", "HOLD", "KILL"})
+  void wordsThatLostARaceAreRefusedAgainIfTheBackupHasTheWinnersVerdict(SignOffKind kind) {
+    SignOffSummary first = wire.sign(wire.release("toll"));
+    Ask update = fileWithNoVerdict(wire.next(UPDATE, first));
+    SignOffSummary winner = wire.sign(wire.next(kind, first));
+    var backup = wire.snapshot();
+    assertThat(wire.node().statusOf(update)).isEqualTo(422);
+
+    wire.restore(backup);
+
+    assertThat(wire.signOffsOf("toll").ids()).containsExactly(first.id(), winner.id());
+    assertThat(wire.node().statusOf(update)).isEqualTo(422);
+  }
+
+  @Test
+  void ifTheBackupHasNeitherVerdictNeitherUpdateGoesOutOrIsCalledRefused() {
+    SignOffSummary first = wire.sign(wire.release("toll"));
+    Ask one = fileWithNoVerdict(wire.next(UPDATE, first));
+    Ask other = fileWithNoVerdict(wire.next(UPDATE, first));
+
+    wire.restore(wire.snapshot());
+
+    assertThat(customer.idsAt(NOON)).containsExactly(first.id());
+    for (Ask update : List.of(one, other)) {
+      assertThat(wire.fetch("toll", update.id())).isEqualTo(410);
+      assertThat(wire.node().statusOf(update)).isEqualTo(410);
+    }
+  }
+
+  @Test
+  @KnownBug("the restored kill's fields")
+  void aKillThatCameDuringABackupAsItsEmbargoEndedKeepsItsSlug() {
+    Ask release = wire.release("rates").until(EMBARGO);
+    release.fields.put("slug", "RATES");
+    SignOffSummary first = wire.sign(release);
+    wire.now = EMBARGO.plusSeconds(1);
+    Ask kill = fileWithNoVerdict(wire.next(KILL, first));
+    var backup = wire.snapshot();
+    assertThat(wire.sign(kill).fields()).containsEntry("slug", "RATES");
+
+    wire.restore(backup);
+
+    assertThat(wire.signOffsOf("rates").summaryOf(kill.id()).fields())
+        .as("the restored kill's fields")
+        .containsEntry("slug", "RATES");
+  }
+
+  @Test
+  @KnownBug("the restored story's sign-offs")
+  void aHoldThatWonARaceDuringABackupIsRestoredAsItWas() {
+    SignOffSummary first = wire.sign(wire.release("toll"));
+    Ask update = fileWithNoVerdict(wire.next(UPDATE, first));
+    Ask hold = fileWithNoVerdict(wire.next(SignOffKind.HOLD, first));
+    var backup = wire.snapshot();
+    assertThat(wire.sign(hold).revision()).isEqualTo(2);
+    assertThat(wire.node().statusOf(update)).isEqualTo(422);
+
+    wire.restore(backup);
+
+    assertThat(customer.idsAt(NOON)).containsExactly(first.id(), hold.id());
+    SignOffs restored = wire.signOffsOf("toll");
+    assertThat(restored.ids())
+        .as("the restored story's sign-offs")
+        .containsExactly(first.id(), hold.id());
+    assertThat(restored.summaryOf(hold.id()).revision()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"HOLD", "KILL"})
   void aStopThatADiskBringsBackIsRepeatedAboveAllThatWentOutMeanwhile(SignOffKind kind) {
     SignOffSummary first = wire.sign(wire.release("libel"));
@@ -269,6 +338,11 @@ class WireAfterLossTest {
     wire.newRepair().runFor(stored);
 
     assertThat(wire.itemOf(first).state()).isEqualTo(WireItem.State.KILLED);
+  }
+
+  private Ask fileWithNoVerdict(Ask ask) {
+    assertThat(wire.node().dyingAtWrite(1).statusOf(ask)).isEqualTo(503);
+    return ask;
   }
 
   private void goBackTo(Map<String, List<Edit.SignOff>> old, boolean isRestore) {

@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.quillhouse.node.delivery.DeliveryProgress;
+import org.quillhouse.node.signoff.customer.FeedPlace;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
 import tools.jackson.databind.json.JsonMapper;
@@ -108,6 +111,30 @@ class DeliveryTest {
       deliverers.forEach(Launcher::kill);
       receiver.stop(0);
       command("customer", "set", "herald", "--desk", "weather");
+    }
+  }
+
+  @Test
+  void aDelivererPushesARevisionThatTheFeedHasNotListedBeforeTheNextOne() throws IOException {
+    HttpServer receiver = startReceiver();
+    String url = "http://127.0.0.1:" + receiver.getAddress().getPort();
+    command("customer", "set", "globe", "--desk", "health", "--push", url + "/globe");
+    Instant caughtUpAt = Instant.now();
+    String first = release("outbreak", "{'desk':'health'}");
+    // A place from which the feed lacks the first, as it does while that is delayed.
+    var place = new FeedPlace(eve.json("/wire?cursor=recent").get("cursor").asString(), caughtUpAt);
+    String progress =
+        JsonMapper.shared().writeValueAsString(DeliveryProgress.of(Map.of("globe", place)));
+    user("root", "admin", "n2").json("POST", "/delivery/progress", progress);
+    String correction = eve.sign("outbreak", "correction", first);
+    Process deliverer = deliverer();
+    try {
+      eventually(() -> assertThat(idsTakenBy("/globe")).contains(correction));
+      assertThat(idsTakenBy("/globe")).containsExactly(first, correction);
+    } finally {
+      Launcher.kill(deliverer);
+      receiver.stop(0);
+      command("customer", "set", "globe", "--desk", "health");
     }
   }
 

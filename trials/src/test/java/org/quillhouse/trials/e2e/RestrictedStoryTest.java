@@ -4,6 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
 
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.sync.PrivateIds;
 import org.quillhouse.sync.laptop.store.FolderIndex;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
 import tools.jackson.databind.json.JsonMapper;
@@ -23,6 +30,7 @@ import tools.jackson.databind.json.JsonMapper;
 /// Restricted stories on real nodes, with one rack down throughout.
 @Timeout(300)
 class RestrictedStoryTest {
+  private static final String ANA_ALONE = "{\"users\":{\"ana\":\"manage\"}}";
   private static final LocalCluster cluster = LocalCluster.brief(3).start();
   private static final Node node = cluster.node("n1");
 
@@ -193,12 +201,67 @@ class RestrictedStoryTest {
     } finally {
       cluster.kill(third);
     }
-    var stale = cluster.request(node, "/api" + path).DELETE().header("If-Match", oldTag);
-    assertThat(
-            SignOffFixture.firstAnswer(() -> cluster.send(stale.copy(), ana.token()).join())
-                .status())
-        .isEqualTo(412);
+    assertThat(statusIfMatch(oldTag, "DELETE", path, "")).isEqualTo(412);
     assertThat(mallory.status("/stories/safe/text")).isEqualTo(404);
+  }
+
+  @Test
+  void norDoesOneThatArrivesAfterItsCallerHasHungUp() throws IOException {
+    String path = "/stories/sealed/access";
+    ana.json("PUT", path, ANA_ALONE);
+
+    // Without its second home, the node cannot act before it sees the connection end.
+    cluster.pause(mallory.node());
+    try (var socket =
+        new Socket(InetAddress.getLoopbackAddress(), URI.create(node.url()).getPort())) {
+      String request =
+          "DELETE /api"
+              + path
+              + " HTTP/1.1\r\nHost: desk\r\nAuthorization: Bearer "
+              + ana.token()
+              + "\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(StandardCharsets.UTF_8));
+      socket.shutdownOutput();
+      socket.getInputStream().readAllBytes();
+    } finally {
+      cluster.resume(mallory.node());
+    }
+    ana.json("PUT", "/stories/sealed-later/access", ANA_ALONE);
+
+    assertThat(mallory.status(path)).isEqualTo(404);
+  }
+
+  @Test
+  void puttingTheSameListWithItsTagStopsAGrantThatIsStillOnItsWay() {
+    String path = "/stories/fenced/access";
+    String tag = ana.send("PUT", path, ANA_ALONE).headers().firstValue("ETag").orElseThrow();
+
+    assertThat(statusIfMatch(tag, "PUT", path, ANA_ALONE)).isEqualTo(200);
+
+    assertThat(statusIfMatch(tag, "DELETE", path, "")).isEqualTo(412);
+  }
+
+  @Test
+  @KnownBug("after the copy that a proxy had held")
+  void aGrantWithNoTagThatAProxyHeldUpDoesNotUndoALaterRemoval() {
+    String path = "/stories/relayed/access";
+    String grant = "{\"users\":{\"ana\":\"manage\",\"mallory\":\"read\"}}";
+    ana.json("PUT", path, grant);
+    ana.json("PUT", path, ANA_ALONE);
+
+    ana.send("PUT", path, grant);
+
+    assertThat(mallory.status(path)).as("after the copy that a proxy had held").isEqualTo(404);
+  }
+
+  private int statusIfMatch(String tag, String method, String path, String body) {
+    var request =
+        cluster
+            .request(node, "/api" + path)
+            .method(method, BodyPublishers.ofString(body))
+            .header("If-Match", tag);
+    return SignOffFixture.firstAnswer(() -> cluster.send(request.copy(), ana.token()).join())
+        .status();
   }
 
   @Test

@@ -29,30 +29,65 @@ final class PerformancePageTest {
   }
 
   @Test
-  void aMissAndALossAreShownThoughTheTemplateAsksForNeither() throws IOException {
-    write("current/hot-1.json", "abc", "tally: seen p99", 19);
-    write("current/hot-2.json", "abc", "tally: seen p99", 31);
-    write("current/hot-3.json", "abc", "tally: seen p99", 24);
-    write("hocuspocus/hot-1.json", "4.8", "seen p99", 12);
+  void aRowHasTheMedianTheWorstAndTheLastRelease() throws IOException {
+    write("current/hot-1.json", "abc", Map.of("tally: seen p99", 19, "scattered: seen p99", 3));
+    write("current/hot-2.json", "abc", Map.of("tally: seen p99", 3, "scattered: seen p99", 31));
+    write("current/hot-3.json", "abc", Map.of("tally: seen p99", 24));
+    write("release/hot-1.json", "def", Map.of("tally: seen p99", 12));
 
-    assertThat(page("{{table hot cores}}"))
-        .contains("3 runs of abc with TLS, on a laptop")
-        .contains("| tally: seen p99 | ms | 20 | 24 | 31 | 12 | 12 | **missed** |");
+    assertThat(page("{{row Seen; hot .*seen p99}}\n{{commits}}"))
+        .contains("| Seen | 20 | 24 | 31 | 3 | 12 | **missed** |")
+        .contains("Measured at abc (`hot`).");
+  }
+
+  @Test
+  void aTargetOrARatioCanFollowAnotherSeries() throws IOException {
+    write("current/hot-1.json", "abc", Map.of("seen p99", 30));
+    write("current/rival-1.json", "4.8", Map.of("seen p99", 90));
+
+    assertThat(
+            page(
+                """
+                {{row Seen; hot seen p99; 0.5 x rival seen p99}}
+                {{row Times; rival seen p99 / hot seen p99; 4}}
+                {{row Absent; desk seen p99; 60}}
+                """))
+        .contains("| Seen | 45 | 30 | 30 | 1 |  | met |")
+        .contains("| Times | 4 | 3 | 3 | 1 |  | **missed** |")
+        .contains("| Absent | 60 |  |  |  |  | not measured |");
+  }
+
+  @Test
+  void aRunWithALateGeneratorIsLeftOutAndMeetsNothing() throws IOException {
+    write("current/hot-1.json", "abc", Map.of("seen p99", 7, "generator's lateness p99", 21));
+    assertThat(page("{{row Seen; hot seen p99}}")).contains("| (7) | (7) | 0 of 1 |  | void |");
+
+    write("current/hot-2.json", "abc", Map.of("seen p99", 9, "generator's lateness p99", 1));
+    assertThat(page("{{row Seen; hot seen p99}}")).contains("| 9 | 9 | 1 of 2 |  | met |");
+  }
+
+  @Test
+  void aMissIsShownThoughNoRowAsksForIt() throws IOException {
+    write("current/hot-1.json", "abc", Map.of("seen p99", 21, "saved p99", 22, "saved p50", 2));
+
+    assertThat(page("{{row Seen; hot seen p99}}\n{{misses}}"))
+        .contains("| `hot`, saved p99, ms | 20 | 22 |")
+        .doesNotContain("`hot`, seen p99", "p50");
   }
 
   @Test
   void runsOfTwoCommitsAreNotMixed() throws IOException {
-    write("current/hot-1.json", "abc", "seen p99", 19);
-    write("current/hot-2.json", "def", "seen p99", 9);
+    write("current/hot-1.json", "abc", Map.of("seen p99", 19));
+    write("current/hot-2.json", "def", Map.of("seen p99", 9));
 
-    assertThatThrownBy(() -> page("{{table hot}}")).hasMessageContaining("runs of hot differ");
+    assertThatThrownBy(() -> page("")).hasMessageContaining("runs of hot differ");
   }
 
   @Test
   void aCurrentResultCannotBeLeftOffThePage() throws IOException {
-    write("current/desk-1.json", "abc", "seen p99", 99);
+    write("current/desk-1.json", "abc", Map.of("seen p99", 99));
 
-    assertThatThrownBy(() -> page("{{table hot}}")).hasMessage("no table shows desk");
+    assertThatThrownBy(() -> page("{{row Seen; hot seen p99}}")).hasMessage("no table shows desk");
   }
 
   private String page(String template) throws IOException {
@@ -60,11 +95,15 @@ final class PerformancePageTest {
     return PerformancePage.generate(results).getOrDefault("performance.md", "");
   }
 
-  private void write(String path, String commit, String figure, double millis) throws IOException {
-    var setup = Map.of("commit", commit, "machines", "a laptop", "tls", true);
-    Row row = Row.of(List.of(new Figure(figure, "ms", millis, false, 20.0)));
+  /// Every figure has a target of 20 ms.
+  private void write(String path, String commit, Map<String, Integer> millis) throws IOException {
+    List<Row> rows =
+        millis.entrySet().stream()
+            .map(it -> Row.of(List.of(new Figure(it.getKey(), "ms", it.getValue(), false, 20.0))))
+            .toList();
     Files.createDirectories(results.resolve(path).getParent());
     JsonMapper.shared()
-        .writeValue(results.resolve(path), Map.of("setup", setup, "figures", List.of(row)));
+        .writeValue(
+            results.resolve(path), Map.of("setup", Map.of("commit", commit), "figures", rows));
   }
 }

@@ -6,11 +6,14 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.simulator.ScriptedCluster.Rules;
 import org.quillhouse.trials.simulator.actors.ClonedLaptop;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.ReferenceText;
@@ -20,13 +23,23 @@ import org.quillhouse.trials.simulator.world.SimSocket;
 /// R8. Two unmodified laptops have one author, as after a virtual machine is reverted with its
 /// memory. The `MessageTap` fails a test if either is acknowledged for words that the cluster
 /// lacks.
+@ParameterizedClass(name = "{0}")
+@EnumSource(
+    value = Rules.class,
+    names = {"ALL", "NO_LEASE"})
 class ClonedLaptopTest {
   private static final String USER = ReferenceText.EQUIVOCATOR + "-clone";
   private static final long SAME_AUTHORS = 7;
 
-  private final ScriptedCluster scene = ScriptedCluster.withoutAccessLease(3, 1);
-  private final ClonedLaptop twin = startOffline();
-  private final ClonedLaptop clone = startOffline();
+  private final ScriptedCluster scene;
+  private final ClonedLaptop twin;
+  private final ClonedLaptop clone;
+
+  ClonedLaptopTest(Rules rules) {
+    scene = new ScriptedCluster(3, 1, rules);
+    twin = startOffline();
+    clone = startOffline();
+  }
 
   @ParameterizedTest
   @ValueSource(strings = {"exempt", "free", "guilty of nothing", "guided"})

@@ -8,18 +8,19 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.simulator.ScriptedCluster.Rules;
 import org.quillhouse.trials.simulator.actors.HostileClient;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
 
 /// R5: any two homes settle a dispute between themselves. That is safe only because no home ever
 /// objects to steps that three votes have saved, whatever has happened to its disk.
-@ParameterizedClass(name = "with witnesses: {0}")
-@ValueSource(booleans = {false, true})
+@ParameterizedClass(name = "{0}")
+@EnumSource(Rules.class)
 class DisputeTest {
   private static final Author EQUIVOCATOR = new Author("forger", 100);
 
@@ -30,8 +31,8 @@ class DisputeTest {
   private final SimServer c;
   private final SimServer d;
 
-  DisputeTest(boolean hasWitnesses) {
-    scene = new ScriptedCluster(6, 1, hasWitnesses);
+  DisputeTest(Rules rules) {
+    scene = new ScriptedCluster(6, 1, rules);
     hostileClient = new HostileClient(scene.world);
     a = scene.a;
     b = scene.b;

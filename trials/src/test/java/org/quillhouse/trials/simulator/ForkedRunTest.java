@@ -5,6 +5,9 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.quillhouse.trials.simulator.ScriptedCluster.Rules;
 import org.quillhouse.trials.simulator.actors.ClonedLaptop;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.ReferenceText;
@@ -13,14 +16,25 @@ import org.quillhouse.trials.simulator.world.SimNetwork;
 /// R5. A home never joins the end of what one laptop typed to the beginning of what its clone typed
 /// under the same ids. The laptop would make all its edits again, and that end would be there
 /// twice.
+@ParameterizedClass(name = "{0}")
+@EnumSource(
+    value = Rules.class,
+    names = {"ALL", "NO_LEASE"})
 class ForkedRunTest {
   private static final String USER = ReferenceText.EQUIVOCATOR + "-clone";
   private static final long SAME_AUTHORS = 7;
 
-  private final ScriptedCluster scene = ScriptedCluster.withoutAccessLease(6, 1);
-  private final SimServer guest = scene.spareBeside(scene.a);
-  private final ClonedLaptop twin = startOffline(guest);
-  private final ClonedLaptop clone = startOffline(scene.b);
+  private final ScriptedCluster scene;
+  private final SimServer guest;
+  private final ClonedLaptop twin;
+  private final ClonedLaptop clone;
+
+  ForkedRunTest(Rules rules) {
+    scene = new ScriptedCluster(6, 1, rules);
+    guest = scene.spareBeside(scene.a);
+    twin = startOffline(guest);
+    clone = startOffline(scene.b);
+  }
 
   @Test
   void aHeldEditIsNotAppliedOnTopOfTheClonesSteps() {

@@ -11,22 +11,35 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.protocol.NewcomerStage;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.simulator.ScriptedCluster.Rules;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
 
 /// A home dies for good while a move is going wrong. The shard carries on by itself if the nodes
 /// that are left can show that they have all that was saved, and otherwise says "not now".
+@ParameterizedClass(name = "{0}")
+@EnumSource(
+    value = Rules.class,
+    names = {"ALL", "NO_LEASE"})
 class InterruptedMovesTest {
   private static final int SHARD = ScriptedWorld.SHARDS.of(STORY);
   private static final int SCENES = 8;
+
+  private final Rules rules;
+
+  InterruptedMovesTest(Rules rules) {
+    this.rules = rules;
+  }
 
   @ParameterizedTest(name = "seed {0}, one rival replaces the dead home: {1}, both restart: {2}")
   @CsvSource({
@@ -39,7 +52,7 @@ class InterruptedMovesTest {
   })
   void aNewcomerThatWasNeverInSyncGivesWayToARival(
       int seed, boolean replacesTheDead, boolean restart) {
-    var scene = ScriptedCluster.withoutAccessLease(6, seed);
+    var scene = new ScriptedCluster(6, seed, rules);
     save(scene, scene.a, "not guilty");
     SimServer leaving = replacesTheDead ? scene.c : scene.b;
     SimServer one = scene.spareBeside(scene.a);
@@ -280,7 +293,7 @@ class InterruptedMovesTest {
 
   @Test
   void aHomeThatTakesItsSlotBackCopiesFromTheNewcomerThatWasGivenUp() {
-    var scene = ScriptedCluster.withoutAccessLease(6, 1);
+    var scene = new ScriptedCluster(6, 1, rules);
     giveUpANewcomerAndLoseAHome(scene);
 
     scene.partition();
@@ -292,7 +305,7 @@ class InterruptedMovesTest {
   @ParameterizedTest(name = "it is the newcomer: {0}")
   @ValueSource(booleans = {false, true})
   void aReturningHomeStaysOutOfSyncIfItOrTheNewcomerHasLostItsDisk(boolean newcomer) {
-    var scene = ScriptedCluster.withoutAccessLease(6, 1);
+    var scene = new ScriptedCluster(6, 1, rules);
     giveUpANewcomerAndLoseAHome(scene);
     scene.world.oracle.onTwoDisksLost();
     scene.restartWith(newcomer ? scene.spareBeside(scene.b) : scene.b, new DurableState());
@@ -305,7 +318,7 @@ class InterruptedMovesTest {
 
   @Test
   void aFormerHomeThatDeletesTheShardAfterAskingToJoinIsStillANewcomer() {
-    var scene = ScriptedCluster.withoutAccessLease(6, 1);
+    var scene = new ScriptedCluster(6, 1, rules);
     SimServer successor = scene.spareBeside(scene.b);
     save(scene, scene.a, "not guilty");
     scene.join(successor, scene.b);
@@ -331,7 +344,7 @@ class InterruptedMovesTest {
 
   @Test
   void aNewcomerWhoseLostDiskAskedToJoinCopiesFromTheHomeThatItReplaces() {
-    var scene = ScriptedCluster.withoutAccessLease(6, 1);
+    var scene = new ScriptedCluster(6, 1, rules);
     SimServer newcomer = scene.spareBeside(scene.b);
     save(scene, scene.a, "not guilty");
     Placement first = scene.world.cluster.placementOf(STORY);
@@ -406,19 +419,19 @@ class InterruptedMovesTest {
     return scene.isSaved(author) && !nodeOf(newcomer).shards().get(SHARD).fit();
   }
 
-  private static void inEachSceneThatCanBeStaged(Predicate<ScriptedCluster> test) {
+  private void inEachSceneThatCanBeStaged(Predicate<ScriptedCluster> test) {
     inEachSceneThatCanBeStaged(6, test);
   }
 
   /// @param test returns false if chance kept it from staging its faults
-  private static void inEachSceneThatCanBeStaged(int nodes, Predicate<ScriptedCluster> test) {
+  private void inEachSceneThatCanBeStaged(int nodes, Predicate<ScriptedCluster> test) {
     long staged =
         IntStream.rangeClosed(1, SCENES)
             .boxed()
             .flatMap(seed ->
                 Stream.of(
                     ScriptedCluster.withoutWitnesses(nodes, seed),
-                    ScriptedCluster.withoutAccessLease(nodes, seed)))
+                    new ScriptedCluster(nodes, seed, rules)))
             .filter(test)
             .count();
     assertThat(staged).as("scenes staged").isPositive();

@@ -6,14 +6,15 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.quillhouse.trials.simulator.ScriptedCluster.Rules;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
 
 /// `a` was restored and has caught up since. Only a node that was away remembers its lost disk, and
 /// that must not void the mark which `a` has earned, even after a reboot (R11).
-@ParameterizedClass(name = "with witnesses: {0}")
-@ValueSource(booleans = {false, true})
+@ParameterizedClass(name = "{0}")
+@EnumSource(Rules.class)
 class LateWitnessTest {
   private final ScriptedCluster scene;
   private final SimServer a;
@@ -21,8 +22,8 @@ class LateWitnessTest {
   private final SimServer c;
   private final SimServer witness;
 
-  LateWitnessTest(boolean hasWitnesses) {
-    scene = new ScriptedCluster(6, 1, hasWitnesses);
+  LateWitnessTest(Rules rules) {
+    scene = new ScriptedCluster(6, 1, rules);
     a = scene.a;
     b = scene.b;
     c = scene.c;

@@ -11,6 +11,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.env.Disk;
@@ -18,13 +19,14 @@ import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.protocol.NewcomerStage;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.KnownBug;
+import org.quillhouse.trials.simulator.ScriptedCluster.Rules;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
 
 /// R13. `d` takes the place of `c`. What it may have done decides when the shard may go on without
 /// its disk, and `StalledShardTest` has the cases in which it has done nothing.
-@ParameterizedClass(name = "with witnesses: {0}")
-@ValueSource(booleans = {false, true})
+@ParameterizedClass(name = "{0}")
+@EnumSource(Rules.class)
 class NewcomerRecordTest {
   private static final int SHARD = SHARDS.of(STORY);
 
@@ -42,8 +44,8 @@ class NewcomerRecordTest {
   private final SimServer c;
   private final SimServer d;
 
-  NewcomerRecordTest(boolean hasWitnesses) {
-    scene = new ScriptedCluster(6, 1, hasWitnesses);
+  NewcomerRecordTest(Rules rules) {
+    scene = new ScriptedCluster(6, 1, rules);
     a = scene.a;
     b = scene.b;
     c = scene.c;

@@ -9,8 +9,10 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.simulator.ScriptedCluster.Rules;
 import org.quillhouse.trials.simulator.actors.HostileClient;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
@@ -18,8 +20,8 @@ import org.quillhouse.trials.simulator.oracle.DurableState;
 /// Only `b` and `c` have the verdict. `d` takes the slot of `c`, and is given up for `e` before it
 /// has copied anything. Then `b` loses its disk. So the one copy is on a node that the placement no
 /// longer names.
-@ParameterizedClass(name = "with witnesses: {0}")
-@ValueSource(booleans = {false, true})
+@ParameterizedClass(name = "{0}")
+@EnumSource(Rules.class)
 class RecoverAfterTwoMovesTest {
   private static final Author FORGER = new Author("forger", 100);
 
@@ -31,8 +33,8 @@ class RecoverAfterTwoMovesTest {
   private final SimServer d;
   private final SimServer e;
 
-  RecoverAfterTwoMovesTest(boolean hasWitnesses) {
-    scene = new ScriptedCluster(9, 1, hasWitnesses);
+  RecoverAfterTwoMovesTest(Rules rules) {
+    scene = new ScriptedCluster(9, 1, rules);
     forger = new HostileClient(scene.world);
     a = scene.a;
     b = scene.b;

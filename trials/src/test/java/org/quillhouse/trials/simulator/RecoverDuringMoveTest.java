@@ -9,18 +9,20 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.protocol.NewcomerStage;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.simulator.ScriptedCluster.Rules;
 import org.quillhouse.trials.simulator.actors.HostileClient;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
 
 /// Only `b` and `c` have the verdict. `d` takes the slot of `c`, and then `b` and `d` lose their
 /// disks. So the operator rebuilds the shard while the one copy is on a node that is no home.
-@ParameterizedClass(name = "with witnesses: {0}")
-@ValueSource(booleans = {false, true})
+@ParameterizedClass(name = "{0}")
+@EnumSource(Rules.class)
 class RecoverDuringMoveTest {
   private static final Author FORGER = new Author("forger", 100);
 
@@ -31,8 +33,8 @@ class RecoverDuringMoveTest {
   private final SimServer c;
   private final SimServer d;
 
-  RecoverDuringMoveTest(boolean hasWitnesses) {
-    scene = new ScriptedCluster(6, 1, hasWitnesses);
+  RecoverDuringMoveTest(Rules rules) {
+    scene = new ScriptedCluster(6, 1, rules);
     forger = new HostileClient(scene.world);
     a = scene.a;
     b = scene.b;

@@ -35,6 +35,14 @@ final class ScriptedCluster {
 
   private static final int STEP_MICROS = 20;
 
+  /// A scene that isolates nodes should run in each of these ways. The first is what users get, but
+  /// a wait for a witness (R18) or for the access lease (R20) can hide the lack of another rule.
+  enum Rules {
+    ALL,
+    NO_LEASE,
+    NO_LEASE_OR_WITNESSES
+  }
+
   private static final class NotStaged extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
@@ -53,21 +61,10 @@ final class ScriptedCluster {
 
   /// @param nodes 3, or 6 or 9 for spare nodes in each rack
   ScriptedCluster(int nodes, int seed) {
-    this(nodes, seed, true, true);
+    this(nodes, seed, Rules.ALL);
   }
 
-  /// A scene that isolates nodes should run both ways, since a wait for a witness can hide the lack
-  /// of another rule. So can the wait for word of the access list, which these nodes go without.
-  ScriptedCluster(int nodes, int seed, boolean hasWitnesses) {
-    this(nodes, seed, hasWitnesses, false);
-  }
-
-  /// For a scene in which a node takes edits long after it was cut off.
-  static ScriptedCluster withoutAccessLease(int nodes, int seed) {
-    return new ScriptedCluster(nodes, seed, true, false);
-  }
-
-  private ScriptedCluster(int nodes, int seed, boolean hasWitnesses, boolean hasAccessLease) {
+  ScriptedCluster(int nodes, int seed, Rules rules) {
     Simulation.silenceLogs();
     var shape =
         new RunShape(
@@ -86,8 +83,8 @@ final class ScriptedCluster {
             500);
     world = new World(shape, new SeededRandom(seed), new EventQueue(null));
     hostileClient = new HostileClient(world);
-    world.cluster.restoresSnapshots = hasWitnesses;
-    world.cluster.hasAccessLease = hasAccessLease;
+    world.cluster.restoresSnapshots = rules != Rules.NO_LEASE_OR_WITNESSES;
+    world.cluster.hasAccessLease = rules == Rules.ALL;
     world.cluster.found(true);
     List<String> homes = world.cluster.placementOf(STORY).names();
     a = world.cluster.server(homes.get(0));
@@ -99,17 +96,17 @@ final class ScriptedCluster {
   /// For a scene in which two homes save while they reach no other node. They can if their rack has
   /// no more, if another rack has been gone for some seconds, or with `restoresSnapshots: never`.
   static ScriptedCluster withoutWitnesses(int nodes, int seed) {
-    return new ScriptedCluster(nodes, seed, false);
+    return new ScriptedCluster(nodes, seed, Rules.NO_LEASE_OR_WITNESSES);
   }
 
-  /// Runs `test` with each of the first `seeds` seeds, with and without witnesses. Chance may keep
-  /// it from staging its faults in some ([#stagedIf]), but not in all.
+  /// Runs `test` with each of the first `seeds` seeds, and each of the [Rules]. Chance may keep it
+  /// from staging its faults in some ([#stagedIf]), but not in all.
   static void inEachThatCanBeStaged(int nodes, int seeds, Consumer<ScriptedCluster> test) {
     int staged = 0;
     for (int seed = 1; seed <= seeds; seed++) {
-      for (boolean hasWitnesses : List.of(false, true)) {
+      for (Rules rules : Rules.values()) {
         try {
-          test.accept(new ScriptedCluster(nodes, seed, hasWitnesses));
+          test.accept(new ScriptedCluster(nodes, seed, rules));
           staged++;
         } catch (NotStaged _) {
           // Another seed will do.

@@ -9,16 +9,18 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.simulator.ScriptedCluster.Rules;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
 import org.quillhouse.trials.simulator.world.EventQueue;
 
 /// R15: what a node said no longer counts once its disk, its connection or its placement is gone.
-@ParameterizedClass(name = "with witnesses: {0}")
-@ValueSource(booleans = {false, true})
+@ParameterizedClass(name = "{0}")
+@EnumSource(Rules.class)
 class StaleReportsTest {
   private final ScriptedCluster scene;
   private final SimServer a;
@@ -27,8 +29,8 @@ class StaleReportsTest {
   private final SimServer d;
   private final Placement first;
 
-  StaleReportsTest(boolean hasWitnesses) {
-    scene = new ScriptedCluster(6, 1, hasWitnesses);
+  StaleReportsTest(Rules rules) {
+    scene = new ScriptedCluster(6, 1, rules);
     a = scene.a;
     b = scene.b;
     c = scene.c;

@@ -7,11 +7,14 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.KnownBug;
+import org.quillhouse.trials.simulator.ScriptedCluster.Rules;
 import org.quillhouse.trials.simulator.actors.ClonedLaptop;
 import org.quillhouse.trials.simulator.actors.HostileClient;
 import org.quillhouse.trials.simulator.actors.SimServer;
@@ -19,11 +22,16 @@ import org.quillhouse.trials.simulator.oracle.DurableState;
 
 /// Faults after which a shard or a laptop waits for an operator or a third home, though it has two
 /// complete copies. A wrong answer in any of these scenes fails the suite.
+@ParameterizedClass(name = "{0}")
+@EnumSource(
+    value = Rules.class,
+    names = {"ALL", "NO_LEASE"})
 class StalledShardTest {
   private static final String STALLED = "it is still waiting after a minute";
   private static final int SHARD = ScriptedWorld.SHARDS.of(STORY);
   private static final Author EQUIVOCATOR = new Author("forger", 100);
 
+  private final Rules rules;
   private ScriptedCluster scene;
   private HostileClient forger;
   private SimServer a;
@@ -31,12 +39,13 @@ class StalledShardTest {
   private SimServer c;
   private SimServer d;
 
-  StalledShardTest() {
+  StalledShardTest(Rules rules) {
+    this.rules = rules;
     found(1);
   }
 
   private void found(int seed) {
-    scene = ScriptedCluster.withoutAccessLease(6, seed);
+    scene = new ScriptedCluster(6, seed, rules);
     forger = new HostileClient(scene.world);
     a = scene.a;
     b = scene.b;

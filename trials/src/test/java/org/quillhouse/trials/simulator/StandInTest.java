@@ -10,6 +10,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.ReplyCodec;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 import org.quillhouse.trials.simulator.world.SimHost;
 import org.quillhouse.trials.simulator.world.SimNetwork;
@@ -68,7 +69,17 @@ class StandInTest {
 
   @Test
   void aReaderWhoAloneLosesHerNodeIsStoodInForToo() {
-    desk.seat("verdict", 2, cluster.servers);
+    cutOffOneReaderAmong(2);
+  }
+
+  @Test
+  @KnownBug("the time that the reader waited")
+  void soIsOneInACrowdedStory() {
+    cutOffOneReaderAmong(120);
+  }
+
+  private void cutOffOneReaderAmong(int laptops) {
+    desk.seat("verdict", laptops, cluster.servers);
     cluster.pass(8_000);
     desk.type(2_000);
     var reader = desk.laptops.getLast();

@@ -75,6 +75,9 @@ final class UncheckedCluster {
 
   final Set<String> revoked = new HashSet<>();
 
+  /// When a user's token expires, in epoch milliseconds. Others' never do.
+  final Map<String, Long> expiries = new HashMap<>();
+
   /// Whoever is not named here is an editor.
   final Map<String, UserRole> roles = new HashMap<>();
 
@@ -282,7 +285,7 @@ final class UncheckedCluster {
                   random.fork(),
                   this,
                   network.networkOf(process),
-                  new NameIsTheToken(),
+                  new NameIsTheToken(process),
                   (_, _, _) -> {},
                   this));
       host.listener = this;
@@ -370,11 +373,21 @@ final class UncheckedCluster {
   }
 
   private final class NameIsTheToken implements Authenticator {
+    private final SimProcess process;
+
+    NameIsTheToken(SimProcess process) {
+      this.process = process;
+    }
+
     @Override
     public Verdict check(String user) {
+      long expiry = expiries.getOrDefault(user, Long.MAX_VALUE);
+      if (process.epochMillis() >= expiry) {
+        return new TurnedDown("expired");
+      }
       return revoked.contains(user)
           ? new TurnedDown("revoked")
-          : new Pass(user, roles.getOrDefault(user, UserRole.EDITOR), Long.MAX_VALUE);
+          : new Pass(user, roles.getOrDefault(user, UserRole.EDITOR), expiry);
     }
 
     @Override

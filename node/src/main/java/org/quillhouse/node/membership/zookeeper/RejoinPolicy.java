@@ -66,13 +66,21 @@ record RejoinPolicy(List<String> hosts, Map<String, ZxidReport> answers, long ea
   }
 
   /// Whether the members that answered are enough. A majority has every write, unless one of its
-  /// disks was lost or rolled back. A copied disk may have been; any other rollback shows as a node
-  /// that has seen a higher zxid than these members hold.
+  /// disks was lost or rolled back. Any write that matters then shows as a node that has seen a
+  /// higher zxid than these members hold.
   private boolean canDoWithoutTheRest(Map<String, ZxidReport> members, long newestZxid) {
+    long intact = members.values().stream().filter(ZxidReport::isIntact).count();
     return 2 * members.size() > hosts.size()
-        && members.values().stream()
-            .noneMatch(it -> it.heldZxid() == ZxidReport.LOST || it.copied())
+        && (intact == members.size() || (intact > 0 && mayRelyOnOtherNodes()))
         && answers.values().stream().noneMatch(it -> it.toldZxid() > newestZxid);
+  }
+
+  /// Where a disk is known to be empty or a copy, the hosts' own memory is too little. So a node
+  /// that is no host must remember ZooKeeper, and the missing host must not merely be starting.
+  private boolean mayRelyOnOtherNodes() {
+    return !answers.keySet().containsAll(hosts)
+        && answers.entrySet().stream()
+            .anyMatch(it -> !hosts.contains(it.getKey()) && it.getValue().toldZxid() > 0);
   }
 
   private static boolean waitsFor(String name, ZxidReport other, String self, long ownZxid) {

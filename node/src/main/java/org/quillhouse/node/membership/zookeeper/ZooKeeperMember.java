@@ -14,6 +14,7 @@ import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.ZooKeeperServer;
+import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.QuorumCnxManager;
 import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
@@ -31,6 +32,7 @@ final class ZooKeeperMember extends QuorumPeerMain implements AutoCloseable {
   /// For clients, for a leader's followers, and for elections.
   private static final int PORTS = 3;
 
+  private final FileTxnSnapLog files;
   private final Thread thread;
   private volatile @Nullable Exception failure;
 
@@ -41,6 +43,7 @@ final class ZooKeeperMember extends QuorumPeerMain implements AutoCloseable {
     Files.writeString(folder.resolve("myid"), ZooKeeperSettings.serverId(config.self()) + "\n");
     var settings = new QuorumPeerConfig();
     settings.parseProperties(ZooKeeperSettings.member(config, zooKeeperHosts, folder));
+    files = new DurableSnapLog(folder);
     thread = Thread.ofPlatform().name("zookeeper").daemon().unstarted(() -> run(settings));
   }
 
@@ -118,11 +121,21 @@ final class ZooKeeperMember extends QuorumPeerMain implements AutoCloseable {
 
   @Override
   protected QuorumPeer getQuorumPeer() throws SaslException {
-    return new Peer();
+    return new Peer(files);
   }
 
   private static final class Peer extends QuorumPeer {
-    Peer() throws SaslException {}
+    private final FileTxnSnapLog files;
+
+    Peer(FileTxnSnapLog files) throws SaslException {
+      this.files = files;
+    }
+
+    /// ZooKeeper's own has opened no file yet.
+    @Override
+    public void setTxnFactory(FileTxnSnapLog unused) {
+      super.setTxnFactory(files);
+    }
 
     /// A TLS connection counts only after its handshake. ZooKeeper's property for this limit is
     /// read before the port knows that it is secure, and does nothing.

@@ -14,6 +14,10 @@ public record ZxidReport(long toldZxid, Part part, long heldZxid, boolean copied
     return part == Part.SERVING;
   }
 
+  boolean isIntact() {
+    return heldZxid != LOST && !copied;
+  }
+
   enum Part {
     /// This node has no member, or has not read its files yet.
     NONE,

@@ -160,7 +160,24 @@ public final class GossipMap {
   /// Returns the nodes that have `order` on disk, once they are `enough` or time is up.
   public Set<String> put(Map<String, Entry> order, Predicate<Set<String>> enough, Duration timeout)
       throws InterruptedException {
-    Wait wait = announce(order);
+    return await(announce(order), enough, timeout);
+  }
+
+  /// The same for an order that many requests give at once. A node counts as soon as it gossips the
+  /// order, whichever request brought it there, so no request waits for the others' writes. That
+  /// gossip may be from before this call.
+  public Set<String> putShared(
+      Map<String, Entry> order, Predicate<Set<String>> enough, Duration timeout)
+      throws InterruptedException {
+    var wait = new Wait(order);
+    waits.add(wait);
+    // Nodes that have the order already gossip only if they are asked.
+    waits.remove(announce(order));
+    return await(wait, enough, timeout);
+  }
+
+  private Set<String> await(Wait wait, Predicate<Set<String>> enough, Duration timeout)
+      throws InterruptedException {
     try {
       long endNanos = System.nanoTime() + timeout.toNanos();
       while (!enough.test(wait.holders) && System.nanoTime() - endNanos < 0) {

@@ -5,5 +5,5 @@ import java.time.Instant;
 /// How far a customer has been pushed.
 ///
 /// @param cursor of the feed
-/// @param at a time before which it has had everything, for when a restore has voided the cursor
+/// @param at a time before which it has had everything
 public record FeedPlace(String cursor, Instant at) {}

@@ -21,7 +21,7 @@ public final class Feed {
 
   /// A reader that begins with the recent sign-offs also gets those that have been under way for
   /// this long.
-  private static final Duration UNDER_WAY = Duration.ofMinutes(1);
+  static final Duration UNDER_WAY = Duration.ofMinutes(1);
 
   /// @param more whether to ask again at once
   /// @param delayed how many sign-offs the cursor may still be owed, since they could not be read

@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffs;
@@ -71,16 +72,9 @@ public final class RestoredLedgers {
   public List<String> statementsFor(String stored, List<Edit.SignOff> edits) {
     List<FeedLine> lacked = Objects.requireNonNull(toAmend.remove(stored));
     var statements = new ArrayList<>(edits.stream().map(Edit.SignOff::statement).toList());
-    while (true) {
-      var ledger = new Ledger(statements);
-      var signOffs = new SignOffs(SignOffs.storyOf(stored), ledger);
-      Optional<WireEntry> next = nextEntry(signOffs, lacked);
-      if (next.isEmpty()) {
-        held.addAll(signOffs.heldAfterLoss());
-        return statements.subList(edits.size(), statements.size());
-      }
-      statements.addAll(ledger.statementsToAdd(next.get().encode(), random.nextLong()));
-    }
+    extend(stored, statements, it -> nextKnownVerdict(it, lacked));
+    held.addAll(extend(stored, statements, it -> nextInDoubt(it, lacked)).heldAfterLoss());
+    return statements.subList(edits.size(), statements.size());
   }
 
   /// The words whose items now wait for an editor.
@@ -92,23 +86,41 @@ public final class RestoredLedgers {
     return toAmend.computeIfAbsent(stored, _ -> new ArrayList<>());
   }
 
-  private Optional<WireEntry> nextEntry(SignOffs signOffs, List<FeedLine> lacked) {
+  /// Adds to `statements` until `rule` gives no entry, and returns what they then come to.
+  private SignOffs extend(
+      String stored, List<String> statements, Function<SignOffs, Optional<WireEntry>> rule) {
+    while (true) {
+      var ledger = new Ledger(statements);
+      var signOffs = new SignOffs(SignOffs.storyOf(stored), ledger);
+      Optional<WireEntry> next = rule.apply(signOffs);
+      if (next.isEmpty()) {
+        return signOffs;
+      }
+      statements.addAll(ledger.statementsToAdd(next.get().encode(), random.nextLong()));
+    }
+  }
+
+  private static Optional<WireEntry> nextKnownVerdict(SignOffs signOffs, List<FeedLine> lacked) {
     var copies = new ArrayList<WireEntry>();
-    var requests = new ArrayList<SignOffRecord>();
+    var refusals = new ArrayList<WireEntry>();
     for (FeedLine line : lacked) {
       switch (line) {
         case FeedLine.Verdict it ->
             WireRules.unlessDecided(signOffs, it.id(), it.entry()).ifPresent(copies::add);
-        case FeedLine.Filed it -> requests.add(it.signOff());
+        case FeedLine.Filed it ->
+            WireRules.refuseIfOvertaken(signOffs, it.signOff()).ifPresent(refusals::add);
       }
     }
-    return copies.stream()
+    return copies.stream().findFirst().or(() -> refusals.stream().findFirst());
+  }
+
+  private Optional<WireEntry> nextInDoubt(SignOffs signOffs, List<FeedLine> lacked) {
+    return lacked.stream()
+        .filter(FeedLine.Filed.class::isInstance)
+        .map(line -> ((FeedLine.Filed) line).signOff())
+        .sorted(WireRules.ORDER_OF_REQUESTS)
+        .flatMap(it -> rules.decide(signOffs, it).stream())
         .findFirst()
-        .or(() ->
-            requests.stream()
-                .sorted(WireRules.ORDER_OF_REQUESTS)
-                .flatMap(it -> rules.decide(signOffs, it).stream())
-                .findFirst())
         .or(() -> WireRules.letOutEarlierRecord(signOffs, copiedAfter))
         .or(() -> rules.keepIn(signOffs));
   }

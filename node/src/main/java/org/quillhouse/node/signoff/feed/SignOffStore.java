@@ -27,7 +27,7 @@ public interface SignOffStore extends StatementStore {
 
   HeapBudget heapBudget();
 
-  /// Returns once two of its homes, and all nodes in reach, know that this spare lane is in use.
+  /// Returns once two of its homes know that this spare lane is in use.
   void openLane(int number) throws InterruptedException, CoreBusyException;
 
   /// The spare lanes that this node has heard of.

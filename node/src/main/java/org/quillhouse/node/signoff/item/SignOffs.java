@@ -166,6 +166,16 @@ public final class SignOffs {
         .filter(_ -> taken.kind().hasWords() || !(item.hasGap() || words.isEmpty()));
   }
 
+  /// The sign-offs of this one's item that are out, up to its revision.
+  public List<SignOffRecord> outUpTo(String id) {
+    Taken taken = taken(id);
+    ItemHistory item = history(taken.item());
+    return item.all().stream()
+        .filter(it -> it.revision() <= taken.revision() && item.fateOf(it) == Fate.OUT)
+        .map(Taken::signOff)
+        .toList();
+  }
+
   /// Whether the item of this sign-off, one of these, is killed.
   public boolean isKilled(String id) {
     return history(taken(id).item()).isKilled();

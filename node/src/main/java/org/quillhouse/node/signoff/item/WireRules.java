@@ -91,6 +91,20 @@ public record WireRules(long lastLoss, Instant now) {
         .map(it -> new Ended(it.id(), it.origin().id(), Fate.OUT));
   }
 
+  /// Refuses words whose verdict a backup lacks, if another sign-off has their place. They cannot
+  /// have been taken too. None of `signOffs` may be a guess at a lost verdict.
+  public static Optional<WireEntry> refuseIfOvertaken(SignOffs signOffs, SignOffRecord filed) {
+    ItemHistory item = signOffs.history(filed.origin().id());
+    if (!filed.kind().hasWords()
+        || filed.cameBeforeLedgers()
+        || item.followersOf(filed.follows()).isEmpty()) {
+      return Optional.empty();
+    }
+    return objectionTo(filed.kind(), filed.follows(), item)
+        .map(it -> Refused.of(filed.key(), filed.by(), it))
+        .flatMap(it -> unlessDecided(signOffs, filed.key(), it));
+  }
+
   /// For a verdict that was reached outside these rules: a refusal, or a copy of one that was lost.
   public static Optional<WireEntry> unlessDecided(
       SignOffs signOffs, String name, WireEntry verdict) {

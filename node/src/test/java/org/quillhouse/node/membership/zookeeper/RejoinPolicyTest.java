@@ -67,10 +67,31 @@ final class RejoinPolicyTest {
   }
 
   @Test
-  void aCopiedMemberWaitsForBothOthersThoughNobodyRemembersMore() {
+  void anEmptyMemberDoesWithoutADeadHostIfTheOtherHasAllThatAnyNodeWasShown() {
+    assertThat(admitted(Map.of("a", waiting(LOST), "b", waiting(7), "d", told(7))))
+        .containsExactly("a", "b");
+
+    assertThat(admitted(Map.of("a", waiting(LOST), "b", waiting(7), "d", told(8))))
+        .as("b lags")
+        .isEmpty();
+    assertThat(admitted(Map.of("a", waiting(LOST), "b", waiting(7), "d", told(0))))
+        .as("d remembers nothing")
+        .isEmpty();
+    assertThat(admitted(Map.of("a", waiting(LOST), "b", waiting(7), "c", told(7), "d", told(7))))
+        .as("c is about to start its member")
+        .isEmpty();
+    assertThat(admitted(Map.of("a", waiting(LOST), "b", waiting(LOST), "d", told(7)))).isEmpty();
+  }
+
+  @Test
+  void aCopiedMemberIsTrustedNoMoreThanAnEmptyOne() {
     var copy = new ZxidReport(0, Part.WAITING, 7, true);
 
-    assertThat(admitted(Map.of("a", copy, "b", waiting(7), "d", told(7)))).isEmpty();
+    assertThat(admitted(Map.of("a", copy, "b", waiting(7)))).isEmpty();
+    assertThat(admitted(Map.of("a", copy, "b", copy, "d", told(7)))).isEmpty();
+    assertThat(admitted(Map.of("a", copy, "b", waiting(7), "d", told(8)))).isEmpty();
+    assertThat(admitted(Map.of("a", copy, "b", waiting(7), "d", told(7))))
+        .containsExactly("a", "b");
     assertThat(admitted(Map.of("a", copy, "b", serving(9), "c", serving(9)))).containsExactly("a");
     assertThat(admitted(Map.of("a", copy, "b", copy, "c", copy))).isEqualTo(HOSTS);
   }

@@ -30,7 +30,7 @@ final class ZooKeeperFolderTest {
   void beginEmpty(@TempDir Path dir) throws IOException {
     folder = new ZooKeeperFolder(TestConfigs.found(dir, false).getFirst());
     Files.createDirectories(folder.path());
-    files = new FileTxnSnapLog(folder.path().toFile(), folder.path().toFile());
+    files = new DurableSnapLog(folder.path());
     snapshot();
   }
 
@@ -75,6 +75,22 @@ final class ZooKeeperFolderTest {
 
     assertThat(folder.lastZxid()).isEqualTo(zxid(1, 3));
     assertThat(needless).doesNotExist();
+  }
+
+  /// A new leader takes one, also if nothing has changed. A power cut must leave one of the two.
+  @Test
+  void aSnapshotThatIsTakenAgainIsNotWrittenOverTheOldOne() throws IOException {
+    Path old = Files.createLink(folder.path().resolve("old"), snapshot());
+
+    assertThat(Files.isSameFile(snapshot(), old)).isFalse();
+  }
+
+  @Test
+  void aSnapshotThatAPowerCutLeftUnfinishedCostsNothing() throws IOException {
+    log(zxid(1, 1));
+    Files.write(files.getSnapDir().toPath().resolve("snapshot.100000001.tmp"), new byte[20]);
+
+    assertThat(folder.lastZxid()).isEqualTo(zxid(1, 1));
   }
 
   private void assertEmptied() throws IOException {

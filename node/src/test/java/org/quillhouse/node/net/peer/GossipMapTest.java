@@ -16,6 +16,27 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class GossipMapTest {
   @Test
+  void aSharedOrderIsConfirmedByANodeThatHasNotYetHeardThisRequest(@TempDir Path dir)
+      throws IOException, InterruptedException {
+    var order = Map.of("wire-lane/1", new GossipMap.Entry(1, ""));
+    GossipMap.write(Files.createDirectory(dir.resolve("n2")), order);
+    BlockingQueue<byte[]> toFirst = new LinkedBlockingQueue<>();
+    new GossipMap("n2", dir.resolve("n2"), () -> {}, toFirst::add).load();
+    var first = new GossipMap("n1", Files.createDirectory(dir.resolve("n1")), () -> {}, _ -> {});
+
+    Set<String> holders =
+        first.putShared(
+            order,
+            soFar -> {
+              first.onGossip(toFirst.element());
+              return soFar.size() == 2;
+            },
+            Duration.ofSeconds(60));
+
+    assertThat(holders).containsExactly("n1", "n2");
+  }
+
+  @Test
   void aNodeWhoseClockWasSetBackIsStillAnswered(@TempDir Path dir)
       throws IOException, InterruptedException {
     var fromAFastClock = new GossipMap.Entry(Instant.now().getEpochSecond() + 3_600, "999999999");

@@ -71,7 +71,7 @@ public final class Cluster {
       Owner owner) {
     this.context = context;
     this.owner = owner;
-    clusterTime = new ClusterTime(context.clock());
+    clusterTime = new ClusterTime(context.clock(), context.freshness());
     witnesses = new Witnesses(context, commit, this);
     peers = new Peers(context, commit, network, this);
     shards = new ShardTable(context, commit, placementStore, this);

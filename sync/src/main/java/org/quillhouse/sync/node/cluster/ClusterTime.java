@@ -6,15 +6,29 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.node.env.Freshness;
 
 /// The time of day by the median of all nodes' clocks, so that one wrong clock cannot hide a story
 /// from the story list, or break an embargo. It gives bounds, since a peer's reading is older than
 /// it seems after a pause or a suspension. For the node's thread, but any thread may read the time.
+///
+/// Readings are dated by [Clock#nowMillis], which misses a suspension. So the first reading after
+/// one replaces all that came before it, and the node goes on as if it had just started.
 public final class ClusterTime {
+  private static final int RECENT_MILLIS = 2_500;
+
   private final Clock clock;
+  private final Freshness freshness;
 
   /// How far a time of day is ahead of [Clock#nowMillis], at least and at most.
-  private record Lead(long leastMillis, long mostMillis) {}
+  private record Lead(long leastMillis, long mostMillis, long askedMillis) {
+    /// A slow reading that agrees with a recent quick one would only add to [#maxLagMillis].
+    boolean isBetterThan(Lead later) {
+      return mostMillis - leastMillis < later.mostMillis - later.leastMillis
+          && Math.max(leastMillis, later.leastMillis) <= Math.min(mostMillis, later.mostMillis)
+          && later.askedMillis - askedMillis < RECENT_MILLIS;
+    }
+  }
 
   /// By peer. A dead peer keeps its vote.
   private final Map<String, Lead> leads = new HashMap<>();
@@ -24,18 +38,27 @@ public final class ClusterTime {
 
   private volatile long highLeadMillis;
   private volatile long maxLagMillis;
+  private volatile long readSinceMillis = Long.MIN_VALUE;
+  private volatile boolean hasPeersVote;
 
-  ClusterTime(Clock clock) {
+  ClusterTime(Clock clock, Freshness freshness) {
     this.clock = clock;
+    this.freshness = freshness;
     tick(_ -> true);
   }
 
   /// The peer read `epochMillis` at some moment between `askedMillis` and now.
   void note(String peer, long epochMillis, long askedMillis) {
-    var lead = new Lead(epochMillis - clock.nowMillis(), epochMillis - askedMillis);
-    if (leads.put(peer, lead) == null) {
-      // A node that has just started must not go by its own clock until the next tick.
-      tick(_ -> true);
+    long wokeMillis = freshness.checkedSinceMillis();
+    boolean isSinceWaking = askedMillis >= wokeMillis && freshness.isCheckedUntil(askedMillis);
+    if (isSinceWaking) {
+      leads.values().removeIf(it -> it.askedMillis() < wokeMillis);
+    }
+    var lead = new Lead(epochMillis - clock.nowMillis(), epochMillis - askedMillis, askedMillis);
+    leads.merge(peer, lead, (earlier, _) -> earlier.isBetterThan(lead) ? earlier : lead);
+    tick(_ -> true);
+    if (isSinceWaking) {
+      readSinceMillis = Math.max(readSinceMillis, askedMillis);
     }
   }
 
@@ -47,12 +70,19 @@ public final class ClusterTime {
     lowLeadMillis = least[middle];
     highLeadMillis = least[least.length / 2];
     maxLagMillis = sorted(ownMillis, Lead::mostMillis)[middle] - least[middle];
+    hasPeersVote = !leads.isEmpty();
   }
 
   private long[] sorted(long ownMillis, ToLongFunction<Lead> bound) {
     return LongStream.concat(LongStream.of(ownMillis), leads.values().stream().mapToLong(bound))
         .sorted()
         .toArray();
+  }
+
+  /// Whether the time allows for any suspension that had ended by `millis`. It never does before a
+  /// peer's clock has been read, since until then it is only this node's own.
+  public boolean isReadSince(long millis) {
+    return hasPeersVote && readSinceMillis >= millis;
   }
 
   /// The most that [#earliest] is behind the median, because readings took time to get here.

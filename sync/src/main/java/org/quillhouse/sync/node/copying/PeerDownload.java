@@ -20,9 +20,15 @@ import org.quillhouse.text.edit.Edit;
 public final class PeerDownload {
   private static final int STALLED_MILLIS = 400;
 
+  /// A source that answers pings is only busy. The others are likely to be as busy, and changing to
+  /// one would give them all more to do.
+  private static final int BUSY_MILLIS = 2_000;
+
   /// The subscription that carries the stream.
   public interface Link {
     void askForMore();
+
+    boolean isAnswering();
 
     /// Subscribes afresh, from the version that the story has now.
     void reopen();
@@ -153,7 +159,8 @@ public final class PeerDownload {
   }
 
   boolean hasStalled() {
-    return clock.nowMillis() - lastChunkMillis > STALLED_MILLIS;
+    return clock.nowMillis() - lastChunkMillis
+        > (link.isAnswering() ? BUSY_MILLIS : STALLED_MILLIS);
   }
 
   private boolean isSaved(SnapshotPages.Page page) {

@@ -29,8 +29,20 @@ public final class Freshness {
   /// The earliest [Clock#nowMillis] that is known to be at most `ageMillis` ago. Ask once, when a
   /// request comes, so that a clock which keeps jumping cannot keep it waiting.
   public synchronized long since(long ageMillis) {
+    long wokeMillis = awakeSinceMillis();
+    return Math.max(clock.nowMillis() - ageMillis, wokeMillis);
+  }
+
+  /// There has been no sign of a suspension since this time.
+  public synchronized long awakeSinceMillis() {
     sample();
-    return Math.max(clock.nowMillis() - ageMillis, awakeSinceMillis);
+    return awakeSinceMillis;
+  }
+
+  /// Peers' clocks show that there was no suspension from this time on, as far as
+  /// [#isCheckedUntil]. A time of day that is set forward does not move it.
+  public synchronized long checkedSinceMillis() {
+    return peerClocks.awakeSinceMillis();
   }
 
   /// Whether [#since] knows of any suspension up to `millis`, even if the time of day missed it

@@ -22,9 +22,8 @@ public interface HomeListener {
   /// A home has refused this guest's steps from `step` on, for good.
   void onOverLimit(Author author, int step, String reason);
 
-  /// The home in `slot` has just sent a batch to a large audience, which has `laptops` on all
-  /// nodes.
-  void onFlush(int slot, int periodMillis, int laptops);
+  /// The home in `slot` has just sent a batch to a large audience.
+  void onFlush(int slot, int periodMillis);
 
   /// A home has sent these ahead of all that follows (R20).
   void onAccessRecords(byte[] batch);

@@ -15,6 +15,8 @@ import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.quorum.Objections;
 import org.quillhouse.sync.node.quorum.ReadQuorum;
 import org.quillhouse.sync.node.quorum.WriteQuorum;
+import org.quillhouse.sync.node.replica.AuthorProgress;
+import org.quillhouse.sync.node.replica.SealedPage;
 import org.quillhouse.sync.node.replica.UserShareLimits;
 import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.sync.protocol.Presence;
@@ -187,7 +189,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
       case Reply.Edits edits -> download.onEdits(edits.batch());
       case ReplicationReply.Flush flush -> {
         if (isHome()) {
-          listener.onFlush(slot, flush.periodMillis(), flush.laptops());
+          listener.onFlush(slot, flush.periodMillis());
         }
       }
       case ReplicationReply.AccessRecords records -> listener.onAccessRecords(records.batch());
@@ -267,9 +269,29 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
               .filter(e ->
                   !writeQuorum.hasVoted(slot, e.author(), e.end())
                       && e.end() > reported.getOrDefault(e.author(), 0));
-      EditLists.cut(lacking.toList())
-          .forEach(part -> offer(Batch.encode(part), story.replica().checksumsAfter(part)));
+      offerKeepingPages(lacking.toList());
     }
+  }
+
+  /// A whole page goes as the bytes that it came in, which costs this node nothing and the home
+  /// little.
+  private void offerKeepingPages(List<Edit> edits) {
+    int sent = 0;
+    for (int at = 0; at < edits.size(); at = Math.max(at + 1, sent)) {
+      AuthorProgress progress = story.replica().get(edits.get(at).author());
+      SealedPage page = progress.pageAtStartOf(edits.subList(at, edits.size()));
+      if (page != null) {
+        offerInRows(edits.subList(sent, at));
+        offerPage(page.batch(), progress.sumAt(page.end()));
+        sent = at + page.edits().size();
+      }
+    }
+    offerInRows(edits.subList(sent, edits.size()));
+  }
+
+  private void offerInRows(List<Edit> edits) {
+    EditLists.cut(edits)
+        .forEach(part -> offer(Batch.encode(part), story.replica().checksumsAfter(part)));
   }
 
   /// How far the home has each author saved, or with the same content as here. A guest offers such
@@ -331,9 +353,7 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
 
   void tellPace() {
     if (state != State.CLOSED) {
-      peer.send(
-          new ReplicationRequest.Pace(
-              subscriptionId, upstreams.isAwaited(), upstreams.laptopsHere()));
+      peer.send(new ReplicationRequest.Pace(subscriptionId, upstreams.isAwaited()));
     }
   }
 
@@ -422,6 +442,11 @@ public final class Upstream implements Peer.Listener, PeerDownload.Link {
   @Override
   public void askForMore() {
     peer.send(new Request.More(subscriptionId));
+  }
+
+  @Override
+  public boolean isAnswering() {
+    return peer.isAnswering();
   }
 
   @Override

@@ -50,7 +50,6 @@ public final class Upstreams {
   private final CoalescingTimer probing;
   private boolean open;
   private boolean awaited;
-  private int laptopsHere = 1;
   private long probe;
   private boolean probeIsSent = true;
   private long probedMillis;
@@ -107,18 +106,6 @@ public final class Upstreams {
   public void setAwaited(boolean nowUrgent) {
     if (awaited != nowUrgent) {
       awaited = nowUrgent;
-      upstreams.forEach(Upstream::tellPace);
-    }
-  }
-
-  int laptopsHere() {
-    return laptopsHere;
-  }
-
-  /// Tells the homes how many laptops are here. They assume one, so most stories need no message.
-  public void setLaptopsHere(int laptops) {
-    if (laptopsHere != Math.max(1, laptops)) {
-      laptopsHere = Math.max(1, laptops);
       upstreams.forEach(Upstream::tellPace);
     }
   }

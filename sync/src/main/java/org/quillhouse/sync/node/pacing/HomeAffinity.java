@@ -9,7 +9,7 @@ import java.util.function.Function;
 import org.quillhouse.sync.Shards;
 
 /// Redirects the laptops of a story with few readers to one of its homes. A story with 64 or more
-/// there goes to its [CrowdNodes] instead.
+/// there is left spread over guests.
 ///
 /// A keystroke that enters at the home where all its readers are costs four packets between nodes.
 /// Through a guest it costs fifteen, and its readers wait a hop longer. But a thousand readers on

@@ -318,6 +318,17 @@ public final class AuthorProgress {
     return !pages.isEmpty() && pages.getFirst().from() == saved ? pages.getFirst() : null;
   }
 
+  /// The unsaved page whose edits are the first of `edits`, if there is one.
+  public @Nullable SealedPage pageAtStartOf(List<Edit> edits) {
+    for (SealedPage page : pages) {
+      int size = page.edits().size();
+      if (page.from() == edits.getFirst().number()) {
+        return size <= edits.size() && page.edits().equals(edits.subList(0, size)) ? page : null;
+      }
+    }
+    return null;
+  }
+
   /// Counts all of [#nextPage] as saved.
   void saveNextPage() {
     SealedPage page = pages.removeFirst();

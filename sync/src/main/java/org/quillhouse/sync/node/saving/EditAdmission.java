@@ -93,6 +93,8 @@ final class EditAdmission {
     }
     if (isPlain(sender, page, sendersChecksum)) {
       take(sender, page);
+    } else if (sendersChecksum != null && isRepeat(sender, page, sendersChecksum)) {
+      onRepeatedByNode(sender, page.author());
     } else {
       admitAll(
           sender,
@@ -118,6 +120,21 @@ final class EditAdmission {
         && uploads.continuedBy(sender, first) == null
         && limits.hasRoomFor(sender, page.parts())
         && replica.isReadyFor(page);
+  }
+
+  /// Whether a node's page ends among the unsaved steps here, and has the same content.
+  private boolean isRepeat(EditSender sender, SealedPage page, long sendersChecksum) {
+    Edit last = page.edits().getLast();
+    return replica.awaitsSave(last)
+        && replica.has(new Vote(page.author(), page.end(), sendersChecksum))
+        && uploads.continuedBy(sender, page.edits().getFirst()) == null;
+  }
+
+  /// A guest counts the votes on its own offers, but misses any that were cast before.
+  private void onRepeatedByNode(EditSender node, Author author) {
+    if (!node.isFromStorer()) {
+      pledgeRound.markAwaited(replica.get(author));
+    }
   }
 
   private void take(EditSender sender, SealedPage page) {
@@ -324,11 +341,9 @@ final class EditAdmission {
       case ApplyResult.Applied _, ApplyResult.Duplicate _ -> {
         if (sender instanceof LaptopSender laptop) {
           onTakenFromLaptop(laptop, parts);
-        }
-        // A guest counts the votes on its own offers, but misses any that were cast before.
-        if (sender.isLaptop()
-            || (!sender.isFromStorer() && result instanceof ApplyResult.Duplicate)) {
           pledgeRound.markAwaited(replica.get(author));
+        } else if (result instanceof ApplyResult.Duplicate) {
+          onRepeatedByNode(sender, author);
         }
         yield OfferOutcome.TAKEN;
       }

@@ -49,9 +49,6 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
 
   private final SharedReplies replies;
   private boolean nodesHaveIt;
-  private boolean hasRedirected;
-  private int laptopsElsewhere;
-  private int toldLaptopsOnAllNodes;
 
   /// @param hurry has the homes and this node save what is unsaved without delay
   public Audience(LoadedStory story, NodeContext context, Pacing pacing, Runnable hurry) {
@@ -201,8 +198,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
 
   /// The home in `slot` has told this node to flush. Of two homes that both lead, the later one
   /// gives way.
-  public void onFlush(int slot, int periodMillis, int laptopsOnAllNodes) {
-    toldLaptopsOnAllNodes = laptopsOnAllNodes;
+  public void onFlush(int slot, int periodMillis) {
     if (!story.isHome() || slot < story.shard().slot()) {
       meters.count(Meter.FLUSHES_TOTAL);
       timer.onFlush(periodMillis);
@@ -214,14 +210,10 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
     return Math.max(toNodes.readers(), toLaptops.readers());
   }
 
-  void countLaptopsElsewhere(int change) {
-    laptopsElsewhere += change;
-  }
-
-  /// An estimate. A guest has it from the leading home, and so has 0 until the story is busy.
+  /// An estimate, since a large audience is spread evenly over the nodes that follow it.
   @Override
   public int countOnAllNodes() {
-    return story.isHome() ? laptops.size() + laptopsElsewhere : toldLaptopsOnAllNodes;
+    return toLaptops.readers() * (1 + toNodes.readers());
   }
 
   @Override
@@ -247,7 +239,7 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
   @Override
   public void lead(int periodMillis) {
     if (story.isHome()) {
-      nodes.forEach(subscriber -> subscriber.tellToFlush(periodMillis, countOnAllNodes()));
+      nodes.forEach(subscriber -> subscriber.tellToFlush(periodMillis));
     }
   }
 
@@ -276,19 +268,6 @@ public final class Audience implements FanOutTimer.Readers, EditSenders {
       }
     }
     toAcknowledge.clear();
-  }
-
-  /// Advises `laptop` to move to a node that would serve it at less cost.
-  public void redirect(LaptopSubscriber laptop, String node) {
-    hasRedirected = true;
-    laptop.send(new Reply.Nearer(laptop.id(), node));
-  }
-
-  /// True once, when the last laptop has left after a redirect. None is then expected back.
-  public boolean hasRedirectedAll() {
-    boolean haveLeft = hasRedirected && isEmpty();
-    hasRedirected &= !haveLeft;
-    return haveLeft;
   }
 
   public void sendElsewhere() {

@@ -656,7 +656,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     if (isOpen() && story != null) {
       Optional<String> home = story.nearerHome();
       if (home.isPresent()) {
-        story.audience().redirect(this, home.get());
+        send(new Reply.Nearer(id(), home.get()));
       } else if (!story.loaded().isHome()) {
         // Only now does a guest know whether the story has a crowd.
         tellHomes();

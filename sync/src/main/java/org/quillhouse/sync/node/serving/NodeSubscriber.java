@@ -53,7 +53,6 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
   private Need toldNeed = Need.NONE;
   private long neededUntilMillis = Long.MIN_VALUE;
   private boolean urgent;
-  private int laptops;
   private long probe;
   private long judgedPlacement;
   private boolean isFromHome;
@@ -190,7 +189,7 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
       case ReplicationRequest.AccessRecords records -> story.onAccessRecords(records.batch());
       case Request.More _ -> onMore();
       case ReplicationRequest.Probe asked -> onProbe(story, asked);
-      case ReplicationRequest.Pace pace -> onPace(story, pace);
+      case ReplicationRequest.Pace pace -> onPace(story, pace.awaited());
       case ReplicationRequest.Editor editor -> story.saver().onEditor(editor.user());
       case ReplicationRequest.Announce announce ->
           story.presenceTable().onAnnounce(this, announce.presences());
@@ -209,7 +208,6 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
 
   @Override
   void leave(ServedStory story) {
-    setLaptops(story, 0);
     story.audience().remove(this);
     story.saver().forget(this);
     story.withPresence(presenceTable -> presenceTable.onLeft(this));
@@ -248,9 +246,9 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
     }
   }
 
-  void tellToFlush(int periodMillis, int laptopsOnAllNodes) {
+  void tellToFlush(int periodMillis) {
     if (urgent && !session.isBehind()) {
-      send(new ReplicationReply.Flush(id(), periodMillis, laptopsOnAllNodes));
+      send(new ReplicationReply.Flush(id(), periodMillis));
     }
   }
 
@@ -301,9 +299,8 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
     story.saver().onAskedToPledge(this, votes, second.batch());
   }
 
-  private void onPace(ServedStory story, ReplicationRequest.Pace pace) {
-    urgent = pace.awaited();
-    setLaptops(story, urgent ? pace.laptops() : 0);
+  private void onPace(ServedStory story, boolean nowUrgent) {
+    urgent = nowUrgent;
     if (urgent) {
       // A no-op message, sent to flush the deferred ones now that a user is waiting.
       send(new Reply.Pong(0));
@@ -311,11 +308,6 @@ public final class NodeSubscriber extends Subscriber implements NodeSender {
         story.upstreams().setAwaited(true);
       }
     }
-  }
-
-  private void setLaptops(ServedStory story, int latest) {
-    story.audience().countLaptopsElsewhere(latest - laptops);
-    laptops = latest;
   }
 
   private void onProbe(ServedStory story, ReplicationRequest.Probe asked) {

@@ -11,7 +11,7 @@ public final class Measurements {
   /// One number, and the target that it is held to, if any.
   public record Figure(
       String name, String unit, double value, boolean moreIsBetter, @Nullable Double target) {
-    boolean isMissed() {
+    public boolean isMissed() {
       return target != null && (moreIsBetter ? value < target : value > target);
     }
   }
@@ -29,6 +29,14 @@ public final class Measurements {
 
   public void atLeast(String name, String unit, double value, @Nullable Double target) {
     all.add(new Figure(name, unit, value, true, target));
+  }
+
+  /// Gives a target to a figure that has been added.
+  public void holdTo(String name, double target) {
+    all.replaceAll(it ->
+        it.name().equals(name)
+            ? new Figure(name, it.unit(), it.value(), it.moreIsBetter(), target)
+            : it);
   }
 
   /// Something for the JSON alone, such as a timeline.

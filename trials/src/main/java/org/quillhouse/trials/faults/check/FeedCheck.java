@@ -183,11 +183,9 @@ final class FeedCheck {
             firstSentMicros.getOrDefault(it.path("reason").asString(""), RecordedEdit.NEVER)
                 < call.answeredMicros();
     if (call.purpose() == CallKind.WORDS && call.status() == 410) {
-      // Only the load that signs a story off knows when its kills were sent.
-      return items
-          .killOfWords(request.path("id").asString())
-          .filter(wasSent.or(_ -> !stories.contains(call.subject())))
-          .isPresent();
+      // Only the load that signs a story off knows of its kills.
+      return !stories.contains(call.subject())
+          || items.killOfWords(request.path("id").asString()).filter(wasSent).isPresent();
     }
     if (call.purpose() == CallKind.SIGN && call.status() == 410) {
       return spansARebuild(request, call.answeredMicros());

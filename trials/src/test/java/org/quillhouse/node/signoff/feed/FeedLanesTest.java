@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.quillhouse.node.signoff.FakeWire.EMBARGO;
 import static org.quillhouse.node.signoff.FakeWire.NOON;
+import static org.quillhouse.node.signoff.item.SignOffKind.CORRECTION;
+import static org.quillhouse.node.signoff.item.SignOffKind.HOLD;
 import static org.quillhouse.node.signoff.item.SignOffKind.KILL;
+import static org.quillhouse.node.signoff.item.SignOffKind.UPDATE;
 
 import java.time.Instant;
 import java.util.HashMap;
@@ -26,6 +29,7 @@ import org.quillhouse.node.signoff.FakeWire.FakeNode;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.trials.KnownBug;
 
 /// The wire while whole sets of homes are down. `WireWithoutATripleTest` has real nodes.
 class FeedLanesTest {
@@ -76,6 +80,54 @@ class FeedLanesTest {
     got.addAll(customer.idsAt(NOON));
     assertThat(got).hasSameElementsAs(all);
     assertThat(customer.delayed).isZero();
+  }
+
+  @Test
+  @KnownBug("what the customer got while the lane was down")
+  void aKillThatWasFiledJustBeforeItsLaneDiedIsListed() {
+    String story = storyOn(it -> !it.equals(tripleOf("_wire.0")));
+    SignOffSummary first = wire.sign(wire.release(story));
+    customer.poll();
+    SignOffSummary kill = wire.sign(wire.next(KILL, first));
+
+    down.add(tripleOf("_wire.0"));
+    List<String> got = customer.idsAt(NOON);
+
+    assertThat(customer.delayed).isPositive();
+    assertThat(got).as("what the customer got while the lane was down").contains(kill.id());
+  }
+
+  @Test
+  void aRevisionThatOvertakesADelayedOneIsPushedAfterIt() {
+    String story = storyOn(it -> !it.equals(tripleOf("_wire.0")));
+    SignOffSummary first = wire.sign(wire.release(story));
+    down.add(tripleOf("_wire.0"));
+    SignOffSummary correction = wire.sign(wire.next(CORRECTION, first));
+    assertThat(customer.idsAt(NOON)).containsExactly(correction.id());
+
+    assertThat(pushedFor(correction, NOON)).containsExactly(first.id(), correction.id());
+  }
+
+  @Test
+  void aRevisionIsNotPushedAgainIfItWasSurelyListedWhenTheCustomerCaughtUp() {
+    SignOffSummary first = wire.sign(wire.release("rates").until(EMBARGO));
+    wire.now = EMBARGO.plusSeconds(10);
+    SignOffSummary update = wire.sign(wire.next(UPDATE, first));
+    SignOffSummary correction = wire.sign(wire.next(CORRECTION, update));
+    SignOffSummary hold = wire.sign(wire.next(HOLD, correction));
+
+    assertThat(pushedFor(hold, EMBARGO))
+        .containsExactly(first.id(), update.id(), correction.id(), hold.id());
+    assertThat(pushedFor(hold, wire.now.plusSeconds(1)))
+        .containsExactly(correction.id(), hold.id());
+    assertThat(pushedFor(hold, wire.now.plusSeconds(61))).containsExactly(hold.id());
+  }
+
+  private List<String> pushedFor(SignOffSummary listed, Instant caughtUpAt) {
+    Map<String, SignOffs> ledgers = Map.of(listed.story(), wire.signOffsOf(listed.story()));
+    return RevisionOrder.withoutGaps(List.of(listed), ledgers, caughtUpAt).stream()
+        .map(SignOffSummary::id)
+        .toList();
   }
 
   @Test

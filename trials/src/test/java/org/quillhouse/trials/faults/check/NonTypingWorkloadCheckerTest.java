@@ -116,6 +116,14 @@ class NonTypingWorkloadCheckerTest {
   }
 
   @Test
+  void wordsThatAreGoneFromAnotherLoadsStoryAreLeftToThatLoad() {
+    assertThat(verdict(signed(ITEM).calls(CallKind.WORDS, "theirs", "{'id':'9'}", 410, "")))
+        .isEmpty();
+    assertThat(verdict(signed(ITEM).calls(CallKind.WORDS, "{'id':'1'}", 410, "")))
+        .containsExactly(TRUE_SIGN_OFFS);
+  }
+
+  @Test
   void aSignOffNeitherChangesNorLeavesItsStory() {
     assertThat(verdict(listed(signed(ITEM), ITEM))).isEmpty();
     assertThat(verdict(listed(signed(ITEM), EMBARGOED))).containsExactly(TRUE_SIGN_OFFS);
