@@ -6,7 +6,7 @@ const { within } = require('./util');
 const [HELLO, OPEN, OFFER] = [1, 3, 7];
 const [REJECTED, CHUNK, LIVE, SAVED, REFUSED, INCOMPATIBLE] = [2, 5, 6, 8, 9, 31];
 const MORE = 5;
-const PROTOCOL = 2;
+const PROTOCOL = 3;
 
 const bytes = (...parts) => Buffer.concat(parts.map(part => (typeof part === 'number' ? Buffer.of(part) : part)));
 const varint = n => (n > 127 ? bytes((n % 128) | 128, varint(Math.floor(n / 128))) : bytes(n));

@@ -7,7 +7,7 @@ export interface FormatRange {
 /** The protocol's fixed numbers, which laptops and nodes must agree on. See `docs/protocol.md`. */
 export const Protocol = {
   /** The versions that this editor speaks. `Formats.java` has the nodes'. */
-  VERSIONS: { oldest: 2, newest: 2 },
+  VERSIONS: { oldest: 3, newest: 3 },
   SOCKET_PATH: "/sync",
   /** The WebSocket subprotocol that asks for large replies in parts. */
   PARTS_SUBPROTOCOL: "quillhouse-parts",

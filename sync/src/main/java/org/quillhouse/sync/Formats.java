@@ -6,7 +6,7 @@ package org.quillhouse.sync;
 public final class Formats {
   /// The messages between a laptop and a node, and between two nodes. A connection uses the newest
   /// version that both ends speak. `web/src/laptop/protocol/protocol.ts` has the editor's range.
-  public static final FormatRange PROTOCOL = new FormatRange(2, 2);
+  public static final FormatRange PROTOCOL = new FormatRange(3, 3);
 
   /// A node's data folder. A node stamps it with the newest version before it writes anything else.
   public static final FormatRange DATA_FOLDER = new FormatRange(2, 5);

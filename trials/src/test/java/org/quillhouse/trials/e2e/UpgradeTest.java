@@ -109,7 +109,7 @@ final class UpgradeTest {
       assertNoBadMessages(cluster);
       assertThat(cluster.log(cluster.node("n1")))
           .content()
-          .containsSubsequence("Speaking protocol 2 with n3", "Speaking protocol 3 with n3");
+          .containsSubsequence("Speaking protocol 3 with n3", "Speaking protocol 4 with n3");
       eventually(
           () -> assertThat(cluster.metric(cluster.node("n3"), "quillhouse_joined")).isEqualTo(1));
 
@@ -165,7 +165,7 @@ final class UpgradeTest {
           distant.run("backup", backup, "--dir", desk),
           "sends stories in backup format 4, and this build writes format 9");
       assertThat(distant.firstComplaintOf("tail", STORY, "--dir", desk))
-          .endsWith("speaks protocol 2: upgrade the node");
+          .endsWith("speaks protocol 3: upgrade the node");
       eventually(() -> assertThat(cluster.metric(odd, "quillhouse_joined")).isEqualTo(1));
       cluster.stop(odd);
 
@@ -197,7 +197,7 @@ final class UpgradeTest {
           .contains("\"incompatibleWith\":[\"n3\"]");
       assertThat(cluster.log(cluster.node("n1")))
           .content()
-          .containsOnlyOnce("n1 speaks protocol 2, and n3 speaks protocol 8 to 9: upgrade n1");
+          .containsOnlyOnce("n1 speaks protocol 3, and n3 speaks protocol 8 to 9: upgrade n1");
       assertThat(cluster.localText(odd, STORY).status()).isEqualTo(404);
       eventually(() ->
           assertThat(events)
