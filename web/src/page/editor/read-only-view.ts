@@ -2,10 +2,11 @@ import { standardKeymap } from "@codemirror/commands";
 import { EditorState, type Extension } from "@codemirror/state";
 import { EditorView, keymap } from "@codemirror/view";
 import { element } from "../element";
-import { SPECIAL_CHARACTERS, shadowRootOf } from "./editor";
+import { shadowRootOf } from "./editor";
 import { lineEnds } from "./line-ends";
 import styles from "./read-only-view.css?inline";
 import { scrollAnchor } from "./scroll-anchor";
+import { specialCharacters } from "./special-characters";
 import { textDirection } from "./text-direction";
 
 /** Text to read and select but not to change. Like the editor, it draws only what is in view. */
@@ -31,7 +32,7 @@ export class ReadOnlyView {
           EditorView.lineWrapping,
           textDirection,
           EditorView.contentAttributes.of(attributes),
-          SPECIAL_CHARACTERS,
+          specialCharacters,
           scrollAnchor(0),
           keymap.of(standardKeymap),
           extensions,
