@@ -171,3 +171,35 @@ test("a copy from the history leaves out the struck-out words, unless it has no 
   await ana.page.locator(".field-changes bdi").selectText();
   await copies("Toll 15");
 });
+
+test.each([
+  ["a triple click", ""],
+  ["its words", ""],
+  ["a triple click, from two that went together", "Nine died.\n"],
+])(
+  "a lost paragraph that is chosen by %s takes no word from the next one",
+  async (how, alsoLost) => {
+    const [ana, dev] = await Promise.all([arrive("ana"), arrive("dev", 1)]);
+    await ana.paste(`One.\n${alsoLost}The mayor spoke.\nPresident Ray left.`);
+    await ana.press("ControlOrMeta+Shift+8");
+    await dev.editor.locator(".style-bullet").waitFor();
+    await dev.read();
+    await dev.press("ArrowDown");
+    await dev.press("Shift+ArrowRight", `${alsoLost}The mayor spoke.\n`.length);
+    await dev.press("Backspace");
+    await dev.type("Former ");
+    await ana.shows("One.\nFormer President Ray left.");
+    await ana.button("History").click();
+    await ana.press("Home");
+    const lost = ana.page.getByRole("dialog").locator(".cm-line", { hasText: "mayor" });
+    await lost.click({ clickCount: 3 });
+    if (how === "its words") for (const key of ["ArrowLeft", "Shift+End"]) await ana.press(key);
+
+    await ana.button("Restore selection").click();
+
+    await dev.shows("One.\nThe mayor spoke.\nFormer President Ray left.");
+    expect(await dev.editor.locator(".style-bullet").allTextContents()).toEqual([
+      "Former President Ray left.",
+    ]);
+  },
+);

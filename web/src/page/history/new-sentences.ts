@@ -51,6 +51,34 @@ export function besideNewSentences(
     .filter(({ from, to, insert }) => from < to || insert !== "");
 }
 
+/**
+ * Narrows the replacement at a passage's end so that it leaves the next sentence whole. New words that
+ * open that sentence stand where the passage did, but were not written in its place.
+ *
+ * @param isNew says whether a range has nothing of the version that is restored
+ */
+export function beforeNextSentence(
+  text: string,
+  replacement: Replacement,
+  isNew: (range: Range) => boolean,
+): Replacement {
+  const { from, to } = replacement;
+  const next = sentencesAround(text, replacement).find((it) => it.from < to && to < it.to);
+  if (!next || runsOn(replacement, text)) return replacement;
+  if (next.from < from && !isNew({ from: next.from, to: from })) return replacement;
+  return { ...replacement, from: Math.min(from, next.from), to: next.from };
+}
+
+/** The same at a passage's start, for new words that close the sentence before. */
+export function afterPreviousSentence(text: string, replacement: Replacement): Replacement {
+  const { from, to, insert, wasAfter } = replacement;
+  const previous = sentencesAround(text, replacement).find((it) => it.from < from && from < it.to);
+  const before = text.slice(Math.max(0, from - CONTEXT_LENGTH), from) + wasAfter;
+  return previous && previous.to <= to && !isOneSentence(before, insert)
+    ? { ...replacement, from: previous.to }
+    : replacement;
+}
+
 /** The words under these replacements that may be whole sentences, though the review's rule says not. */
 export function doubtfulSentences(text: string, replacements: readonly Range[]): string[] {
   return replacements.flatMap((range) => {
@@ -65,9 +93,13 @@ export function doubtfulSentences(text: string, replacements: readonly Range[]):
 
 /** Whether the old words end in the middle of a sentence that the text after them completes. */
 function runsOn({ insert, to, wasBefore }: Replacement, text: string): boolean {
-  const restored = insert + wasBefore + text.slice(to, to + CONTEXT_LENGTH);
-  const end = insert.length;
-  return sentencesAround(restored, { from: end, to: end }).some(
+  return isOneSentence(insert, wasBefore + text.slice(to, to + CONTEXT_LENGTH));
+}
+
+/** Whether a sentence runs across the place where two texts meet. */
+function isOneSentence(before: string, after: string): boolean {
+  const end = before.length;
+  return sentencesAround(before + after, { from: end, to: end }).some(
     (it) => it.from < end && end < it.to,
   );
 }

@@ -1,6 +1,12 @@
 import type { Deed, Story, StoryVersion } from "../../laptop";
-import { possibleSentencesOf, sentencesOf } from "../review/sentences";
-import { besideNewSentences, doubtfulSentences, type Replacement } from "./new-sentences";
+import { possibleSentencesOf, type Range, sentencesOf } from "../review/sentences";
+import {
+  afterPreviousSentence,
+  beforeNextSentence,
+  besideNewSentences,
+  doubtfulSentences,
+  type Replacement,
+} from "./new-sentences";
 import type { Run } from "./timeline";
 
 /** Changes to the story as it is now, in order, and where the passage lies before they are made. */
@@ -66,6 +72,17 @@ export function restoration(
   if (reaches(last, after)) to = after ? placeOf(story, after).from : story.length;
   const text = story.text();
   const exact = changesBetween(story, listed, from, to, passage);
+  const tail = exact.at(-1);
+  if (tail?.to === to && tail.insert !== "") {
+    Object.assign(
+      tail,
+      beforeNextSentence(text, tail, (range) => isNew(story, runs, range)),
+    );
+    [from, to] = [Math.min(from, tail.from), tail.to];
+  }
+  const [head] = exact;
+  if (head?.from === from && head.insert !== "")
+    from = Object.assign(head, afterPreviousSentence(text, head)).from;
   const changes = besideNewSentences(text, exact, sentencesOf);
   const sentences = doubtfulSentences(text, exact);
   const doubt =
@@ -84,6 +101,22 @@ export function restoration(
     [before, after].some((neighbour) => neighbour && isDeleted(story, neighbour));
   const deletes = changes.some((change) => change.from < change.to);
   return { changes, from, to, doubt, splitsRewrite: joinsWords || (wentWithNeighbour && deletes) };
+}
+
+/** Whether a range of the story has no character of the version that `runs` show. */
+function isNew(story: Source, runs: readonly Run[], { from, to }: Range): boolean {
+  return story
+    .stretches(from, to, () => true)
+    .filter(({ at, length }) => length > 0 && at < to && from < at + length)
+    .every(
+      ({ typed, typedLast }) =>
+        !runs.some(
+          ({ first, text }) =>
+            first.author === typed.author &&
+            first.step <= typedLast.step &&
+            typed.step < first.step + [...text].length,
+        ),
+    );
 }
 
 /** Empty outside the text. */
