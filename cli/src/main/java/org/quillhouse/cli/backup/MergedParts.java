@@ -24,6 +24,10 @@ final class MergedParts {
   /// Each story's last whole copy, if the later parts have one, and the edits that followed.
   private final Map<String, List<BackupEntry>> later = new HashMap<>();
 
+  /// How often the first part has each of those stories. One that was archived while it was being
+  /// copied is there twice, and the later edits continue only its last copy.
+  private final Map<String, Integer> copiesInFirst = new HashMap<>();
+
   private final List<Succession> laterArchived = new ArrayList<>();
   private Optional<BackupMoment> laterMoment = Optional.empty();
 
@@ -31,6 +35,13 @@ final class MergedParts {
   MergedParts(FileChannel file, long bytes) throws IOException {
     parts = new BackupParts(file);
     end = parts.readLater(parts.endOfFirst(), bytes, this::add);
+    parts.readFirst(
+        _ -> {},
+        entry -> {
+          if (later.containsKey(entry.story())) {
+            copiesInFirst.merge(entry.story(), 1, Integer::sum);
+          }
+        });
   }
 
   /// Where the last sound part ends.
@@ -41,12 +52,16 @@ final class MergedParts {
   BackupReader.Summary read(Consumer<Succession> archived, Consumer<BackupEntry> each)
       throws IOException {
     var added = new TreeSet<>(later.keySet());
+    var copiesLeft = new HashMap<>(copiesInFirst);
     BackupReader.Summary first =
         parts.readFirst(
             archived,
             entry -> {
               added.remove(entry.story());
-              each.accept(withLaterEdits(entry));
+              Integer left = copiesLeft.computeIfPresent(entry.story(), (_, count) -> count - 1);
+              if (left == null || left == 0) {
+                each.accept(withLaterEdits(entry));
+              }
             });
     added.forEach(story -> each.accept(withLaterEdits(new BackupEntry(story, List.of()))));
     laterArchived.forEach(archived);

@@ -131,6 +131,27 @@ final class FollowedFolderTest {
     assertThat(checkedRound(dir.resolve("until-0"))).isZero();
   }
 
+  /// As when the story is archived during the first copy.
+  @Test
+  void laterEditsContinueTheLastOfTwoCopies() throws Exception {
+    Edit zero = story.insert(ANA, 0, "0 ", 0);
+    Edit more = story.insert(ANA, 2, "and a half ", 0);
+    List.of(zero, more).forEach(home::addSaved);
+    texts.add(story.text());
+    try (var folder = new FollowedFolder(dir, CHECKSUM, 500)) {
+      folder.replace(writer -> {
+        writer.add(new BackupEntry("count", List.of(Batch.encode(List.of(zero)))));
+        writer.addAgain(new BackupEntry("count", List.of(Batch.encode(List.of(zero, more)))));
+        finish(writer, 0);
+      });
+      for (int round = 1; round <= 6; round++) {
+        folder.append(this::nextWord);
+        assertThat(checkedRound(dir)).isEqualTo(round);
+        folder.finishMerge();
+      }
+    }
+  }
+
   private void nextWord(BackupWriter writer) throws IOException {
     int round = texts.size();
     Edit edit = story.insert(ANA, story.length(), round + " ", round);
