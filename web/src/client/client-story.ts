@@ -1,3 +1,4 @@
+import { EMBARGO_TIME_RULE, timeIn } from "../laptop/embargo-time";
 import { isSection, type Story } from "../laptop/story";
 import { htmlOf, ON } from "../text";
 import type * as api from "./api";
@@ -104,6 +105,8 @@ export class ClientStory implements api.Story {
 
   setField(name: api.Field, value: string): void {
     if (isSection(name)) throw new RangeError(`the ${name} is no field: edit it as a section`);
+    if (name === "embargo" && value !== "" && !timeIn(value))
+      throw new RangeError(EMBARGO_TIME_RULE);
     const old = this.field(name);
     this.#editable.setField(name, value);
     this.#opening.reversals?.push(() => this.story.setField(name, old));

@@ -52,7 +52,8 @@ export {
   type Replaced,
 } from "./comment-codec";
 export { type Network, webSockets } from "./connection/network";
-export { isShortened, timeIn } from "./embargo";
+export { isShortened } from "./embargo";
+export { EMBARGO_TIME_RULE, timeIn } from "./embargo-time";
 export { Laptop, type LaptopOptions } from "./laptop";
 export type { Person } from "./presence";
 export { isRemake, Remakes } from "./remakes";

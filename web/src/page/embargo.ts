@@ -2,30 +2,16 @@ import { timeIn } from "../laptop";
 
 /** What a story's embargo field holds. Any laptop may have written anything there. */
 export type Embargo =
-  | { kind: "none" }
-  | { kind: "time"; date: Date }
-  /** Somebody has begun to type one. `was` is the time that it had before. */
-  | { kind: "unfinished"; was: Date | undefined }
-  | { kind: "unreadable"; value: string };
-
-const UNFINISHED = "unfinished";
+  { kind: "none" } | { kind: "time"; date: Date } | { kind: "unreadable"; value: string };
 
 export function readEmbargo(value: string): Embargo {
   if (value === "") return { kind: "none" };
-  if (value.startsWith(UNFINISHED)) {
-    return { kind: "unfinished", was: timeIn(value.slice(UNFINISHED.length + 1)) };
-  }
   const date = timeIn(value);
   return date ? { kind: "time", date } : { kind: "unreadable", value };
 }
 
 export function spellTime(date: Date): string {
   return date.toISOString().replace(".000", "");
-}
-
-/** Nodes refuse to sign off with any value that is not a time, so this blocks every editor. */
-export function spellUnfinished(was: Date | undefined): string {
-  return was ? `${UNFINISHED} ${spellTime(was)}` : UNFINISHED;
 }
 
 /** "UTC+5:30": this laptop's time zone on that date. */

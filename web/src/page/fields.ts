@@ -33,6 +33,5 @@ export const URGENCIES = new Map([
 export function inWords(name: FieldName, value: string): string {
   if (name === "urgency") return URGENCIES.get(value) ?? value;
   const embargo = name === "embargo" ? readEmbargo(value) : undefined;
-  if (embargo?.kind === "unfinished") return "Unfinished";
   return embargo?.kind === "time" ? zonedTime(embargo.date) : value;
 }

@@ -121,7 +121,7 @@ test("removing invisible characters between two nodes is not taken for a colleag
   await send(ana);
 });
 
-test("an unfinished embargo is kept, and blocks every editor until it is finished", async () => {
+test("an unfinished embargo stays in its field, and blocks its writer's sign-off until it is finished", async () => {
   const [ana, ben] = await Promise.all([
     arrive("ana", 0, { timezoneId: "America/New_York", locale: "en-US" }),
     arrive("ben", 1, { timezoneId: "Asia/Tokyo", locale: "en-GB" }),
@@ -133,22 +133,20 @@ test("an unfinished embargo is kept, and blocks every editor until it is finishe
 
   await ana.page.getByLabel("Embargo").focus();
   await ana.type("010620990930");
-  await ben.page.getByText("The story has changed since").waitFor();
-  await ben.button("Send to the wire").click();
-  await ben.page.getByText(/The embargo has changed.*Nothing was sent/).waitFor();
-  await ben.press("Escape");
   await ana.button("Wire").click();
-  for (const tab of [ana, ben]) {
-    await tab.page.getByText("The embargo is unfinished.").waitFor();
-    await tab.button("Sign off…").click();
-    expect(await tab.button("Send to the wire").isDisabled()).toBe(true);
-    await tab.press("Escape");
-  }
+  await ana.page.getByText("The embargo is unfinished.").waitFor();
+  await ana.button("Sign off…").click();
+  expect(await ana.button("Send to the wire").isDisabled()).toBe(true);
+  await ana.press("Escape");
   await expectNothingFromAxe(ana);
 
   await ana.page.getByLabel("Embargo").focus();
   await ana.press("ArrowRight", 5);
   await ana.type("A");
+  await ben.page.getByText("The story has changed since").waitFor();
+  await ben.button("Send to the wire").click();
+  await ben.page.getByText(/The embargo has changed.*Nothing was sent/).waitFor();
+  await ben.press("Escape");
   await ben.page.getByText("Embargo · UTC+9").waitFor();
   await expect.poll(() => ben.page.getByLabel("Embargo").inputValue()).toBe("2099-01-06T23:30");
   await ben.button("Sign off…").click();
@@ -159,6 +157,21 @@ test("an unfinished embargo is kept, and blocks every editor until it is finishe
   await ana.page.getByRole("heading", { name: "Embargoed" }).waitFor();
   await ana.page.getByText(/Until .*09:30 AM UTC−5/).waitFor();
   expect(await onTheWire()).toEqual([]);
+});
+
+test("a reporter's new embargo is the date that he ends with, and none on the way to it", async () => {
+  const options = { timezoneId: "UTC", locale: "en-US" };
+  const [ana, dev] = await Promise.all([arrive("ana", 0, options), arrive("dev", 1, options)]);
+  const embargoOf = ({ page }: Tab) => page.locator("input[name=embargo]");
+  await embargoOf(ana).fill("2099-01-09T18:00");
+  await expect.poll(() => embargoOf(dev).inputValue()).toBe("2099-01-09T18:00");
+
+  await embargoOf(dev).focus();
+  await dev.type("011020990900A");
+  await dev.press("Enter");
+
+  await expect.poll(() => embargoOf(ana).inputValue()).toBe("2099-01-10T09:00");
+  expect(await dev.page.getByText("Only an editor can shorten").count()).toBe(0);
 });
 
 test("changing the embargo after a sign-off says that the item keeps its time, and offers to move it", async () => {
@@ -214,6 +227,8 @@ test("no value of a field stops the page from opening, or lets an embargo be dro
     "__proto__",
     "\u202e".repeat(5_000),
   ]) {
+    // A value that is no time stands only if it follows none.
+    draft.setField("embargo", "");
     for (const name of ["embargo", "urgency", "slug", "byline", "dateline"] as const) {
       draft.setField(name, value);
     }

@@ -1,5 +1,7 @@
+import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
 import { standingEmbargo } from "../../src/laptop/embargo";
+import { millisIn, timeIn } from "../../src/laptop/embargo-time";
 import { Author } from "../../src/text/edit/author";
 import { Replica } from "../../src/text/replica";
 
@@ -21,4 +23,28 @@ test.each([
   story.setField(Author.of("ben", NONCE), "embargo", value, 0);
 
   expect(standingEmbargo(story.history)?.value).toBe(expected);
+});
+
+/** Cases that `EmbargoesTest.java` passes too. */
+const shared = (file: string) =>
+  readFileSync(`${import.meta.dirname}/../../../sync/src/test/resources/golden/${file}`, "utf8")
+    .split("\n")
+    .filter((line) => /^[^#]/.test(line))
+    .map((line) => line.split("\t"));
+
+test.each(shared("embargo-times.tsv"))("%s is the time %s", (value = "", time = "", entered) => {
+  expect(millisIn(value)).toBe(time === "none" ? undefined : Date.parse(time));
+  expect(String(timeIn(value) !== undefined)).toBe(entered);
+});
+
+test.each(shared("embargo-changes.tsv"))("%s stands after %s, %s", (standing, ...values) => {
+  const story = new Replica();
+  for (const [i, value] of values.entries()) {
+    story.setField(Author.of(`user${i}`, NONCE), "embargo", value.replace("*", ""), 0);
+    const note = `${Date.UTC(2030)} ${NONCE}:0:user${i}`;
+    if (value.startsWith("*"))
+      story.setField(Author.of("(embargo)", NONCE), "embargo-note", note, 0);
+  }
+
+  expect(standingEmbargo(story.history)?.value).toBe(standing);
 });

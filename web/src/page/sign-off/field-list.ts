@@ -36,8 +36,6 @@ function embargoLine(value: string, nowMillis: number): HTMLElement {
       return embargo.date.getTime() > nowMillis
         ? line("ahead", `Until ${zonedTime(embargo.date)}`)
         : line("ahead", `Already over, since ${zonedTime(embargo.date)}`);
-    case "unfinished":
-      return line("failed", "Unfinished");
     case "unreadable":
       return line("failed", `Not a time: ${embargo.value.slice(0, 60).toWellFormed()}`);
   }

@@ -296,7 +296,6 @@ export class TextToApprove {
 
 function obstacleTo({ fields }: VersionedText, choices: Choice[]): string | undefined {
   const { kind } = readEmbargo(fields.embargo ?? "");
-  if (kind === "unfinished") return "The embargo is unfinished. Finish it or remove it first.";
   if (kind === "unreadable") return "The embargo is not a time. Change it or remove it first.";
   return choices.length === 0 ? "There is nothing to send: no text, and no headline." : undefined;
 }

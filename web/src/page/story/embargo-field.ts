@@ -1,26 +1,33 @@
-import type { Story } from "../../laptop";
+import { isShortened, type Story } from "../../laptop";
 import { button, element, fill } from "../element";
-import {
-  type Embargo,
-  readEmbargo,
-  spellTime,
-  spellUnfinished,
-  zonedTime,
-  zoneOf,
-} from "../embargo";
+import { type Embargo, readEmbargo, spellTime, zonedTime, zoneOf } from "../embargo";
 import { FIELD_LABELS } from "../fields";
 import type { SetField } from "./field-undo";
 
 const MAX_QUOTED = 60;
 
+const halfTyped = new WeakSet<Story>();
+
+/** Why this page must not sign off, if its user has left half of a date in the field. */
+export function unfinishedEmbargo(story: Story): string | undefined {
+  if (!halfTyped.has(story)) return undefined;
+  return "The embargo is unfinished. Finish it or remove it first.";
+}
+
 /**
  * The embargo, stored as an instant and shown on this laptop's clock, and the line under it that
  * says when it is not usable.
  *
- * A browser gives half of a date as no date at all. That is stored as unfinished from the first
- * key, so it blocks a sign-off on every laptop, and outlives this page.
+ * Typing one date, or picking it, passes through others. So it is stored when its user leaves the
+ * field or presses Enter. An editor's later time is stored at once, since that lets nothing out,
+ * and she can take it back. Half of a date is never stored.
  */
-export function embargoField(story: Story, setField: SetField, readOnly: boolean): HTMLElement[] {
+export function embargoField(
+  story: Story,
+  setField: SetField,
+  readOnly: boolean,
+  isEditor: () => boolean,
+): HTMLElement[] {
   const control = element("input", {
     type: "datetime-local",
     name: "embargo",
@@ -36,77 +43,98 @@ export function embargoField(story: Story, setField: SetField, readOnly: boolean
     element("span", {}, FIELD_LABELS.embargo, zone),
     control,
   );
-  // What was stored from this control. Showing it again would wipe the parts typed so far.
-  let typed: string | undefined;
+  let isEntering = false;
   let shown: string | undefined;
 
-  /** The control has no zone, so it must be drawn again if the laptop's has changed since. */
-  const followZone = () => {
-    if (zone.data === zoneLabel(story.field("embargo"))) return false;
-    typed = shown = undefined;
-    show();
-    return true;
-  };
-  const store = () => {
-    if (followZone()) return;
-    const present = readEmbargo(story.field("embargo"));
-    if (readOnly || (control.validity.valid && control.value === localValue(present))) {
-      // Nothing was changed, unless the last part of an unfinished one has just been emptied.
-      if (typed === undefined || present.kind !== "unfinished") return;
-    }
-    if (!control.validity.valid) typed = spellUnfinished(dateOf(present));
-    else typed = control.value && spellTime(new Date(control.value));
-    if (typed !== story.field("embargo")) setField("embargo", typed);
-  };
-  const settle = (value: string) => () => {
-    typed = undefined;
-    setField("embargo", value);
+  const entered = () => control.value && spellTime(new Date(control.value));
+  const isChanged = () =>
+    control.validity.valid && control.value !== localValue(readEmbargo(story.field("embargo")));
+  const settle = (value: () => string) => () => {
+    if (value() !== story.field("embargo")) setField("embargo", value());
+    showStored();
     control.focus();
   };
-  const explain = (embargo: Embargo) => {
-    const was = embargo.kind === "unfinished" && embargo.was;
-    const what =
+  const explain = () => {
+    const embargo = readEmbargo(story.field("embargo"));
+    const isHalfTyped = !control.validity.valid;
+    halfTyped[isHalfTyped ? "add" : "delete"](story);
+    field.classList.toggle("unentered", isChanged());
+    trouble.hidden = !isHalfTyped && embargo.kind !== "unreadable";
+    field.classList.toggle("troubled", !trouble.hidden);
+    // Drawing it again would take a button from under the click that leaves the field.
+    const drawn = `${isHalfTyped} ${shown}`;
+    if (trouble.hidden || trouble.dataset.drawn === drawn) return;
+    trouble.dataset.drawn = drawn;
+    const [what, effect] =
       embargo.kind === "unreadable"
-        ? `The embargo “${embargo.value.slice(0, MAX_QUOTED).toWellFormed()}” is not a time.`
-        : "The embargo is unfinished.";
+        ? [
+            `The embargo “${embargo.value.slice(0, MAX_QUOTED).toWellFormed()}” is not a time.`,
+            " Until it is put right, nobody can sign off.",
+          ]
+        : [
+            "The embargo is unfinished.",
+            " It is not saved, and colleagues still go by the old one.",
+          ];
+    const keep = settle(() => story.field("embargo"));
     fill(
       trouble,
-      element("p", {}, element("strong", {}, what), " Until it is put right, nobody can sign off."),
+      element("p", {}, element("strong", {}, what), effect),
+      embargo.kind === "time" &&
+        button({ class: "button" }, keep, `Keep ${zonedTime(embargo.date)}`),
       !readOnly &&
-        was &&
-        button({ class: "button" }, settle(spellTime(was)), `Keep ${zonedTime(was)}`),
-      !readOnly && button({ class: "button" }, settle(""), "Remove it"),
+        button(
+          { class: "button" },
+          settle(() => ""),
+          "Remove it",
+        ),
     );
   };
-  const show = () => {
-    const value = story.field("embargo");
-    if (value === shown) return;
-    shown = value;
-    const embargo = readEmbargo(value);
-    if (value !== typed) {
-      typed = undefined;
-      // Setting it to "" would leave the parts of an unfinished date in place.
-      control.value = control.min;
-      control.value = localValue(embargo);
+  const label = () => {
+    shown = control.dataset.value = story.field("embargo");
+    zone.data = zoneLabel(shown);
+    explain();
+  };
+  const showStored = () => {
+    // Setting it to "" would leave the parts of an unfinished date in place.
+    control.value = control.min;
+    control.value = localValue(readEmbargo(story.field("embargo")));
+    label();
+  };
+  /** The control has no zone, so it must be drawn again if the laptop's has changed since. */
+  const followZone = () => {
+    if (zone.data !== zoneLabel(story.field("embargo"))) showStored();
+  };
+  const store = () => {
+    followZone();
+    const isHarmless = () => isEditor() && !isShortened(story.field("embargo"), entered(), 0);
+    if (!readOnly && isChanged() && (!isEntering || isHarmless())) {
+      // Showing it again would wipe the part that is being typed.
+      shown = entered();
+      if (shown !== story.field("embargo")) setField("embargo", shown);
+      // It may have been refused. And a time that the clocks skip is stored as the one an hour later.
+      if (!isEntering && isChanged()) showStored();
     }
-    control.dataset.value = value;
-    zone.data = zoneLabel(value);
-    trouble.hidden = embargo.kind === "none" || embargo.kind === "time";
-    field.classList.toggle("troubled", !trouble.hidden);
-    if (!trouble.hidden) explain(embargo);
+    label();
+  };
+  const enter = () => {
+    isEntering = false;
+    store();
+  };
+  const goOnEntering = () => {
+    followZone();
+    isEntering = true;
   };
 
-  for (const event of ["focus", "pointerdown", "keydown"])
-    control.addEventListener(event, followZone);
+  control.addEventListener("focus", followZone);
+  control.addEventListener("pointerdown", goOnEntering);
+  control.addEventListener("keydown", ({ key }) => (key === "Enter" ? enter() : goOnEntering()));
   // The parts of a date send no input event until all are there.
-  for (const event of ["input", "keyup", "blur"]) control.addEventListener(event, store);
-  // A time that the clocks skip was stored as the one an hour later.
-  control.addEventListener("blur", () => {
-    const embargo = readEmbargo(story.field("embargo"));
-    if (embargo.kind === "time") control.value = localValue(embargo);
-  });
-  story.onFields(show);
-  show();
+  for (const event of ["input", "keyup"]) control.addEventListener(event, store);
+  control.addEventListener("blur", enter);
+  // This comes before the page asks whether anything is unsaved.
+  addEventListener("beforeunload", enter, { capture: true });
+  story.onFields(() => shown !== story.field("embargo") && showStored());
+  showStored();
   return [field, trouble];
 }
 
@@ -115,7 +143,6 @@ function zoneLabel(value: string): string {
 }
 
 function dateOf(embargo: Embargo): Date | undefined {
-  if (embargo.kind === "unfinished") return embargo.was;
   return embargo.kind === "time" ? embargo.date : undefined;
 }
 

@@ -1,4 +1,4 @@
-import type { FieldName, Section, Story } from "../../laptop";
+import type { FieldName, Laptop, Section, Story } from "../../laptop";
 import { element, say } from "../element";
 import { FIELD_LABELS, URGENCIES } from "../fields";
 import { claimUnseen } from "../review/review-annotations";
@@ -15,7 +15,7 @@ export type SectionHosts = Record<"headline" | "note", HTMLElement>;
 
 /** The story's fields. Each key is an edit at once, so the save state covers them as well. */
 export function storyHeader(
-  user: string,
+  laptop: Laptop,
   story: Story,
   setField: SetField,
   readOnly: boolean,
@@ -36,7 +36,7 @@ export function storyHeader(
     const onChanged = () => {
       const isInUse = !readOnly && control.matches("input:focus");
       const change = isInUse && control.value !== story.field(name) && unshown();
-      if (change && change.set.author.user !== user)
+      if (change && change.set.author.user !== laptop.user)
         say(rival, `${change.set.author.user} has made it “${change.value}”`);
       else show();
     };
@@ -89,7 +89,7 @@ export function storyHeader(
       field("dateline", line("Add a place")),
     ),
     field("urgency", element("select", {}, ...urgencies)),
-    ...embargoField(story, setField, readOnly),
+    ...embargoField(story, setField, readOnly, () => laptop.isEditor),
     element(
       "div",
       { class: "field note" },

@@ -1,7 +1,6 @@
 package org.quillhouse.sync;
 
 import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +17,11 @@ import org.quillhouse.text.history.History;
 ///
 /// An edit does not say what role its author had. So before a node takes a change from somebody
 /// below an editor, it saves a *note* in the story that names the change. A noted change is passed
-/// over if it would shorten an embargo that was then in force. The browser's `laptop/embargo.ts`
-/// has the same rule.
+/// over if it would shorten an embargo that was then in force.
+///
+/// Anybody's value that is neither empty nor a time is passed over too, if a time stands. If none
+/// does, that value stands, and stops every sign-off. The browser's `laptop/embargo.ts` has the
+/// same rules.
 public final class Embargoes {
   public static final String FIELD = "embargo";
   public static final String RULE = "only an editor may shorten or clear an embargo";
@@ -57,8 +59,10 @@ public final class Embargoes {
     for (Edit.Field change : changes) {
       if (isChange(change)) {
         Long millis = noted.get(StoryState.idOf(change));
-        if (millis == null || !isShortened(standing, change.value(), millis)) {
-          standing = change.value();
+        String next = change.value();
+        boolean hidesATime = isTime(standing) && !isTime(next) && !next.isEmpty();
+        if (!hidesATime && (millis == null || !isShortened(standing, next, millis))) {
+          standing = next;
         }
       }
     }
@@ -102,10 +106,10 @@ public final class Embargoes {
 
   /// [Instant#MIN] if the value is empty, or not a time.
   public static Instant endOf(String value) {
-    try {
-      return Instant.parse(value);
-    } catch (DateTimeParseException _) {
-      return Instant.MIN;
-    }
+    return EmbargoTime.parse(value).orElse(Instant.MIN);
+  }
+
+  private static boolean isTime(String value) {
+    return EmbargoTime.parse(value).isPresent();
   }
 }

@@ -1,7 +1,6 @@
 package org.quillhouse.cli.archive;
 
 import java.time.Instant;
-import java.time.format.DateTimeParseException;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -12,6 +11,7 @@ import java.util.function.ToIntFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.quillhouse.sync.DeskFields;
+import org.quillhouse.sync.EmbargoTime;
 import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.access.AccessList;
@@ -83,11 +83,7 @@ record SuccessorText(
 
   /// An embargo that is not a time still stops a sign-off, so it counts for more than none.
   private static Instant endOf(String embargo) {
-    try {
-      return embargo.isEmpty() ? Instant.MIN : Instant.parse(embargo);
-    } catch (DateTimeParseException _) {
-      return Instant.EPOCH;
-    }
+    return EmbargoTime.parse(embargo).orElse(embargo.isEmpty() ? Instant.MIN : Instant.EPOCH);
   }
 
   /// The time for the successor's first edits: the old story's last, unless that is by a clock far

@@ -8,10 +8,13 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.quillhouse.node.config.TextHash;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.topics.MediaTopics;
 import org.quillhouse.sync.DeskFields;
+import org.quillhouse.sync.EmbargoTime;
 import org.quillhouse.sync.Embargoes;
+import org.quillhouse.sync.StoryState;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
@@ -43,6 +46,18 @@ record FieldChanges(JsonNode body) {
     NAMES.forEach(it -> view.put(it, fields.getOrDefault(it, "")));
     view.put(SUBJECTS, DeskFields.subjectsIn(fields));
     return view;
+  }
+
+  /// The entity tag of that view. It names the changes, and not the values, so an old tag never
+  /// fits again.
+  static String tagOf(History saved) {
+    List<String> changes =
+        saved.fieldChanges().stream()
+            .filter(it -> NAMES.contains(it.name()) || DeskFields.isOne(it.name()))
+            .map(StoryState::idOf)
+            .sorted()
+            .toList();
+    return '"' + TextHash.sha256(changes.toString()) + '"';
   }
 
   /// The fields that must change, if the story has `present`.
@@ -100,9 +115,7 @@ record FieldChanges(JsonNode body) {
       case DeskFields.LANGUAGE ->
           check(DeskFields.isLanguageTag(value), "The language is a tag such as en or pt-BR.");
       case Embargoes.FIELD ->
-          check(
-              Embargoes.endOf(value).isAfter(Instant.EPOCH),
-              "The embargo is a time such as 2031-05-01T06:00:00Z.");
+          check(EmbargoTime.mayBeEntered(value), "Nothing was changed: " + EmbargoTime.RULE + ".");
       default -> {}
     }
     return value;

@@ -6,11 +6,9 @@ import java.nio.charset.Charset;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -18,7 +16,6 @@ import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
@@ -31,23 +28,19 @@ import org.quillhouse.node.http.Route;
 import org.quillhouse.node.http.Stalls;
 import org.quillhouse.node.ledger.CoreStatementStore;
 import org.quillhouse.node.ledger.Ledgers;
-import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
+import org.quillhouse.node.signoff.EmbargoClock;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Connection;
-import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.access.UserAction;
-import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.feature.SavedChanges;
 import org.quillhouse.sync.node.feature.StatementLog;
 import org.quillhouse.sync.node.feature.StoryReads;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Section;
-import org.quillhouse.text.history.History;
-import tools.jackson.databind.JsonNode;
 
 /// The HTTP routes with which a script writes a story's text or its headline, and a user accepts a
 /// suggestion.
@@ -66,7 +59,7 @@ public final class PutRoutes implements Feature {
         throws InterruptedException;
   }
 
-  private final Stalls stalls;
+  private final FieldRoutes fieldRoutes;
   private final NodeWriteTarget.Ports ports;
   private final long cluster;
   private final ConcurrencyLimit puts = new ConcurrencyLimit(MAX_PUTS);
@@ -86,9 +79,9 @@ public final class PutRoutes implements Feature {
       Function<Connection, Receiver> acceptLaptop,
       HeapBudget heapBudget,
       Stalls stalls,
+      EmbargoClock embargoClock,
       Tokens tokens,
       long cluster) {
-    this.stalls = stalls;
     this.tokens = tokens;
     this.cluster = cluster;
     ports =
@@ -96,6 +89,7 @@ public final class PutRoutes implements Feature {
             core, reads, acceptLaptop, new Ledgers(new CoreStatementStore(core, statements)));
     long heapBytes = Runtime.getRuntime().maxMemory();
     loans = new MemoryLoans(heapBudget, heapBytes, () -> System.nanoTime() / 1_000_000);
+    fieldRoutes = new FieldRoutes(ports, loans, stalls, embargoClock);
     saved.listen(abandoned::onSaved);
   }
 
@@ -103,8 +97,8 @@ public final class PutRoutes implements Feature {
   public List<Route> routes() {
     String text = "/api/stories/{story}/text";
     return List.of(
-        Route.get(FIELDS, UserAction.READ, fields.serving(this::fields)),
-        Route.patch(FIELDS, UserAction.EDIT, fields.serving(this::setFields)),
+        Route.get(FIELDS, UserAction.READ, fields.serving(fieldRoutes::get)),
+        Route.patch(FIELDS, UserAction.EDIT, fields.serving(fieldRoutes::patch)),
         Route.put(text, UserAction.EDIT, replacing(Section.BODY)),
         Route.patch(text, UserAction.EDIT, writing(Section.BODY, PutRoutes::patch)),
         Route.post(
@@ -121,46 +115,6 @@ public final class PutRoutes implements Feature {
         "undecided_writes",
         "Scripts' writes that have neither landed nor been cancelled",
         abandoned::undecided);
-  }
-
-  private ApiResponse fields(ApiRequest request) throws InterruptedException, CoreBusyException {
-    ReadResult<History> read =
-        ports
-            .core()
-            .await(it -> ports.reads().readHistoryFor(request.user(), request.name("story"), it));
-    History saved =
-        TextRenderer.contentOf(read)
-            .orElseThrow(() -> HttpProblem.notFound("There is no such story."));
-    return ApiResponse.json(FieldChanges.viewOf(Embargoes.fieldsOf(saved)));
-  }
-
-  /// A field's last value wins, so this needs no turn, and is safe to repeat.
-  private ApiResponse setFields(ApiRequest request) throws InterruptedException {
-    var changes = new FieldChanges(request.json(JsonNode.class));
-    try (var loan = loans.open(request.user())) {
-      var target = new NodeWriteTarget(ports, WriteCaller.of(request), Section.BODY, loan);
-      History saved = target.read();
-      SortedMap<String, String> wanted = changes.against(Embargoes.fieldsOf(saved));
-      if (saved.steps() == 0) {
-        throw HttpProblem.notFound("There is no such story.");
-      }
-      String embargo = Embargoes.fieldsOf(saved).getOrDefault(Embargoes.FIELD, "");
-      if (!request.may(UserAction.SIGN_OFF)
-          && Embargoes.isShortened(
-              embargo, wanted.getOrDefault(Embargoes.FIELD, embargo), clock.millis())) {
-        throw new HttpProblem(403, "Nothing was changed: " + Embargoes.RULE + ".");
-      }
-      if (!Collections.disjoint(wanted.keySet(), saved.fields().keySet())) {
-        stalls.refuseIfHeldUp(request);
-      }
-      if (!wanted.isEmpty()) {
-        saved =
-            target.offer(
-                FieldChanges.editsFor(
-                    wanted, saved, new Author(request.user(), random.nextLong()), clock.instant()));
-      }
-      return ApiResponse.json(FieldChanges.viewOf(Embargoes.fieldsOf(saved)));
-    }
   }
 
   private Route.Handler replacing(Section section) {

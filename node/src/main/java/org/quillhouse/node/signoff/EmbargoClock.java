@@ -5,6 +5,7 @@ import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.quillhouse.node.http.ClockCheck;
+import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.node.feature.ClusterView;
@@ -46,9 +47,19 @@ public record EmbargoClock(
     };
   }
 
+  /// For a hold or a kill, which neither waits out the lag nor fails for want of the time. A clock
+  /// that is behind lets nothing out.
+  void readIfPossible() throws InterruptedException {
+    try {
+      newReadings.await();
+    } catch (HttpProblem _) {
+      // The story's ledger decides whether its words were out.
+    }
+  }
+
   /// The time that the request has taken so far counts, so the later it calls this, the less it
   /// waits.
-  void catchUp(long arrivedNanos) throws InterruptedException {
+  public void catchUp(long arrivedNanos) throws InterruptedException {
     newReadings.await();
     while (true) {
       long waitedMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - arrivedNanos);

@@ -17,6 +17,7 @@ import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.node.signoff.item.WireRules;
+import org.quillhouse.sync.EmbargoTime;
 import org.quillhouse.text.edit.Edit;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -69,7 +70,7 @@ record SignOffRequest(
     }
     if (reasonOrEmpty().length() > MAX_REASON_LENGTH) {
       throw HttpProblem.badRequest("A reason is at most " + MAX_REASON_LENGTH + " characters.");
-    } else if (!SignOffRecord.isPlainTime(required(signedAt, "signedAt"))) {
+    } else if (!EmbargoTime.isPlain(required(signedAt, "signedAt"))) {
       throw new HttpProblem(422, "signedAt is not in the years 1970 to 9999.");
     } else if (!Edit.SignOff.isValid(reasonOrEmpty())) {
       throw new HttpProblem(422, "The reason is not Unicode.");

@@ -148,7 +148,11 @@ public final class SignOffRoutes implements Feature {
     String user = request.user();
     FeedAfterRebuilds.Current wire = feeds.current();
     SignOffs known = signOffsOf(draft);
-    clock.catchUp(request.raw().arrivedNanos());
+    if (signOffRequest.words() == null) {
+      clock.readIfPossible();
+    } else {
+      clock.catchUp(request.raw().arrivedNanos());
+    }
     var attempt =
         new Signing.Attempt(
             signOffRequest, user, draft, words -> prove(request, words), request.checkTokenAgain());

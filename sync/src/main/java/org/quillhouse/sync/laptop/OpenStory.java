@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.EmbargoTime;
 import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.Replica;
@@ -71,6 +72,9 @@ public final class OpenStory {
     Section section = Section.ofField(name).orElse(null);
     if (section != null) {
       return replace(section, value);
+    }
+    if (name.equals(Embargoes.FIELD) && !EmbargoTime.mayBeEntered(value)) {
+      throw new IllegalArgumentException(EmbargoTime.RULE);
     }
     if (name.equals(Embargoes.FIELD)
         && !localStory.mayBeEditor()

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
 
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -123,11 +124,35 @@ class DesksTest {
     assertThat(ana.send("PATCH", "/stories/rates/fields", "{\"embargo\":null}").status())
         .isEqualTo(403);
     var eve = new ApiUser(cluster, ana.node(), cluster.token("eve", "editor"));
-    assertThat(
-            eve.json("PATCH", "/stories/rates/fields", "{'embargo':null}")
-                .get("embargo")
-                .asString())
-        .isEmpty();
+    String tag = tagOfRates(eve);
+    assertThat(clearRates(ana, tag)).isEqualTo(403);
+    assertThat(eve.send("PATCH", "/stories/rates/fields", "{\"embargo\":null}").status())
+        .isEqualTo(428);
+    assertThat(clearRates(eve, "*")).isEqualTo(428);
+    assertThat(clearRates(eve, tag)).isEqualTo(200);
+    assertThat(clearRates(eve, tag)).as("a repeat").isEqualTo(200);
+    assertThat(eve.json("/stories/rates/fields").get("embargo").asString()).isEmpty();
+
+    eve.json("PATCH", "/stories/rates/fields", "{'embargo':'2999-01-01T00:00:00Z'}");
+    assertThat(clearRates(eve, tag)).as("a try that was held up").isEqualTo(412);
+    assertThat(eve.json("/stories/rates/fields").get("embargo").asString()).startsWith("2999");
+  }
+
+  private static String tagOfRates(ApiUser user) {
+    return user.send("GET", "/stories/rates/fields", "").headers().firstValue("ETag").orElseThrow();
+  }
+
+  private static int clearRates(ApiUser user, String tag) {
+    return SignOffFixture.firstAnswer(() ->
+            cluster
+                .send(
+                    cluster
+                        .request(user.node(), "/api/stories/rates/fields")
+                        .header("If-Match", tag)
+                        .method("PATCH", BodyPublishers.ofString("{\"embargo\":null}")),
+                    user.token())
+                .join())
+        .status();
   }
 
   private void write(String id, String fields) {

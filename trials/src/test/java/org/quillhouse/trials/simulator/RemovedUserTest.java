@@ -2,6 +2,7 @@ package org.quillhouse.trials.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -159,6 +160,28 @@ class RemovedUserTest {
     eve.setField("embargo", "");
     cluster.pass(1_000);
     assertThat(embargoOf(ben)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norDoesItCountOnANodeWhoseClockIsPastTheEmbargo(boolean hasJustStarted) {
+    cluster.roles.put("ben", UserRole.REPORTER);
+    Server fast = cluster.servers.getFirst();
+    String inAnHour = Instant.ofEpochMilli(fast.process().epochMillis() + 3_600_000).toString();
+    write("eve", "Rates").setField("embargo", inAnHour);
+    OpenStory eve = cluster.laptop("eve", cluster.servers.getLast(), true).open(STORY);
+    OpenStory ben = cluster.laptop("ben", fast, true).open(STORY);
+    fast.host.clockErrorMillis = 7_200_000;
+    cluster.pass(10_000);
+    if (hasJustStarted) {
+      cluster.restart(fast);
+    }
+
+    ben.setField("embargo", "");
+    ben.insert(5, " rise");
+
+    cluster.millisUntil(() -> eve.replica().text().equals("Rates rise"));
+    assertThat(embargoOf(eve)).isEqualTo(inAnHour);
   }
 
   private static String embargoOf(OpenStory story) {

@@ -1,8 +1,6 @@
 package org.quillhouse.node.signoff.item;
 
 import java.time.Instant;
-import java.time.format.DateTimeParseException;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +10,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.sync.DeskFields;
+import org.quillhouse.sync.EmbargoTime;
+import org.quillhouse.sync.Embargoes;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.ObjectReader;
 
@@ -54,7 +54,6 @@ public record SignOffRecord(
   public static final String BROADER_SUBJECTS = "broader-subjects";
 
   private static final int ID_DIGITS = 32;
-  private static final Instant YEAR_10000 = Instant.parse("+10000-01-01T00:00:00Z");
 
   /// Words with no formatting are stored without the members for it.
   private static final ObjectReader READER =
@@ -147,19 +146,7 @@ public record SignOffRecord(
 
   /// Empty if there is none, or the field is not a time. Such words are refused.
   public static Optional<Instant> embargoIn(Map<String, String> fields) {
-    try {
-      return Optional.ofNullable(fields.get("embargo"))
-          .map(Instant::parse)
-          .filter(SignOffRecord::isPlainTime)
-          .map(time -> time.truncatedTo(ChronoUnit.MILLIS));
-    } catch (DateTimeParseException _) {
-      return Optional.empty();
-    }
-  }
-
-  /// Whether it is in the years 1970 to 9999, which every customer can parse.
-  public static boolean isPlainTime(Instant time) {
-    return !time.isBefore(Instant.EPOCH) && time.isBefore(YEAR_10000);
+    return EmbargoTime.parse(fields.getOrDefault(Embargoes.FIELD, "")).filter(EmbargoTime::isPlain);
   }
 
   public boolean isEmbargoedAt(Instant time) {

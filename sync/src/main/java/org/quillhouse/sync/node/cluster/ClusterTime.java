@@ -48,7 +48,7 @@ public final class ClusterTime {
   }
 
   /// The peer read `epochMillis` at some moment between `askedMillis` and now.
-  void note(String peer, long epochMillis, long askedMillis) {
+  void note(String peer, boolean isInAnotherRack, long epochMillis, long askedMillis) {
     long wokeMillis = freshness.checkedSinceMillis();
     boolean isSinceWaking = askedMillis >= wokeMillis && freshness.isCheckedUntil(askedMillis);
     if (isSinceWaking) {
@@ -57,7 +57,7 @@ public final class ClusterTime {
     var lead = new Lead(epochMillis - clock.nowMillis(), epochMillis - askedMillis, askedMillis);
     leads.merge(peer, lead, (earlier, _) -> earlier.isBetterThan(lead) ? earlier : lead);
     tick(_ -> true);
-    if (isSinceWaking) {
+    if (isSinceWaking && isInAnotherRack) {
       readSinceMillis = Math.max(readSinceMillis, askedMillis);
     }
   }
@@ -80,7 +80,7 @@ public final class ClusterTime {
   }
 
   /// Whether the time allows for any suspension that had ended by `millis`. It never does before a
-  /// peer's clock has been read, since until then it is only this node's own.
+  /// clock in another rack has been read, since until then it may be only this machine's own.
   public boolean isReadSince(long millis) {
     return hasPeersVote && readSinceMillis >= millis;
   }

@@ -93,6 +93,10 @@ public final class Peers {
     clockCheck.runWithin(1);
   }
 
+  public ClusterTime clusterTime() {
+    return cluster.clusterTime();
+  }
+
   /// Two, so that one that has just stopped delays nothing.
   private void askTwoForClocks() {
     Stream.concat(fellows().stream().map(this::get).toList().stream(), peers.values().stream())
@@ -176,13 +180,17 @@ public final class Peers {
 
   public boolean reachedAnotherRackLately() {
     return peers.values().stream()
-        .anyMatch(peer -> peer.wasReachedLately() && !peer.rack().equals(self.rack()));
+        .anyMatch(peer -> peer.wasReachedLately() && isInAnotherRack(peer));
+  }
+
+  boolean isInAnotherRack(Peer peer) {
+    return !peer.rack().equals(self.rack());
   }
 
   /// Whether this node has all that some node of another rack had sent it by `millis`.
   public boolean hasNewsOfAnotherRackAsOf(long millis) {
     for (Peer peer : peers.values()) {
-      if (peer.answeredAsOfMillis() >= millis && !peer.rack().equals(self.rack())) {
+      if (peer.answeredAsOfMillis() >= millis && isInAnotherRack(peer)) {
         return true;
       }
     }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.StoryState;
+import org.quillhouse.sync.node.cluster.ClusterTime;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.text.edit.Edit;
 
@@ -15,12 +16,16 @@ import org.quillhouse.text.edit.Edit;
 ///
 /// The change is not refused. A reporter who was offline can shorten an embargo unawares, and a
 /// refusal would strand all the words that they typed after it.
+///
+/// A note is dated by the cluster's time, from fresh readings. This node's own clock may be fast,
+/// and would then take an embargo in force for one that has ended.
 final class EmbargoNotes {
   private static final int CHECK_MILLIS = 4;
 
   private final LaptopSubscriber laptop;
   private final ServedStory story;
   private final NodeContext context;
+  private final List<Edit> undated = new ArrayList<>();
   private final List<Edit> unsaved = new ArrayList<>();
 
   /// Only offers that had been decoded already, since the subscription takes no more meanwhile.
@@ -52,7 +57,7 @@ final class EmbargoNotes {
       edits.stream()
           .filter(it -> Embargoes.isChange(it) && !noted.containsKey(StoryState.idOf(it)))
           .filter(it -> it.end() > story.replica().count(it.author()))
-          .forEach(this::note);
+          .forEach(undated::add);
     }
     waiting.add(take);
     if (waiting.size() == 1) {
@@ -60,17 +65,29 @@ final class EmbargoNotes {
     }
   }
 
-  private void note(Edit change) {
-    Edit note =
-        Embargoes.noteOn(change, context.random().nextLong(), context.clock().epochMillis());
+  private void noteIfTimeIsKnown() {
+    ClusterTime time = story.peers().clusterTime();
+    if (time.isReadSince(context.freshness().awakeSinceMillis())) {
+      undated.forEach(change -> note(change, time.earliest()));
+      undated.clear();
+    } else {
+      story.peers().checkClocks();
+    }
+  }
+
+  private void note(Edit change, long epochMillis) {
+    Edit note = Embargoes.noteOn(change, context.random().nextLong(), epochMillis);
     unsaved.add(note);
     laptop.chargeWritten(note.weight());
     story.saver().addOwn(note);
   }
 
   private void check(long nextMillis) {
+    if (laptop.isOpen() && !undated.isEmpty()) {
+      noteIfTimeIsKnown();
+    }
     unsaved.removeIf(it -> story.replica().saved().count(it.author()) > 0);
-    while (laptop.isOpen() && unsaved.isEmpty() && isWaiting()) {
+    while (laptop.isOpen() && undated.isEmpty() && unsaved.isEmpty() && isWaiting()) {
       waiting.remove().run();
     }
     if (!isWaiting()) {

@@ -20,13 +20,13 @@ class ClusterTimeTest {
   void aSlowReadingReplacesAQuickOneOnlyIfItDisagrees() {
     var clock = new StoppedClock(1_000, NOON_MILLIS + 60_000);
     var time = new ClusterTime(clock, new Freshness(clock));
-    time.note("n2", NOON_MILLIS, 998);
+    time.note("n2", true, NOON_MILLIS, 998);
 
-    time.note("n2", NOON_MILLIS - 200, 700);
+    time.note("n2", true, NOON_MILLIS - 200, 700);
     assertThat(time.earliest()).isEqualTo(NOON_MILLIS);
     assertThat(time.maxLagMillis()).isEqualTo(2);
 
-    time.note("n2", NOON_MILLIS - 400, 700);
+    time.note("n2", true, NOON_MILLIS - 400, 700);
     assertThat(time.earliest()).isEqualTo(NOON_MILLIS - 400);
   }
 
@@ -36,10 +36,10 @@ class ClusterTimeTest {
     var clock = new StoppedClock(5, NOON_MILLIS + 7_200_000);
     var time = new ClusterTime(clock, new Freshness(clock));
 
-    time.note("n2", NOON_MILLIS, 5);
+    time.note("n2", true, NOON_MILLIS, 5);
     assertThat(time.earliest()).isEqualTo(NOON_MILLIS);
 
-    time.note("n3", NOON_MILLIS, 5);
+    time.note("n3", true, NOON_MILLIS, 5);
     assertThat(time.earliest()).isEqualTo(NOON_MILLIS);
   }
 }

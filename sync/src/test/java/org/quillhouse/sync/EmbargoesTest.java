@@ -1,0 +1,42 @@
+package org.quillhouse.sync;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
+import org.junit.jupiter.params.provider.CsvFileSource;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+
+/// The browser's `embargo.test.ts` passes the same cases.
+class EmbargoesTest {
+  private static final long NOTED_MILLIS = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
+
+  @ParameterizedTest
+  @CsvFileSource(resources = "/golden/embargo-times.tsv", delimiter = '\t', nullValues = "none")
+  void aValueIsOneTimeOrNone(String value, @Nullable Instant time, boolean mayBeEntered) {
+    assertThat(EmbargoTime.parse(value).orElse(null)).isEqualTo(time);
+    assertThat(EmbargoTime.mayBeEntered(value)).isEqualTo(mayBeEntered);
+  }
+
+  @ParameterizedTest
+  @CsvFileSource(resources = "/golden/embargo-changes.tsv", delimiter = '\t')
+  void onlyAnEditorsTimeOrClearingMakesAnEmbargoEarlier(ArgumentsAccessor row) {
+    var changes = new ArrayList<Edit.Field>();
+    for (int i = 1; i < row.size(); i++) {
+      String value = Objects.requireNonNullElse(row.getString(i), "");
+      var change =
+          new Edit.Field(new Author("ana", i), 0, null, Embargoes.FIELD, value.replace("*", ""));
+      changes.add(change);
+      if (value.startsWith("*")) {
+        changes.add(Embargoes.noteOn(change, i, NOTED_MILLIS));
+      }
+    }
+
+    assertThat(Embargoes.standingAmong(changes)).isEqualTo(row.getString(0));
+  }
+}
