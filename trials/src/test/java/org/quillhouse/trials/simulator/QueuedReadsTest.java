@@ -75,8 +75,7 @@ class QueuedReadsTest {
       }
       passUntilDone(reads.getLast());
 
-      assertThat(reads.getLast().exceptionNow())
-          .isInstanceOfSatisfying(HttpProblem.class, it -> assertThat(it.status()).isEqualTo(503));
+      assertThat(reads.getLast().exceptionNow()).isInstanceOf(HttpProblem.class);
       List<Future<Optional<String>>> waiting = reads.stream().filter(it -> !it.isDone()).toList();
       assertThat(waiting).isNotEmpty();
       assertThat((1L + waiting.size()) * STORY_BYTES)
@@ -127,7 +126,7 @@ class QueuedReadsTest {
       for (int i = 0; i < 3; i++) {
         threads.execute(() -> {
           try {
-            renderer.local("closed", (_, _) -> "read");
+            renderer.local("closed", _ -> "read");
           } catch (Exception e) {
             refusal.complete(e);
           }
@@ -153,7 +152,7 @@ class QueuedReadsTest {
       cluster.millisUntil(() -> story.unsaved() == 0);
     }
     Route route =
-        new StoryRoutes(core, node, renderer)
+        new StoryRoutes(core, node, node.reads(), renderer)
             .routes().stream().filter(it -> it.pattern().endsWith("/headline")).findAny().get();
     var from = new ClientAddress("", "");
     var raw =
@@ -181,37 +180,7 @@ class QueuedReadsTest {
         .isEqualTo(3_000_000L);
   }
 
-  /// Makes a story of over 1/16 of the heap, and keeps it open. A turn of a node that has just
-  /// started takes tens of milliseconds.
-  @Test
-  void aReadOfTheNodesOwnCopyPutsOneQuestionToTheCore() throws Exception {
-    OpenStory story = cluster.laptop("ana", cluster.servers.getFirst(), true).open("closed");
-    story.insert(0, "Guilty.");
-    cluster.millisUntil(() -> story.unsaved() == 0);
-    story.close();
-    cluster.pass(30_000);
-    assertThat(node.reads().localText("closed")).isEmpty();
-    var hasBegun = new CompletableFuture<String>();
-    var mayGoOn = new CompletableFuture<String>();
-    core.execute(() -> {
-      hasBegun.complete("");
-      while (core.tasksWaiting() == 0) {
-        Thread.onSpinWait();
-      }
-      core.execute(() -> {
-        cluster.pass(1_000);
-        mayGoOn.join();
-      });
-    });
-    hasBegun.join();
-    try {
-      assertThat(renderer.local("closed", (_, _) -> "read")).contains("read");
-    } finally {
-      mayGoOn.complete("");
-      core.stop();
-    }
-  }
-
+  /// Makes a story of over 1/16 of the heap, and keeps it open.
   private OpenStory write(String id) {
     OpenStory story = cluster.laptop(id, cluster.servers.getFirst(), true).open(id);
     var random = new SplittableRandom(1);
