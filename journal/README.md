@@ -36,6 +36,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Three additions to the format of edits](decisions/edit-format.md)
 - [The editor](decisions/editor.md)
 - [Steps, bursts, and the bytes that carry them](decisions/edits-and-bursts.md)
+- [One grammar, one rule and one clock for an embargo](decisions/embargo-rule.md)
 - [The engine: Helix runs the cluster, and edits need no leader](decisions/engine.md)
 - [What a failure costs the nodes that are left](decisions/failover-costs.md)
 - [Failover on real processes: busy is not overloaded](decisions/failover-on-real-processes.md)
@@ -60,6 +61,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A large transaction's turn on the core](decisions/large-transactions.md)
 - [A sign-out leaves no address and no provider's session](decisions/leaving-a-shared-computer.md)
 - [One ledger for each story](decisions/ledger.md)
+- [Speed changes that were left out of 0.3.0](decisions/left-out-of-0.3.0.md)
 - [The editor adapts to a paragraph's line end and direction](decisions/line-ends-and-direction.md)
 - [Winning back the cost of transactions](decisions/loading.md)
 - [A machine with many cores](decisions/many-cores.md)
@@ -230,6 +232,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [After a change of time zone, passing through the embargo's field moved the embargo](bugs/editor/a-new-time-zone-moved-the-embargo.md)
 - [A paste with a link joined two lines' figures](bugs/editor/a-paste-with-a-link-joined-figures.md)
 - [A PUT among many typists hid a clash](bugs/editor/a-put-in-a-crowd-hid-a-clash.md)
+- [Restoring a paragraph deleted the first word of the next](bugs/editor/a-restored-paragraph-took-the-next-ones-word.md)
 - [After 256 contested cuts, a retyped sentence lost its mark when it was moved](bugs/editor/a-retyped-sentence-lost-its-mark-in-a-move.md)
 - [A PUT that reworded several sentences had the wrong one marked](bugs/editor/a-reworded-put-marked-the-wrong-sentence.md)
 - [A script's replacement of a fresh headline was refused, or replaced the wrong words](bugs/editor/a-scripts-fill-was-refused.md)
@@ -278,6 +281,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A colleague's selection was drawn twice](bugs/editor/selection-drawn-twice.md)
 - [Typing over a selection deleted a colleague's words](bugs/editor/selection-took-a-colleagues-words.md)
 - [Small faults of input, and of closed stories in the npm client](bugs/editor/small-faults-of-input-and-closed-stories.md)
+- [An edit above the screen garbled it, and keys then changed other characters](bugs/editor/the-screen-differed-from-the-story.md)
 - [The top bar's buttons moved under the pointer](bugs/editor/top-bar-buttons-moved.md)
 - [Words that came and went left a wording that nobody had seen, without a mark](bugs/editor/two-passing-words-hid-a-wording.md)
 - [Other ways of moving a sentence still let an undo bring back its old wording](bugs/editor/undo-of-a-copy-brought-back-old-wording.md)
@@ -285,6 +289,14 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A move that was redone, or had another paste in it, is not known for a move](bugs/editor/undo-of-a-redone-move-brought-back-old-wording.md)
 - [A rolling upgrade left a browser with a blank page](bugs/editor/upgrade-left-a-blank-page.md)
 - [Words that arrived just before a selection was begun were deleted with it](bugs/editor/words-just-before-a-selection-were-deleted.md)
+
+### Embargoes
+
+- [A date that a reporter only passed through became the embargo](bugs/embargoes/a-date-on-the-way-became-the-embargo.md)
+- [One node's fast clock let a reporter clear an embargo](bugs/embargoes/a-fast-clock-let-a-reporter-clear-an-embargo.md)
+- [A held-up PATCH cleared a later embargo](bugs/embargoes/a-held-up-patch-cleared-a-later-embargo.md)
+- [A reporter lifted an embargo that an editor had begun to retype](bugs/embargoes/a-reporter-lifted-a-half-typed-embargo.md)
+- [Nodes and pages read an embargo differently](bugs/embargoes/nodes-and-pages-read-an-embargo-differently.md)
 
 ### Five seconds
 
@@ -472,6 +484,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A backup during a fault could take unsaved edits for saved](bugs/wire-scripts-and-backups/backup-took-unsaved-edits.md)
 - [`cat` waited for ever if its node stopped in the middle of the answer](bugs/wire-scripts-and-backups/cat-hung-in-an-answer.md)
 - [A node with a damaged `orders.json` forgot every revocation, and still vouched](bugs/wire-scripts-and-backups/damaged-orders-were-forgotten.md)
+- [A followed folder could not be restored after an archiving](bugs/wire-scripts-and-backups/followed-folder-with-two-copies.md)
 - [A few stories full of heavy sign-offs could take a node's whole heap](bugs/wire-scripts-and-backups/heavy-sign-offs-ended-a-node.md)
 - [An item that went out was called "withdrawn before it went out"](bugs/wire-scripts-and-backups/item-that-went-out-called-withdrawn.md)
 - [Junk in a story's history stops every PUT to it (partly open)](bugs/wire-scripts-and-backups/junk-stopped-every-put.md)

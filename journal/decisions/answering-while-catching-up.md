@@ -1,5 +1,7 @@
 # Answering while a node catches up
 
+The speed changes in this entry were [left out of 0.3.0](left-out-of-0.3.0.md).
+
 A restarted node keeps new connections off its core's loop, asks the core once for a read of its own copy, and holds back its optimising compiler.
 **That does not keep the five seconds on full processors**, and the machine was too noisy to show what each change gains.
 

@@ -1,5 +1,7 @@
 # Merging a crowd's backlogs once
 
+The speed changes in this entry were [left out of 0.3.0](left-out-of-0.3.0.md).
+
 While pages are still coming, a Java laptop shows only those that a colleague's key needs, and merges the rest once, at the end.
 A guest relays a page as a page, and does not take a busy home for a stalled one.
 

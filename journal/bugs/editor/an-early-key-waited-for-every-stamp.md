@@ -1,5 +1,7 @@
 # A key just after opening the big story waited three seconds
 
+The speed changes in this entry were [left out of 0.3.0](../../decisions/left-out-of-0.3.0.md).
+
 **How it showed.** In one full-size run of `bench browser`, the first key took 3,053 ms to paint, and the next thirty queued behind it. That run also failed its
 check, with 281 steps saved for 280 keys. I first took the stall for the machine, whose load was 100, and the extra step for a mark. It was a claim that the first key
 had met a colleague's change unnoticed, which tied the two together.
