@@ -145,6 +145,17 @@ class SigningTest {
     assertThat(wire.node().statusOf(afterwards)).isEqualTo(200);
   }
 
+  /// Clients refuse these values, but an earlier release's may have stored them.
+  @Test
+  void aStoredEmbargoThatNoSignOffCanCarryIsRefusedAndNeverDropped() {
+    for (String embargo :
+        List.of("+275760-09-13T00:00:00Z", "+1000000000-01-01T00:00:00Z", "9am")) {
+      Ask ask = wire.release("odd");
+      ask.presentFields = new TreeMap<>(Map.of("embargo", embargo));
+      assertThat(wire.node().statusOf(ask)).as(embargo).isEqualTo(422);
+    }
+  }
+
   @Test
   void customersHearNothingOfAnItemUntilSomeOfItsWordsAreOut() {
     SignOffSummary first = wire.sign(wire.release("rates").until(EMBARGO));

@@ -1,6 +1,7 @@
 package org.quillhouse.trials.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
@@ -338,8 +339,10 @@ final class SignOffTest {
   void anEmbargoThatIsNoTimeIsRefusedAndNeverDropped() {
     for (String embargo :
         List.of("+275760-09-13T00:00:00Z", "+1000000000-01-01T00:00:00Z", "9am")) {
-      Story story = desk.write("odd", "Words", Map.of("embargo", embargo));
-      assertThat(status("odd", release(story))).as(embargo).isEqualTo(422);
+      assertThatIllegalArgumentException()
+          .as(embargo)
+          .isThrownBy(() -> desk.write("odd", "Words", Map.of("embargo", embargo)))
+          .withMessageContaining("a time such as");
     }
   }
 

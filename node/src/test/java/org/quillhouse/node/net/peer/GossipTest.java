@@ -82,7 +82,7 @@ final class GossipTest {
     gossip.setReader(this::note);
 
     gossip.hear(HexFormat.of().parseHex("00" + "0809" + "ff"));
-    gossip.hear(HexFormat.of().parseHex("00" + "0202" + "0a" + PAYLOAD));
+    gossip.hear(HexFormat.of().parseHex("00" + "0303" + "0a" + PAYLOAD));
 
     assertThat(payloads).containsExactly(PAYLOAD);
   }

@@ -1,12 +1,9 @@
-package org.quillhouse.node.signoff;
+package org.quillhouse.node.http;
 
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
-import org.quillhouse.node.http.ClockCheck;
-import org.quillhouse.node.http.HttpProblem;
-import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.node.feature.ClusterView;
 
@@ -40,7 +37,7 @@ public record EmbargoClock(
   }
 
   /// Runs `handler` once this clock has reached the time at which its request arrived.
-  Route.Handler caughtUp(Route.Handler handler) {
+  public Route.Handler caughtUp(Route.Handler handler) {
     return request -> {
       catchUp(request.raw().arrivedNanos());
       return handler.answer(request);
@@ -49,7 +46,7 @@ public record EmbargoClock(
 
   /// For a hold or a kill, which neither waits out the lag nor fails for want of the time. A clock
   /// that is behind lets nothing out.
-  void readIfPossible() throws InterruptedException {
+  public void readIfPossible() throws InterruptedException {
     try {
       newReadings.await();
     } catch (HttpProblem _) {

@@ -1,4 +1,4 @@
-package org.quillhouse.node.signoff;
+package org.quillhouse.node.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
