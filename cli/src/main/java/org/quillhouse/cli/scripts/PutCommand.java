@@ -51,8 +51,12 @@ public final class PutCommand implements Callable<Integer> {
     StoryTarget.Answer answer;
     do {
       answer = put.send(tag);
-    } while (answer.status() == 412 && tag.isEmpty());
-    if (answer.status() == 409) {
+      // With a new tag it would be a new write, which could be made as well as the first.
+    } while (answer.status() == 412 && tag.isEmpty() && !put.mayHaveLanded());
+    if (answer.status() == 412 && put.mayHaveLanded()) {
+      throw new SetupException(
+          "a try got no answer, and the text has changed since; look at the story before you run it again");
+    } else if (answer.status() == 409) {
       throw new SetupException(
           "others have written in this story, so nothing was changed; take in their words with"
               + " `cat --save-tag` and put with --if-match, or drop them with --overwrite");

@@ -49,6 +49,11 @@ final class RepeatedPut {
     }
   }
 
+  /// Whether a try got no verdict, and so may have been made.
+  boolean mayHaveLanded() {
+    return failures > 0;
+  }
+
   /// The headers of the story's text, from a server that can read it.
   private Answer awaitServer() throws InterruptedException {
     for (deadline.pause(0); ; deadline.pause(PAUSE_MILLIS)) {

@@ -13,7 +13,9 @@ import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
 
-/// A PUT. It replaces the text whose tag it has, or an empty one, and no other.
+/// A PUT. It replaces the text whose tag it has, or an empty one, and no other. No request is made
+/// twice. One that finds its text there still writes its record, which changes the tag, so that no
+/// earlier PUT can land after it.
 final class Replacement implements ScriptWrite {
   private final Section section;
   private final String wanted;
@@ -51,27 +53,32 @@ final class Replacement implements ScriptWrite {
     boolean exists = StoryExistence.exists(TextSnapshot.of(history));
     boolean holds = conditionsHold(text, exists, history);
     boolean namesTheText = !conditions.ifMatch().isEmpty() && !conditions.wantsAny();
-    isThereAlready = holds && exists && text.equals(wanted);
-    if (isThereAlready) {
+    if (isThereAlready != (holds && exists && text.equals(wanted))) {
+      // A request with no tag can be right for two texts, and each needs its own plan.
+      isThereAlready = !isThereAlready;
+      plan = List.of();
+    }
+    boolean mayFill = text.isEmpty() && !record.wasMadeBy(planner.user(), history);
+    if (!isThereAlready && record.isLatestBy(planner.user(), history)) {
       return List.of();
-    } else if (holds && (namesTheText || text.isEmpty())) {
+    } else if (isThereAlready || (holds && (namesTheText || mayFill))) {
       return planFrom(text, story);
-    } else if (record.isLatestBy(planner.user(), history)) {
-      return List.of();
     }
     throw holds
         ? new HttpProblem(
-            428, "There is a text already. To replace it, read it, and send its ETag in If-Match.")
+            428, "A text has been put already. Read it, and send its ETag in If-Match.")
         : new HttpProblem(412, "It is not the text that the request expects. Read it again.");
   }
 
   /// The tag that this write left, so it never vouches for a later one that the caller has not
   /// seen.
   String tagIn(History story) {
-    return TextTag.of(
-        record.text(),
-        section,
-        isThereAlready ? story.fieldChanges() : record.fieldChangesUpTo(planner.user(), story));
+    return TextTag.of(record.text(), section, record.fieldChangesUpTo(planner.user(), story));
+  }
+
+  /// Whether its plan changes any words.
+  boolean changesText() {
+    return !isThereAlready;
   }
 
   /// For `If-None-Match: *` an empty text is none, since a story has both texts once it has either.
@@ -85,7 +92,10 @@ final class Replacement implements ScriptWrite {
 
   private List<Edit> planFrom(String text, FrozenStory story) {
     if (plan.isEmpty()) {
-      if (onlyOwnWords && !text.isEmpty() && !isUsersOwn(text, story.history())) {
+      if (onlyOwnWords
+          && !isThereAlready
+          && !text.isEmpty()
+          && !isUsersOwn(text, story.history())) {
         throw new HttpProblem(409, "Somebody else has changed the text since this user put it.");
       }
       List<Splice> splices = TextDiff.between(text, wanted);

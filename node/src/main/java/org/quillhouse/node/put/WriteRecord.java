@@ -43,6 +43,11 @@ record WriteRecord(Section section, String request, String text) {
     return latestBy(user, section, story).equals(Optional.of(this));
   }
 
+  /// Whether this very request made any of `user`'s writes.
+  boolean wasMadeBy(String user, History story) {
+    return !fieldChangesUpTo(user, story).isEmpty();
+  }
+
   /// The story's field changes, ending with the last time that `user` made this write.
   List<Edit.Field> fieldChangesUpTo(String user, History story) {
     String value = spelled();

@@ -72,12 +72,37 @@ class ReplacementTest {
   }
 
   @Test
-  void oneThatChangesNothingOrIsRefusedStoresNothingAndSpoilsNoTag() {
+  void aRepeatDoesNotFillATextThatWasEmptiedSince() {
+    put("robot", "The minister has died.");
+    desk.story.delete(ANA, 0, desk.story.length(), 0);
+
+    assertThat(put("robot", "The minister has died.")).isEqualTo(200);
+    assertThat(desk.story.text()).isEmpty();
+
+    put("robot", "The minister is ill.");
+    desk.story.delete(ANA, 0, desk.story.length(), 0);
+
+    assertThat(put("robot", "The minister has died.")).isEqualTo(428);
+    assertThat(desk.story.text()).isEmpty();
+  }
+
+  @Test
+  void oneThatChangesNothingStillShutsOutAnEarlierTry() {
+    put("robot", "Dead: 12");
+    String tag = desk.tag();
+
+    assertThat(put("robot", "Dead: 12", tag)).isEqualTo(200);
+
+    assertThat(put("robot", "Dead: 13", tag)).isEqualTo(412);
+    assertThat(desk.story.text()).isEqualTo("Dead: 12");
+  }
+
+  @Test
+  void oneThatIsRefusedStoresNothingAndSpoilsNoTag() {
     put("robot", "Dead: 12");
     String tag = desk.tag();
     String version = desk.version();
 
-    assertThat(put("robot", "Dead: 12", tag)).isEqualTo(200);
     assertThat(put("robot", "Dead: 13", "\"other\"")).isEqualTo(412);
 
     assertThat(desk.version()).isEqualTo(version);

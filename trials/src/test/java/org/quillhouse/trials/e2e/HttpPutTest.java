@@ -53,10 +53,11 @@ class HttpPutTest {
     Answer saved = replace(n1, "verdict/text", "The jury 😀 is back.");
     replace(n2, "verdict/headline", "Jury back");
 
-    assertThat(put(n2, "verdict/text", "The jury 😀 is back.").body())
-        .isEqualTo("{\"changed\":false}");
-    assertThat(get("verdict/text").body()).isEqualTo("The jury 😀 is back.");
     assertThat(tagOf(get("verdict/text"))).isEqualTo(tagOf(saved));
+    Answer same = put(n2, "verdict/text", "The jury 😀 is back.");
+    assertThat(same.body()).isEqualTo("{\"changed\":false}");
+    assertThat(get("verdict/text").body()).isEqualTo("The jury 😀 is back.");
+    assertThat(tagOf(get("verdict/text"))).isEqualTo(tagOf(same));
     assertThat(get("verdict/headline").body()).isEqualTo("Jury back");
     String history =
         Launcher.run("history", "verdict", "--dir", cluster.dir().toString()).orThrow();

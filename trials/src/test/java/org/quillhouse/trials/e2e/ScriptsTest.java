@@ -5,13 +5,17 @@ import static java.util.concurrent.CompletableFuture.supplyAsync;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
 import java.io.BufferedReader;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -166,5 +170,33 @@ class ScriptsTest {
 
   private static ProcessBuilder command(String... arguments) {
     return Launcher.quillhouse(List.of(Launcher.QUICK_START), List.of(arguments));
+  }
+
+  @Test
+  void putTakesNoNewTagAfterATryThatGotNoVerdict() throws IOException {
+    var verdicts = new ConcurrentLinkedQueue<>(List.of(503, 412, 200));
+    HttpServer node =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    node.createContext(
+        "/",
+        exchange -> {
+          exchange.getRequestBody().readAllBytes();
+          exchange.getResponseHeaders().add("ETag", "\"" + verdicts.size() + "\"");
+          exchange.sendResponseHeaders(
+              exchange.getRequestMethod().equals("PUT") ? verdicts.remove() : 200, -1);
+          exchange.close();
+        });
+    node.start();
+    try {
+      ProcessBuilder put =
+          command("put", "toll", "--server", "http://127.0.0.1:" + node.getAddress().getPort());
+      put.environment().put("QUILLHOUSE_TOKEN", cluster.token("robot", "reporter"));
+      put.redirectInput(Files.writeString(scratch.resolve("toll"), "Dead: 13").toFile());
+
+      assertThat(Launcher.start(put).onExit().join().exitValue()).isEqualTo(1);
+      assertThat(verdicts).containsExactly(200);
+    } finally {
+      node.stop(0);
+    }
   }
 }
