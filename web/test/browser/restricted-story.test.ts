@@ -1,3 +1,4 @@
+import { createHash } from "node:crypto";
 import { inflateRawSync } from "node:zlib";
 import { expect, test } from "vitest";
 import type { ClusterNode } from "./support/cluster";
@@ -36,6 +37,35 @@ test("a colleague who is left off the list loses the story, and gets it back whe
   await restrict(ana, "Restricted", "ben");
   await ben.shows("The source is Vera.");
   await ben.page.getByText(NO_ACCESS).waitFor({ state: "detached" });
+});
+
+test("an editor who is left off the list can still kill what is out", async () => {
+  const ana = await arrive("ana");
+  await ana.type("He took it.");
+  await ana.says("Saved");
+  const url = `${cluster.node(0).url}/api/stories/${story}`;
+  const headers = { Authorization: `Bearer ${tokenOf("ana")}` };
+  const read = async (path: string) => (await fetch(url + path, { headers })).json();
+  const sha256 = createHash("sha256").update("He took it.").digest("hex");
+  const signedAt = new Date().toISOString();
+  const release = async () => {
+    const words = { version: (await read("/proof")).version, from: 0, to: 11, sha256 };
+    const body = JSON.stringify({ kind: "release", signedAt, words });
+    return (await fetch(`${url}/sign-offs`, { method: "POST", headers, body })).status;
+  };
+  await expect.poll(release).toBe(200);
+  await restrict(ana, "All staff");
+
+  const eve = await (await Machine.start()).visit(
+    `${cluster.node(1).url}/stories/${story}#token=${cluster.tokens(["eve"], "--role", "editor")[0]}`,
+  );
+  await eve.button("Hold or kill…").click();
+  await eve.button("Kill…").click();
+  await eve.page.getByRole("dialog").getByRole("textbox").fill("Untrue.");
+  await eve.button("Send the kill").click();
+
+  await expect.poll(async () => (await read("/sign-offs")).items?.[0].state).toBe("killed");
+  forgive(/status of 404/);
 });
 
 /** A download is compressed, from some byte of its frame on. */
@@ -149,9 +179,12 @@ test("a member who may only read gets no way to edit, until they may write", asy
   await dev.type("A lead.");
   await dev.says("Saved");
   const grant = async (level: string) => {
-    const { status } = await fetch(`${cluster.node(0).url}/api/stories/${story}/access`, {
+    const url = `${cluster.node(0).url}/api/stories/${story}/access`;
+    const headers = { Authorization: `Bearer ${tokenOf("ana")}` };
+    const tag = (await fetch(url, { headers })).headers.get("ETag") ?? "";
+    const { status } = await fetch(url, {
       method: "PUT",
-      headers: { Authorization: `Bearer ${tokenOf("ana")}` },
+      headers: { ...headers, "If-Match": tag },
       body: JSON.stringify({ users: { ana: "manage", dev: level } }),
     });
     return status;

@@ -1,6 +1,7 @@
 import type { Laptop, Story } from "../../laptop";
 import { askCluster } from "../api";
 import type { Notices } from "../notices";
+import { showStoppableItems } from "./stoppable-items";
 
 const BETWEEN_STORIES_MILLIS = 100;
 
@@ -8,7 +9,12 @@ const BETWEEN_STORIES_MILLIS = 100;
  * When the story is restricted to others, this laptop's copy is erased, and the page loads again
  * without it. With unsent edits it stays, since they exist nowhere else.
  */
-export function closeIfDenied(story: Story, sheet: HTMLElement, notices: Notices): void {
+export function closeIfDenied(
+  story: Story,
+  sheet: HTMLElement,
+  notices: Notices,
+  isEditor: boolean,
+): void {
   const check = () => {
     const { denial, isBlank, unsaved } = story;
     sheet.hidden = denial !== undefined && isBlank;
@@ -21,7 +27,10 @@ export function closeIfDenied(story: Story, sheet: HTMLElement, notices: Notices
           unsaved > 0
             ? "Your unsent words stay here, and are sent if you are given access again."
             : "Ask whoever gave you its address.",
-        actions: { "Go to the desk": () => location.assign("/") },
+        actions: {
+          "Go to the desk": () => location.assign("/"),
+          ...(isEditor && { "Hold or kill…": () => void showStoppableItems(story) }),
+        },
       },
     );
     if (denial?.erase && !isBlank && unsaved === 0 && !story.isSetAside)

@@ -38,7 +38,7 @@ export function askToWithdraw(
   const { handIns } = history.story;
   const tellWhatElseHappened = async () => {
     const { items = [] } = await history.fetch().catch(() => history);
-    if (items.length > 0 && items.every(({ state }) => state === "killed"))
+    if (!history.story.denial && items.length > 0 && items.every(({ state }) => state === "killed"))
       history.story.takeBack(handIns);
     const overtaken = items.filter(
       (it) => isWanted(it) && !needsIt(it) && !signedMillis.has(Date.parse(it.head.signedAt)),

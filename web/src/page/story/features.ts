@@ -42,7 +42,7 @@ const warnings: Feature = ({ laptop, story, member, notices }) => {
 };
 
 const deskAndAccess: Feature = ({ laptop, story, member, notices, places, onRefused }) => {
-  closeIfDenied(story, places.sheet, notices);
+  closeIfDenied(story, places.sheet, notices, ["editor", "admin"].includes(laptop.role));
   const buttons = [routingButton(story, !member.mayWrite), accessButton(laptop, story, member)];
   places.header.append(element("div", { class: "routing" }, ...buttons));
   const whyNot =

@@ -29,7 +29,7 @@ public final class Embargoes {
   /// The field whose changes are the notes.
   private static final String NOTES = "embargo-note";
 
-  private static final String NOTE_USER = "(embargo)";
+  public static final String NOTE_USER = "(embargo)";
   private static final Pattern NOTE = Pattern.compile("([0-9]{1,15}) (.*)", Pattern.DOTALL);
 
   private Embargoes() {}

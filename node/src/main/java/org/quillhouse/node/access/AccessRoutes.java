@@ -1,5 +1,6 @@
 package org.quillhouse.node.access;
 
+import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.Collections;
 import java.util.List;
@@ -8,8 +9,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.api.TextRenderer;
+import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.TextHash;
 import org.quillhouse.node.http.ApiRequest;
@@ -23,6 +26,8 @@ import org.quillhouse.node.http.Stalls;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.token.Tokens;
+import org.quillhouse.sync.Embargoes;
+import org.quillhouse.sync.Names;
 import org.quillhouse.sync.PrivateIds;
 import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.AccessList;
@@ -31,6 +36,7 @@ import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.feature.StoryReads;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 import tools.jackson.databind.DeserializationFeature;
@@ -64,11 +70,21 @@ public final class AccessRoutes implements Feature {
   private final StoryReads reads;
   private final AccessLists lists;
   private final ListingBarrier listings;
+  private final AuditRoutes.SignOffsOf signOffs;
+  private final byte[] idKey;
   private final SecureRandom random = new SecureRandom();
   private final ConcurrencyLimit changes = new ConcurrencyLimit(64);
 
   public AccessRoutes(
-      CoreLoop core, StoryReads reads, AccessLists lists, ListingBarrier listings, Stalls stalls) {
+      CoreLoop core,
+      StoryReads reads,
+      AccessLists lists,
+      ListingBarrier listings,
+      Stalls stalls,
+      AuditRoutes.SignOffsOf signOffs,
+      ClusterSecret secret) {
+    this.signOffs = signOffs;
+    idKey = secret.keyFor("access records");
     this.stalls = stalls;
     this.core = core;
     this.reads = reads;
@@ -105,7 +121,13 @@ public final class AccessRoutes implements Feature {
       listings.await(story, record.id());
       Thread.sleep(Math.max(0, inForceAtMillis - core.nowMillis()));
     }
-    return view(request, lists.current(story));
+    // A caller who is not on the present list is shown their own, and no later one.
+    StoryAccess present = lists.current(story);
+    return view(
+        request,
+        request.under(present).may(UserAction.BROWSE)
+            ? present
+            : StoryAccess.of(story, List.of(record)));
   }
 
   /// A repeated request finishes the first one's work, and makes no new record. One that names the
@@ -116,34 +138,55 @@ public final class AccessRoutes implements Feature {
     Conditions conditions = Conditions.of(request);
     boolean namesTheList = conditions.ifMatch().contains(tagOf(access));
     if (!namesTheList
-        && standing.size() == 1
+        && !standing.isEmpty()
         && !access.hasStandIns()
-        && standing.getFirst().by().equals(request.user())
-        && standing.getFirst().lists().equals(wanted)) {
+        && standing.stream()
+            .allMatch(it -> it.by().equals(request.user()) && it.lists().equals(wanted))) {
       return standing.getFirst();
     }
     if (conditions.failsIfMatch(tagOf(access))) {
       throw new HttpProblem(412, "The list has been changed meanwhile. Look at it again.");
+    } else if (!namesTheList && !onlyTightens(wanted, access, request)) {
+      throw new HttpProblem(
+          428, "This gives somebody more access. GET the list, and send its ETag in If-Match.");
     } else if (!standing.isEmpty() && !namesTheList) {
       stalls.refuseIfHeldUp(request);
     }
-    return access.next(random.nextLong(), request.user(), core.epochMillis(), wanted);
+    byte[] asked =
+        Json.MAPPER.writeValueAsBytes(
+            List.of(request.name("story"), request.user(), tagOf(access), wanted));
+    long id =
+        AccessRecord.idOf(
+            ByteBuffer.wrap(ClusterSecret.hmac(idKey, asked)).getLong(), random.nextLong());
+    return access.next(id, request.user(), core.epochMillis(), wanted);
+  }
+
+  private static boolean onlyTightens(
+      List<AccessList> wanted, StoryAccess access, ApiRequest request) {
+    return !access.isRestricted()
+        || (!wanted.isEmpty() && shownList(request, access).includes(wanted.getFirst()));
   }
 
   /// It must not give the records' ids away, since after a restore those admit a laptop.
   private static String tagOf(StoryAccess access) {
     return '"'
-        + TextHash.sha256(access.standing().stream().map(AccessRecord::id).toList().toString())
+        + TextHash.sha256(
+            access.standing().stream()
+                .map(it -> AccessRecord.requestOf(it.id()))
+                .distinct()
+                .toList()
+                .toString())
         + '"';
   }
 
-  private static void checkMayChange(ApiRequest request, StoryAccess access, History history) {
+  private void checkMayChange(ApiRequest request, StoryAccess access, History history)
+      throws InterruptedException, CoreBusyException {
     if (!access.isRestricted()
         && !request.may(UserAction.SIGN_OFF)
-        && history.steps() > 0
-        && history.authorsOf(request.user()).isEmpty()) {
+        && !isCallersAlone(request, history)) {
       throw new HttpProblem(
-          403, "Only an editor, or somebody who has written in a story, may restrict it.");
+          403,
+          "Somebody else has written in this story or signed it off, so only an editor may restrict it.");
     }
     long weight =
         history.signOffs().stream().filter(AccessRecord::isOne).mapToLong(Edit::weight).sum();
@@ -153,17 +196,33 @@ public final class AccessRoutes implements Feature {
     }
   }
 
+  private boolean isCallersAlone(ApiRequest request, History history)
+      throws InterruptedException, CoreBusyException {
+
+    return Stream.concat(
+            history.version().counts().keySet().stream()
+                .map(Author::user)
+                .filter(it -> !it.equals(Names.ACCESS_USER) && !it.equals(Embargoes.NOTE_USER)),
+            signOffs.story(request.name("story")).stream().map(AuditEntry::user))
+        .allMatch(request.user()::equals);
+  }
+
   /// Lists that were set unaware of each other are shown by what they have in common.
-  private static ApiResponse view(ApiRequest request, StoryAccess access) {
+  private static AccessList shownList(ApiRequest request, StoryAccess access) {
     List<AccessList> all = access.standing().stream().flatMap(it -> it.lists().stream()).toList();
     boolean isOwner = access.ownerTag().equals(Optional.of(PrivateIds.ownerTagOf(request.user())));
+    return new AccessList(
+        isOwner ? Map.of(request.user(), AccessLevel.MANAGE) : common(all, AccessList::users),
+        common(all, AccessList::groups));
+  }
+
+  private static ApiResponse view(ApiRequest request, StoryAccess access) {
+    AccessList shown = shownList(request, access);
     return ApiResponse.json(
             new View(
                 access.isRestricted(),
-                isOwner
-                    ? Map.of(request.user(), AccessLevel.MANAGE)
-                    : common(all, AccessList::users),
-                common(all, AccessList::groups),
+                shown.users(),
+                shown.groups(),
                 access.levelOf(Objects.requireNonNull(request.pass()))))
         .with("ETag", tagOf(access));
   }

@@ -1,8 +1,10 @@
 package org.quillhouse.node.access;
 
+import java.util.Set;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
@@ -13,19 +15,30 @@ import org.quillhouse.sync.node.access.UserAction;
 /// recorded. It goes by the route's [UserAction], so a new route is covered without knowing of it.
 ///
 /// The list is decided first, and by a read quorum, so an outsider learns nothing else: not even
-/// that the story is archived. For any thread.
+/// that the story is archived. It is decided again after any content is read, since the node may
+/// have been paused meanwhile. For any thread.
 public record StoryGuard(AccessLists lists, AuditLog audit, ArchivedStories archived) {
+  /// The answers that have nothing of a story's content. Any other is judged twice, and audited.
+  private static final Set<String> WITHOUT_CONTENT =
+      Set.of(
+          "GET access",
+          "PUT access",
+          "DELETE access",
+          "PUT text",
+          "PATCH text",
+          "PUT headline",
+          "POST acceptances");
+
   public Route guarding(Route route) {
     UserAction action = route.action();
     if (action == null || !route.pattern().contains("{story}")) {
       return route;
     }
-    Route.Handler handler = route.handler();
     String what = route.pattern().substring(route.pattern().lastIndexOf('/') + 1);
     return route.answeredBy(request -> {
       refuseIfArchived(request, action);
       try {
-        return answer(request, action, handler, what);
+        return answer(request, action, route, what);
       } finally {
         if (route.onlyReads()) {
           // A node that was down may learn of an archiving only during the read.
@@ -35,9 +48,9 @@ public record StoryGuard(AccessLists lists, AuditLog audit, ArchivedStories arch
     });
   }
 
-  private ApiResponse answer(
-      ApiRequest request, UserAction action, Route.Handler handler, String what)
+  private ApiResponse answer(ApiRequest request, UserAction action, Route route, String what)
       throws InterruptedException, CoreBusyException {
+    Route.Handler handler = route.handler();
     String story = request.name("story");
     return switch (action) {
       case READ ->
@@ -52,11 +65,54 @@ public record StoryGuard(AccessLists lists, AuditLog audit, ArchivedStories arch
               ? readSigned(request, handler, what)
               : handler.answer(request);
       case LOCATE -> handler.answer(allowed(request, action, unlessAdmin(request)));
-      case BROWSE, SIGN_OFF ->
-          handler.answer(allowed(request, action, lists.ofLine(story, archived)));
+      case BROWSE, SIGN_OFF -> {
+        ApiRequest judged = request.under(lists.ofLine(story, archived));
+        // No list keeps an editor from stopping an item. The handler knows what else they may do.
+        if (action == UserAction.SIGN_OFF
+            || (what.equals("sign-offs")
+                && request.may(UserAction.SIGN_OFF)
+                && !judged.may(action))) {
+          yield handler.answer(judged);
+        }
+        judged.require(action);
+        yield judgingAgain(judged, route, what, () -> lists.ofLine(story, archived));
+      }
       case FIND, RETURN_EDITS, EDIT, SHARE, ANNOTATE_AS_EDITOR, SIGN_WORDS, READ_OFF_THE_WIRE ->
-          handler.answer(allowed(request, action, lists.current(story)));
+          judgingAgain(
+              allowed(request, action, lists.current(story)),
+              route,
+              what,
+              () -> lists.afterRead(story));
     };
+  }
+
+  /// @param listAfter gives a list that is no older than what the route has read
+  private ApiResponse judgingAgain(
+      ApiRequest request, Route route, String what, ConcurrencyLimit.Work<StoryAccess> listAfter)
+      throws InterruptedException, CoreBusyException {
+    ApiResponse response;
+    try {
+      response = route.handler().answer(request);
+    } catch (HttpProblem problem) {
+      if (problem.status() != 503) {
+        allowed(request, UserAction.BROWSE, listAfter.run());
+      }
+      throw problem;
+    }
+    if (!WITHOUT_CONTENT.contains(route.method() + " " + what)) {
+      StoryAccess access = listAfter.run();
+      try {
+        request.checkTokenAgain().run();
+        allowed(request, UserAction.BROWSE, access);
+      } catch (HttpProblem refusal) {
+        // A refusal would say that nothing was changed.
+        throw route.onlyReads()
+            ? refusal
+            : HttpProblem.notNow("Not known to be saved. Send it again.");
+      }
+      audit.recordRead(request.user(), request.name("story"), what, access.isRestricted());
+    }
+    return response;
   }
 
   private void refuseIfArchived(ApiRequest request, UserAction action)
@@ -110,6 +166,9 @@ public record StoryGuard(AccessLists lists, AuditLog audit, ArchivedStories arch
       throws InterruptedException, CoreBusyException {
     StoryAccess access = lists.ofLine(request.name("story"), archived);
     ApiResponse response = handler.answer(request.under(access));
+    if (!lists.ofLine(request.name("story"), archived).standing().equals(access.standing())) {
+      return readSigned(request, handler, what);
+    }
     audit.recordRead(
         request.user(), request.name("story"), "signed " + what, access.isRestricted());
     return response;

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.sync.UserRole;
@@ -107,6 +108,12 @@ public record ApiRequest(
   }
 
   public <T> T json(JsonMapper mapper, Class<T> type) {
+    return json(mapper, type, BodyLimits::checkTokens);
+  }
+
+  /// @param reserve is told how many tokens there are, and throws if there is no room for them
+  public <T> T json(JsonMapper mapper, Class<T> type, LongConsumer reserve) {
+    reserve.accept(BodyLimits.tokensIn(body()));
     try {
       T value = mapper.readValue(body(), type);
       if (value == null) {

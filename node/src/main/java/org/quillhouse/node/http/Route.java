@@ -10,11 +10,13 @@ import org.quillhouse.sync.node.access.UserAction;
 /// @param action what the policy must allow, for the `{story}` if there is one. Routes under `/api`
 ///   have one, and no others do.
 /// @param onlyReads whether it changes nothing, so that its answer can still be withheld
+/// @param maxBodyBytes the largest body that it takes
 public record Route(
     String method,
     String pattern,
     @Nullable UserAction action,
     boolean onlyReads,
+    int maxBodyBytes,
     Handler handler) {
   /// Runs on a virtual thread, so it may block, but must leave long computations to other threads.
   /// It may throw a [HttpProblem].
@@ -29,8 +31,29 @@ public record Route(
     }
   }
 
+  /// Takes a small body. An admin's may be larger, since those list stories, shards or topics.
+  public Route(
+      String method,
+      String pattern,
+      @Nullable UserAction action,
+      boolean onlyReads,
+      Handler handler) {
+    this(
+        method,
+        pattern,
+        action,
+        onlyReads,
+        action == UserAction.ADMINISTER ? BodyLimits.VERSION_BYTES : BodyLimits.SMALL_BYTES,
+        handler);
+  }
+
+  /// The same route, with another of the [BodyLimits].
+  public Route taking(int bodyBytes) {
+    return new Route(method, pattern, action, onlyReads, bodyBytes, handler);
+  }
+
   public Route answeredBy(Handler other) {
-    return new Route(method, pattern, action, onlyReads, other);
+    return new Route(method, pattern, action, onlyReads, maxBodyBytes, other);
   }
 
   /// A GET that needs no token.

@@ -18,6 +18,9 @@ final class PutMemory {
   /// A splice and its words, and two edits.
   private static final int BYTES_PER_SPLICE = 400;
 
+  /// A short string, and its place in the buffer where a parser keeps what it did not expect.
+  private static final int BYTES_PER_TOKEN = 50;
+
   private final LongConsumer loan;
   private final long inputBytes;
   private long orderBytes;
@@ -28,6 +31,10 @@ final class PutMemory {
     this.loan = loan;
     inputBytes = (long) BYTES_PER_BODY_BYTE * bodyBytes;
     loan.accept(inputBytes);
+  }
+
+  void reserveForParsing(long jsonTokens) {
+    reserveMore(BYTES_PER_TOKEN * jsonTokens);
   }
 
   /// Covers the order of the visible text.

@@ -18,6 +18,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.BodyLimits;
 import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.Conditions;
 import org.quillhouse.node.http.EmbargoClock;
@@ -99,12 +100,14 @@ public final class PutRoutes implements Feature {
     return List.of(
         Route.get(FIELDS, UserAction.READ, fields.serving(fieldRoutes::get)),
         Route.patch(FIELDS, UserAction.EDIT, fields.serving(fieldRoutes::patch)),
-        Route.put(text, UserAction.EDIT, replacing(Section.BODY)),
-        Route.patch(text, UserAction.EDIT, writing(Section.BODY, PutRoutes::patch)),
+        Route.put(text, UserAction.EDIT, replacing(Section.BODY)).taking(BodyLimits.TEXT_BYTES),
+        Route.patch(text, UserAction.EDIT, writing(Section.BODY, PutRoutes::patch))
+            .taking(BodyLimits.TEXT_BYTES),
         Route.post(
-            "/api/stories/{story}/acceptances",
-            UserAction.EDIT,
-            writing(Section.BODY, PutRoutes::accept)),
+                "/api/stories/{story}/acceptances",
+                UserAction.EDIT,
+                writing(Section.BODY, PutRoutes::accept))
+            .taking(BodyLimits.VERSION_BYTES),
         Route.put("/api/stories/{story}/headline", UserAction.EDIT, replacing(Section.HEADLINE)));
   }
 
@@ -156,7 +159,8 @@ public final class PutRoutes implements Feature {
     var put =
         new Replacement(section, wanted, Conditions.of(request), request.isOn("only-own"), planner);
     TurnTaker.Done done = turns.land(put);
-    return ApiResponse.json(new Saved(done.changed())).with("ETag", put.tagIn(done.story()));
+    return ApiResponse.json(new Saved(done.changed() && put.changesText()))
+        .with("ETag", put.tagIn(done.story()));
   }
 
   private static ApiResponse patch(ApiRequest request, Planner planner, TurnTaker turns)
@@ -166,7 +170,10 @@ public final class PutRoutes implements Feature {
       throw HttpProblem.badRequest(
           "A PATCH names its text by the version, and takes no If-Match or If-None-Match.");
     }
-    var patch = new Patch(request.json(PatchBody.MAPPER, PatchBody.class), planner);
+    var patch =
+        new Patch(
+            request.json(PatchBody.MAPPER, PatchBody.class, planner.memory()::reserveForParsing),
+            planner);
     return ApiResponse.json(new Saved(turns.land(patch).changed()));
   }
 

@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.node.http.BodyLimits;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffRecord;
@@ -50,6 +51,7 @@ record SignOffRequest(
 
   /// Makes the checks that depend on the body alone, and so fail for every attempt or for none.
   static SignOffRequest parse(byte[] body) {
+    BodyLimits.checkJson(body);
     try {
       SignOffRequest request = required(READER.readValue(body), "a body");
       request.checkForm();

@@ -12,6 +12,7 @@ import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.BodyLimits;
 import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.EmbargoClock;
 import org.quillhouse.node.http.Feature;
@@ -91,7 +92,7 @@ public final class SignOffRoutes implements Feature {
   @Override
   public List<Route> routes() {
     return List.of(
-        Route.post(SIGN_OFFS, UserAction.SIGN_OFF, this::sign),
+        Route.post(SIGN_OFFS, UserAction.SIGN_OFF, this::sign).taking(BodyLimits.VERSION_BYTES),
         Route.get(SIGN_OFFS, UserAction.BROWSE, clock.caughtUp(this::list)),
         Route.get("/api/stories/{story}/proof", UserAction.READ, proofs.serving(this::proof)),
         Route.get(SIGN_OFFS + "/{id}/text", UserAction.READ_WIRE, item(SignedBodies::asText)),
@@ -138,6 +139,9 @@ public final class SignOffRoutes implements Feature {
 
   private ApiResponse sign(ApiRequest request) throws InterruptedException, CoreBusyException {
     SignOffRequest signOffRequest = SignOffRequest.parse(request.body());
+    if (signOffRequest.kind().hasWords()) {
+      request.require(UserAction.SIGN_OFF);
+    }
     ConcurrencyLimit concurrencyLimit =
         signOffRequest.kind().hasWords() ? signingWords : holdsAndKills;
     return concurrencyLimit.serve(request, () -> sign(signOffRequest, request));
@@ -149,11 +153,18 @@ public final class SignOffRoutes implements Feature {
     String user = request.user();
     FeedAfterRebuilds.Current wire = feeds.current();
     SignOffs known = signOffsOf(draft);
+
     if (signOffRequest.words() == null) {
       clock.readIfPossible();
     } else {
       clock.catchUp(request.raw().arrivedNanos());
     }
+
+    String follows = signOffRequest.follows();
+    if (follows == null || !new OutsidersView(known, user).mayFollow(follows)) {
+      request.require(UserAction.SIGN_OFF);
+    }
+
     var attempt =
         new Signing.Attempt(
             signOffRequest, user, draft, words -> prove(request, words), request.checkTokenAgain());
@@ -162,6 +173,10 @@ public final class SignOffRoutes implements Feature {
             .sign(known, attempt);
     if (archived.find(known.story()).isPresent()) {
       wire.store().announce(archived.latestOf(known.story()));
+    }
+    // It may be a colleague's kill, or be a repeat and name what has followed.
+    if ((!signOff.by().equals(user) || !signOff.followedBy().isEmpty()) && isOutsider(request)) {
+      return ApiResponse.json(new OutsidersView(signOffsOf(draft), user).summaryOf(signOff.id()));
     }
     return ApiResponse.json(signOff);
   }
@@ -191,6 +206,9 @@ public final class SignOffRoutes implements Feature {
 
   /// An editor looks at the list before every kill, so must not wait behind those who only watch.
   private ApiResponse list(ApiRequest request) throws InterruptedException, CoreBusyException {
+    if (!request.may(UserAction.BROWSE)) {
+      return editorsLongLists.serve(request, () -> listForOutsider(request));
+    }
     String after = request.query().getOrDefault("after", List.of("")).getFirst();
     boolean isEditor = request.may(UserAction.SIGN_OFF);
     ConcurrencyLimit all = isEditor ? editorsLists : lists;
@@ -205,6 +223,17 @@ public final class SignOffRoutes implements Feature {
               ? ifLong.serve(request, listing)
               : listing.run();
         });
+  }
+
+  private ApiResponse listForOutsider(ApiRequest request)
+      throws InterruptedException, CoreBusyException {
+    SignOffListing listing =
+        new OutsidersView(signOffsOf(request.name("story")), request.user())
+            .listAt(clock.instant());
+    if (listing.items().isEmpty()) {
+      request.require(UserAction.BROWSE);
+    }
+    return ApiResponse.json(listing);
   }
 
   private ApiResponse proof(ApiRequest request) throws InterruptedException, CoreBusyException {

@@ -24,7 +24,8 @@ class ReplacementTest {
     desk.story.insert(ANA, 6, "not ", 0);
 
     assertThat(put("robot", "He is guilty.")).isEqualTo(200);
-    assertThat(put("other", "He is guilty.")).isEqualTo(428);
+    assertThat(put("other", "He is guilty.")).isEqualTo(200);
+    assertThat(put("third", "He is guilty.")).isEqualTo(428);
     assertThat(put("robot", "He is guilty!")).isEqualTo(428);
     assertThat(put("robot", "He is guilty!", "*")).isEqualTo(428);
     assertThat(desk.story.text()).isEqualTo("He is not guilty.");

@@ -33,6 +33,20 @@ record ApiUser(LocalCluster cluster, Node node, String token) {
             .join());
   }
 
+  /// Replaces a story's present list, or opens the story if `list` is empty.
+  void share(String story, String list) {
+    String path = "/stories/" + story + "/access";
+    var request =
+        cluster
+            .request(node, "/api" + path)
+            .method(
+                list.isEmpty() ? "DELETE" : "PUT",
+                HttpRequest.BodyPublishers.ofString(list.replace('\'', '"')))
+            .header("If-Match", send("GET", path, "").headers().firstValue("ETag").orElseThrow());
+    SignOffFixture.json(
+        SignOffFixture.firstAnswer(() -> cluster.send(request.copy(), token).join()));
+  }
+
   int status(String path) {
     return send("GET", path, "").status();
   }

@@ -76,6 +76,8 @@ class OpenApiTest {
     call("post /api/stories/{story}/acceptances", nothing, 404);
     call("put /api/stories/{story}/headline", "Verdict", 200);
     call("put /api/stories/{story}/access", "{\"users\":{\"ana\":\"read\"}}", 200);
+    call("delete /api/stories/{story}/access", "", 428);
+    new ApiUser(cluster, node, token).share("verdict", "");
     call("delete /api/stories/{story}/access", "", 200);
     call("patch /api/stories/{story}/fields", Map.of("desk", "courts"), 200);
     call("put /api/topics", "[]", 200);
@@ -135,6 +137,27 @@ class OpenApiTest {
           assertThat(status == 403)
               .as("%s is forbidden to %s", operation, role)
               .isEqualTo(roles.indexOf(role) < least);
+        }
+      }
+    }
+  }
+
+  @Test
+  void noOperationParsesMoreThanItHasRoomFor() {
+    String nested = "{\"x\":[" + "[[]],".repeat(1_200_000) + "0]}";
+    for (String operation : operationsOf(api)) {
+      if (describe(operation).at("/requestBody/content").has("application/json")) {
+        String[] parts = operation.split(" ", 2);
+        var request =
+            cluster
+                .request(node, parts[1].replace("{story}", "nested"))
+                .expectContinue(true)
+                .method(parts[0].toUpperCase(Locale.ROOT), BodyPublishers.ofString(nested));
+        int status =
+            SignOffFixture.firstAnswer(() -> cluster.send(request.copy(), token).join()).status();
+        // A PATCH borrows the room, and these two orders read no body.
+        if (!operation.matches("patch .*/text|.*/(trust-copy|stop-recovery)")) {
+          assertThat(status).as(operation).isEqualTo(413);
         }
       }
     }

@@ -11,7 +11,9 @@ import java.net.URI;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -20,12 +22,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
+import org.quillhouse.node.http.OpenApi;
 import org.quillhouse.sync.PrivateIds;
 import org.quillhouse.sync.laptop.store.FolderIndex;
 import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
 /// Restricted stories on real nodes, with one rack down throughout.
 @Timeout(300)
@@ -78,13 +82,11 @@ class RestrictedStoryTest {
             "proof",
             "homes",
             "access",
-            "sign-offs",
             "sign-offs/" + embargoed + "/html",
             "sign-offs/" + embargoed + "/text")) {
       assertThat(mallory.status("/stories/bribes/" + path)).as(path).isEqualTo(404);
     }
-    for (String write :
-        List.of("PUT text", "PATCH text", "PATCH fields", "DELETE access", "POST sign-offs")) {
+    for (String write : List.of("PUT text", "PATCH text", "PATCH fields", "DELETE access")) {
       String[] words = write.split(" ", 2);
       assertThat(mallory.send(words[0], "/stories/bribes/" + words[1], "{}").status())
           .as(write)
@@ -92,6 +94,18 @@ class RestrictedStoryTest {
       assertThat(gus.send(words[0], "/stories/bribes/" + words[1], "{}").status())
           .as(write)
           .isEqualTo(403);
+    }
+    assertThat(mallory.json("/stories/bribes/sign-offs").get("signOffs").findValuesAsString("id"))
+        .containsExactly(out);
+    ObjectNode update = SignOffFixture.request("update").put("follows", out);
+    update.putObject("words").put("version", "").put("from", 0).put("to", 0).put("sha256", "");
+    for (ObjectNode signOff :
+        List.of(update, SignOffFixture.request("kill").put("follows", embargoed))) {
+      assertThat(
+              Stream.of(mallory, gus)
+                  .map(it ->
+                      it.send("POST", "/stories/bribes/sign-offs", signOff.toString()).status()))
+          .containsExactly(404, 403);
     }
     assertThat(user("customer", "wire").status("/stories/bribes/sign-offs/" + out + "/text"))
         .isEqualTo(200);
@@ -106,8 +120,92 @@ class RestrictedStoryTest {
         .contains("ana change", "ana read", "ana share", "ana sign-off", "gus read", "root read")
         .noneMatch(it -> it.startsWith("mallory"));
 
-    ana.json("DELETE", "/stories/bribes/access", "");
+    ana.share("bribes", "");
     assertThat(mallory.status("/stories/bribes/text")).isEqualTo(200);
+  }
+
+  @Test
+  void aReporterRestrictsOnlyAStoryThatIsTheirsAlone() {
+    ApiUser rui = user("rui", "reporter");
+    ana.json("PUT", "/stories/hers/text", "Hers.");
+    rui.json("PATCH", "/stories/hers/fields", "{'slug':'x'}");
+    rui.json("PUT", "/stories/sent/text", "Sent.");
+    ana.sign("sent", "release", null);
+    rui.json("PUT", "/stories/his/text", "His.");
+    rui.json("PATCH", "/stories/his/fields", "{'embargo':'2999-01-01T00:00:00Z'}");
+
+    assertThat(
+            Stream.of("hers", "sent", "his")
+                .map(it ->
+                    rui.send(
+                            "PUT", "/stories/" + it + "/access", "{\"users\":{\"rui\":\"manage\"}}")
+                        .status()))
+        .containsExactly(403, 403, 200);
+  }
+
+  @Test
+  void anOutsiderStopsWhatIsOutOrWhatSheSignedAndSeesNothingElse() {
+    ana.json("PUT", "/stories/libel/text", "He took it.");
+    String out = ana.sign("libel", "release", null);
+    ana.json("PATCH", "/stories/libel/fields", "{'embargo':'2999-01-01T00:00:00Z'}");
+    String hers = mallory.sign("libel", "release", null);
+    ana.share("libel", ANA_ALONE);
+    ana.json("PATCH", "/stories/libel/fields", "{'slug':'SECRET'}");
+    String update = ana.sign("libel", "update", out);
+
+    assertThat(mallory.json("/stories/libel/sign-offs").toString())
+        .contains(out, hers)
+        .doesNotContain(update, "SECRET");
+    mallory.sign("libel", "kill", out);
+    mallory.sign("libel", "hold", hers);
+
+    assertThat(ana.json("/stories/libel/sign-offs").get("items").findValuesAsString("state"))
+        .containsExactly("killed", "held");
+  }
+
+  /// It goes by the description, so it covers a new route too.
+  @Test
+  void everyRouteOfAStoryRefusesAnOutsiderAndAuditsWhatItShows() {
+    ana.json("PUT", "/stories/walked/text", "Secret.");
+    ana.json("PATCH", "/stories/walked/fields", "{'embargo':'2999-01-01T00:00:00Z'}");
+    String id = ana.sign("walked", "release", null);
+    ana.share("walked", ANA_ALONE);
+    String kill = SignOffFixture.request("kill").put("follows", id).toString();
+    var read = new ArrayList<String>();
+
+    OpenApi.source()
+        .get("paths")
+        .forEachEntry((pattern, operations) -> {
+          if (pattern.startsWith("/api/stories/{story}")) {
+            String path =
+                pattern.substring("/api".length()).replace("{story}", "walked").replace("{id}", id);
+            for (String method : operations.propertyNames()) {
+              assertThat(
+                      mallory
+                          .send(
+                              method.toUpperCase(Locale.ROOT),
+                              path,
+                              method.equals("get") ? "" : kill)
+                          .status())
+                  .as(method + path)
+                  .isIn(403, 404);
+            }
+            if (operations.has("get") && !path.matches(".*/(access|homes|audit)")) {
+              assertThat(admin.status(path)).as(path).isEqualTo(200);
+              read.add((path.contains(id) ? "signed " : "") + path.replaceAll(".*/", ""));
+            }
+          }
+        });
+    user("other-root", "admin").json("PATCH", "/stories/walked/fields", "{}");
+
+    assertThat(
+            admin
+                .json("/stories/walked/audit")
+                .get("entries")
+                .valueStream()
+                .map(it -> it.get("user").asString() + " " + it.get("detail").asString()))
+        .containsAll(read.stream().map(it -> "root " + it).toList())
+        .contains("root sign-offs", "other-root fields");
   }
 
   @Test
@@ -242,16 +340,27 @@ class RestrictedStoryTest {
   }
 
   @Test
-  @KnownBug("after the copy that a proxy had held")
   void aGrantWithNoTagThatAProxyHeldUpDoesNotUndoALaterRemoval() {
     String path = "/stories/relayed/access";
     String grant = "{\"users\":{\"ana\":\"manage\",\"mallory\":\"read\"}}";
     ana.json("PUT", path, grant);
     ana.json("PUT", path, ANA_ALONE);
 
-    ana.send("PUT", path, grant);
+    assertThat(ana.send("PUT", path, grant).status()).isEqualTo(428);
 
     assertThat(mallory.status(path)).as("after the copy that a proxy had held").isEqualTo(404);
+  }
+
+  @Test
+  @KnownBug("after the removal that a proxy had held")
+  void aRemovalWithNoTagThatAProxyHeldUpDoesNotUndoALaterGrant() {
+    String path = "/stories/regranted/access";
+    ana.json("PUT", path, ANA_ALONE);
+    ana.share("regranted", "{'users':{'ana':'manage','mallory':'read'}}");
+
+    ana.send("PUT", path, ANA_ALONE);
+
+    assertThat(mallory.status(path)).as("after the removal that a proxy had held").isEqualTo(200);
   }
 
   private int statusIfMatch(String tag, String method, String path, String body) {

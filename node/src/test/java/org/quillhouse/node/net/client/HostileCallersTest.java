@@ -35,6 +35,7 @@ import org.quillhouse.node.TestConfigs;
 import org.quillhouse.node.api.EditorRoutes;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.BodyLimits;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.http.Router;
 import org.quillhouse.node.net.CoreLoop;
@@ -106,10 +107,10 @@ final class HostileCallersTest {
     var routes = new ArrayList<>(new EditorRoutes(false).routes());
     routes.add(Route.open("/echo/{word}", request -> echo(request.name("word"))));
     routes.add(Route.open("/slow", slow));
-    routes.add(Route.put("/api/slow", UserAction.EDIT, slow));
+    routes.add(Route.put("/api/slow", UserAction.EDIT, slow).taking(BodyLimits.TEXT_BYTES));
     routes.add(
-        Route.put(
-            "/api/length", UserAction.EDIT, request -> echo("" + request.raw().body().length)));
+        Route.put("/api/length", UserAction.EDIT, request -> echo("" + request.raw().body().length))
+            .taking(BodyLimits.TEXT_BYTES));
     var router = new Router(routes, tokens, new AccessPolicy(ArchivingSnapshot.NONE), quotas);
     var plan =
         new PublicPort.Plan(

@@ -26,6 +26,16 @@ public record AccessList(Map<String, AccessLevel> users, Map<String, AccessLevel
             BinaryOperator.maxBy(Comparator.naturalOrder()));
   }
 
+  /// Whether this gives each name in `other` at least as much.
+  public boolean includes(AccessList other) {
+    return includes(users, other.users) && includes(groups, other.groups);
+  }
+
+  private static boolean includes(Map<String, AccessLevel> given, Map<String, AccessLevel> other) {
+    return other.entrySet().stream()
+        .allMatch(it -> given.getOrDefault(it.getKey(), AccessLevel.NONE).includes(it.getValue()));
+  }
+
   void write(ByteWriter out) {
     for (Map<String, AccessLevel> levels : List.of(users, groups)) {
       out.writeVarint(levels.size());

@@ -30,10 +30,24 @@ public record AccessRecord(
   /// a round of anti-entropy, so that a passive home need not ask the others first.
   public static final int LEASE_MILLIS = 1_900;
 
-  /// So a record is acknowledged this long after it is saved. The rest is for clocks that differ.
-  public static final int IN_FORCE_MILLIS = LEASE_MILLIS + 100;
+  /// So a record is acknowledged this long after it is saved. The rest is for two clocks that are
+  /// each slewed by a twelfth, as chrony may.
+  public static final int IN_FORCE_MILLIS = LEASE_MILLIS + 400;
+
+  /// Tries at one request make records whose ids differ only in these last bits.
+  private static final long TRY_BITS = 0xffff;
 
   private static final String PREFIX = "access ";
+
+  /// @param request the same for each try, and not to be guessed
+  public static long idOf(long request, long random) {
+    return requestOf(request) | (random & TRY_BITS);
+  }
+
+  /// What the ids of all tries at one request share. To replace one of them is to replace all.
+  public static long requestOf(long id) {
+    return id & ~TRY_BITS;
+  }
 
   /// Restricts a story to `user`, whose laptop has the record `lost`.
   public static AccessRecord standIn(long id, String user, long epochMillis, long lost) {

@@ -31,13 +31,16 @@ public final class StoryAccess {
   private StoryAccess(Optional<String> ownerTag, Collection<AccessRecord> records) {
     var replaced = new HashSet<Long>();
     for (AccessRecord record : records) {
-      replaced.addAll(record.replaces());
+      record.replaces().forEach(it -> replaced.add(AccessRecord.requestOf(it)));
+      accountedFor.addAll(record.replaces());
       accountedFor.add(record.id());
     }
-    accountedFor.addAll(replaced);
+
     standing =
         records.stream()
-            .filter(it -> !replaced.contains(it.id()) && !accountedFor.contains(it.standsFor()))
+            .filter(it ->
+                !replaced.contains(AccessRecord.requestOf(it.id()))
+                    && !accountedFor.contains(it.standsFor()))
             .distinct()
             .sorted(Comparator.comparingLong(AccessRecord::id))
             .toList();

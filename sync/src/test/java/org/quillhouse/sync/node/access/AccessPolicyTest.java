@@ -2,8 +2,10 @@ package org.quillhouse.sync.node.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quillhouse.sync.UserRole;
@@ -39,5 +41,22 @@ final class AccessPolicyTest {
     var user = new Authenticator.Pass("ana", role, Long.MAX_VALUE);
 
     assertThat(policy.decide(user, action, story).getClass().getSimpleName()).isEqualTo(expected);
+  }
+
+  @Test
+  void aListIsInForceOnlyOnceALeaseHasEndedOnTheSlowestClock() {
+    assertThat(AccessRecord.IN_FORCE_MILLIS * 12 / 13)
+        .isGreaterThan(AccessRecord.LEASE_MILLIS * 12 / 11);
+  }
+
+  @Test
+  void aLateTryAtAListIsReplacedWithTheTryThatWasAnswered() {
+    var hers = List.of(new AccessList(Map.of("ana", AccessLevel.MANAGE), Map.of()));
+    var his = List.of(new AccessList(Map.of("ben", AccessLevel.MANAGE), Map.of()));
+    AccessRecord late = StoryAccess.OPEN.next(AccessRecord.idOf(1L << 40, 1), "ana", 1, hers);
+    AccessRecord answered = StoryAccess.OPEN.next(AccessRecord.idOf(1L << 40, 2), "ana", 2, hers);
+    AccessRecord handOver = StoryAccess.of("s", List.of(answered)).next(2L << 40, "ana", 3, his);
+
+    assertThat(StoryAccess.of("s", List.of(handOver, late)).standing()).containsExactly(handOver);
   }
 }
