@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.text.edit.Edit;
 import tools.jackson.core.JacksonException;
@@ -21,12 +21,14 @@ import tools.jackson.databind.JsonNode;
 /// somebody else has taken back. Edits may come in any order, and more than once.
 final class Addressees {
   private static final String COMMENT = "{\"comment\":";
-  private static final Pattern MENTION = Pattern.compile("(?U)(?<!\\w)@([\\w.@+-]{0,127}\\w)");
-  private static final int MAX_COMMENTS = 10_000;
-  private static final int MAX_USERS = 1_000;
-  private static final int MAX_MENTIONS = 20;
 
-  private record Comment(String writer, long atMillis, List<String> mentioned) {}
+  private static final int MAX_COMMENTS = 10_000;
+  private static final int MAX_USERS = 10_000;
+
+  /// Of possible names, in all of a story. A mention gives about twenty.
+  private static final int MAX_MENTIONS = 200_000;
+
+  private record Comment(String writer, long atMillis, List<List<String>> mentioned) {}
 
   private static final class Conversation {
     /// By their ids. The first has the thread's.
@@ -37,6 +39,7 @@ final class Addressees {
 
   private final Map<String, Conversation> threads = new HashMap<>();
   private int comments;
+  private int mentions;
 
   void add(Edit edit) {
     if (edit instanceof Edit.Annotation annotation
@@ -63,8 +66,10 @@ final class Addressees {
             Collections.max(thread.comments.values(), Comparator.comparingLong(Comment::atMillis))
                 .writer;
         thread.comments.values().stream()
-            .flatMap(it -> Stream.concat(Stream.of(it.writer), it.mentioned.stream()))
-            .filter(it -> !it.equals(last))
+            .flatMap(it -> Stream.concat(Stream.of(List.of(it.writer)), it.mentioned.stream()))
+            .filter(names ->
+                names.stream().map(DeskFields::folded).noneMatch(DeskFields.folded(last)::equals))
+            .flatMap(List::stream)
             .limit(MAX_USERS)
             .forEach(users::add);
       }
@@ -83,13 +88,9 @@ final class Addressees {
       thread.resolvedWithReplies =
           Math.max(thread.resolvedWithReplies, json.path("seen").intValue(0));
     } else {
-      List<String> mentioned =
-          MENTION
-              .matcher(textOf(json, "text", ""))
-              .results()
-              .limit(MAX_MENTIONS)
-              .map(it -> it.group(1))
-              .toList();
+      List<List<String>> mentioned =
+          mentions < MAX_MENTIONS ? Mentions.in(textOf(json, "text", "")) : List.of();
+      mentions += mentioned.stream().mapToInt(List::size).sum();
       thread.comments.put(
           id, new Comment(annotation.author().user(), json.path("at").longValue(0), mentioned));
     }

@@ -18,7 +18,9 @@ final class AddresseesTest {
   @Test
   void aThreadIsForThoseMentionedOrAnsweredUntilItIsResolved() {
     String thread = comment("ana", "'comment':'start','text':'Ask @ben, not x@cy.example.'");
-    assertThat(addressees.users(Optional.empty())).containsExactly("ben");
+    assertThat(addressees.users(Optional.empty()))
+        .contains("ben")
+        .allMatch(it -> it.matches("ben(,.*)?"));
 
     comment("ben", "'comment':'reply','text':'Done','thread':'" + thread + "'");
     assertThat(addressees.users(Optional.empty())).containsExactly("ana");
@@ -27,6 +29,25 @@ final class AddresseesTest {
     comment("mallory", "'comment':null,'thread':null,'text':null");
     comment("mallory", "'comment':");
     assertThat(addressees.users(Optional.empty())).isEmpty();
+  }
+
+  @Test
+  void aMentionFindsAnyNameAndNoPartOfOne() {
+    comment(
+        "ana",
+        "'comment':'start','text':'@Rui Costa or (@sean.o’brien@example.org)? 请@李明看看。@ben.cole, @émile-zola.'");
+
+    assertThat(addressees.users(Optional.empty()))
+        .contains("Rui Costa", "sean.o’brien@example.org", "李明", "ben.cole", "émile-zola")
+        .doesNotContain("ben", "émile", "example.org");
+  }
+
+  @Test
+  void theLastWordAnswersAMentionInAnyCase() {
+    String thread = comment("ana", "'comment':'start','text':'@Rui'");
+    comment("rui", "'comment':'reply','text':'Done','thread':'" + thread + "'");
+
+    assertThat(addressees.users(Optional.empty())).containsExactly("ana");
   }
 
   @Test
