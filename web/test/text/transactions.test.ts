@@ -10,7 +10,7 @@ import {
   type SectionChange,
   TransactionAssembler,
 } from "../../src/text";
-import { transactionEnd } from "../../src/text/edit/edit";
+import { slice, transactionEnd } from "../../src/text/edit/edit";
 
 const ANA = Author.of("ana", "0000000000000001");
 const BEN = Author.of("ben", "0000000000000001");
@@ -138,5 +138,33 @@ test.each(["a field", "an annotation"])(
     }
 
     expect([...seen]).toEqual([": Guilty.", "WRITETHRU: Not guilty."]);
+  },
+);
+
+test.each(["", " and the download starts again"])(
+  "edits that build on half a transaction wait for its rest, as 0.2.0 stored them%s",
+  (again) => {
+    const [source, reader] = [new Replica(), new Replica()];
+    const CLEO = Author.of("cleo", "0000000000000001");
+    source.transact(ANA, 0, () => source.insert(ANA, 0, "is not guilty", 0));
+    source.transact(BEN, 0, () => source.insert(BEN, 0, "The mayor ", 0));
+    source.insert(CLEO, 4, "x", 0);
+    // A crowd has filled the stamps, so that they do not name the paste.
+    const [paste, name, key] = source.history
+      .lacking(() => 0, Infinity)
+      .map((edit) => ({ ...edit, stamp: edit.stamp && { ...edit.stamp, saw: [] } })) as unknown as [
+      Edit,
+      Edit,
+      Edit,
+    ];
+    const early = [slice(paste, 0, 3), slice(name, 0, 6), slice(name, 6, 10), key];
+    const assembler = new TransactionAssembler(reader.history);
+
+    for (const edit of again ? [...early, ...early] : early)
+      expect(assembler.add(edit)).toEqual([]);
+    for (const part of assembler.add(slice(paste, 3, paste.end)))
+      expect(reader.apply(part).kind).toBe("applied");
+
+    expect([reader.text(), assembler.isEmpty]).toEqual([source.text(), true]);
   },
 );

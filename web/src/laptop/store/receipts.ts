@@ -13,7 +13,7 @@ export class Receipts {
   readonly #stepsOf: (author: Author) => number;
   readonly #keptByIssuer = new Map<string, Map<Author, Receipt>>();
   readonly #unwritten = new Set<Receipt>();
-  /** Those of the last delivery, until the replica has their steps. */
+  /** Each author's latest, until the replica has their steps. */
   #pending: readonly Receipt[] = [];
 
   /** @param stepsOf how many steps of an author the replica has */
@@ -24,7 +24,8 @@ export class Receipts {
   /** Takes the receipts of a delivery that is about to be applied. */
   expect(receipts: readonly Receipt[]): void {
     this.#settle();
-    this.#pending = receipts;
+    const authors = new Set(receipts.map(({ author }) => author));
+    this.#pending = [...this.#pending.filter(({ author }) => !authors.has(author)), ...receipts];
   }
 
   /** Takes the receipts of something in the log, once all before it has been applied. */

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import org.quillhouse.sync.protocol.Receipt;
 import org.quillhouse.text.edit.Author;
 
@@ -20,7 +22,7 @@ final class Receipts {
   private final Map<Source, Receipt> kept = new LinkedHashMap<>();
   private final Map<Source, Receipt> unwritten = new LinkedHashMap<>();
 
-  /// Those of the last delivery, until the replica has their steps.
+  /// Each author's latest, until the replica has their steps.
   private final List<Receipt> pending = new ArrayList<>();
 
   /// @param stepsOf how many steps of an author the replica has
@@ -31,7 +33,10 @@ final class Receipts {
   /// Takes the receipts of a delivery, which need not have been applied yet.
   void expect(List<Receipt> receipts) {
     settle();
-    pending.clear();
+    if (!pending.isEmpty()) {
+      Set<Author> authors = receipts.stream().map(Receipt::author).collect(Collectors.toSet());
+      pending.removeIf(it -> authors.contains(it.author()));
+    }
     pending.addAll(receipts);
   }
 

@@ -22,7 +22,9 @@ import org.quillhouse.text.history.Version;
 /// serving an open cost one tail at most, however long the story, and can run between keystrokes.
 ///
 /// Each page applies after those before it. A snapshot replaces the log, so steps in a gap between
-/// two pages would be on no part of the disk.
+/// two pages would be on no part of the disk. Nothing comes between the pages of one transaction,
+/// since a reader applies none of it before the last. Release 0.2.0 did not keep that rule, and its
+/// snapshots are loaded as they are.
 public final class SnapshotPages {
   public static final int PAGE_WEIGHT = 64 << 10;
 
@@ -33,22 +35,33 @@ public final class SnapshotPages {
 
   /// @param reach how far the page takes each of its authors
   /// @param needs what must come before it, until it is added
+  /// @param begun the end of each transaction that it begins and does not finish, until it is added
   /// @param weights of each user's edits in it, until it is added
   /// @param sums each author's checksum at its reach, once it is added
   public record Page(
       byte[] batch,
       Version reach,
       Version needs,
+      Version begun,
       int weight,
       Map<String, Integer> weights,
       long[] sums) {
     public static Page of(byte[] batch, List<Edit> edits) {
       var weights = new HashMap<String, Integer>();
       edits.forEach(edit -> weights.merge(edit.author().user(), edit.weight(), Integer::sum));
+      Version reach = Version.EMPTY.with(edits);
+      var begun = new HashMap<Author, Integer>();
+      for (Edit edit : edits) {
+        int end = edit.number() + edit.transactionSteps();
+        if (edit.needsSequel() && end > reach.count(edit.author())) {
+          begun.put(edit.author(), end);
+        }
+      }
       return new Page(
           batch,
-          Version.EMPTY.with(edits),
+          reach,
           Version.of(Prerequisites.needsOf(edits)),
+          Version.of(begun),
           EditLists.weight(edits),
           weights,
           new long[0]);
@@ -64,6 +77,10 @@ public final class SnapshotPages {
   private final SavedChecksums checksums;
   private final List<Page> pages = new ArrayList<>();
   private Version sealed = Version.EMPTY;
+
+  /// Where the transactions end that the pages stop in the middle of.
+  private Version unfinished = Version.EMPTY;
+
   private long sealAtWeight = PAGE_WEIGHT;
   private @Nullable Page recentTail;
   private long recentAtWeight;
@@ -91,34 +108,49 @@ public final class SnapshotPages {
     return sealed.covers(saved.version());
   }
 
-  /// Whether the pages hold all that `page` builds on.
+  /// Whether the pages hold all that `page` builds on, and it goes on with a transaction that they
+  /// leave unfinished.
   public boolean mayBeFollowedBy(Page page) {
-    return sealed.covers(page.needs());
+    return sealed.covers(page.needs())
+        && unfinished.stream()
+            .allMatch(it -> page.reach().count(it.getKey()) > sealed.count(it.getKey()));
   }
 
   public void add(Page page) {
-    checkState(mayBeFollowedBy(page), "a page would leave a gap in the snapshot");
+    checkState(sealed.covers(page.needs()), "a page would leave a gap in the snapshot");
     Version reach = saved.sharingAuthors(page.reach());
     long[] sums =
         reach.stream().mapToLong(it -> checksums.sumAt(it.getKey(), it.getValue())).toArray();
-    pages.add(new Page(page.batch(), reach, Version.EMPTY, page.weight(), Map.of(), sums));
+    pages.add(
+        new Page(page.batch(), reach, Version.EMPTY, Version.EMPTY, page.weight(), Map.of(), sums));
     long bytes = page.batch().length + REACH_BYTES_PER_AUTHOR * reach.stream().count();
     page.weights().forEach((user, weight) -> usage.addPacked(user, bytes * weight / page.weight()));
     sealed = sealed.union(reach);
+    unfinished = sealed.covers(unfinished) ? page.begun() : unfinished.union(page.begun());
     recentTail = null;
   }
 
   /// Takes a laptop's page, which has just been saved, for the next one here. If it builds on the
-  /// tail, the two are packed together, so that the pages behind it need not be. Says whether a
-  /// page was added: a small one stays in the tail, and so does any behind a long tail.
+  /// tail, or that has the rest of a transaction, the two are packed together, so that the pages
+  /// behind it need not be. Says whether a page was added: a small one stays in the tail, and so
+  /// does any behind a long tail.
   public boolean adopt(SavedPage page) {
     Author author = page.end().author();
     if (page.weight() < PAGE_WEIGHT / 8) {
       return false;
-    } else if (saved.canFollow(sealed, author, page.edits().getFirst().number())) {
+    } else if (unfinished.isEmpty()
+        && saved.canFollow(sealed, author, page.edits().getFirst().number())) {
       Version reach = Version.of(Map.of(author, page.end().count()));
       Map<String, Integer> weights = Map.of(author.user(), page.weight());
-      add(new Page(page.batch(), reach, Version.EMPTY, page.weight(), weights, new long[0]));
+      add(
+          new Page(
+              page.batch(),
+              reach,
+              Version.EMPTY,
+              Version.EMPTY,
+              page.weight(),
+              weights,
+              new long[0]));
       sealAtWeight += page.weight();
     } else if (saved.weight() - page.weight() < sealAtWeight) {
       add(Page.pack(saved.lacking(sealed, 2 * PAGE_WEIGHT)));

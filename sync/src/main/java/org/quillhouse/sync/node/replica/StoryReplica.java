@@ -327,7 +327,13 @@ public final class StoryReplica implements KnownSteps {
   /// @return false if it cannot be applied, which an honest home's stream never causes
   public boolean addSaved(Edit edit) {
     List<Edit> parts = arriving.add(edit);
-    return parts.isEmpty() || addSavedParts(parts);
+    for (int from = 0, to; from < parts.size(); from = to) {
+      to = Transactions.endIndex(parts, from);
+      if (!addSavedParts(to - from == parts.size() ? parts : parts.subList(from, to))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /// Where a download goes on from: what is saved, and the parts that [#addSaved] keeps back.
@@ -415,12 +421,13 @@ public final class StoryReplica implements KnownSteps {
   /// All that it needs of other authors was saved before it was applied, so nothing is checked
   /// again.
   private void savePage(AuthorProgress progress, SealedPage page) {
+    long weightBefore = saved.weight();
     page.edits().forEach(saved::append);
     progress.saveNextPage();
     usage.countUnsaved(progress, page.parts(), page.graceMillis(), -1);
     recount(progress);
     if (listener != null) {
-      int weight = (int) page.parts().weight();
+      int weight = (int) (saved.weight() - weightBefore);
       listener.onSaved(
           new SavedPage(page.batch(), page.edits(), weight, progress.voteAt(page.end())));
     }

@@ -35,9 +35,6 @@ public final class PackedStories {
   /// @param last the story after which the next range begins, or nothing if the shard has ended
   public record Range(List<PackedStory> stories, Optional<String> last) {}
 
-  /// A tail can be far heavier than a page, if it was written in the middle of a large paste.
-  private static final int MAX_STORED_WEIGHT = 16 * Protocol.MAX_BATCH_WEIGHT;
-
   private PackedStories() {}
 
   /// Reads up to `maxBytes`, from the story that follows `after`, or from the first if that is
@@ -99,7 +96,8 @@ public final class PackedStories {
   /// @throws MalformedException if one does not decode, or an edit comes before what it needs
   public static long digestOf(List<byte[]> batches, Checksum checksum, Consumer<Edit> each) {
     var sum = new RunningDigest(checksum, each);
-    batches.forEach(batch -> Batch.decode(batch, new AuthorTable(), MAX_STORED_WEIGHT, sum));
+    // A tail that was written in the middle of large pastes can have any weight.
+    batches.forEach(batch -> Batch.decode(batch, new AuthorTable(), Integer.MAX_VALUE, sum));
     return sum.digest;
   }
 
