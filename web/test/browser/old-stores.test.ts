@@ -8,6 +8,7 @@ import {
   Api,
   archiveOf,
   COMMENT,
+  EMBARGOES,
   FIRST_PORT,
   NODE_OPTIONS,
   runNodes,
@@ -59,10 +60,22 @@ async function expectEverything(cluster: Cluster, answers: Answers): Promise<voi
   for (const [path, words] of Object.entries(answers.usable))
     expect(await customer.text(`${path}/text`)).toBe(words);
 
+  for (const [story, [, time]] of Object.entries(EMBARGOES)) {
+    const id = answers.stories[story]?.signOffs[0]?.id;
+    if (!id) continue;
+    const item = JSON.parse(await editor.text(`stories/${story}/sign-offs/${id}/ninjs`));
+    expect(Date.parse(item.embargoedUntil), story).toBe(Date.parse(time));
+    // A restore holds them, which makes it 410.
+    const { status } = await customer.send(`stories/${story}/sign-offs/${id}/text`);
+    expect(status).toBe(basename(cluster.dir) === "restored" ? 410 : 403);
+  }
+
   const { signOffs } = JSON.parse(await editor.text("stories/rates/sign-offs"));
   const audit = cluster.command("audit", "--story", "rates").split("\n");
+  // Only the release that stored "far-off" kept an audit, and so has a time of its own.
+  const at = answers.stories["far-off"] ? expect.any(String) : signOffs[0].signedAt;
   expect(audit.map((line) => JSON.parse(line))).toContainEqual(
-    expect.objectContaining({ action: "sign-off", at: signOffs[0].signedAt }),
+    expect.objectContaining({ action: "sign-off", at }),
   );
 
   // The old release left its log of puts in this story.
@@ -72,42 +85,57 @@ async function expectEverything(cluster: Cluster, answers: Answers): Promise<voi
   expect(await editor.text(tally)).toBe("Lee 140\nRuiz 98\n");
 }
 
-describe.each(["dde8ae29", "a18607f3"])("what %s stored", { timeout: 180_000 }, (release) => {
-  test("opens in place, and both laptops send the edits that they had kept", async () => {
-    const { stores, answers } = unpack(release);
-    const cluster = start(stores.cluster);
-    await cluster.ready();
-    // To a node, an unpacked folder is a copy that may be old.
-    cluster.command("cluster", "recover", "--trust-copy", "n1", "n2", "n3");
+describe.each(["dde8ae29", "a18607f3", "42f9f8a8"])(
+  "what %s stored",
+  { timeout: 180_000 },
+  (release) => {
+    test("opens in place, and both laptops send the edits that they had kept", async () => {
+      const { stores, answers } = unpack(release);
+      const cluster = start(stores.cluster);
+      await cluster.ready();
+      // To a node, an unpacked folder is a copy that may be old.
+      cluster.command("cluster", "recover", "--trust-copy", "n1", "n2", "n3");
 
-    await expectEverything(cluster, answers);
-    expect((await new Api(answers.revokedToken).send("stories/toll/text")).status).toBe(401);
-    const resumed = await new Api(tokenOf(cluster, "customer", "wire")).send(
-      `wire?cursor=${answers.cursor}`,
-    );
-    expect(resumed.status).toBe(200);
+      await expectEverything(cluster, answers);
+      expect((await new Api(answers.revokedToken).send("stories/toll/text")).status).toBe(401);
+      const resumed = await new Api(tokenOf(cluster, "customer", "wire")).send(
+        `wire?cursor=${answers.cursor}`,
+      );
+      expect(resumed.status).toBe(200);
 
-    const java = new JavaLaptop(cluster, stores.laptops);
-    onTestFinished(() => java.stop());
-    const token = tokenOf(cluster, "ana", "reporter");
-    await java.call("start", { token, servers: [cluster.node(0).url] });
-    const machine = await Machine.start({ storageState: stores.browser });
-    const cleo = await machine.visit(`${cluster.node(0).url}/stories/verdict`);
+      const java = new JavaLaptop(cluster, stores.laptops);
+      onTestFinished(() => java.stop());
+      const token = tokenOf(cluster, "ana", "reporter");
+      await java.call("start", { token, servers: [cluster.node(0).url] });
+      const machine = await Machine.start({ storageState: stores.browser });
+      const cleo = await machine.visit(`${cluster.node(0).url}/stories/verdict`);
 
-    const merged = UNSENT_IN_BROWSER + answers.stories.verdict?.text + UNSENT_IN_JAVA;
-    await cleo.shows(merged);
-    await cleo.says("Saved");
-    expect(await new Api(token).text("stories/verdict/text")).toBe(merged);
-    await cleo.button(/^Comments/).click();
-    await cleo.page.getByText(COMMENT).waitFor();
-  });
+      const merged = UNSENT_IN_BROWSER + answers.stories.verdict?.text + UNSENT_IN_JAVA;
+      await cleo.shows(merged);
+      await cleo.says("Saved");
+      expect(await new Api(token).text("stories/verdict/text")).toBe(merged);
+      await cleo.button(/^Comments/).click();
+      await cleo.page.getByText(COMMENT).waitFor();
+    });
+  },
+);
 
-  test("is restored from its backup", async () => {
+test.for([
+  ["dde8ae29", "backup"],
+  ["a18607f3", "backup"],
+  ["42f9f8a8", "backup"],
+  ["42f9f8a8", "followed"],
+] as const)(
+  "what %s stored is restored from its %s",
+  { timeout: 180_000 },
+  async ([release, kind]) => {
     const { dir, stores, answers } = unpack(release);
+    // That story was written after the follower had stopped.
+    if (kind === "followed") delete answers.stories.count;
     const restored = join(dir, "restored");
     execFileSync(LAUNCHER, ["init", "--dir", restored, ...NODE_OPTIONS], { stdio: "pipe" });
-    expect(new Cluster(restored).command("restore", stores.backup)).toContain("rates: version 1");
+    expect(new Cluster(restored).command("restore", stores[kind])).toContain("rates: version 1");
 
     await expectEverything(start(restored), answers);
-  });
-});
+  },
+);

@@ -1,8 +1,9 @@
 // `web/run record-stores LAUNCHER NAME` has a release write every kind of store, and packs them
 // for `old-stores.test.ts`. It uses only that release's commands, HTTP and page.
-import { execFileSync } from "node:child_process";
-import { createHash } from "node:crypto";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { execFileSync, spawn } from "node:child_process";
+import { createHash, randomBytes } from "node:crypto";
+import { once } from "node:events";
+import { mkdtempSync, rmSync, statSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -14,6 +15,7 @@ import {
   Api,
   archiveOf,
   COMMENT,
+  EMBARGOES,
   NODE_OPTIONS,
   runNodes,
   storesIn,
@@ -91,6 +93,54 @@ async function writeStories(): Promise<void> {
   await says(/^Saved$/);
 }
 
+/** 42f9f8a8 stores the second paste ahead of the first, on which it builds. */
+async function pasteInACrowd(): Promise<void> {
+  const typed = [...Array<string>(16).fill("12. "), "A long paste. ".repeat(7_200)];
+  for (const [i, text] of [...typed, "A short one. ".repeat(800)].entries()) {
+    const [laptop, story] = [`ward${i}`, "count"];
+    const token = tokenOf(laptop, "reporter");
+    await java.call("start", { laptop, token, servers: [cluster.node(0).url] });
+    await java.call("open", { laptop, story });
+    await java.call("type", { laptop, story, text, at: i < typed.length ? -1 : 64 });
+    while ((await java.call("digest", { laptop, story })).unsaved !== 0) await sleep(20);
+    await java.call("stop", { laptop });
+  }
+}
+
+async function setEmbargoes(): Promise<void> {
+  for (const [story, [value]] of Object.entries(EMBARGOES)) {
+    await edit(story, "type", { text: `On ${story}.` });
+    await edit(story, "field", { name: "embargo", value });
+    await signOff(story, "release");
+  }
+  await edit("far-off", "type", { text: "No sign-off takes this year." });
+  await edit("far-off", "field", { name: "embargo", value: "+12099-05-01T06:00:00Z" });
+}
+
+/** Archives a story during the follower's first copy, and types on in its successor. */
+async function followAnArchiving(story: string): Promise<string> {
+  const command = ["backup", stores.followed, "--follow", "--dir", stores.cluster];
+  const follower = spawn(cluster.launcher, command);
+  let said = "";
+  follower.stderr.on("data", (part) => {
+    said += part;
+  });
+  const copy = join(stores.followed, "stories.part");
+  while ((statSync(copy, { throwIfNoEntry: false })?.size ?? 0) < 50_000) await sleep(1);
+  follower.kill("SIGSTOP");
+  const successor = cluster.command("archive", story);
+  await edit(successor, "type", { at: -1, text: " Later." });
+  follower.kill("SIGCONT");
+  for (let keysLeft = 40; keysLeft > 0; keysLeft -= Number(said.includes("caught up"))) {
+    await edit(successor, "type", { at: -1, text: "." });
+    await sleep(20);
+  }
+  await sleep(3_000);
+  follower.kill();
+  await once(follower, "close");
+  return successor;
+}
+
 async function sendToTheWire(): Promise<Pick<Answers, "usable" | "embargoed" | "kill">> {
   const held = await signOff("verdict", "hold", await signOff("verdict", "release"));
   await edit("verdict", "type", { after: "guilty", text: " on Monday" });
@@ -110,14 +160,21 @@ async function sendToTheWire(): Promise<Pick<Answers, "usable" | "embargoed" | "
 try {
   await cluster.ready();
   await writeStories();
+  // It does not pack, so the follower's first copy takes long enough to be paused.
+  await put("noise", randomBytes(150_000).toString("base64"));
+  await setEmbargoes();
   const sent = await sendToTheWire();
-  const successor = cluster.command("archive", "storm");
+  const successor = await followAnArchiving("storm");
+  await pasteInACrowd();
   const revokedToken = tokenOf("mallory", "reporter");
   cluster.command("revoke", "mallory");
   const { cursor } = await customer.feed();
   const answers: Answers = { ...sent, cursor, revokedToken, stories: {} };
-  for (const story of ["verdict", "live", "toll", "rates", "tally", successor])
+  const stories = ["count", "verdict", "live", "toll", "rates", "tally", "far-off", successor];
+  for (const story of [...stories, ...Object.keys(EMBARGOES)])
     answers.stories[story] = await editor.story(story);
+  // The crowd's story leaves memory, and its pages go to disk.
+  await sleep(30_000);
   writeFileSync(stores.answers, JSON.stringify(answers));
   cluster.command("backup", stores.backup);
   await stopNodes("SIGTERM");

@@ -16,6 +16,7 @@ export const NODE_OPTIONS = [1, 2, 3].flatMap((n) => [
 export const storesIn = (dir: string) => ({
   cluster: join(dir, "cluster"),
   backup: join(dir, "backup"),
+  followed: join(dir, "followed"),
   laptops: join(dir, "laptops"),
   browser: join(dir, "browser.json"),
   answers: join(dir, "answers.json"),
@@ -26,6 +27,17 @@ export const archiveOf = (release: string) => join(import.meta.dirname, `${relea
 export const COMMENT = "Is this on the record?";
 export const UNSENT_IN_JAVA = " [From the train.]";
 export const UNSENT_IN_BROWSER = "[From the court.] ";
+
+/** Spellings that the nodes of 42f9f8a8 took for a time, by story, each with that time. */
+export const EMBARGOES: Record<string, [value: string, time: string]> = {
+  "small-letters": ["2099-05-01t06:00:00z", "2099-05-01T06:00:00Z"],
+  "leap-second": ["2099-06-30T23:59:60Z", "2099-06-30T23:59:59Z"],
+  midnight: ["2099-05-01T24:00:00Z", "2099-05-02T00:00:00Z"],
+  offset: ["2099-05-01T06:00:00+05:30:15", "2099-05-01T00:29:45Z"],
+  "bare-point": ["2099-05-01T06:00:00.Z", "2099-05-01T06:00:00Z"],
+  nanoseconds: ["2099-05-01T06:00:00.123456789Z", "2099-05-01T06:00:00.123Z"],
+  "padded-year": ["+02099-05-01T06:00:00Z", "2099-05-01T06:00:00Z"],
+};
 
 /** What the release that wrote the stores said of them. */
 export interface Answers {
