@@ -141,10 +141,22 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Questions for separate machines](runs/separate-machines.md)
 - [Upgrading a used cluster, and first use](runs/upgrade-and-first-use.md)
 
+## Unfinished work
+
+- [Three groups of fixes that are written, but not merged](unfinished/fixes-for-0.3.0.md)
+
 ## Bugs
 
 - [Bugs that were found before commit dde8ae29](bugs/earlier.md)
 - [A node's HTTP hung with no fault](bugs/http-hung-with-no-fault.md)
+
+### Access
+
+- [A removal's margin was less than a clock's slew](bugs/access/a-removals-margin-was-too-small.md)
+- [A removed user read later words](bugs/access/a-removed-user-read-later-words.md)
+- [A reporter blocked a kill](bugs/access/a-reporter-blocked-a-kill.md)
+- [An old list came back](bugs/access/an-old-list-came-back.md)
+- [One request ended a node](bugs/access/one-request-ended-a-node.md)
 
 ### Clients
 
@@ -394,6 +406,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A home waited for a dead former home, and `--without` could not end that](bugs/replication/a-rebuilt-shard-waited-for-a-dead-former-home.md)
 - [After `cluster recover`, words that were killed under embargo went out](bugs/replication/a-recovery-undid-a-kill.md)
 - [A snapshot took a rival from a former home, and saved steps were dropped](bugs/replication/a-snapshot-took-a-rival-from-a-former-home.md)
+- [A sound story was called damaged](bugs/replication/a-sound-story-was-called-damaged.md)
 - [After a blackout, an old disk made the good ones drop saved steps](bugs/replication/an-old-disk-made-good-ones-drop-saved-steps.md)
 - [An old disk with a pledge in dispute went without a longer one](bugs/replication/an-old-disk-went-without-a-longer-pledge.md)
 - [Open: a cloned laptop in dispute saves nothing while a home is down](bugs/replication/clone-waits-for-the-third-home.md)
@@ -415,6 +428,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [An old pledge came back, and a clone's words were saved twice](bugs/replication/stale-pledge-doubled-words.md)
 - [After `cluster recover`, new sign-offs never reached customers](bugs/replication/the-feed-split-after-a-recovery.md)
 - [Two complete copies needed an operator when a newcomer and a home were lost](bugs/replication/two-copies-need-an-operator.md)
+- [Two pastes left a story in an order that nobody could download](bugs/replication/two-pastes-ruined-a-story.md)
 
 ### Search
 
@@ -425,6 +439,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A busy desk's answers were partial without need](bugs/search/busy-search-was-partial-without-need.md)
 - [A clock that was set back froze a search](bugs/search/clock-set-back-froze-search.md)
 - [A flipped bit in the search index hid a story](bugs/search/flipped-bit-hid-a-story.md)
+- ["For me" misread mentions](bugs/search/for-me-misread-mentions.md)
 - [A story of different words killed all its homes](bugs/search/indexer-ran-out-of-memory.md)
 - [The desk's list showed old headlines, and said that it was whole](bugs/search/list-showed-old-headlines.md)
 - [Search cut a large story short, and said that it was whole](bugs/search/search-cut-large-stories-short.md)
@@ -458,6 +473,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A kill that got 422 went out through an archived story's successor (open during an upgrade)](bugs/wire-scripts-and-backups/a-refused-kill-went-out-through-a-successor.md)
 - [A retry was refused for lack of room, although its first attempt went out](bugs/wire-scripts-and-backups/a-refused-retry-went-out.md)
 - [A repeated PUT got a tag that no text had had](bugs/wire-scripts-and-backups/a-repeated-put-got-a-made-up-tag.md)
+- [A repeated PUT was made twice](bugs/wire-scripts-and-backups/a-repeated-put-was-made-twice.md)
 - [A restore listed a refused update, and renumbered a hold (partly open)](bugs/wire-scripts-and-backups/a-restore-listed-a-refused-update.md)
 - [After a restore, a refused sign-off went out, and one that had gone out was called withdrawn](bugs/wire-scripts-and-backups/a-restore-lost-the-votes.md)
 - [After an outage, a kill that was sent again got 503 for good](bugs/wire-scripts-and-backups/a-retried-kill-got-503-for-good.md)
@@ -468,6 +484,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A machine that woke from a suspension trusted old proofs](bugs/wire-scripts-and-backups/a-woken-machine-trusted-old-proofs.md)
 - [After a wrong `--trust-copy`, a kill came back to its story and never reached customers](bugs/wire-scripts-and-backups/a-wrong-trust-hid-a-kill.md)
 - [An abandoned PUT replaced a later text](bugs/wire-scripts-and-backups/abandoned-put-replaced-a-later-text.md)
+- [An abandoned PUT overtook a later one](bugs/wire-scripts-and-backups/an-abandoned-put-overtook-a-later-one.md)
 - [`archive` chose an archived story as the successor](bugs/wire-scripts-and-backups/an-archived-story-became-a-successor.md)
 - [An embargo ended late on full processors](bugs/wire-scripts-and-backups/an-embargo-ended-late.md)
 - [`backup` and `archive` could take an emptied disk for a copy, and leave out saved words](bugs/wire-scripts-and-backups/an-emptied-disk-was-read-as-a-copy.md)

@@ -960,3 +960,11 @@ It now passes over those, as it does everything else about such stories. Their o
 A second reader found "Have the check's forger obey Reopen" as strict. It has the same ten seconds and the same judge, and counts each story once.
 
 A second reader found "Leave another load's killed words to that load" as strict with one load, which its new test shows. With several it is **looser**: a wrong 410 is seen only if the story's own load gets one too. The old rule failed every right one there.
+
+## The embargo's rule, and protocol 3
+
+These have had no second reader yet.
+
+- Three browser tests demanded that half of a date blocks a colleague's sign-off. The page no longer saves one, so they demand that it blocks its writer's.
+- `SignOffTest.anEmbargoThatIsNoTime…` now demands the client's refusal. The node's 422 for the same values moved to `SigningTest`.
+- `DesksTest.onlyAnEditorShortensAnEmbargo` sends the tag. `GossipTest` and `UpgradeTest` have the new protocol's number.

@@ -1,0 +1,9 @@
+# Three groups of fixes that are written, but not merged
+
+None has passed the suite or been tried by an independent tester. Apply each with `git apply --3way`, and delete it here once it is merged.
+
+| Patch | Against | What it aims at | Known state |
+| --- | --- | --- | --- |
+| [wire-fixes.patch](wire-fixes.patch) | 9e51b8fe | The order of pushes, the deliverers' turn, customers' records, versions after a restore | Merges with the head. Not run there. |
+| [operator-fixes.patch](operator-fixes.patch) | 7538b001 | Archiving that loses and opens nothing, and checked backups | `Archiver` lacked the import of `HashMap`. |
+| [editor-fixes.patch](editor-fixes.patch) | d6bbfdcf | Exact suggestions, and formatting of replaced words | Merges with the head. Not run there. |
