@@ -963,7 +963,8 @@ A second reader found "Leave another load's killed words to that load" as strict
 
 ## The embargo's rule, and protocol 3
 
-These have had no second reader yet.
+A second reader judged two of the browser tests **weaker**, since a half-typed first embargo no longer stops a colleague, and "no value of a field…" narrower.
+`DesksTest` is stricter. Nobody else has read the others.
 
 - Three browser tests demanded that half of a date blocks a colleague's sign-off. The page no longer saves one, so they demand that it blocks its writer's.
 - `SignOffTest.anEmbargoThatIsNoTime…` now demands the client's refusal. The node's 422 for the same values moved to `SigningTest`.
