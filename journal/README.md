@@ -143,7 +143,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ## Unfinished work
 
-- [Three groups of fixes that are written, but not merged](unfinished/fixes-for-0.3.0.md)
+- [Four groups of fixes that are written, but not merged](unfinished/fixes-for-0.3.0.md)
 
 ## Bugs
 
