@@ -54,13 +54,13 @@
           <execution>
             <id>default-test</id>
             <configuration>
-              <excludedGroups>timed</excludedGroups>
+              <excludedGroups>timed,alone</excludedGroups>
               <!-- So the model and the simulator, which fill every core, come after the real processes. -->
               <runOrder>alphabetical</runOrder>
               <forkCount>${trials.forks}</forkCount>
             </configuration>
           </execution>
-          <!-- A test of the five-second promise does not share the machine with other trials. -->
+          <!-- A test with a limit by the clock runs only while cores are idle. -->
           <execution>
             <id>timed</id>
             <goals>
@@ -68,6 +68,19 @@
             </goals>
             <configuration>
               <groups>timed</groups>
+              <!-- A class with tests of both kinds keeps both reports. -->
+              <reportNameSuffix>timed</reportNameSuffix>
+              <forkCount>${trials.forks}</forkCount>
+            </configuration>
+          </execution>
+          <!-- One that also makes a heavy load has the machine to itself. -->
+          <execution>
+            <id>alone</id>
+            <goals>
+              <goal>test</goal>
+            </goals>
+            <configuration>
+              <groups>alone</groups>
             </configuration>
           </execution>
         </executions>

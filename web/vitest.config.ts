@@ -1,7 +1,7 @@
 import { defineConfig } from "vitest/config";
 
-// One seed for all the random tests of a run. Give it again to replay them.
-process.env.SEED ??= String(Math.floor(Math.random() * 2 ** 31));
+// One seed for all the random tests of a run. It is fixed, and `web/run search` tries new ones.
+process.env.SEED ??= "1";
 console.log(`SEED=${process.env.SEED}`);
 const setupFiles = ["test/seed.ts"];
 

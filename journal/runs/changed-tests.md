@@ -969,3 +969,14 @@ A second reader judged two of the browser tests **weaker**, since a half-typed f
 - Three browser tests demanded that half of a date blocks a colleague's sign-off. The page no longer saves one, so they demand that it blocks its writer's.
 - `SignOffTest.anEmbargoThatIsNoTime…` now demands the client's refusal. The node's 422 for the same values moved to `SigningTest`.
 - `DesksTest.onlyAnEditorShortensAnEmbargo` sends the tag. `GossipTest` and `UpgradeTest` have the new protocol's number.
+## Causes of failing by chance
+
+No assertion or limit changes. These causes come from reading, but for the slow storage, which a tester staged.
+
+| Change | Why |
+| --- | --- |
+| The web's property tests use seed 1 | With a new seed in each run, an old bug could refuse an unrelated change. The suite now sees fewer cases over time, so `web/run search` draws new seeds. |
+| Profiles in `offline.test.ts` and `sign-out.test.ts` are in memory, if 1 GB is free there | A write of 900 ms stops the typing. These tests kill the browser and not the machine, so they never depended on the disk. |
+| `sign-in.test.ts` claims its provider's port | It freed a port in the kernel's own range, which any connection could take before the provider had started. |
+| Tests that call `SignOffFixture.poll` are `timed` | They demand five seconds by the clock, and ran beside everything else. The suite takes longer for it. |
+| So are `BadDisksTest.aNodeWhoseDiskFails…` and `ZooKeeperSecurityTest` | A node tries to leave for only 3 s, and the flood is counted after 5 s. Both still depend on the clock. |

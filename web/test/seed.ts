@@ -1,7 +1,7 @@
 import fc from "fast-check";
 import { beforeEach } from "vitest";
 
-// Every property takes the seed that vitest.config.ts has drawn and printed.
+// Every property takes the seed that vitest.config.ts has printed.
 const seed = Number(process.env.SEED);
 fc.configureGlobal({ seed });
 

@@ -1,8 +1,15 @@
-import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { expect, test } from "vitest";
 import { expectNothingFromAxe } from "./support/accessibility";
-import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/fixtures";
+import {
+  arrive,
+  cluster,
+  Machine,
+  newProfile,
+  savedText,
+  story,
+  tokenOf,
+} from "./support/fixtures";
 
 /** A `Rejected` reply that may not be retried. */
 const EXPIRED = Buffer.from([2, 0, 7, ...Buffer.from("expired")]);
@@ -92,7 +99,7 @@ test("two tabs write offline, and the one left open sends the work of both", asy
 });
 
 test("a crash of the whole browser loses nothing that was said to be on this laptop", async () => {
-  const profile = join(cluster.dir, "..", story);
+  const profile = newProfile();
   const doomed = await Machine.start({}, profile);
   const before = await doomed.open(tokenOf("ana"));
   await before.says("Nothing written");
@@ -132,7 +139,7 @@ test("a token that expires on the train loses nothing", async () => {
 });
 
 test("when storage is full the page says so, and the work can be downloaded", async () => {
-  const machine = await Machine.start({}, join(cluster.dir, "..", story));
+  const machine = await Machine.start({}, newProfile());
   const blank = await machine.visit("about:blank");
   const browser = await machine.context.newCDPSession(blank.page);
   const origin = cluster.node(0).url;
@@ -190,7 +197,7 @@ test("a tab that asks whether to leave does not keep another from storing", () =
 test("nor does one that stops without warning", () => typeBesideAStoppedTab("alert"));
 
 test("typing stops while storage is held up, goes on only at a click, and then outlives a crash", async () => {
-  const profile = join(cluster.dir, "..", story);
+  const profile = newProfile();
   const doomed = await Machine.start({}, profile);
   const before = await doomed.open(tokenOf("ana"));
   await before.type("He is ");

@@ -1,4 +1,3 @@
-import { join } from "node:path";
 import { expect, test } from "vitest";
 import { expectNothingFromAxe } from "./support/accessibility";
 import {
@@ -7,6 +6,7 @@ import {
   expectRefusal,
   forgive,
   Machine,
+  newProfile,
   savedText,
   story,
   tokenOf,
@@ -172,7 +172,7 @@ test("that tab shows them again if she signs in again", async () => {
 });
 
 test("a browser that crashes just after a sign-in shows her words offline", async () => {
-  const profile = join(cluster.dir, "..", story);
+  const profile = newProfile();
   const doomed = await Machine.start({}, profile);
   const before = await doomed.open(tokenOf("ana"));
   await before.says("Nothing written");
@@ -206,7 +206,7 @@ test("stories that a sign-out did not get to erase go when a page is next opened
 });
 
 test("a browser that crashes just after a sign-out comes back signed out", async () => {
-  const profile = join(cluster.dir, "..", story);
+  const profile = newProfile();
   const yesterday = await Machine.start({}, profile);
   await yesterday.open(tokenOf("ana"));
   await yesterday.context.close();

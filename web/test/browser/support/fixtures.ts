@@ -1,5 +1,7 @@
 import { randomUUID } from "node:crypto";
-import { dirname } from "node:path";
+import { existsSync, mkdtempSync, rmSync, statfsSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { dirname, join } from "node:path";
 import { type BrowserContext, type BrowserContextOptions, chromium } from "playwright-core";
 import { afterAll, afterEach, beforeEach, expect } from "vitest";
 import { Cluster } from "./cluster";
@@ -21,6 +23,20 @@ export let story = "";
 let machines: Machine[] = [];
 let complaints: string[] = [];
 
+const MEMORY = "/dev/shm";
+let profiles: string | undefined;
+
+/**
+ * A folder for a browser's storage, in memory where there is room. On a busy disk a write can take
+ * so long that the page stops the typing. A container often has only 64 MB there.
+ */
+export function newProfile(): string {
+  const memory = existsSync(MEMORY) && statfsSync(MEMORY);
+  const hasRoom = memory && memory.bavail * memory.bsize > 2 ** 30;
+  profiles ??= mkdtempSync(join(hasRoom ? MEMORY : tmpdir(), "quillhouse-profiles-"));
+  return join(profiles, randomUUID());
+}
+
 /** Somebody's computer: a browser with its own storage, and its own proxy to the cluster. */
 export class Machine {
   fetchesAhead = false;
@@ -40,7 +56,7 @@ export class Machine {
     machines.push(this);
   }
 
-  /** With a `profile` folder its storage is on disk, and outlives the browser. */
+  /** With a `profile` folder its storage outlives the browser. */
   static async start(options: BrowserContextOptions = {}, profile?: string): Promise<Machine> {
     const proxy = new SocksProxy();
     const settings = { ...options, proxy: await proxy.open() };
@@ -127,4 +143,7 @@ afterEach(async ({ task }) => {
   expect(complaints).toEqual([]);
 });
 
-afterAll(() => browser.close());
+afterAll(async () => {
+  await browser.close();
+  if (profiles) rmSync(profiles, { recursive: true, force: true, maxRetries: 5 });
+});

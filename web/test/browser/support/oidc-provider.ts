@@ -1,10 +1,9 @@
 import { execFileSync, spawn } from "node:child_process";
-import { once } from "node:events";
 import { readFileSync } from "node:fs";
-import { type AddressInfo, createServer } from "node:net";
 import { dirname, join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import { LAUNCHER } from "./cluster";
+import { claimPorts } from "./ports";
 
 /** Runs NAV's mock-oauth2-server, whose login form takes any name and any claims. */
 export async function startProvider(scratch: string) {
@@ -20,7 +19,8 @@ export async function startProvider(scratch: string) {
     ],
     { cwd: dirname(LAUNCHER) },
   );
-  const port = await freePort();
+  const claim = await claimPorts(18_000, 30);
+  const { port } = claim.address();
   const server = spawn(
     process.env.JAVA_HOME ? join(process.env.JAVA_HOME, "bin", "java") : "java",
     [
@@ -33,18 +33,11 @@ export async function startProvider(scratch: string) {
       stdio: "ignore",
     },
   );
+  server.once("exit", () => claim.close());
   const issuer = `http://127.0.0.1:${port}/agency`;
   while (!(await fetch(`${issuer}/jwks`).catch(() => undefined))?.ok) {
     if (server.exitCode !== null) throw new Error("the provider did not start");
     await sleep(100);
   }
   return { issuer, stop: () => server.kill("SIGKILL") };
-}
-
-async function freePort(): Promise<number> {
-  const probe = createServer().listen(0, "127.0.0.1");
-  await once(probe, "listening");
-  const { port } = probe.address() as AddressInfo;
-  await once(probe.close(), "close");
-  return port;
 }

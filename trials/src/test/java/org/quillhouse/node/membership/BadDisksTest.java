@@ -14,6 +14,7 @@ import org.apache.zookeeper.KeeperException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -91,6 +92,7 @@ final class BadDisksTest {
   }
 
   @Test
+  @Tag("timed")
   void aNodeWhoseDiskFailsHasLeftHelixByTheTimeItStops() throws Exception {
     Process failing = cluster.process(behind);
     String presence = PropertyPathBuilder.liveInstance(HelixLayout.CLUSTER, behind.name());

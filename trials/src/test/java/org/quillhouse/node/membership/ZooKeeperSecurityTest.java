@@ -13,6 +13,7 @@ import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.membership.zookeeper.ZooKeeperSettings;
@@ -21,6 +22,7 @@ import org.quillhouse.trials.cluster.LocalCluster;
 
 /// ZooKeeper in a cluster with TLS. It serves the nodes, and nobody who lacks either a certificate
 /// or the cluster's secret. The secret is asked for in the same way without TLS.
+@Tag("timed")
 class ZooKeeperSecurityTest {
   @Test
   void zooKeeperServesOnlyTheClustersNodes() throws Exception {

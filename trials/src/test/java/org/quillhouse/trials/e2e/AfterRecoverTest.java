@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
@@ -31,6 +32,7 @@ final class AfterRecoverTest {
   private static final int MORE_THAN_A_HEAVY_VOLUME = 33;
 
   @Test
+  @Tag("timed")
   void theOtherNodesAgreeWithTheRebuiltStories(@TempDir Path dir) throws InterruptedException {
     try (var cluster = LocalCluster.brief(6).start();
         var desk = new SignOffFixture(cluster, dir);
@@ -87,6 +89,7 @@ final class AfterRecoverTest {
   }
 
   @Test
+  @Tag("timed")
   void aFeedThatLostAVolumeGivesEverySignOffOnEveryNode(@TempDir Path dir) {
     try (var cluster = LocalCluster.brief(6).start();
         var desk = new SignOffFixture(cluster, dir)) {
@@ -140,6 +143,7 @@ final class AfterRecoverTest {
   }
 
   @Test
+  @Tag("timed")
   void aKillThatComesBackWithAGivenUpDiskReachesCustomers(@TempDir Path dir) {
     try (var cluster = LocalCluster.brief(3).start();
         var desk = new SignOffFixture(cluster, dir)) {
@@ -178,6 +182,7 @@ final class AfterRecoverTest {
 
   /// The rest of the data folder stays, and hears of the rebuild.
   @Test
+  @Tag("timed")
   void soDoesOneThatComesBackWithOnlyTheStore(@TempDir Path dir) {
     try (var cluster = LocalCluster.brief(3).start();
         var desk = new SignOffFixture(cluster, dir)) {
@@ -204,6 +209,7 @@ final class AfterRecoverTest {
   }
 
   @Test
+  @Tag("timed")
   void whatWasKilledOrWentOutOnTheLostDisksIsHeldAndOnlyTheFirstIsCalledWithdrawn(
       @TempDir Path dir) {
     try (var cluster = LocalCluster.brief(3).start();

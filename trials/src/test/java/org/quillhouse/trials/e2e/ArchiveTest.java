@@ -11,6 +11,7 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.cli.common.AdminClient;
@@ -32,6 +33,7 @@ class ArchiveTest {
   @TempDir Path dir;
 
   @Test
+  @Tag("timed")
   void aVandalsEditsAreLeftOutAndEverybodyElsesGoOn() throws Exception {
     try (var cluster = LocalCluster.brief(3).start();
         var desk = new SignOffFixture(cluster, dir)) {
@@ -91,6 +93,7 @@ class ArchiveTest {
   }
 
   @Test
+  @Tag("timed")
   void aKillThatWasRefusedUnderOneIdOfAStoryDoesNotGoOutUnderTheOther() {
     try (var cluster = LocalCluster.brief(3).start();
         var desk = new SignOffFixture(cluster, dir)) {

@@ -9,6 +9,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
@@ -22,6 +23,7 @@ class LostSiteTest {
   @TempDir Path dir;
 
   @Test
+  @Tag("timed")
   void theFollowedFolderHasTheLastCorrectionAndTheKill() {
     Path offSite = dir.resolve("off-site");
     List<String> feed;
@@ -68,6 +70,7 @@ class LostSiteTest {
   }
 
   @Test
+  @Tag("timed")
   void itHasAKillThatWasMadeWhileAnotherTripleHung() {
     Path offSite = dir.resolve("off-site");
     String story;

@@ -15,6 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
@@ -35,6 +36,7 @@ final class SignOffFaultsTest {
   private final Set<String> acknowledged = ConcurrentHashMap.newKeySet();
 
   @Test
+  @Tag("timed")
   void aWireSystemMissesNothingWhileNodesDieInMidRequestAndLoseTheirDisks(@TempDir Path dir) {
     try (var cluster = LocalCluster.brief(4).start();
         var desk = new SignOffFixture(cluster, dir)) {

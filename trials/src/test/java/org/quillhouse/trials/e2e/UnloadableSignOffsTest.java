@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.config.NodeConfig;
@@ -38,6 +39,7 @@ final class UnloadableSignOffsTest {
   private static final SignOffRecord HEAVY = SignOffRecord.decode(STATEMENT);
 
   @Test
+  @Tag("timed")
   void oneStoryThatDoesNotLoadKeepsOnlyItselfOffTheWire(@TempDir Path dir) throws IOException {
     try (var cluster = LocalCluster.brief(3).init()) {
       for (Node node : cluster.nodes()) {

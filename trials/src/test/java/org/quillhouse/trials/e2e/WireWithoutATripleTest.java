@@ -11,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
@@ -22,6 +23,7 @@ import tools.jackson.databind.JsonNode;
 /// The triple that has the feed's current volume dies, and the desk goes on with the other.
 final class WireWithoutATripleTest {
   @Test
+  @Tag("timed")
   void itsStoriesAreKilledAndReleasedMeanwhileAndARestoreHoldsTheEmbargoedOnes(@TempDir Path dir) {
     String backup = dir.resolve("backup").toString();
     var out = new ArrayList<String>();

@@ -9,6 +9,7 @@ import static org.quillhouse.trials.e2e.SignOffFixture.request;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.Story;
@@ -21,6 +22,7 @@ final class WrongTrustTest {
   private static final int MORE_THAN_TWO_HEAVY_VOLUMES = 66;
 
   @Test
+  @Tag("timed")
   void aKillThatTheTrustedDiskLackedReachesCustomersWhenItComesBack(@TempDir Path dir) {
     try (var cluster = LocalCluster.brief(3).start();
         var desk = new SignOffFixture(cluster, dir)) {

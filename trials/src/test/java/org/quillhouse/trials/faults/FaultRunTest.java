@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.trials.cluster.Launcher;
 
-@Tag("timed")
+@Tag("alone")
 class FaultRunTest {
   @Test
   void aSmallDeskKeepsEveryPromiseWhileItsNodesAndLaptopsFail() {
