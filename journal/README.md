@@ -157,6 +157,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A reporter blocked a kill](bugs/access/a-reporter-blocked-a-kill.md)
 - [An old list came back](bugs/access/an-old-list-came-back.md)
 - [One request ended a node](bugs/access/one-request-ended-a-node.md)
+- [Signing out on an error page erased nothing](bugs/access/sign-out-on-an-error-page.md)
+- [After a switch of users, the next one became the last](bugs/access/the-next-user-became-the-last.md)
 
 ### Clients
 

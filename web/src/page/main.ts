@@ -29,12 +29,14 @@ async function start(): Promise<void> {
   reloadAtAnotherPath();
   const leaver = await recoverToken();
   if (leaver) void eraseSavedStories(leaver);
-  if (location.pathname === SIGN_IN_PATH) return passThroughSignIn();
-  signOutAtProviderIfPlanned().catch(console.warn);
   let running: Laptop | undefined;
   const earlier = currentUser();
-  leaveAddressOfOthers(earlier);
   if (earlier !== undefined) leaveWhenSignedOut(earlier, () => running);
+  if (location.pathname === SIGN_IN_PATH) return passThroughSignIn();
+  leaveAddressOfOthers(earlier);
+  const isLeaving = signOutAtProviderIfPlanned().catch(console.warn);
+  // The new user must not begin to type in a page that is about to go.
+  if (earlier !== undefined && (await isLeaving)) return;
   addEventListener("hashchange", followSignInLink);
   await followSignInLink();
   // A link has replaced the user, and the page is about to load again.

@@ -3,8 +3,9 @@
  * verifier in session storage. No node keeps anything, so it does not matter which one the load
  * balancer picks on the way back.
  */
+import { claimsOf } from "../laptop/token";
 import { recall, remember } from "./preferences";
-import { isTokenDurable, keepToken, wasSignedOut } from "./token";
+import { currentUser, isTokenDurable, keepToken, wasSignedOut } from "./token";
 
 export const SIGN_IN_PATH = "/sign-in";
 
@@ -12,7 +13,9 @@ export const SIGN_IN_PATH = "/sign-in";
 const CLOSE = "close";
 const UNDER_WAY = "quillhouse.signing-in";
 const SIGNING_OUT = "quillhouse.signing-out";
+const AFTER_SIGNING_OUT = "quillhouse.after-signing-out";
 const SIGN_OUT_URL = "provider-sign-out";
+const SESSION_USER = "provider-user";
 
 /** What the provider is called, if the cluster has one and can be reached. */
 export async function providerName(): Promise<string | undefined> {
@@ -37,19 +40,48 @@ export function signInInAnotherWindow(): void {
   open(`${SIGN_IN_PATH}?back=${CLOSE}`, "sign-in", "popup,width=520,height=680");
 }
 
-/** Has this tab end the provider's session too, once it has erased the user's stories and loaded again. */
-export function planSignOutAtProvider(): void {
+/**
+ * Signs every tab in, or with no token out. If a user leaves by that, this tab ends their session
+ * at the provider too, once it has erased their stories and loaded again.
+ */
+export async function changeToken(accepted: string | undefined): Promise<void> {
   const url = recall(SIGN_OUT_URL);
-  remember(SIGN_OUT_URL, undefined);
-  if (url !== undefined) sessionStorage.setItem(SIGNING_OUT, url);
+  if (url !== undefined && (accepted === undefined || claimsOf(accepted).user !== currentUser())) {
+    remember(SIGN_OUT_URL, undefined);
+    sessionStorage.setItem(SIGNING_OUT, url);
+  }
+  await keepToken(accepted);
 }
 
-/** It stays on this page if there is no network, or if the page has to warn that it is still signing out. */
-export async function signOutAtProviderIfPlanned(): Promise<void> {
-  const url = sessionStorage.getItem(SIGNING_OUT);
-  sessionStorage.removeItem(SIGNING_OUT);
-  if (url !== null && (await providerName()) && wasSignedOut() && isTokenDurable())
+/**
+ * Goes to the provider's sign-out, and afterwards back to this address. It stays on this page if
+ * there is no network, or if the page has to warn that it is still signing out.
+ *
+ * @returns whether it is leaving this page
+ */
+export async function signOutAtProviderIfPlanned(): Promise<boolean> {
+  const [url, back] = [takeFromTab(SIGNING_OUT), takeFromTab(AFTER_SIGNING_OUT)];
+  const here = location.pathname + location.search;
+  if (url !== null && (await providerName()) && !isSessionOfUser() && isTokenDurable()) {
+    if (currentUser() !== undefined && here !== "/")
+      sessionStorage.setItem(AFTER_SIGNING_OUT, here);
     location.assign(url);
+    return true;
+  }
+  if (back === null || here !== "/" || location.hash !== "") return false;
+  location.replace(location.origin + back);
+  return true;
+}
+
+function takeFromTab(key: string): string | null {
+  const value = sessionStorage.getItem(key);
+  sessionStorage.removeItem(key);
+  return value;
+}
+
+/** Whether the present user was the last to sign in at the provider from this browser. */
+function isSessionOfUser(): boolean {
+  return currentUser() !== undefined && recall(SESSION_USER) === currentUser();
 }
 
 /** What the page does at its sign-in address, both before the provider and after it. */
@@ -57,11 +89,9 @@ export async function passThroughSignIn(): Promise<void> {
   const query = new URLSearchParams(location.search);
   const kept = JSON.parse(sessionStorage.getItem(UNDER_WAY) ?? "{}");
   if (!query.has("state")) {
-    // The provider may still have a session of the user who left.
-    const { url, state, verifier } = await post(
-      wasSignedOut() ? "begin?prompt=login" : "begin",
-      {},
-    );
+    // The provider may still have a session of a user who left.
+    const mayBeAnothers = wasSignedOut() || (currentUser() !== undefined && !isSessionOfUser());
+    const { url, state, verifier } = await post(mayBeAnothers ? "begin?prompt=login" : "begin", {});
     const back = query.get("back") ?? kept.back ?? "/";
     sessionStorage.setItem(UNDER_WAY, JSON.stringify({ state, verifier, back }));
     return location.replace(url);
@@ -76,6 +106,7 @@ export async function passThroughSignIn(): Promise<void> {
     verifier: kept.verifier,
   });
   remember(SIGN_OUT_URL, signOutUrl ?? undefined);
+  remember(SESSION_USER, claimsOf(token).user);
   await keepToken(token);
   sessionStorage.removeItem(UNDER_WAY);
   if (kept.back === CLOSE) close();

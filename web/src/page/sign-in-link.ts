@@ -5,8 +5,9 @@
 import { claimsOf } from "../laptop/token";
 import { askCluster } from "./api";
 import { ask } from "./confirm-dialog";
+import { changeToken } from "./oidc-provider";
 import { unsentEditsWarning } from "./sign-out";
-import { currentToken, currentUser, keepToken, tokenIn } from "./token";
+import { currentToken, currentUser, tokenIn } from "./token";
 
 /**
  * A page waits this long for a node to check the token, and then opens as whoever was signed in.
@@ -60,7 +61,7 @@ async function signInWith(token: string): Promise<void> {
     const title = `Sign in as ${next}?`;
     if (!(await ask(title, consequences, `Stay as ${present}`, `Switch to ${next}`))) return;
   }
-  await keepToken(token);
+  await changeToken(token);
 }
 
 async function explainRefusal(): Promise<void> {

@@ -1,14 +1,7 @@
 import { button, type Child, element } from "./element";
-import { providerName, signInHere, signInInAnotherWindow } from "./oidc-provider";
+import { changeToken, providerName, signInHere, signInInAnotherWindow } from "./oidc-provider";
 import { isAccepted } from "./sign-in-link";
-import {
-  currentToken,
-  isTokenDurable,
-  keepToken,
-  onNewToken,
-  onTokenDurable,
-  tokenIn,
-} from "./token";
+import { currentToken, isTokenDurable, onNewToken, onTokenDurable, tokenIn } from "./token";
 import { topBar } from "./top-bar";
 
 const COMPLAINT_MILLIS = 3_000;
@@ -29,7 +22,7 @@ function signInForm(...otherButtons: Child[]): HTMLElement {
     event.preventDefault();
     const token = tokenIn(input.value);
     const accepted = token === undefined ? false : await isAccepted(token);
-    if (accepted) return keepToken(token);
+    if (accepted) return changeToken(token);
     input.setCustomValidity(
       accepted === false
         ? "That is not a link or token for this desk, or it has expired."

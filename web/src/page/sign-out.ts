@@ -5,19 +5,22 @@
 
 import { IndexedDbStorage, type Laptop } from "../laptop";
 import { issuerOf } from "../laptop/token";
+import { askCluster } from "./api";
 import { ask } from "./confirm-dialog";
 import type { Leaver } from "./durable-token";
 import { element } from "./element";
 import { count } from "./format";
 import { forgetCopies } from "./offline/copies";
-import { planSignOutAtProvider } from "./oidc-provider";
+import { changeToken, SIGN_IN_PATH } from "./oidc-provider";
 import { forgetReadingPositions } from "./story/stored-places";
-import { currentToken, currentUser, describeLeaverWith, keepToken, onTokenChange } from "./token";
+import { currentToken, currentUser, describeLeaverWith, onTokenChange } from "./token";
 
 /** What a restored cluster says to an old token. What the old cluster saved may then be lost. */
 const TOKEN_OF_ANOTHER_CLUSTER = "the token is not one of this cluster";
 /** How often a tab that is signed out looks whether its last edits are safe. */
 const LOOK_MILLIS = 500;
+/** A silent desk must not keep anybody signed in. */
+const ASK_MILLIS = 3_000;
 const COVERED_TITLE = "Unsent edits · Quillhouse";
 
 /** Signs out of every tab, after asking if there are unsent edits. */
@@ -27,9 +30,28 @@ export async function signOut(): Promise<void> {
   const title = "Sign out with unsent edits?";
   if (warning.length > 0 && !(await ask(title, warning, "Stay signed in", "Sign out anyway")))
     return;
-  planSignOutAtProvider();
-  await keepToken(undefined);
-  if (user === undefined) location.reload();
+  await changeToken(undefined);
+  if (user === undefined) loadAgain();
+}
+
+/** At the sign-in address, a reload would begin a sign-in. */
+function loadAgain(): void {
+  if (location.pathname === SIGN_IN_PATH) location.replace("/");
+  else location.reload();
+}
+
+/** A page that has no laptop to say so asks a node. */
+async function isOfAnotherCluster(token: string, laptop: Laptop | undefined): Promise<boolean> {
+  if (laptop) return laptop.rejection === TOKEN_OF_ANOTHER_CLUSTER;
+  try {
+    const answer = await askCluster("/api/me", {
+      headers: { Authorization: `Bearer ${token}` },
+      signal: AbortSignal.timeout(ASK_MILLIS),
+    });
+    return answer.status === 401 && (await answer.text()).includes(TOKEN_OF_ANOTHER_CLUSTER);
+  } catch {
+    return false;
+  }
 }
 
 /** What signing `user` out would mean for their unsent edits; nothing if there are none. */
@@ -57,10 +79,10 @@ export async function unsentEditsWarning(user: string): Promise<string[]> {
  */
 export function leaveWhenSignedOut(user: string, laptopNow: () => Laptop | undefined): void {
   let leaving = false;
-  let issuer = issuerOf(currentToken() ?? "");
-  const leaver = () => ({
+  let token = currentToken() ?? "";
+  const leaver = async () => ({
     user,
-    savedAt: laptopNow()?.rejection === TOKEN_OF_ANOTHER_CLUSTER ? "" : issuer,
+    savedAt: (await isOfAnotherCluster(token, laptopNow())) ? "" : issuerOf(token),
   });
   describeLeaverWith(leaver);
   let uncover: (() => void) | undefined;
@@ -69,7 +91,7 @@ export function leaveWhenSignedOut(user: string, laptopNow: () => Laptop | undef
     clearTimeout(nextLook);
     if (leaving) return;
     if (currentUser() === user) {
-      issuer = issuerOf(currentToken() ?? "");
+      token = currentToken() ?? "";
       uncover?.();
       uncover = undefined;
       return;
@@ -88,8 +110,8 @@ export function leaveWhenSignedOut(user: string, laptopNow: () => Laptop | undef
     document.body.inert = true;
     forgetReadingPositions();
     await laptop?.stop();
-    await eraseSavedStories(leaver());
-    location.reload();
+    await eraseSavedStories(await leaver());
+    loadAgain();
   };
   onTokenChange(look);
 }

@@ -15,7 +15,7 @@ let token = recall("token");
 /** The latest change that this page knows to be on disk. */
 let durableSerial = 0;
 const durableListeners = new Listeners();
-let leaverNow: () => Leaver | undefined = () => undefined;
+let leaverNow: () => Promise<Leaver> | undefined = () => undefined;
 
 onRememberedElsewhere("token", (changed) => {
   token = changed;
@@ -39,6 +39,10 @@ export function currentToken(): string | undefined {
 }
 
 export function currentUser(): string | undefined {
+  return userOf(token);
+}
+
+function userOf(token: string | undefined): string | undefined {
   try {
     return token === undefined ? undefined : claimsOf(token).user;
   } catch {
@@ -51,10 +55,12 @@ export function currentUser(): string | undefined {
  * one that a node has made or accepted.
  */
 export async function keepToken(accepted: string | undefined): Promise<void> {
+  const isSameUser = accepted !== undefined && userOf(accepted) === currentUser();
+  const leaving = isSameUser ? undefined : leaverNow();
   const change = {
     token: accepted,
     serial: Math.max(Date.now(), rememberedSerial() + 1, durableSerial + 1),
-    leaver: leaverNow(),
+    leaver: leaving && (await leaving),
   };
   // On disk first, so that no tab shows a change that a crash could undo.
   await makeDurable(change);
@@ -94,7 +100,7 @@ export function wasSignedOut(): boolean {
 }
 
 /** Has each change of token that this page makes say whose stories it was to erase. */
-export function describeLeaverWith(describe: () => Leaver): void {
+export function describeLeaverWith(describe: () => Promise<Leaver>): void {
   leaverNow = describe;
 }
 

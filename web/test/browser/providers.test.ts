@@ -2,7 +2,7 @@ import { randomUUID } from "node:crypto";
 import { rmSync, writeFileSync } from "node:fs";
 import { dirname, join } from "node:path";
 import { afterAll, beforeAll, expect, test } from "vitest";
-import { cluster, Machine } from "./support/fixtures";
+import { cluster, Machine, story, tokenOf } from "./support/fixtures";
 import { type Quirks, ScriptedProvider } from "./support/scripted-provider";
 import type { Tab } from "./support/tab";
 
@@ -89,4 +89,35 @@ test("after a sign-out with no network, the provider still asks who the next use
 
   expect(await machine.context.cookies()).toMatchObject([{ value: "dara" }]);
   await signIn(await machine.visit(address), "femi");
+});
+
+async function switchFromDaraToBen() {
+  const machine = await Machine.start();
+  const daras = await machine.visit(address);
+  await signIn(daras, "dara");
+  await daras.page.close();
+  const tab = await machine.visit(`${address}/stories/${story}#token=${tokenOf("ben")}`);
+  await tab.button("Switch to ben").click();
+  await tab.editor.waitFor();
+  return { machine, page: tab.page };
+}
+
+test("a link that switches users ends the provider's session, and still opens its story", async () => {
+  useProvider({});
+
+  const { machine, page } = await switchFromDaraToBen();
+
+  expect(await machine.context.cookies()).toMatchObject([{ value: "" }]);
+  expect(page.url()).toBe(`${address}/stories/${story}`);
+});
+
+test("a provider that cannot end it asks who the new user is", async () => {
+  useProvider({ cannotEndSessions: true });
+  const { machine, page } = await switchFromDaraToBen();
+  expect(await machine.context.cookies()).toMatchObject([{ value: "dara" }]);
+  const asking = page.waitForRequest(/\/login\?/);
+
+  await page.goto(`${address}/sign-in`, { waitUntil: "commit" });
+
+  expect((await asking).url()).toContain("prompt=login");
 });

@@ -100,6 +100,48 @@ test("signing out of a desk that no longer knows her token keeps what it may hav
   expect(await storedStories(home, "ana")).toEqual([story]);
 });
 
+/** Ana has a saved story, and then a sign-in goes wrong. */
+async function signOutOnAnErrorPage(token: string): Promise<Tab> {
+  const ana = await arrive("ana");
+  await ana.type("Acme buys Zenith.");
+  await ana.says("Saved");
+  await ana.page.evaluate((token) => localStorage.setItem("quillhouse.token", token), token);
+  await ana.page.goto(`${desk}/sign-in?state=stale`);
+  await ana.button("Sign out").click();
+  await ana.page.getByText("Sign in to the desk").waitFor();
+  forgive(/did not begin in this tab/);
+  return ana;
+}
+
+test("signing out on an error page erases her stories too", async () => {
+  const ana = await signOutOnAnErrorPage(tokenOf("ana"));
+
+  expect(await storedStories(ana, "ana")).toEqual([]);
+});
+
+test("but not those that a desk which no longer knows her token may have lost", async () => {
+  const ana = await signOutOnAnErrorPage(tokenOf("ana").replace(/[^.]+$/, "A".repeat(43)));
+
+  expect(await storedStories(ana, "ana")).toEqual([story]);
+  forgive(/status of 401/);
+});
+
+test("nor does a link that switches users erase those", async () => {
+  const ana = await arrive("ana");
+  await ana.type("Acme buys Zenith.");
+  await ana.says("Saved");
+  const stale = tokenOf("ana").replace(/[^.]+$/, "A".repeat(43));
+  await ana.page.evaluate((token) => localStorage.setItem("quillhouse.token", token), stale);
+  await ana.page.close();
+
+  const bens = await ana.machine.visit(`${desk}/#token=${tokenOf("ben")}`);
+  await bens.button("Switch to ben").click();
+
+  await bens.page.locator(".account").getByText("ben").waitFor();
+  expect(await storedStories(bens, "ana")).toEqual([story]);
+  forgive(/status of 401/);
+});
+
 test("signing out with unsent edits asks first, and they are sent at her next sign-in", async () => {
   const ana = await arrive("ana");
   await ana.readyForOffline();

@@ -7,6 +7,7 @@ import type { AddressInfo } from "node:net";
 export interface Quirks {
   keepsClaimsForUserInfo?: boolean;
   takesOnlyPostedSecret?: boolean;
+  cannotEndSessions?: boolean;
   describesAnotherUser?: boolean;
   isDown?: boolean;
 }
@@ -74,7 +75,7 @@ export class ScriptedProvider {
         return json({
           issuer,
           authorization_endpoint: `${issuer}/login`,
-          end_session_endpoint: `${issuer}/logout`,
+          end_session_endpoint: quirks.cannotEndSessions ? undefined : `${issuer}/logout`,
           token_endpoint: `${issuer}/token`,
           userinfo_endpoint: `${issuer}/user`,
           jwks_uri: `${issuer}/keys`,
