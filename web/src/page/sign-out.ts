@@ -4,7 +4,7 @@
  */
 
 import { IndexedDbStorage, type Laptop } from "../laptop";
-import { issuerOf } from "../laptop/token";
+import { isForFeed, issuerOf } from "../laptop/token";
 import { askCluster } from "./api";
 import { ask } from "./confirm-dialog";
 import type { Leaver } from "./durable-token";
@@ -43,6 +43,7 @@ function loadAgain(): void {
 /** A page that has no laptop to say so asks a node. */
 async function isOfAnotherCluster(token: string, laptop: Laptop | undefined): Promise<boolean> {
   if (laptop) return laptop.rejection === TOKEN_OF_ANOTHER_CLUSTER;
+  if (isForFeed(token)) return false;
   try {
     const answer = await askCluster("/api/me", {
       headers: { Authorization: `Bearer ${token}` },
