@@ -3,6 +3,8 @@
 Nodes decide who gets each item, from the fields that were signed off and from all that a customer has ever bought. One deliverer follows the feed once for every customer
 that has caught up, and a customer that falls behind reads it alone.
 
+The turn, the order of posts and the cached records have since been replaced: see [permits](push-permits.md) and [purchases](fenced-purchases.md).
+
 ## The problem
 
 In a18607f3 every `wire` token got every item, and only by polling.

@@ -980,3 +980,7 @@ No assertion or limit changes. These causes come from reading, but for the slow 
 | `sign-in.test.ts` claims its provider's port | It freed a port in the kernel's own range, which any connection could take before the provider had started. |
 | Tests that call `SignOffFixture.poll` are `timed` | They demand five seconds by the clock, and ran beside everything else. The suite takes longer for it. |
 | So are `BadDisksTest.aNodeWhoseDiskFails…` and `ZooKeeperSecurityTest` | A node tries to leave for only 3 s, and the flood is counted after 5 s. Both still depend on the clock. |
+
+## The wire
+
+- `AfterRecoverTest.aKillThatComesBack…` and `WireAfterLossTest.wordsThatADiskBringsBack…` expected revision 3. Revisions now jump after a loss, so they expect exactly one above the highest.

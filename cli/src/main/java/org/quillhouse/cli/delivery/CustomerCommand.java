@@ -3,16 +3,18 @@ package org.quillhouse.cli.delivery;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.cli.common.FolderOption;
-import org.quillhouse.node.config.Json;
 import org.quillhouse.node.delivery.DeliveryRoutes;
 import org.quillhouse.node.signoff.customer.Customer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 @Command(
@@ -63,6 +65,9 @@ public final class CustomerCommand {
         description = "Of its pushes: ninjs (the default) or newsml.")
     Format format = Format.NINJS;
 
+    @Option(names = "--new-secret", description = "Replaces the secret of its pushes, at once.")
+    boolean hasNewSecret;
+
     @Override
     public void run() {
       var terms =
@@ -72,7 +77,12 @@ public final class CustomerCommand {
               push,
               format.name().toLowerCase(Locale.ROOT));
       try (var admin = new AdminClient(dir.folder())) {
-        print(admin.askAny("POST", DeliveryRoutes.CUSTOMERS, terms, Customer.class));
+        Map<String, String> condition =
+            recordsAt(admin)
+                .filter(it -> it.at("/terms/name").asString().equals(name))
+                .collect(Collectors.toMap(_ -> "If-Match", it -> it.path("tag").asString("")));
+        String path = DeliveryRoutes.CUSTOMERS + (hasNewSecret ? "?new-secret=true" : "");
+        print(admin.askAny("POST", path, condition, terms, JsonNode.class));
       }
     }
   }
@@ -84,14 +94,16 @@ public final class CustomerCommand {
     @Override
     public void run() {
       try (var admin = new AdminClient(dir.folder())) {
-        Stream.of(admin.askAny("GET", DeliveryRoutes.CUSTOMERS, null, Customer[].class))
-            .forEach(CustomerCommand::print);
+        recordsAt(admin).forEach(CustomerCommand::print);
       }
     }
   }
 
-  private static void print(Customer customer) {
-    System.out.println(
-        Json.MAPPER.<ObjectNode>valueToTree(customer.terms()).put("secret", customer.secret()));
+  private static Stream<JsonNode> recordsAt(AdminClient admin) {
+    return admin.askAny("GET", DeliveryRoutes.CUSTOMERS, null, JsonNode.class).valueStream();
+  }
+
+  private static void print(JsonNode customer) {
+    System.out.println(((ObjectNode) customer.get("terms")).set("secret", customer.get("secret")));
   }
 }

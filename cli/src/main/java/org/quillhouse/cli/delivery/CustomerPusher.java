@@ -1,142 +1,193 @@
 package org.quillhouse.cli.delivery;
 
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Collections;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.quillhouse.node.delivery.DeliveryProgress.Checkpoint;
 import org.quillhouse.node.signoff.FeedRoutes;
-import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.node.signoff.customer.FeedPlace;
-import org.quillhouse.node.signoff.item.SignOffKind;
 
-/// Pushes one customer's items, one at a time, on a thread of its own, so that it delays no other.
-/// An item is posted until it is taken. Other threads may ask how far it has got.
+/// Fills one customer's [Outbox] from the feed, and makes its attempts, on threads of its own, so
+/// that it delays no other. For any thread.
 final class CustomerPusher {
-  private static final Duration FIRST_RETRY = Duration.ofMillis(100);
-  private static final Duration LONGEST_RETRY = Duration.ofSeconds(5);
-  private static final int REMEMBERED_ITEMS = 2_000;
+  /// Beyond this the rest waits in the feed.
+  private static final int MOST_OWED_ITEMS = 10_000;
 
-  private record Sent(String id, int revision) {}
+  /// A customer that is owed more keeps its last checkpoint.
+  private static final int MOST_OWED_IN_CHECKPOINT = 8;
 
+  /// How long its saved place is waited for, before the live feed is pushed without it.
+  private static final Duration PLACE_TIME = Duration.ofSeconds(3);
+
+  private static final long TICK_MILLIS = 50;
+
+  private final String name;
   private final DeliverySource source;
   private final LiveFeed live;
-  private final Webhooks webhooks;
-  private final Runnable onProgress;
-  private final String name;
+  private final Poster poster;
+  private final Consumer<Outcome> onOutcome;
+  private final Outbox outbox = new Outbox();
+  private final Set<Thread> threads = new HashSet<>();
+  private final Instant startedAt = Instant.now();
+  private Optional<FeedPlace> place = Optional.empty();
+  private Optional<Checkpoint> checkpoint = Optional.empty();
+  private boolean hasProgress;
+  private boolean isStopped;
+  private String lastComplaint = "";
 
-  /// The last that was taken of each recent item, by its `uri`.
-  private final SequencedMap<String, Sent> sent = new LinkedHashMap<>();
-
-  private volatile Customer customer;
-  private volatile FeedPlace place;
-
-  /// @param onProgress runs when [#place] has passed some items
   CustomerPusher(
-      Customer customer,
-      FeedPlace place,
+      String name,
       DeliverySource source,
       LiveFeed live,
-      Webhooks webhooks,
-      Runnable onProgress) {
-    this.customer = customer;
-    this.place = place;
+      Poster poster,
+      Consumer<Outcome> onOutcome) {
+    this.name = name;
     this.source = source;
     this.live = live;
-    this.webhooks = webhooks;
-    this.onProgress = onProgress;
-    name = customer.terms().name();
+    this.poster = poster;
+    this.onOutcome = onOutcome;
   }
 
-  /// It has taken everything before this.
-  FeedPlace place() {
-    return place;
-  }
-
-  /// The next post goes by this record.
-  void update(Customer latest) {
-    customer = latest;
-  }
-
-  void pushForEver() throws InterruptedException {
-    while (true) {
-      long number = live.next();
-      FeedRoutes.Pushes own = readAlone(false);
-      push(own);
-      while (!own.isEnd()) {
-        number = live.next();
-        own = readAlone(true);
-        push(own);
+  /// @param saved may take as long as its homes are down
+  void start(CompletableFuture<Checkpoint> saved) {
+    fork(this::dispatchForEver);
+    var _ = saved.thenAccept(from -> fork(() -> readForEver(from)));
+    fork(() -> {
+      Thread.sleep(PLACE_TIME);
+      for (long number = live.oldest(); !saved.isDone(); number++) {
+        awaitRoom();
+        live.page(number).ifPresent(this::addItemsOf);
       }
+    });
+  }
+
+  synchronized void stop() {
+    isStopped = true;
+    threads.forEach(Thread::interrupt);
+  }
+
+  /// Empty until its saved one has been read.
+  synchronized Optional<Checkpoint> checkpoint() {
+    return checkpoint;
+  }
+
+  /// Whether it has passed any items since the last call.
+  synchronized boolean takeProgress() {
+    boolean had = hasProgress;
+    hasProgress = false;
+    return had;
+  }
+
+  synchronized Duration lag() {
+    return Collections.max(
+        List.of(
+            Duration.between(place.map(FeedPlace::at).orElse(startedAt), Instant.now()),
+            Duration.ofMillis(outbox.longestWaitMillis(Daemons.nowMillis()))));
+  }
+
+  private void readForEver(Checkpoint saved) throws InterruptedException {
+    FeedPlace reached = resume(saved);
+    while (true) {
+      long number;
+      FeedRoutes.Pushes own;
+      boolean waits = false;
+      do {
+        number = live.next();
+        own = readAlone(reached, waits);
+        reached = take(own, reached);
+        waits = true;
+      } while (!own.isEnd());
       // A page from a node that had not heard of this customer says nothing about it.
       for (Optional<FeedRoutes.Pushes> page = live.page(number);
           page.isPresent() && page.get().customers().contains(name);
           page = live.page(++number)) {
-        push(page.get());
+        reached = take(page.get(), reached);
       }
     }
   }
 
-  private FeedRoutes.Pushes readAlone(boolean waits) throws InterruptedException {
-    FeedRoutes.Pushes page = source.after(place, waits);
+  private FeedRoutes.Pushes readAlone(FeedPlace from, boolean waits) throws InterruptedException {
+    FeedRoutes.Pushes page = source.after(from, waits);
     while (!page.customers().contains(name)) {
-      Thread.sleep(FIRST_RETRY);
-      page = source.after(place, waits);
+      Thread.sleep(Outbox.FIRST_RETRY_MILLIS);
+      page = source.after(from, waits);
     }
     return page;
   }
 
-  private void push(FeedRoutes.Pushes page) throws InterruptedException {
-    for (FeedRoutes.Push item : page.items()) {
-      if (item.customers().contains(name) && isNews(item)) {
-        postUntilTaken(item);
-      }
-    }
-    place = page.isEnd() ? page.place() : new FeedPlace(page.place().cursor(), place().at());
-    if (!page.items().isEmpty()) {
-      onProgress.run();
+  private synchronized FeedPlace resume(Checkpoint saved) {
+    saved.owed().forEach(it -> outbox.add(it, Daemons.nowMillis()));
+    place = Optional.of(saved.place());
+    noteChange();
+    return saved.place();
+  }
+
+  private synchronized FeedPlace take(FeedRoutes.Pushes page, FeedPlace from)
+      throws InterruptedException {
+    awaitRoom();
+    addItemsOf(page);
+    FeedPlace reached =
+        page.isEnd() ? page.place() : new FeedPlace(page.place().cursor(), from.at());
+    place = Optional.of(reached);
+    hasProgress |= !page.items().isEmpty();
+    noteChange();
+    return reached;
+  }
+
+  private synchronized void awaitRoom() throws InterruptedException {
+    while (outbox.itemCount() >= MOST_OWED_ITEMS) {
+      wait();
     }
   }
 
-  /// A node gives no revision ahead of an earlier one, so a lower one is a repeat. After a loss of
-  /// disks it may be another branch's, which matters only if it is a kill.
-  private boolean isNews(FeedRoutes.Push item) {
-    Sent last = sent.get(item.uri());
-    return last == null
-        || (!last.id.equals(item.id())
-            && (item.revision() >= last.revision || item.kind() == SignOffKind.KILL));
+  private synchronized void addItemsOf(FeedRoutes.Pushes page) {
+    page.items().stream()
+        .filter(it -> it.customers().contains(name))
+        .forEach(it -> outbox.add(it.withoutCustomers(), Daemons.nowMillis()));
+    notifyAll();
   }
 
-  /// Or until its words are killed.
-  private void postUntilTaken(FeedRoutes.Push item) throws InterruptedException {
-    for (Duration pause = FIRST_RETRY;
-        ;
-        pause = Collections.min(List.of(pause.multipliedBy(2), LONGEST_RETRY))) {
-      Customer to = customer;
-      Optional<byte[]> body = source.item(item, to.terms().format());
-      if (!source.hasTurn()) {
-        // This process may have been paused, while another sent later revisions.
-        Thread.sleep(FIRST_RETRY);
-        continue;
-      }
-      Optional<String> failure =
-          body.isEmpty() ? Optional.empty() : webhooks.post(to, item.id(), body.get());
-      if (failure.isEmpty()) {
-        break;
-      } else if (pause.equals(FIRST_RETRY)) {
-        System.err.println(
-            name
-                + " did not take "
-                + item.id()
-                + ", and will be asked until it does: "
-                + failure.get());
-      }
-      Thread.sleep(pause);
+  private synchronized void dispatchForEver() throws InterruptedException {
+    while (true) {
+      outbox
+          .begin(Daemons.nowMillis())
+          .ifPresent(it -> fork(() -> end(it.push(), poster.attempt(name, it))));
+      wait(outbox.itemCount() == 0 ? 0 : TICK_MILLIS);
     }
-    sent.putLast(item.uri(), new Sent(item.id(), item.revision()));
-    if (sent.size() > REMEMBERED_ITEMS) {
-      sent.pollFirstEntry();
+  }
+
+  private synchronized void end(FeedRoutes.Push push, Outcome outcome) {
+    outbox.end(push, outcome, Daemons.nowMillis());
+    if (outcome instanceof Outcome.Failed it && !it.why().equals(lastComplaint)) {
+      lastComplaint = it.why();
+      System.err.println(
+          name + " did not take " + push.id() + ", and will be asked again: " + it.why());
+    } else if (outbox.itemCount() == 0) {
+      lastComplaint = "";
+    }
+    hasProgress |= outcome instanceof Outcome.Taken || outcome instanceof Outcome.LeftOut;
+    noteChange();
+    onOutcome.accept(outcome);
+  }
+
+  private synchronized void noteChange() {
+    if (outbox.itemCount() <= MOST_OWED_IN_CHECKPOINT
+        && outbox.owed().size() <= MOST_OWED_IN_CHECKPOINT) {
+      checkpoint = place.map(it -> new Checkpoint(it, outbox.owed()));
+    }
+    notifyAll();
+  }
+
+  private synchronized void fork(Daemons.Work work) {
+    threads.removeIf(it -> !it.isAlive());
+    if (!isStopped) {
+      threads.add(Daemons.start(work));
     }
   }
 }

@@ -18,7 +18,7 @@ public final class DeliverCommand implements Callable<Integer> {
     var deliverer =
         new Deliverer(new DeliverySource(dir.folder()), new Webhooks(InstantSource.system()));
     Runtime.getRuntime().addShutdownHook(new Thread(deliverer::leave, "leave"));
-    deliverer.runForEver();
+    deliverer.runUntilLeaving();
     return 0;
   }
 }

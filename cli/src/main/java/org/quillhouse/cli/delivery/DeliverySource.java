@@ -10,9 +10,11 @@ import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +27,8 @@ import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.delivery.DeliveryProgress;
 import org.quillhouse.node.delivery.DeliveryRoutes;
+import org.quillhouse.node.delivery.PushPermit;
+import org.quillhouse.node.delivery.TurnQueue;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.signoff.FeedRoutes;
 import org.quillhouse.node.signoff.customer.FeedPlace;
@@ -38,19 +42,23 @@ final class DeliverySource {
   private static final Duration TURN_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration RETRY_TIME = Duration.ofMillis(250);
 
-  /// An item's words are fetched once for all the customers that ask within this time. A later one
-  /// fetches them again, and so learns if they have been killed.
-  private static final Duration SHARE_TIME = Duration.ofMillis(500);
+  /// An item's words, or its permit, are fetched once for all the customers that ask within this
+  /// time.
+  static final long SHARE_MILLIS = 500;
 
-  /// A backup may lack a request that was under way, or not yet out, for about this long.
-  private static final Duration RESTORE_OVERLAP = Duration.ofHours(1);
+  /// The timeout grows to this many times its first, for an answer that is merely long.
+  private static final int MOST_TIMEOUTS = 12;
+
+  record Granted(PushPermit permit, long askedMillis) {}
 
   private final List<String> urls;
   private final HttpClient http;
   private final Tokens tokens;
-  private final Map<String, FutureTask<Optional<byte[]>>> items = new ConcurrentHashMap<>();
+  private final Map<String, FutureTask<Optional<HttpResponse<byte[]>>>> items =
+      new ConcurrentHashMap<>();
+  private final Map<PushPermit.Claim, FutureTask<Optional<Granted>>> permits =
+      new ConcurrentHashMap<>();
   private volatile int lastToAnswer;
-  private volatile long turnEndsNanos = System.nanoTime();
 
   DeliverySource(ClusterFolder folder) {
     String ca = folder.clusterFile().ca();
@@ -71,31 +79,34 @@ final class DeliverySource {
     tokens = new Tokens(folder.secret(), InstantSource.system());
   }
 
-  /// Every deliverer begins with the first node, so that the same one answers all. Empty if none
-  /// does.
-  Optional<DeliveryRoutes.Turn> askForTurn(DeliveryRoutes.Heartbeat beat)
-      throws InterruptedException {
-    for (int node = 0; node < urls.size(); node++) {
-      long askedNanos = System.nanoTime();
-      Optional<DeliveryRoutes.Turn> turn =
-          sendTo(node, DeliveryRoutes.TURN, beat, TURN_TIMEOUT)
-              .map(it -> Json.readAnswer(it.body(), DeliveryRoutes.Turn.class));
-      if (turn.isPresent()) {
-        turnEndsNanos =
-            askedNanos + (turn.get().isYours() ? DeliveryRoutes.TURN_TIME.toNanos() : 0);
-        return turn;
-      }
+  /// Asks all nodes at once, and returns the answers that come in time.
+  List<TurnQueue.Turn> askForTurn(TurnQueue.Heartbeat beat) throws InterruptedException {
+    var turns = new ConcurrentSkipListMap<Integer, TurnQueue.Turn>();
+    List<Thread> asking =
+        IntStream.range(0, urls.size())
+            .mapToObj(node ->
+                Daemons.start(() ->
+                    sendTo(node, DeliveryRoutes.TURN, beat, TURN_TIMEOUT)
+                        .ifPresent(it ->
+                            turns.put(node, Json.readAnswer(it.body(), TurnQueue.Turn.class)))))
+            .toList();
+    for (Thread thread : asking) {
+      thread.join();
     }
-    return Optional.empty();
+    if (!turns.isEmpty() && !turns.containsKey(lastToAnswer)) {
+      lastToAnswer = turns.firstKey();
+    }
+    return List.copyOf(turns.values());
   }
 
-  /// Whether the node that last gave this deliverer the turn cannot yet have given it to another.
-  boolean hasTurn() {
-    return System.nanoTime() - turnEndsNanos < 0;
+  Optional<DeliveryRoutes.Pushed> pushed() throws InterruptedException {
+    return send(DeliveryRoutes.PUSHED, null, TIMEOUT)
+        .map(it -> Json.readAnswer(it.body(), DeliveryRoutes.Pushed.class));
   }
 
-  <T> Optional<T> get(String path, Class<T> type) throws InterruptedException {
-    return send(path, null, TIMEOUT).map(it -> Json.readAnswer(it.body(), type));
+  /// Asks until a node answers.
+  DeliveryProgress progress() throws InterruptedException {
+    return Json.readAnswer(insist(DeliveryRoutes.PROGRESS, null).body(), DeliveryProgress.class);
   }
 
   boolean save(DeliveryProgress progress) throws InterruptedException {
@@ -106,44 +117,72 @@ final class DeliverySource {
   ///
   /// @param waits whether the node is to wait a second for an item
   FeedRoutes.Pushes after(FeedPlace place, boolean waits) throws InterruptedException {
-    String path = FeedRoutes.PUSHES_PATH + "?caught-up=" + place.at().getEpochSecond();
-    HttpResponse<byte[]> answer =
-        insist(path + "&wait=" + (waits ? 1 : 0) + "&cursor=" + place.cursor(), 409);
+    String path =
+        FeedRoutes.PUSHES_PATH
+            + "?caught-up="
+            + place.at().getEpochSecond()
+            + "&wait="
+            + (waits ? 1 : 0)
+            + "&cursor=";
+    HttpResponse<byte[]> answer = insist(path + place.cursor(), null, 409);
     if (answer.statusCode() == 409) {
-      long since = Math.max(0, place.at().minus(RESTORE_OVERLAP).getEpochSecond());
-      answer = insist(path + "&since=" + since, 200);
+      FeedPlace restored =
+          Json.readAnswer(insist(FeedRoutes.RESTORED_PATH, place).body(), FeedPlace.class);
+      answer = insist(path + restored.cursor(), null);
     }
     return Json.readAnswer(answer.body(), FeedRoutes.Pushes.class);
   }
 
-  /// The item as customers get it, or nothing if its words must no longer be used.
-  Optional<byte[]> item(FeedRoutes.Push push, String format) throws InterruptedException {
+  /// Empty if no node grants one.
+  Optional<Granted> permit(PushPermit.Claim claim) throws InterruptedException {
+    return shared(
+        permits,
+        claim,
+        () -> {
+          long askedMillis = Daemons.nowMillis();
+          return send(DeliveryRoutes.PERMITS, claim, Duration.ofMillis(PushPermit.VALID_MILLIS))
+              .map(it -> new Granted(Json.readAnswer(it.body(), PushPermit.class), askedMillis));
+        });
+  }
+
+  /// The item as customers get it, or a 404 or a 410. Empty if no node gives any of those.
+  Optional<HttpResponse<byte[]>> item(FeedRoutes.Push push, String format)
+      throws InterruptedException {
     String path = "/api/stories/" + push.story() + "/sign-offs/" + push.id() + "/" + format;
+    return shared(
+        items,
+        path,
+        () -> {
+          Optional<HttpResponse<byte[]>> answer = send(path, null, TIMEOUT, 404, 410);
+          return answer.isPresent() || !push.kind().hasWords()
+              ? answer
+              : send(path, null, TIMEOUT.multipliedBy(MOST_TIMEOUTS), 404, 410);
+        });
+  }
+
+  private static <K, V> V shared(Map<K, FutureTask<V>> recent, K key, Callable<V> request)
+      throws InterruptedException {
+    var own = new FutureTask<>(request);
+    FutureTask<V> earlier = recent.putIfAbsent(key, own);
+    if (earlier == null) {
+      Daemons.start(() -> {
+        own.run();
+        Thread.sleep(SHARE_MILLIS);
+        recent.remove(key);
+      });
+    }
     try {
-      return items.computeIfAbsent(path, this::beginFetch).get();
+      return Objects.requireNonNullElse(earlier, own).get();
     } catch (ExecutionException e) {
-      throw new IllegalStateException("could not fetch " + path, e);
+      throw new IllegalStateException("could not fetch " + key, e);
     }
   }
 
-  private FutureTask<Optional<byte[]>> beginFetch(String path) {
-    var fetch =
-        new FutureTask<>(() -> {
-          // A rebuild may have lost the sign-off itself.
-          HttpResponse<byte[]> answer = insist(path, 404, 410);
-          CompletableFuture.delayedExecutor(SHARE_TIME.toMillis(), TimeUnit.MILLISECONDS)
-              .execute(() -> items.remove(path));
-          return Optional.of(answer.body()).filter(_ -> answer.statusCode() == 200);
-        });
-    Thread.startVirtualThread(fetch);
-    return fetch;
-  }
-
-  /// The timeout grows, for an answer that is merely long.
-  private HttpResponse<byte[]> insist(String path, int... alsoFinal) throws InterruptedException {
-    for (int round = 1; ; round = Math.min(round + 1, 12)) {
+  private HttpResponse<byte[]> insist(String path, @Nullable Object body, int... alsoFinal)
+      throws InterruptedException {
+    for (int round = 1; ; round = Math.min(round + 1, MOST_TIMEOUTS)) {
       Optional<HttpResponse<byte[]>> answer =
-          send(path, null, TIMEOUT.multipliedBy(round), alsoFinal);
+          send(path, body, TIMEOUT.multipliedBy(round), alsoFinal);
       if (answer.isPresent()) {
         return answer.get();
       }

@@ -39,6 +39,11 @@ final class LiveFeed {
     return nextNumber;
   }
 
+  /// The number of the first page that is still kept.
+  synchronized long oldest() {
+    return Math.max(0, nextNumber - KEPT_PAGES);
+  }
+
   /// Waits for a page. Empty if it is no longer kept.
   synchronized Optional<FeedRoutes.Pushes> page(long number) throws InterruptedException {
     while (number >= nextNumber) {

@@ -3,12 +3,17 @@ package org.quillhouse.node.delivery;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.time.Duration;
-import java.time.Instant;
 import java.time.InstantSource;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.Feature;
@@ -18,56 +23,62 @@ import org.quillhouse.node.http.Route;
 import org.quillhouse.node.http.Stalls;
 import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.signoff.FeedAfterRebuilds;
 import org.quillhouse.node.signoff.FeedRoutes;
 import org.quillhouse.node.signoff.customer.Customer;
+import org.quillhouse.node.signoff.customer.CustomerRecords;
 import org.quillhouse.node.signoff.customer.Customers;
 import org.quillhouse.node.signoff.customer.FeedPlace;
 import org.quillhouse.node.token.ClockSkew;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.node.topics.MediaTopics;
 import org.quillhouse.sync.DeskFields;
+import org.quillhouse.sync.Names;
 import org.quillhouse.sync.node.access.UserAction;
+import tools.jackson.databind.node.ObjectNode;
 
-/// Keeps the customers' records and the deliverers' progress, and tells deliverers whose turn it
-/// is.
-///
-/// The turn is only in this node's memory, and deliverers ask the same node while they can. If two
-/// both push, customers get repeats, and miss nothing.
+/// Keeps the customers' records and the deliverers' progress, and tells deliverers whose turn it is
+/// and what they may post.
 public final class DeliveryRoutes implements Feature {
   public static final String CUSTOMERS = "/api/customers";
   public static final String PROVIDER = "/api/provider";
   public static final String PROGRESS = "/api/delivery/progress";
   public static final String TURN = "/api/delivery/turn";
 
-  public static final Duration TURN_TIME = Duration.ofSeconds(3);
+  public static final String PERMITS = "/api/delivery/permits";
+  public static final String PUSHED = "/api/delivery/customers";
+
+  private static final Duration CLOCK_MARGIN = ClockSkew.DIFFER_BY_AT_MOST.multipliedBy(2);
   private static final int MAX_NAMES = 200;
+  private static final Pattern UNSEEN_EDGE = Pattern.compile("^[\\p{Z}\\p{Cf}]|[\\p{Z}\\p{Cf}]$");
 
   public record Provider(String name) {}
 
-  /// @param deliverer drawn at its start
-  /// @param lagSeconds how long its slowest customer has been waiting
-  /// @param isLeaving whether it gives up its turn
-  public record Heartbeat(long deliverer, long lagSeconds, boolean isLeaving) {}
-
-  public record Turn(boolean isYours) {}
+  /// Where the pushes of each customer with a URL begin.
+  ///
+  /// @param isWhole whether there is surely no other
+  public record Pushed(Map<String, FeedPlace> from, boolean isWhole) {}
 
   private final Stalls stalls;
   private final Customers customers;
   private final FeedRoutes feed;
   private final ProgressLog progress;
   private final InstantSource clock;
-  private Optional<Heartbeat> last = Optional.empty();
-  private long lastNanos = System.nanoTime();
+  private final FeedAfterRebuilds feeds;
+  private final TurnQueue turns =
+      new TurnQueue(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
 
   public DeliveryRoutes(
       Customers customers,
       FeedRoutes feed,
+      FeedAfterRebuilds feeds,
       StatementStore statements,
       Stalls stalls,
       InstantSource clock) {
     this.stalls = stalls;
     this.customers = customers;
     this.feed = feed;
+    this.feeds = feeds;
     this.clock = clock;
     progress = new ProgressLog(statements);
   }
@@ -75,7 +86,12 @@ public final class DeliveryRoutes implements Feature {
   @Override
   public List<Route> routes() {
     return List.of(
-        Route.get(CUSTOMERS, UserAction.ADMINISTER, _ -> ApiResponse.json(customers.all())),
+        Route.get(
+            CUSTOMERS,
+            UserAction.ADMINISTER,
+            _ -> ApiResponse.json(customers.all().stream().map(DeliveryRoutes::jsonOf).toList())),
+        Route.get(PUSHED, UserAction.ADMINISTER, _ -> pushed()),
+        Route.post(PERMITS, UserAction.ADMINISTER, this::permit),
         Route.post(CUSTOMERS, UserAction.ADMINISTER, this::setCustomer),
         Route.post(PROVIDER, UserAction.ADMINISTER, this::setProvider),
         Route.get(PROGRESS, UserAction.ADMINISTER, _ -> ApiResponse.json(progress.read())),
@@ -83,7 +99,7 @@ public final class DeliveryRoutes implements Feature {
         Route.post(
             TURN,
             UserAction.ADMINISTER,
-            request -> ApiResponse.json(turnFor(request.json(Heartbeat.class)))));
+            request -> ApiResponse.json(turns.turnFor(request.json(TurnQueue.Heartbeat.class)))));
   }
 
   @Override
@@ -92,26 +108,65 @@ public final class DeliveryRoutes implements Feature {
     meters.add(
         "delivery_lag_seconds",
         "How long the slowest customer has waited, if a deliverer reports here",
-        () -> inTurn().map(Heartbeat::lagSeconds).orElse(0L));
+        () -> turns.first().map(TurnQueue.Heartbeat::lagSeconds).orElse(0L));
     meters.add(
-        "deliverer_silent_seconds",
-        "Since a deliverer last reported here",
-        () -> silence().toSeconds());
+        "deliverer_silent_seconds", "Since a deliverer last reported here", turns::silentSeconds);
   }
 
   private ApiResponse setCustomer(ApiRequest request)
       throws InterruptedException, CoreBusyException {
     Customer.Terms terms = checked(request.json(Customer.Terms.class));
-    String cursor = feed.recentCursor();
-    // An earlier purchase is dated to end only once every node has surely heard of the change.
-    Instant inForceAt = clock.instant().plus(ClockSkew.DIFFER_BY_AT_MOST.multipliedBy(2));
-    Customer customer =
-        customers.set(
-            terms, new FeedPlace(cursor, inForceAt), () -> stalls.refuseIfHeldUp(request));
-    if (!customer.earlier().isEmpty()) {
-      Thread.sleep(Duration.between(clock.instant(), inForceAt));
+    FeedPlace present = feed.recentPlace();
+    long beganNanos = System.nanoTime();
+    Customers.Tagged set =
+        customers.set(terms, request.isOn("new-secret"), present, tag -> checkMatch(request, tag));
+    // Neither a wrong time of day nor a suspension alone can make this too early.
+    InstantSource end =
+        () ->
+            Collections.max(
+                    List.of(
+                        clock.instant(), present.at().plusNanos(System.nanoTime() - beganNanos)))
+                .plus(CLOCK_MARGIN);
+    if (!customers.endEarlierPurchases(terms.name(), end).earlier().isEmpty()) {
+      // So that whatever is signed off after the answer comes after that end.
+      Thread.sleep(CLOCK_MARGIN);
     }
-    return ApiResponse.json(customer);
+    return ApiResponse.json(jsonOf(set)).with("ETag", set.tag());
+  }
+
+  private static void checkMatch(ApiRequest request, String tag) {
+    List<String> given = request.headers("If-Match");
+    if (given.isEmpty()) {
+      throw new HttpProblem(
+          428, "This customer has a record. To replace it, send its tag in If-Match.");
+    } else if (!given.contains(tag)) {
+      throw new HttpProblem(412, "This customer's record has changed. Look at it, and try again.");
+    }
+  }
+
+  private static ObjectNode jsonOf(Customers.Tagged it) {
+    return Json.MAPPER.<ObjectNode>valueToTree(it.customer()).put("tag", it.tag());
+  }
+
+  private ApiResponse pushed() throws InterruptedException, CoreBusyException {
+    CustomerRecords records = customers.current(feeds.current().feed().statementsInReach());
+    var from = new TreeMap<String, FeedPlace>();
+    records
+        .pushed()
+        .forEach(it -> from.put(it.terms().name(), Objects.requireNonNull(it.pushFrom())));
+    // A node with an empty disk may not have heard yet that there are records.
+    return ApiResponse.json(new Pushed(from, records.isConfirmed() && !records.byName().isEmpty()));
+  }
+
+  private ApiResponse permit(ApiRequest request) throws InterruptedException, CoreBusyException {
+    PushPermit.Claim claim = request.json(PushPermit.Claim.class);
+    check(
+        Stream.of(claim.story(), claim.id()).allMatch(it -> it != null && Names.isValid(it)),
+        "A claim names a story and a sign-off.");
+    FeedAfterRebuilds.Current wire = feeds.current();
+    return ApiResponse.json(
+        new PushPermits(wire.store(), wire.feed())
+            .grant(claim, () -> customers.current(wire.feed().statementsInReach())));
   }
 
   private ApiResponse setProvider(ApiRequest request)
@@ -128,23 +183,6 @@ public final class DeliveryRoutes implements Feature {
     return ApiResponse.json(Map.of());
   }
 
-  private synchronized Turn turnFor(Heartbeat beat) {
-    boolean isYours = inTurn().map(it -> it.deliverer == beat.deliverer).orElse(true);
-    if (isYours) {
-      last = Optional.of(beat);
-      lastNanos = System.nanoTime();
-    }
-    return new Turn(isYours);
-  }
-
-  private synchronized Optional<Heartbeat> inTurn() {
-    return last.filter(it -> !it.isLeaving && silence().compareTo(TURN_TIME) < 0);
-  }
-
-  private synchronized Duration silence() {
-    return Duration.ofNanos(System.nanoTime() - lastNanos);
-  }
-
   private static Customer.Terms checked(Customer.Terms terms) {
     checkName(terms.name());
     Customer.Purchase bought = terms.purchase();
@@ -154,6 +192,13 @@ public final class DeliveryRoutes implements Feature {
                 <= MAX_NAMES,
         "A purchase has at most " + MAX_NAMES + " desks, languages and subjects.");
     bought.desks().forEach(DeliveryRoutes::checkName);
+    check(
+        Stream.concat(Stream.of(terms.name()), bought.desks().stream())
+            .noneMatch(UNSEEN_EDGE.asPredicate()),
+        "A name or a desk cannot begin or end with a space, or an invisible character.");
+    check(
+        bought.desks().stream().noneMatch(it -> it.contains(",")),
+        "A desk has no comma. Give each desk by itself.");
     check(
         bought.languages().stream().allMatch(DeskFields::isLanguageTag),
         "A language is a tag such as en or pt-BR.");

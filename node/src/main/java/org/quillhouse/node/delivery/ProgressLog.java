@@ -9,12 +9,18 @@ import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.sync.Names;
 import org.quillhouse.text.edit.Edit;
+import tools.jackson.databind.DeserializationFeature;
+import tools.jackson.databind.ObjectReader;
 
 /// Keeps the [DeliveryProgress] in a row of small internal stories, so that saving it never loads a
 /// long one. Every entry is true, and an older one only makes items repeat, so entries need no
 /// agreed order. For any thread but the core's.
 final class ProgressLog {
   private static final int FULL_ENTRIES = 128;
+  private static final ObjectReader READER =
+      Json.MAPPER
+          .readerFor(DeliveryProgress.class)
+          .without(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
 
   private final StatementStore store;
 
@@ -30,7 +36,7 @@ final class ProgressLog {
     return store.read(idOf(lastVolume())).stream()
         .map(Edit.SignOff::statement)
         .max(Comparator.naturalOrder())
-        .map(it -> Json.MAPPER.readValue(it.substring(it.indexOf(' ') + 1), DeliveryProgress.class))
+        .map(it -> READER.<DeliveryProgress>readValue(it.substring(it.indexOf(' ') + 1)))
         .orElse(new DeliveryProgress(List.of()));
   }
 

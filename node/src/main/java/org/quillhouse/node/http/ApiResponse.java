@@ -22,6 +22,7 @@ public record ApiResponse(
     boolean isShared,
     @Nullable LongBody longBody) {
   public static final String TEXT = "text/plain; charset=utf-8";
+  public static final String HTML = "text/html; charset=utf-8";
   public static final String JSON = "application/json";
 
   private static final Pattern ACCEPTS_GZIP =
@@ -45,8 +46,11 @@ public record ApiResponse(
 
   /// A fragment. If a browser opens it by itself, nothing in it may run or load.
   public static ApiResponse html(String html) {
-    return of("text/html; charset=utf-8", html.getBytes(UTF_8))
-        .with("Content-Security-Policy", "default-src 'none'; sandbox");
+    return of(HTML, html.getBytes(UTF_8)).inert();
+  }
+
+  public ApiResponse inert() {
+    return with("Content-Security-Policy", "default-src 'none'; sandbox");
   }
 
   public static ApiResponse json(Object value) {

@@ -1,5 +1,8 @@
 package org.quillhouse.node.ledger;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -9,40 +12,63 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.node.config.ChecksummedJson;
+import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.orders.AdminWriteQuorum;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.ledger.Ledger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// A ledger of settings, which seldom changes and which every node needs, even while its homes are
-/// down. Each node keeps what it last made of it. A change is announced in the [GossipMap], which
-/// has only a number, so a cluster that has none of these settings reads nothing. For any thread
-/// but the core's.
+/// down. Each node keeps what it last read, on its disk too. A change is announced in the
+/// [GossipMap], which has only a number, so a cluster that has none of these settings reads
+/// nothing. For any thread but the core's.
 public final class CachedLedger<T> {
+  private static final Logger LOG = LoggerFactory.getLogger(CachedLedger.class);
   private static final String PREFIX = Names.INTERNAL + "settings.";
 
   /// For a change whose node died before it could announce it.
   private static final Duration MAX_AGE = Duration.ofSeconds(10);
 
-  private record Known<T>(GossipMap.@Nullable Entry announcement, long readAtNanos, T value) {}
+  private record Known<T>(
+      GossipMap.@Nullable Entry announcement, long readAtNanos, long fingerprint, T value) {}
+
+  private record Stored(
+      GossipMap.@Nullable Entry announcement, long fingerprint, List<String> entries) {}
 
   private final String story;
+  private final Path file;
   private final Ledgers ledgers;
   private final AdminWriteQuorum quorum;
   private final Function<List<String>, T> meaning;
   private final AtomicBoolean isRefreshing = new AtomicBoolean();
   private final AtomicReference<Known<T>> known;
 
+  /// @param data the node's data folder
   /// @param meaning of the entries, earliest first
   public CachedLedger(
-      String name, Ledgers ledgers, AdminWriteQuorum quorum, Function<List<String>, T> meaning) {
+      String name,
+      Ledgers ledgers,
+      AdminWriteQuorum quorum,
+      Path data,
+      Function<List<String>, T> meaning) {
     this.ledgers = ledgers;
     this.quorum = quorum;
     this.meaning = meaning;
     story = PREFIX + name;
-    known = new AtomicReference<>(new Known<>(null, System.nanoTime(), meaning.apply(List.of())));
+    file = data.resolve(name + ".json");
+    Stored stored = storedIn(file);
+    known =
+        new AtomicReference<>(
+            new Known<>(
+                stored.announcement,
+                System.nanoTime(),
+                stored.fingerprint,
+                meaning.apply(stored.entries)));
   }
 
   /// What a restored cluster must be told, if its backup has this story.
@@ -52,7 +78,7 @@ public final class CachedLedger<T> {
 
   /// With every change that this node has heard of. Throws a 503 if it has been unable to read one.
   public T get() throws InterruptedException, CoreBusyException {
-    return isBehind() ? read() : lastKnown();
+    return isBehind() ? read(ledgers) : lastKnown();
   }
 
   /// What [#get] last gave. It waits for nothing, so the core may call it too, and it has a change
@@ -78,7 +104,18 @@ public final class CachedLedger<T> {
     return meaningOf(ledger);
   }
 
-  private boolean isBehind() {
+  /// With every change that was made before this call. Throws a 503 if its homes are out of reach.
+  public T readFrom(StatementStore store) throws InterruptedException, CoreBusyException {
+    return read(new Ledgers(store));
+  }
+
+  /// Whether this node has heard that there are any such settings.
+  public boolean isAnnounced() {
+    return quorum.orders().get(story) != null;
+  }
+
+  /// Whether this node has heard of a change that it has not read.
+  public boolean isBehind() {
     return !Objects.equals(last().announcement, quorum.orders().get(story));
   }
 
@@ -86,20 +123,55 @@ public final class CachedLedger<T> {
     return Objects.requireNonNull(known.get());
   }
 
-  private T read() throws InterruptedException, CoreBusyException {
-    var fresh =
-        new Known<>(quorum.orders().get(story), System.nanoTime(), meaningOf(ledgers.read(story)));
-    known.updateAndGet(old -> fresh.readAtNanos - old.readAtNanos > 0 ? fresh : old);
-    return fresh.value;
+  private T read(Ledgers from) throws InterruptedException, CoreBusyException {
+    GossipMap.Entry announcement = quorum.orders().get(story);
+    long beganNanos = System.nanoTime();
+    Ledger ledger = from.read(story);
+    Known<T> last = last();
+    T value = ledger.fingerprint() == last.fingerprint ? last.value : meaningOf(ledger);
+    keep(new Known<>(announcement, beganNanos, ledger.fingerprint(), value), ledger);
+    return value;
+  }
+
+  private synchronized void keep(Known<T> fresh, Ledger ledger) {
+    Known<T> old = last();
+    if (fresh.readAtNanos - old.readAtNanos <= 0) {
+      return;
+    }
+    known.set(fresh);
+    if (fresh.fingerprint != old.fingerprint
+        || !Objects.equals(fresh.announcement, old.announcement)) {
+      try {
+        ChecksummedJson.write(
+            file, new Stored(fresh.announcement, fresh.fingerprint, valuesIn(ledger)));
+      } catch (IOException e) {
+        LOG.warn("Cannot write {}: {}", file, e.toString());
+      }
+    }
+  }
+
+  private static Stored storedIn(Path file) {
+    if (Files.exists(file)) {
+      try {
+        return ChecksummedJson.read(file, Stored.class);
+      } catch (SetupException e) {
+        LOG.warn("{}; it is read again from the cluster", e.getMessage());
+      }
+    }
+    return new Stored(null, 0, List.of());
   }
 
   private T meaningOf(Ledger ledger) {
-    return meaning.apply(ledger.entries().stream().map(Ledger.Entry::value).toList());
+    return meaning.apply(valuesIn(ledger));
+  }
+
+  private static List<String> valuesIn(Ledger ledger) {
+    return ledger.entries().stream().map(Ledger.Entry::value).toList();
   }
 
   private void refresh() {
     try {
-      read();
+      read(ledgers);
     } catch (HttpProblem | CoreBusyException | InterruptedException _) {
       // The next caller tries again.
     } finally {

@@ -47,7 +47,7 @@ public final class FeedAfterRebuilds {
   private static final int MAX_LEFT_OUT = 16;
 
   /// The feed as it is after `rebuild`, and until the next.
-  record Current(long rebuild, SignOffStore store, Feed feed) {}
+  public record Current(long rebuild, SignOffStore store, Feed feed) {}
 
   /// Another node has finished this repair, or a later rebuild needs one of its own.
   private static final class Superseded extends RuntimeException {
@@ -85,7 +85,7 @@ public final class FeedAfterRebuilds {
     current();
   }
 
-  synchronized Current current() {
+  public synchronized Current current() {
     long rebuild = rebuilds.latest();
     if (rebuild != current.rebuild()) {
       current = feedAfter(rebuild);

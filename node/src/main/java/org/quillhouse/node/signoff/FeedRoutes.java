@@ -4,15 +4,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quillhouse.node.config.ClusterSecret;
@@ -25,11 +24,13 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.signoff.customer.Customer;
+import org.quillhouse.node.signoff.customer.CustomerRecords;
 import org.quillhouse.node.signoff.customer.Customers;
 import org.quillhouse.node.signoff.customer.Entitlement;
 import org.quillhouse.node.signoff.customer.FeedPlace;
 import org.quillhouse.node.signoff.feed.Feed;
 import org.quillhouse.node.signoff.feed.FeedCursor;
+import org.quillhouse.node.signoff.feed.Readership;
 import org.quillhouse.node.signoff.feed.RevisionOrder;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffSummary;
@@ -41,6 +42,7 @@ import org.quillhouse.sync.node.feature.SignOffNews;
 /// to get each item. Either may wait for the next item.
 public final class FeedRoutes implements Feature {
   public static final String PUSHES_PATH = "/api/delivery/feed";
+  public static final String RESTORED_PATH = "/api/delivery/restored-place";
 
   /// Less than a load balancer usually waits for an answer.
   private static final int MAX_WAIT_SECONDS = 25;
@@ -48,19 +50,18 @@ public final class FeedRoutes implements Feature {
   /// Nothing announces the end of an embargo, and an announcement can be lost.
   private static final Duration RECHECK_TIME = Duration.ofSeconds(1);
 
-  /// One sign-off, and the customers with a URL that are to get it.
+  /// One sign-off, and the customers with a URL that may be owed it. Its permit decides.
   public record Push(
-      String id, String story, String uri, int revision, SignOffKind kind, Set<String> customers) {}
+      String id, String story, String uri, int revision, SignOffKind kind, Set<String> customers) {
+    public Push withoutCustomers() {
+      return new Push(id, story, uri, revision, kind, Set.of());
+    }
+  }
 
   /// @param place is after these items. Its time holds only if the page `isEnd`.
   /// @param isEnd whether there is no more, and nothing is delayed
   /// @param customers all that have a URL
   public record Pushes(List<Push> items, FeedPlace place, boolean isEnd, Set<String> customers) {}
-
-  private interface Filter {
-    List<SignOffSummary> apply(List<SignOffSummary> items)
-        throws InterruptedException, CoreBusyException;
-  }
 
   private final FeedAfterRebuilds feeds;
   private final Customers customers;
@@ -90,9 +91,13 @@ public final class FeedRoutes implements Feature {
         Route.get(
             "/api/wire",
             UserAction.READ_WIRE,
-            clock.caughtUp(
-                request -> ApiResponse.json(await(request, items -> boughtOf(items, request))))),
-        Route.get(PUSHES_PATH, UserAction.ADMINISTER, clock.caughtUp(this::pushes)));
+            clock.caughtUp(request ->
+                ApiResponse.json(
+                    await(
+                        request,
+                        feed -> customers.readershipOf(request, feed.statementsInReach()))))),
+        Route.get(PUSHES_PATH, UserAction.ADMINISTER, clock.caughtUp(this::pushes)),
+        Route.query(RESTORED_PATH, UserAction.ADMINISTER, this::placeAfterRestore));
   }
 
   /// Polls that are being answered, or wait for a turn.
@@ -101,29 +106,46 @@ public final class FeedRoutes implements Feature {
   }
 
   /// Where a customer that begins now begins.
-  public String recentCursor() throws InterruptedException, CoreBusyException {
+  public FeedPlace recentPlace() throws InterruptedException, CoreBusyException {
     clock.newReadings().await();
     FeedAfterRebuilds.Current current = feeds.current();
-    return cursors.sign(current.feed().recent(clock.instant()).encode(), current.rebuild());
+    Instant now = clock.instant();
+    return new FeedPlace(cursors.sign(current.feed().recent(now).encode(), current.rebuild()), now);
+  }
+
+  /// Makes a place in this feed of one that was saved before a restore.
+  private ApiResponse placeAfterRestore(ApiRequest request)
+      throws InterruptedException, CoreBusyException {
+    FeedPlace old = request.json(FeedPlace.class);
+    if (old.cursor() == null || old.at() == null) {
+      throw HttpProblem.badRequest("A place has a cursor and a time.");
+    }
+    FeedAfterRebuilds.Current current = feeds.current();
+    FeedCursor cursor =
+        current.feed().afterRestore(CursorSignatures.unchecked(old.cursor()), old.at());
+    return ApiResponse.json(
+        new FeedPlace(cursors.sign(cursor.encode(), current.rebuild()), old.at()));
   }
 
   private ApiResponse pushes(ApiRequest request) throws InterruptedException, CoreBusyException {
     Instant asked = clock.instant();
-    Feed.Page page = await(request, items -> items);
-    List<Customer> pushed = customers.all().stream().filter(it -> it.pushFrom() != null).toList();
+    Feed.Page page = await(request, _ -> Readership.EVERYBODY);
+    CustomerRecords records = customers.current(feeds.current().feed().statementsInReach());
+    List<Customer> pushed = records.pushed();
     var items = new ArrayList<Push>();
     Map<String, SignOffs> ledgers = ledgersOf(page.items());
     Instant caughtUpAt = Instant.ofEpochSecond(numberIn(request, "caught-up"));
-    entitlementsTo(RevisionOrder.withoutGaps(page.items(), ledgers, caughtUpAt), ledgers)
-        .forEach((item, entitlement) ->
-            items.add(
-                new Push(
-                    item.id(),
-                    item.story(),
-                    item.uri(),
-                    item.revision(),
-                    item.kind(),
-                    namesOf(pushed.stream().filter(entitlement::includes)))));
+    for (SignOffSummary item : RevisionOrder.withoutGaps(page.items(), ledgers, caughtUpAt)) {
+      var entitlement =
+          Entitlement.to(item.id(), Objects.requireNonNull(ledgers.get(item.story())));
+      Set<String> owed =
+          namesOf(
+              pushed.stream()
+                  .filter(it ->
+                      records.shareOf(it.terms().name(), entitlement)
+                          != Readership.Share.LEFT_OUT));
+      items.add(new Push(item.id(), item.story(), item.uri(), item.revision(), item.kind(), owed));
+    }
     return ApiResponse.json(
         new Pushes(
             items,
@@ -136,17 +158,6 @@ public final class FeedRoutes implements Feature {
     return some.map(it -> it.terms().name()).collect(Collectors.toSet());
   }
 
-  private List<SignOffSummary> boughtOf(List<SignOffSummary> items, ApiRequest request)
-      throws InterruptedException, CoreBusyException {
-    Optional<Customer> customer = items.isEmpty() ? Optional.empty() : customers.limiting(request);
-    return customer.isEmpty()
-        ? items
-        : entitlementsTo(items, ledgersOf(items)).entrySet().stream()
-            .filter(it -> it.getValue().includes(customer.get()))
-            .map(Map.Entry::getKey)
-            .toList();
-  }
-
   private Map<String, SignOffs> ledgersOf(List<SignOffSummary> items)
       throws InterruptedException, CoreBusyException {
     var ledgers = new HashMap<String, SignOffs>();
@@ -156,19 +167,9 @@ public final class FeedRoutes implements Feature {
     return ledgers;
   }
 
-  private static Map<SignOffSummary, Entitlement> entitlementsTo(
-      List<SignOffSummary> items, Map<String, SignOffs> ledgers) {
-    var entitlements = new LinkedHashMap<SignOffSummary, Entitlement>();
-    for (SignOffSummary item : items) {
-      SignOffs signOffs = Objects.requireNonNull(ledgers.get(item.story()));
-      entitlements.put(item, Entitlement.to(item.id(), signOffs));
-    }
-    return entitlements;
-  }
-
   /// The first page that has an item or more after it, or else the last one within the request's
   /// `wait`.
-  private Feed.Page await(ApiRequest request, Filter filter)
+  private Feed.Page await(ApiRequest request, Function<Feed, Readership> readership)
       throws InterruptedException, CoreBusyException {
     long deadlineNanos =
         System.nanoTime()
@@ -177,10 +178,7 @@ public final class FeedRoutes implements Feature {
     while (true) {
       CountDownLatch news = Objects.requireNonNull(nextSignOff.get());
       String from = cursor;
-      Feed.Page page =
-          polls.serve(
-              request,
-              () -> after(from, Instant.ofEpochSecond(numberIn(request, "since")), filter));
+      Feed.Page page = polls.serve(request, () -> after(from, readership));
       long leftNanos = deadlineNanos - System.nanoTime();
       if (!page.items().isEmpty() || page.more() || leftNanos <= 0 || request.isAbandoned()) {
         return page;
@@ -194,22 +192,19 @@ public final class FeedRoutes implements Feature {
     }
   }
 
-  private Feed.Page after(String given, Instant since, Filter filter)
+  private Feed.Page after(String given, Function<Feed, Readership> readership)
       throws InterruptedException, CoreBusyException {
     Instant now = clock.instant();
     FeedAfterRebuilds.Current current = feeds.current();
     FeedCursor cursor =
         switch (given) {
-          case "" -> new FeedCursor(Feed.beginning(now).lanes(), since);
+          case "" -> Feed.beginning(now);
           case "recent" -> current.feed().recent(now);
           default -> feeds.resume(cursors.check(given, current.feed()), current);
         };
-    Feed.Page page = current.feed().after(cursor, now);
+    Feed.Page page = current.feed().after(cursor, readership.apply(current.feed()), now);
     return new Feed.Page(
-        filter.apply(page.items()),
-        cursors.sign(page.cursor(), current.rebuild()),
-        page.more(),
-        page.delayed());
+        page.items(), cursors.sign(page.cursor(), current.rebuild()), page.more(), page.delayed());
   }
 
   private static long numberIn(ApiRequest request, String name) {

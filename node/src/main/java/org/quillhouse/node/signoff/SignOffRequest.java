@@ -125,8 +125,9 @@ record SignOffRequest(
       String by,
       SignOffs signOffs,
       VersionedText.@Nullable Range proof,
-      Instant now,
+      WireRules rules,
       long rebuild) {
+    Instant now = rules.now();
     String key = key(signOffs.story(), by);
     Optional<SignOffRecord> followed = followedIn(signOffs);
     var signOff =
@@ -140,7 +141,7 @@ record SignOffRequest(
             kind,
             follows,
             followed.map(SignOffRecord::origin).orElse(new SignOffRecord.Origin(key, signedAt)),
-            followed.map(it -> WireRules.revisionAfter(signOffs, it)).orElse(1),
+            followed.map(it -> rules.revisionAfter(signOffs, it)).orElse(1),
             words == null || proof == null ? null : words.shortened().withHtml(proof.html()),
             proof == null ? new TreeMap<>() : proof.fields(),
             reasonOrEmpty(),

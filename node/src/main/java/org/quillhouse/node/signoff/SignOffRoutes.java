@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.quillhouse.node.access.AccessLists;
@@ -20,10 +21,9 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
-import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.node.signoff.customer.Customers;
-import org.quillhouse.node.signoff.customer.Entitlement;
 import org.quillhouse.node.signoff.feed.Publisher;
+import org.quillhouse.node.signoff.feed.Readership;
 import org.quillhouse.node.signoff.feed.SignedTextStore;
 import org.quillhouse.node.signoff.item.Fate;
 import org.quillhouse.node.signoff.item.SignOffRecord;
@@ -33,7 +33,6 @@ import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.replica.HeapBudget;
-import org.quillhouse.sync.node.replica.HeapLoan;
 
 /// The requests of editors and wire systems. Only a proof, a first attempt to sign words off, and a
 /// request for words that were lost read the story's text. Each kind of request has its own
@@ -61,6 +60,7 @@ public final class SignOffRoutes implements Feature {
   private final ConcurrencyLimit lookUps = new ConcurrencyLimit(32);
   private final ConcurrencyLimit shortWords = new ConcurrencyLimit(32);
   private final ConcurrencyLimit longWords = new ConcurrencyLimit(2);
+  private final Semaphore slowReaders = new Semaphore(2);
   private final ConcurrencyLimit lists = new ConcurrencyLimit(16);
   private final ConcurrencyLimit editorsLists = new ConcurrencyLimit(16);
   private final ConcurrencyLimit proofs = new ConcurrencyLimit(4);
@@ -259,7 +259,8 @@ public final class SignOffRoutes implements Feature {
               signOff,
               new SignedTextStore(feeds.current().store()),
               words -> inDrafts(request.user(), signOff.story(), words),
-              new HeapLoan(heapBudget))) {
+              heapBudget,
+              slowReaders)) {
         return bodies.areEmpty()
             ? form.of(bodies)
             : (bodies.areShort() ? shortWords : longWords).serve(request, () -> form.of(bodies));
@@ -307,10 +308,7 @@ public final class SignOffRoutes implements Feature {
       throws InterruptedException, CoreBusyException {
     SignOffs signOffs = signOffsOf(request.name("story"));
     SignOffRecord signOff = signOffs.find(request.name("id")).orElseThrow(CustomerAccess::notFound);
-    Optional<Customer> customer = customers.limiting(request);
-    if (customer.isPresent() && !Entitlement.to(signOff.id(), signOffs).includes(customer.get())) {
-      throw CustomerAccess.notFound();
-    }
+    checkBought(request, signOff, signOffs);
     if (!request.may(UserAction.READ_OFF_THE_WIRE)) {
       try {
         new CustomerAccess(publisher(), clock).check(signOffs, signOff);
@@ -321,8 +319,23 @@ public final class SignOffRoutes implements Feature {
         }
         throw problem;
       }
+      if (signOff.embargo().isPresent()) {
+        // The purchase may have ended, and then the embargo, while this request was under way.
+        checkBought(request, signOff, signOffs);
+      }
       return signOffs.forCustomers(signOff.id());
     }
     return signOff;
+  }
+
+  private void checkBought(ApiRequest request, SignOffRecord signOff, SignOffs signOffs)
+      throws InterruptedException, CoreBusyException {
+    Readership readership =
+        customers.readershipOf(request, feeds.current().feed().statementsInReach());
+    switch (readership.read().shareOf(signOff.id(), signOffs)) {
+      case GIVEN -> {}
+      case LEFT_OUT -> throw CustomerAccess.notFound();
+      case DELAYED -> throw HttpProblem.notNow("The customers' records are out of reach.");
+    }
   }
 }

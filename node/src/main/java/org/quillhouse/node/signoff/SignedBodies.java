@@ -1,16 +1,21 @@
 package org.quillhouse.node.signoff;
 
+import java.io.ByteArrayOutputStream;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.http.LongBody;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.signoff.feed.SignedTextStore;
 import org.quillhouse.node.signoff.item.NewsMl;
 import org.quillhouse.node.signoff.item.Ninjs;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignedText;
+import org.quillhouse.node.signoff.item.SlicedForm;
+import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapLoan;
 import org.quillhouse.text.format.FormattedText;
 import org.quillhouse.text.format.Html;
@@ -36,15 +41,25 @@ final class SignedBodies implements AutoCloseable {
   private final SignedText words;
   private final SignedTextStore store;
   private final Drafts drafts;
+  private final HeapBudget heapBudget;
+  private final Semaphore slowReaders;
   private final HeapLoan loan;
   private long characters;
 
-  SignedBodies(SignOffRecord signOff, SignedTextStore store, Drafts drafts, HeapLoan loan) {
+  /// @param slowReaders has a permit for each answer that may keep its words until it has been read
+  SignedBodies(
+      SignOffRecord signOff,
+      SignedTextStore store,
+      Drafts drafts,
+      HeapBudget heapBudget,
+      Semaphore slowReaders) {
     this.signOff = signOff;
     words = Objects.requireNonNullElse(signOff.words(), NO_WORDS);
     this.store = store;
     this.drafts = drafts;
-    this.loan = loan;
+    this.heapBudget = heapBudget;
+    this.slowReaders = slowReaders;
+    loan = new HeapLoan(heapBudget);
   }
 
   boolean areEmpty() {
@@ -60,7 +75,10 @@ final class SignedBodies implements AutoCloseable {
   }
 
   ApiResponse asHtml() throws InterruptedException, CoreBusyException {
-    return ApiResponse.html(html(words.htmlSha256() == null ? text() : ""));
+    if (words.htmlSha256() != null) {
+      return ApiResponse.html(html(""));
+    }
+    return answerWith(ApiResponse.HTML, SlicedForm.html(text())).inert();
   }
 
   ApiResponse asNinjs() throws InterruptedException, CoreBusyException {
@@ -70,12 +88,36 @@ final class SignedBodies implements AutoCloseable {
   }
 
   ApiResponse asNewsMl() throws InterruptedException, CoreBusyException {
-    return ApiResponse.of(NewsMl.CONTENT_TYPE, NewsMl.of(signOff, text()));
+    return answerWith(NewsMl.CONTENT_TYPE, NewsMl.of(signOff, text()));
   }
 
   @Override
   public void close() {
     loan.close();
+  }
+
+  private ApiResponse answerWith(String type, SlicedForm form) {
+    long length = areShort() ? 0 : form.length();
+    if (length > Math.min(LongBody.MAX_WHOLE_BYTES, heapBudget.mostTextBytes())) {
+      return ApiResponse.of(type, new LongBody(length, form, this::tryHoldText));
+    }
+    borrowFor(2 * length / BYTES_A_CHARACTER);
+    var whole = new ByteArrayOutputStream((int) length);
+    form.forEach(whole::writeBytes);
+    return ApiResponse.of(type, whole.toByteArray());
+  }
+
+  private Optional<Runnable> tryHoldText() {
+    var held = new HeapLoan(heapBudget);
+    if (!held.tryGrowTo(Math.min(4L * words.length(), 2 * heapBudget.mostTextBytes()))
+        || !slowReaders.tryAcquire()) {
+      held.close();
+      return Optional.empty();
+    }
+    return Optional.of(() -> {
+      held.close();
+      slowReaders.release();
+    });
   }
 
   private String text() throws InterruptedException, CoreBusyException {

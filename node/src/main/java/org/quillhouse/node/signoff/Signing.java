@@ -86,7 +86,8 @@ record Signing(
     limit.check(request, attempt.user, known, clock.instant());
     SignedText words = request.words();
     if (words == null) {
-      return request.toRecord(attempt.user, known, null, clock.instant(), rebuild);
+      return request.toRecord(
+          attempt.user, known, null, publisher.rulesFor(known, clock.instant()), rebuild);
     }
     request.checkTime(clock.instant(), store.lastLossOf(known.story()).at());
     // The ledger would refuse them too, but only after they had been stored.
@@ -96,7 +97,9 @@ record Signing(
       throw objection.get();
     }
     VersionedText.Range proof = attempt.source.prove(words);
-    SignOffRecord signOff = request.toRecord(attempt.user, known, proof, clock.instant(), rebuild);
+    SignOffRecord signOff =
+        request.toRecord(
+            attempt.user, known, proof, publisher.rulesFor(known, clock.instant()), rebuild);
     // The record is kept in its ledger, and twice in the feed log.
     List<String> bodies = Stream.of(proof.text(), proof.html()).filter(Objects::nonNull).toList();
     store.chargeStory(

@@ -2,6 +2,7 @@ package org.quillhouse.node.topics;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -39,12 +40,13 @@ public final class MediaTopics implements Feature {
 
   private final CachedLedger<Map<String, Topic>> ledger;
 
-  public MediaTopics(Ledgers ledgers, AdminWriteQuorum quorum) {
+  public MediaTopics(Ledgers ledgers, AdminWriteQuorum quorum, Path data) {
     ledger =
         new CachedLedger<>(
             "topics",
             ledgers,
             quorum,
+            data,
             entries -> entries.isEmpty() ? Map.of() : topicsIn(entries.getLast()));
   }
 

@@ -4,10 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.node.signoff.customer.Customer.Purchase;
+import org.quillhouse.node.signoff.customer.CustomerRecords;
 import org.quillhouse.node.signoff.customer.Entitlement;
+import org.quillhouse.node.signoff.feed.Readership;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 
@@ -60,6 +64,66 @@ class EntitlementTest {
 
     assertThat(gets(customer, wire.sign(wire.next(SignOffKind.KILL, before)))).isTrue();
     assertThat(gets(customer, wire.sign(wire.next(SignOffKind.KILL, after)))).isFalse();
+  }
+
+  @Test
+  void anUpdateThatWithdrawsACorrectionGoesToAllWhoWereOwedThat() {
+    SignOffSummary hold =
+        wire.sign(wire.next(SignOffKind.HOLD, sign(wire.release("riot"), "sport")));
+    SignOffSummary correction =
+        sign(wire.next(SignOffKind.CORRECTION, hold).until(FakeWire.EMBARGO), "world");
+    SignOffSummary moved =
+        sign(wire.next(SignOffKind.UPDATE, correction).until(FakeWire.EMBARGO), "world");
+
+    assertThat(gets(buying(desk("sport")), sign(wire.next(SignOffKind.UPDATE, moved), "world")))
+        .isTrue();
+  }
+
+  @Test
+  void aDeskThatWasDroppedUnderAnItemsEmbargoGivesNoneOfIt() {
+    SignOffSummary first = sign(wire.release("match").until(FakeWire.EMBARGO), "sport");
+    Customer customer =
+        buying(desk("world"), new Customer.Past(desk("sport"), wire.now.plusSeconds(1)));
+    wire.now = FakeWire.EMBARGO;
+
+    assertThat(gets(customer, sign(wire.next(SignOffKind.CORRECTION, first), "sport"))).isFalse();
+  }
+
+  @Test
+  void afterARestoreEverybodyGetsTheKillOfAnOlderItemButNotOfANewerOne() {
+    SignOffSummary older = sign(wire.release("crush"), "sport");
+    wire.now = wire.now.plusSeconds(60);
+    wire.restore(wire.snapshot());
+    SignOffSummary newer = sign(wire.release("crush"), "sport");
+
+    assertThat(gets(buying(desk("world")), wire.sign(wire.next(SignOffKind.KILL, older)))).isTrue();
+    assertThat(gets(buying(desk("world")), wire.sign(wire.next(SignOffKind.KILL, newer))))
+        .isFalse();
+  }
+
+  @Test
+  void recordsThatMayBeOldGiveOnlyKillsAndSkipNothing() {
+    FakeWire.Customer times = wire.customer();
+    SignOffSummary had = sign(wire.release("shares"), "markets");
+    times.poll();
+    sign(wire.release("bonds"), "markets");
+    List<String> sport =
+        Stream.generate(() -> sign(wire.release("match"), "sport").id()).limit(80).toList();
+    SignOffSummary kill = wire.sign(wire.next(SignOffKind.KILL, had));
+
+    times.readership = readerOf("markets", false);
+    assertThat(times.idsAt(wire.now)).containsExactly(kill.id());
+    assertThat(times.delayed).isGreaterThan(sport.size());
+
+    times.readership = readerOf("sport", true);
+    assertThat(times.idsAt(wire.now)).hasSameElementsAs(sport);
+    assertThat(times.delayed).isZero();
+  }
+
+  private static Readership readerOf(String desk, boolean isConfirmed) {
+    var records =
+        new CustomerRecords(new TreeMap<>(Map.of("times", buying(desk(desk)))), isConfirmed);
+    return () -> (id, signOffs) -> records.shareOf("times", Entitlement.to(id, signOffs));
   }
 
   private SignOffSummary sign(FakeWire.Ask ask, String desk) {

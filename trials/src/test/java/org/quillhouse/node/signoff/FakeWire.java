@@ -29,6 +29,7 @@ import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.feed.Feed;
 import org.quillhouse.node.signoff.feed.FeedCursor;
 import org.quillhouse.node.signoff.feed.FeedRepair;
+import org.quillhouse.node.signoff.feed.Readership;
 import org.quillhouse.node.signoff.feed.RestoredLedgers;
 import org.quillhouse.node.signoff.feed.SignOffStore;
 import org.quillhouse.node.signoff.item.SignOffKind;
@@ -205,7 +206,12 @@ public final class FakeWire {
   /// A wire system, which gets each page from a node that has just started.
   public final class Customer {
     public FeedCursor cursor = Feed.beginning(now);
+    public Readership readership = Readership.EVERYBODY;
     public int delayed;
+
+    public void beginWithRecent() {
+      cursor = run(() -> node().feed.recent(now));
+    }
 
     /// Reads to the end.
     public List<SignOffSummary> poll() {
@@ -216,7 +222,7 @@ public final class FakeWire {
       var items = new ArrayList<SignOffSummary>();
       Feed.Page page;
       do {
-        page = run(() -> nodes.get().feed.after(cursor, now));
+        page = run(() -> nodes.get().feed.after(cursor, readership, now));
         items.addAll(page.items());
         cursor = FeedCursor.parse(page.cursor());
         delayed = page.delayed();

@@ -191,6 +191,17 @@ class SigningTest {
     wire.sign(kill);
 
     assertThat(customer.idsAt(EMBARGO)).containsExactly(first.id(), kill.id());
+    assertThat(wire.withdrawnIn("rates")).isEmpty();
+    assertThat(wire.itemOf(first).tooLate()).containsExactly(first.id());
+  }
+
+  @Test
+  void aKillThatIsSignedAfterTheEmbargoIsNotCalledTooLate() {
+    SignOffSummary first = wire.sign(wire.release("rates").until(EMBARGO));
+    wire.now = EMBARGO;
+
+    wire.sign(wire.next(KILL, first));
+
     assertThat(wire.itemOf(first).tooLate()).isEmpty();
   }
 

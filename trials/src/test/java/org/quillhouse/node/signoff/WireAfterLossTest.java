@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.node.signoff.FakeWire.Ask;
@@ -250,7 +251,7 @@ class WireAfterLossTest {
     List<SignOffSummary> got = customer.poll();
     assertThat(got).extracting(SignOffSummary::id).doesNotContain(waiting.id());
     assertThat(got.getLast().kind()).isEqualTo(kind);
-    assertThat(got.getLast().revision()).isEqualTo(5);
+    assertThat(got.getLast().revision()).isEqualTo(waiting.revision() + 1);
     assertThat(wire.itemOf(first).latest()).isEqualTo(got.getLast().id());
   }
 
@@ -268,7 +269,23 @@ class WireAfterLossTest {
 
     assertThat(wire.signOffsOf("toll").summaryOf(correction.id()).conflictsWith())
         .containsExactly(update.id());
-    assertThat(wire.sign(wire.next(UPDATE, correction)).revision()).isEqualTo(3);
+    assertThat(wire.sign(wire.next(UPDATE, update)).revision()).isEqualTo(update.revision() + 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"KILL,true", "CORRECTION,true", "HOLD,false", "CORRECTION,false"})
+  void theNextRevisionPassesAllThatWereLost(SignOffKind kind, boolean isRestore) {
+    SignOffSummary first = wire.sign(wire.release("toll"));
+    var old = wire.snapshot();
+    int highest = wire.sign(wire.next(UPDATE, wire.sign(wire.next(UPDATE, first)))).revision();
+
+    for (int losses = 1; losses <= 2; losses++) {
+      wire.now = NOON.plusSeconds(60L * losses);
+      goBackTo(old, isRestore);
+      int next = wire.sign(wire.next(kind, first)).revision();
+      assertThat(next).isGreaterThan(highest);
+      highest = next;
+    }
   }
 
   @Test

@@ -161,7 +161,8 @@ final class AfterRecoverTest {
       }
       String update =
           desk.sign(first, "libel", approval("update", libel, 0, 5).put("follows", release));
-      desk.poll(first);
+      int highest =
+          desk.poll(first).stream().mapToInt(it -> it.get("revision").asInt()).max().orElseThrow();
 
       cluster.kill(first);
       cluster.restoreData(first, dir.resolve("disk"));
@@ -175,7 +176,7 @@ final class AfterRecoverTest {
         got.addAll(desk.poll(first));
         assertThat(got)
             .map(it -> it.get("revision") + " " + it.get("kind").asString())
-            .contains("3 kill");
+            .contains((highest + 1) + " kill");
       });
     }
   }
@@ -255,7 +256,11 @@ final class AfterRecoverTest {
   }
 
   static List<Node> homesOfTheFeed(LocalCluster cluster) {
-    int shard = Shards.DEFAULT.of("_wire.0");
+    return homesOf(cluster, "_wire.0");
+  }
+
+  static List<Node> homesOf(LocalCluster cluster, String internalStory) {
+    int shard = Shards.DEFAULT.of(internalStory);
     return cluster.homes(
         names().filter(it -> Shards.DEFAULT.of(it) == shard).findFirst().orElseThrow());
   }

@@ -9,9 +9,11 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.http.HttpRequest;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
 import org.junit.jupiter.api.AfterAll;
@@ -27,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.quillhouse.node.delivery.DeliveryProgress;
 import org.quillhouse.node.signoff.customer.FeedPlace;
+import org.quillhouse.trials.cluster.ClusterDirectory.Answer;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
 import tools.jackson.databind.json.JsonMapper;
@@ -124,7 +128,10 @@ class DeliveryTest {
     // A place from which the feed lacks the first, as it does while that is delayed.
     var place = new FeedPlace(eve.json("/wire?cursor=recent").get("cursor").asString(), caughtUpAt);
     String progress =
-        JsonMapper.shared().writeValueAsString(DeliveryProgress.of(Map.of("globe", place)));
+        JsonMapper.shared()
+            .writeValueAsString(
+                DeliveryProgress.of(
+                    Map.of("globe", new DeliveryProgress.Checkpoint(place, List.of()))));
     user("root", "admin", "n2").json("POST", "/delivery/progress", progress);
     String correction = eve.sign("outbreak", "correction", first);
     Process deliverer = deliverer();
@@ -164,6 +171,7 @@ class DeliveryTest {
     try {
       release("budget", "{'desk':'money'}");
       String first = release("final", "{'desk':'sport','language':'en','subjects':['15000000']}");
+      eventually(() -> assertThat(idsTakenBy("/times")).containsExactly(first));
       String update = eve.sign("final", "update", first);
       eventually(() -> assertThat(idsTakenBy("/times")).containsExactly(first, update));
       deliverers.add(deliverer());
@@ -193,6 +201,85 @@ class DeliveryTest {
       deliverers.forEach(Launcher::kill);
       receiver.stop(0);
     }
+  }
+
+  @Test
+  void aRecordIsReplacedOnlyWithItsOwnLatestTag() {
+    ApiUser admin = user("root", "admin", "n2");
+    String first = SignOffFixture.json(buy(admin, "markets", "")).get("tag").asString();
+    command("customer", "set", "another", "--desk", "arts");
+
+    assertThat(buy(admin, "sport", "").status()).isEqualTo(428);
+    String second = SignOffFixture.json(buy(admin, "sport", first)).get("tag").asString();
+    assertThat(buy(admin, "sport", first).status()).as("a retry").isEqualTo(200);
+    assertThat(buy(admin, "markets", second).status()).isEqualTo(200);
+    assertThat(buy(admin, "sport", first).status()).as("a held-up request").isEqualTo(412);
+    for (String misread : List.of("sport,world", "sport\u00a0")) {
+      assertThat(buy(admin, misread, "").status()).isEqualTo(400);
+    }
+  }
+
+  @Test
+  void aSecretIsReplacedOnlyOnRequest() {
+    String record = command("customer", "set", "leaky");
+
+    assertThat(command("customer", "set", "leaky")).isEqualTo(record);
+    assertThat(command("customer", "set", "leaky", "--new-secret")).isNotEqualTo(record);
+  }
+
+  @Test
+  void aDroppedDeskEndsOnlyAfterItsLastUseHoweverLongTheChangeWaits() {
+    ApiUser admin = user("root", "admin", "n2");
+    List<String> names = IntStream.range(0, 24).mapToObj(i -> "paper" + i).toList();
+    var tags = new HashMap<String, String>();
+    names.forEach(it ->
+        tags.put(it, SignOffFixture.json(buy(admin, it, "racing", "")).get("tag").asString()));
+
+    var lastInUse = new HashMap<String, Instant>();
+    List<Thread> changes =
+        names.stream()
+            .map(it ->
+                Thread.startVirtualThread(() -> buy(admin, it, "chess", tags.getOrDefault(it, ""))))
+            .toList();
+    while (changes.stream().anyMatch(Thread::isAlive)) {
+      Instant asked = Instant.now();
+      admin
+          .json("/customers")
+          .valueStream()
+          .filter(it -> it.get("terms").toString().contains("racing"))
+          .forEach(it -> lastInUse.put(it.at("/terms/name").asString(), asked));
+    }
+
+    assertThat(
+            admin
+                .json("/customers")
+                .valueStream()
+                .filter(it -> it.get("terms").toString().contains("chess")))
+        .hasSameSizeAs(names)
+        .allSatisfy(it ->
+            assertThat(Instant.parse(it.at("/earlier/0/until").asString()))
+                .isBetween(
+                    lastInUse.getOrDefault(it.at("/terms/name").asString(), Instant.EPOCH),
+                    Instant.now()));
+  }
+
+  private static Answer buy(ApiUser admin, String desk, String tag) {
+    return buy(admin, "mail", desk, tag);
+  }
+
+  private static Answer buy(ApiUser admin, String name, String desk, String tag) {
+    String terms =
+        "{'name':'%s','purchase':{'desks':['%s'],'languages':[],'subjects':[]},'push':'','format':'ninjs'}"
+            .formatted(name, desk)
+            .replace('\'', '"');
+    HttpRequest.Builder request =
+        cluster
+            .request(admin.node(), "/api/customers")
+            .POST(HttpRequest.BodyPublishers.ofString(terms));
+    if (!tag.isEmpty()) {
+      request.header("If-Match", tag);
+    }
+    return SignOffFixture.firstAnswer(() -> cluster.send(request.copy(), admin.token()).join());
   }
 
   private HttpServer startReceiver() throws IOException {
@@ -238,6 +325,10 @@ class DeliveryTest {
   }
 
   private static Process deliverer() {
+    return delivererOf(cluster);
+  }
+
+  static Process delivererOf(LocalCluster cluster) {
     return Launcher.start(
         Launcher.quillhouse(
                 List.of(Launcher.QUICK_START),

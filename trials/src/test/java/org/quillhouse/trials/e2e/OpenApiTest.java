@@ -88,8 +88,15 @@ class OpenApiTest {
         200);
     call("post /api/provider", Map.of("name", "The Agency"), 200);
     call("post /api/delivery/progress", Map.of("groups", List.of()), 200);
+    call("post /api/delivery/turn", Map.of("deliverer", 1, "ticket", 0, "lagSeconds", 0), 200);
     call(
-        "post /api/delivery/turn", Map.of("deliverer", 1, "lagSeconds", 0, "isLeaving", true), 200);
+        "post /api/delivery/permits",
+        Map.of("story", "verdict", "id", "none", "deliverer", 1, "memory", 1),
+        200);
+    var place =
+        Map.of(
+            "cursor", call("get /api/wire", "", 200).get("cursor"), "at", "2031-05-01T12:00:00Z");
+    call("post /api/delivery/restored-place", place, 200);
     call("post /api/revocations", Map.of("user", "mallory"), 200);
     call("post /api/archive/freeze", Map.of("story", "unused"), 200);
     call("post /api/archive", Map.of("story", "verdict", "successor", "verdict"), 400);

@@ -51,18 +51,27 @@ public record Customer(
     }
   }
 
-  public record Past(Purchase purchase, Instant until) {}
+  /// @param until is [#OPEN] until every node goes by the purchase that followed
+  public record Past(Purchase purchase, Instant until) {
+    static final Instant OPEN = Instant.parse("9999-01-01T00:00:00Z");
+
+    boolean isOpen() {
+      return until.equals(OPEN);
+    }
+  }
 
   /// Whether it has bought these words.
   public boolean hasBought(Map<String, String> fields) {
     return terms.purchase.covers(fields);
   }
 
-  /// Whether it can have fetched these words at any time since they were signed off.
+  /// Whether it can have fetched these words at any time since they came out.
   public boolean couldHaveHad(SignOffRecord words) {
     return hasBought(words.fields())
         || earlier.stream()
-            .anyMatch(
-                it -> words.takenAt().isBefore(it.until) && it.purchase.covers(words.fields()));
+            .anyMatch(it ->
+                words.takenAt().isBefore(it.until)
+                    && !words.isEmbargoedAt(it.until)
+                    && it.purchase.covers(words.fields()));
   }
 }

@@ -1,9 +1,11 @@
 package org.quillhouse.node.signoff.customer;
 
+import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -12,15 +14,17 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.ApiRequest;
-import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.ledger.CachedLedger;
 import org.quillhouse.node.ledger.Ledgers;
 import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.orders.AdminWriteQuorum;
+import org.quillhouse.node.signoff.feed.FeedLanes;
+import org.quillhouse.node.signoff.feed.Readership;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.node.topics.MediaTopics;
@@ -36,17 +40,30 @@ public final class Customers {
   /// One of the two is set.
   private record Entry(@Nullable Customer customer, @Nullable String provider) {}
 
-  private record Records(SortedMap<String, Customer> byName, String provider) {}
+  /// @param tags change whenever a customer's terms or secret do, and never come back
+  private record Records(
+      SortedMap<String, Customer> byName, Map<String, String> tags, String provider) {
+    Tagged tagged(String name) {
+      return new Tagged(
+          Objects.requireNonNull(byName.get(name)), Objects.requireNonNull(tags.get(name)));
+    }
+  }
+
+  /// @param tag as `If-Match` must give it to replace the record
+  public record Tagged(Customer customer, String tag) {}
 
   private final CachedLedger<Records> ledger;
   private final StatementStore statements;
   private final MediaTopics topics;
   private final Set<String> noted = ConcurrentHashMap.newKeySet();
 
-  public Customers(StatementStore statements, AdminWriteQuorum quorum, MediaTopics topics) {
+  public Customers(
+      StatementStore statements, AdminWriteQuorum quorum, MediaTopics topics, Path data) {
     this.statements = statements;
     this.topics = topics;
-    ledger = new CachedLedger<>("customers", new Ledgers(statements), quorum, Customers::recordsIn);
+    ledger =
+        new CachedLedger<>(
+            "customers", new Ledgers(statements), quorum, data, Customers::recordsIn);
   }
 
   /// Has a change read now, while its homes are up. The core may call this.
@@ -55,8 +72,25 @@ public final class Customers {
     topics.onOrdersChanged();
   }
 
-  public Collection<Customer> all() throws InterruptedException, CoreBusyException {
-    return ledger.get().byName.values();
+  /// Throws a 503 if the records' homes are out of reach.
+  public List<Tagged> all() throws InterruptedException, CoreBusyException {
+    Records records = ledger.readFrom(statements);
+    return records.byName.keySet().stream().map(records::tagged).toList();
+  }
+
+  /// Reads the records from their homes, if the cluster has any.
+  ///
+  /// @param inReach fails at once for homes that are down
+  public CustomerRecords current(StatementStore inReach)
+      throws InterruptedException, CoreBusyException {
+    Optional<Records> read =
+        ledger.isAnnounced()
+            ? FeedLanes.unlessDown(() -> ledger.readFrom(inReach))
+            : Optional.empty();
+    boolean isBehind = ledger.isBehind();
+    Records records = read.orElseGet(ledger::lastKnown);
+    return new CustomerRecords(
+        records.byName, read.isPresent() || (records.byName.isEmpty() && !isBehind));
   }
 
   /// How many have a URL, as last read.
@@ -64,18 +98,35 @@ public final class Customers {
     return ledger.lastKnown().byName.values().stream().filter(it -> it.pushFrom() != null).count();
   }
 
-  /// The record that limits what the caller gets. Staff have none, and get every item.
-  public Optional<Customer> limiting(ApiRequest request)
-      throws InterruptedException, CoreBusyException {
+  /// What the caller gets. Staff have no record, and get every item.
+  public Readership readershipOf(ApiRequest request, StatementStore inReach) {
     if (request.may(UserAction.BROWSE, null)) {
-      return Optional.empty();
+      return Readership.EVERYBODY;
     }
     String user = request.user();
-    Optional<Customer> customer = Optional.ofNullable(ledger.get().byName.get(user));
-    if (customer.isEmpty() && noted.add(user)) {
-      Thread.startVirtualThread(() -> noteHasHadEverything(user));
+    return () -> {
+      CustomerRecords records = currentFor(user, inReach);
+      return (id, signOffs) -> records.shareOf(user, Entitlement.to(id, signOffs));
+    };
+  }
+
+  /// Marks a user who has no record, so that a first one does not keep from them the kills of what
+  /// they had before it. The mark is written before the records are read, and a change does the
+  /// reverse, so one sees the other.
+  private CustomerRecords currentFor(String user, StatementStore inReach)
+      throws InterruptedException, CoreBusyException {
+    CustomerRecords records = current(inReach);
+    if (records.byName().containsKey(user) || !records.isConfirmed() || noted.contains(user)) {
+      return records;
     }
-    return customer;
+    var _ =
+        FeedLanes.unlessDown(() -> {
+          if (inReach.read(markOf(user)).isEmpty()) {
+            inReach.enter(markOf(user), user);
+          }
+          return noted.add(user);
+        });
+    return current(inReach);
   }
 
   /// Adds the agency's name and the subjects' names to a new sign-off's fields, so that its item
@@ -98,35 +149,62 @@ public final class Customers {
     }
   }
 
-  /// It is safe to repeat.
+  /// Replaces a record. The purchase that it ends counts as running until [#endEarlierPurchases].
+  /// Unless it draws a new secret, it is safe to repeat.
   ///
   /// @param present where pushes are to begin, unless the customer has them already
-  /// @param check may throw, before an earlier record is replaced
-  public Customer set(Customer.Terms terms, FeedPlace present, Runnable check)
+  /// @param check gets the tag of a record that is about to be replaced, and may throw
+  public Tagged set(
+      Customer.Terms terms, boolean hasNewSecret, FeedPlace present, Consumer<String> check)
       throws InterruptedException, CoreBusyException {
-    var secret = new byte[SECRET_BYTES];
-    new SecureRandom().nextBytes(secret);
-    boolean hasHadEverything = !statements.read(markOf(terms.name())).isEmpty();
+    var random = new byte[SECRET_BYTES];
+    new SecureRandom().nextBytes(random);
+    String secret = "whsec_" + Base64.getEncoder().encodeToString(random);
+    String name = terms.name();
     var first =
         new Customer(
             terms,
-            "whsec_" + Base64.getEncoder().encodeToString(secret),
+            secret,
             null,
-            hasHadEverything
-                ? List.of(new Customer.Past(Customer.Purchase.EVERYTHING, present.at()))
-                : List.of());
-    Records records =
-        ledger.change(it -> {
-          Customer was = it.byName.get(terms.name());
-          Customer next = changed(Objects.requireNonNullElse(was, first), terms, present);
-          if (next.equals(was)) {
+            statements.read(markOf(name)).isEmpty()
+                ? List.of()
+                : List.of(new Customer.Past(Customer.Purchase.EVERYTHING, Customer.Past.OPEN)));
+    return ledger
+        .change(it -> {
+          Customer was = it.byName.getOrDefault(name, first);
+          Customer next = changed(was, terms, hasNewSecret ? secret : was.secret(), present);
+          if (next.equals(it.byName.get(name))) {
             return Optional.empty();
-          } else if (was != null) {
-            check.run();
           }
+          Optional.ofNullable(it.tags.get(name)).ifPresent(check);
           return Optional.of(Json.MAPPER.writeValueAsString(new Entry(next, null)));
-        });
-    return Objects.requireNonNull(records.byName.get(terms.name()));
+        })
+        .tagged(name);
+  }
+
+  /// Dates the end of the purchases that [#set] has replaced, since no node goes by them any more.
+  ///
+  /// @param end is no earlier than any node's time
+  public Customer endEarlierPurchases(String name, InstantSource end)
+      throws InterruptedException, CoreBusyException {
+    boolean hasHadEverything = !statements.read(markOf(name)).isEmpty();
+    return ledger
+        .change(records -> {
+          Customer was = records.tagged(name).customer;
+          var earlier = new ArrayList<>(was.earlier());
+          earlier.replaceAll(
+              it -> it.isOpen() ? new Customer.Past(it.purchase(), end.instant()) : it);
+          if (hasHadEverything
+              && earlier.stream()
+                  .noneMatch(it -> it.purchase().equals(Customer.Purchase.EVERYTHING))) {
+            earlier.add(new Customer.Past(Customer.Purchase.EVERYTHING, end.instant()));
+          }
+          return Optional.of(new Customer(was.terms(), was.secret(), was.pushFrom(), earlier))
+              .filter(it -> !it.equals(was))
+              .map(it -> Json.MAPPER.writeValueAsString(new Entry(it, null)));
+        })
+        .tagged(name)
+        .customer;
   }
 
   public void setProvider(String name, Runnable check)
@@ -141,29 +219,19 @@ public final class Customers {
     });
   }
 
-  private static Customer changed(Customer was, Customer.Terms terms, FeedPlace present) {
+  private static Customer changed(
+      Customer was, Customer.Terms terms, String secret, FeedPlace present) {
     var earlier = new ArrayList<>(was.earlier());
     Customer.Purchase ended = was.terms().purchase();
     if (!ended.equals(terms.purchase())) {
       earlier.removeIf(it -> it.purchase().equals(ended));
-      earlier.add(new Customer.Past(ended, present.at()));
+      earlier.add(new Customer.Past(ended, Customer.Past.OPEN));
     }
     return new Customer(
         terms,
-        was.secret(),
+        secret,
         terms.push().isEmpty() ? null : Objects.requireNonNullElse(was.pushFrom(), present),
         earlier);
-  }
-
-  /// So that a first record does not keep from a user the kills of what they had before it.
-  private void noteHasHadEverything(String user) {
-    try {
-      if (statements.read(markOf(user)).isEmpty()) {
-        statements.enter(markOf(user), user);
-      }
-    } catch (HttpProblem | CoreBusyException | InterruptedException _) {
-      noted.remove(user);
-    }
   }
 
   private static String markOf(String user) {
@@ -173,13 +241,20 @@ public final class Customers {
   private static Records recordsIn(List<String> entries) {
     var byName = new TreeMap<String, Customer>();
     String provider = "";
-    for (String json : entries) {
-      Entry entry = Json.MAPPER.readValue(json, Entry.class);
+    var tags = new HashMap<String, String>();
+    for (int place = 0; place < entries.size(); place++) {
+      Entry entry = Json.MAPPER.readValue(entries.get(place), Entry.class);
       provider = Objects.requireNonNullElse(entry.provider, provider);
       if (entry.customer != null) {
-        byName.put(entry.customer.terms().name(), entry.customer);
+        Customer next = entry.customer;
+        Customer was = byName.put(next.terms().name(), next);
+        if (was == null
+            || !was.terms().equals(next.terms())
+            || !was.secret().equals(next.secret())) {
+          tags.put(next.terms().name(), "\"" + place + "\"");
+        }
       }
     }
-    return new Records(byName, provider);
+    return new Records(byName, tags, provider);
   }
 }

@@ -2,25 +2,30 @@ package org.quillhouse.node.signoff.customer;
 
 import java.util.List;
 import java.util.Optional;
-import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffs;
 
 /// Says which customers get one sign-off. New words go to those who have bought them. A correction,
 /// a hold, its lifting and a kill also go to all who could have had earlier words of the item,
-/// though its desk or their purchase has changed since.
+/// though its desk or their purchase has changed since. So does an update that withdraws one of
+/// those.
 ///
 /// @param earlier the item's other words that may have gone out. It is empty if a loss may have
 ///   taken some, so that anybody could have had them.
 public record Entitlement(SignOffRecord signOff, Optional<List<SignOffRecord>> earlier) {
   public static Entitlement to(String id, SignOffs signOffs) {
     SignOffRecord signOff = signOffs.find(id).orElseThrow();
-    boolean amends = signOff.follows() != null && signOff.kind() != SignOffKind.UPDATE;
-    return new Entitlement(signOff, amends ? signOffs.wordsOutBefore(id) : Optional.of(List.of()));
+    return new Entitlement(
+        signOff, signOffs.amends(id) ? signOffs.wordsOutBefore(id) : Optional.of(List.of()));
   }
 
   public boolean includes(Customer customer) {
     return (signOff.kind().hasWords() && customer.hasBought(signOff.fields()))
         || earlier.map(all -> all.stream().anyMatch(it -> customer.couldHaveHad(it))).orElse(true);
+  }
+
+  /// Whether it does, or did by an earlier purchase.
+  public boolean hasIncluded(Customer customer) {
+    return includes(customer) || (signOff.kind().hasWords() && customer.couldHaveHad(signOff));
   }
 }

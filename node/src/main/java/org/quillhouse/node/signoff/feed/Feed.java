@@ -2,12 +2,14 @@ package org.quillhouse.node.signoff.feed;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffSummary;
@@ -22,6 +24,9 @@ public final class Feed {
   /// A reader that begins with the recent sign-offs also gets those that have been under way for
   /// this long.
   static final Duration UNDER_WAY = Duration.ofMinutes(1);
+
+  /// A backup may lack a request that was under way, or not yet out, for about this long.
+  private static final Duration RESTORE_OVERLAP = Duration.ofHours(1);
 
   /// @param more whether to ask again at once
   /// @param delayed how many sign-offs the cursor may still be owed, since they could not be read
@@ -41,12 +46,19 @@ public final class Feed {
     return publisher;
   }
 
+  /// The cluster's statements, with no wait for homes that are known to be out of reach.
+  public StatementStore statementsInReach() {
+    return lanes.quickToFail();
+  }
+
   public static FeedCursor beginning(Instant now) {
-    return new FeedCursor(new LaneCursor(0, EmbargoSchedule.Place.at(now)), Instant.EPOCH);
+    return new FeedCursor(new LaneCursor(0, EmbargoSchedule.Place.at(now)));
   }
 
   /// Before all that is filed, or comes out of embargo, from now on, and a few earlier ones.
   public FeedCursor recent(Instant now) throws InterruptedException, CoreBusyException {
+    // A lane that this node has not heard of would be read from its start.
+    var _ = new LaneSurvey(store, lanes).unheard();
     FeedLog log = lanes.get(FeedLane.MAIN).log();
     int volume = FeedLanes.unlessDown(log::open).orElse(log.knownFullBefore());
     List<Edit.SignOff> entries =
@@ -54,8 +66,30 @@ public final class Feed {
     Instant since =
         FeedLine.requestsIn(entries).stream()
             .map(SignOffRecord::takenAt)
-            .reduce(now.minus(UNDER_WAY), BinaryOperator.minBy(Comparator.naturalOrder()));
-    return new FeedCursor(new LaneCursor(volume, EmbargoSchedule.Place.at(now)), since);
+            .reduce(now, BinaryOperator.minBy(Comparator.naturalOrder()))
+            .minus(UNDER_WAY);
+    var present = EmbargoSchedule.Place.at(now);
+    var places = new TreeMap<>(Map.of(FeedLane.MAIN, new LaneCursor(volume, present)));
+    for (int spare : lanes.inUse().tailSet(FeedLane.MAIN + 1)) {
+      FeedLanes.unlessDown(() -> lanes.get(spare).placeBefore(since, present))
+          .ifPresent(it -> places.put(spare, it));
+    }
+    return new FeedCursor(places);
+  }
+
+  /// Where a reader goes on whose cursor is from the cluster that this one was restored from.
+  ///
+  /// @param caughtUpAt when it last had everything
+  public FeedCursor afterRestore(FeedCursor old, Instant caughtUpAt)
+      throws InterruptedException, CoreBusyException {
+    Instant since = Collections.max(List.of(Instant.EPOCH, caughtUpAt.minus(RESTORE_OVERLAP)));
+    var places = new TreeMap<Integer, LaneCursor>();
+    for (Map.Entry<Integer, LaneCursor> was : old.lanes().entrySet()) {
+      LaneCursor place =
+          lanes.get(was.getKey()).placeBefore(since, EmbargoSchedule.Place.at(since));
+      places.put(was.getKey(), place.noFurtherThan(was.getValue()));
+    }
+    return new FeedCursor(places);
   }
 
   /// Whether a build that signed no cursors can have made this one, and it names no story to load.
@@ -66,14 +100,15 @@ public final class Feed {
             .anyMatch(SignOffRecord::cameBeforeLedgers);
   }
 
-  public Page after(FeedCursor cursor, Instant now) throws InterruptedException, CoreBusyException {
+  public Page after(FeedCursor cursor, Readership readership, Instant now)
+      throws InterruptedException, CoreBusyException {
     var survey = new LaneSurvey(store, lanes);
     var polls = new TreeMap<Integer, Forked<LanePoll.Result>>();
-    pollNewLanes(cursor, now, polls);
+    pollNewLanes(cursor, readership, now, polls);
     int delayed = LanePoll.UNKNOWN_ITEMS * survey.unheard();
     polls.firstEntry().getValue().join();
     // A node that was cut off may have heard of a lane only in the course of those reads.
-    pollNewLanes(cursor, now, polls);
+    pollNewLanes(cursor, readership, now, polls);
 
     var places = new TreeMap<Integer, LaneCursor>();
     var items = new LinkedHashMap<String, SignOffSummary>();
@@ -89,20 +124,23 @@ public final class Feed {
         Comparator.comparingInt(SignOffSummary::revision).thenComparing(SignOffSummary::signedAt);
     return new Page(
         items.values().stream().sorted(order).toList(),
-        new FeedCursor(places, cursor.since()).encode(),
+        new FeedCursor(places).encode(),
         more,
         delayed);
   }
 
   private void pollNewLanes(
-      FeedCursor cursor, Instant now, Map<Integer, Forked<LanePoll.Result>> polls) {
+      FeedCursor cursor,
+      Readership readership,
+      Instant now,
+      Map<Integer, Forked<LanePoll.Result>> polls) {
     var places = new TreeMap<>(cursor.lanes());
     lanes
         .inUse()
         .forEach(it -> places.putIfAbsent(it, new LaneCursor(0, EmbargoSchedule.Place.at(now))));
     places.keySet().removeAll(polls.keySet());
     places.forEach((lane, place) -> {
-      var poll = new LanePoll(store, publisher, lanes, lanes.get(lane), cursor.since(), now);
+      var poll = new LanePoll(store, publisher, lanes, lanes.get(lane), readership, now);
       polls.put(lane, new Forked<>(() -> poll.after(place)));
     });
   }

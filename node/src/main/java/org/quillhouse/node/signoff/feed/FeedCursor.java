@@ -1,7 +1,5 @@
 package org.quillhouse.node.signoff.feed;
 
-import java.time.DateTimeException;
-import java.time.Instant;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -14,16 +12,16 @@ import org.quillhouse.text.codec.MalformedException;
 
 /// How far a wire system has read the feed. No node keeps anything about it.
 ///
-/// It is spelled as the main lane's cursor. If there is more, `~SINCE` follows, and then
-/// `~NUMBER~CURSOR` for each spare lane.
+/// It is spelled as the main lane's cursor. If there is more, `~0` follows, and then
+/// `~NUMBER~CURSOR` for each spare lane. Stored cursors may have a time for that 0, which is
+/// ignored.
 ///
 /// @param lanes by number, always with the main one. Any other is read from its start.
-/// @param since requests that were taken before this are passed over
-public record FeedCursor(SortedMap<Integer, LaneCursor> lanes, Instant since) {
+public record FeedCursor(SortedMap<Integer, LaneCursor> lanes) {
   private static final String SEPARATOR = "~";
 
-  FeedCursor(LaneCursor main, Instant since) {
-    this(new TreeMap<>(Map.of(FeedLane.MAIN, main)), since);
+  FeedCursor(LaneCursor main) {
+    this(new TreeMap<>(Map.of(FeedLane.MAIN, main)));
   }
 
   /// The same, but no further than the start of volume `firstChanged` of the main lane. Spare lanes
@@ -31,30 +29,29 @@ public record FeedCursor(SortedMap<Integer, LaneCursor> lanes, Instant since) {
   public FeedCursor backTo(int firstChanged) {
     var back = new TreeMap<>(lanes);
     back.replaceAll((lane, it) -> it.backTo(lane == FeedLane.MAIN ? firstChanged : 0));
-    return new FeedCursor(back, since);
+    return new FeedCursor(back);
   }
 
   public static FeedCursor parse(String text) {
     try {
       Iterator<String> parts = List.of(text.split(SEPARATOR, -1)).iterator();
       var lanes = new TreeMap<>(Map.of(FeedLane.MAIN, LaneCursor.parse(parts.next())));
-      Instant since = Instant.ofEpochSecond(parts.hasNext() ? Long.parseLong(parts.next()) : 0);
+      if (parts.hasNext()) {
+        var _ = Long.parseLong(parts.next());
+      }
       while (parts.hasNext()) {
         lanes.put(Integer.parseInt(parts.next()), LaneCursor.parse(parts.next()));
       }
-      return new FeedCursor(lanes, since);
-    } catch (IllegalArgumentException
-        | MalformedException
-        | NoSuchElementException
-        | DateTimeException _) {
+      return new FeedCursor(lanes);
+    } catch (IllegalArgumentException | MalformedException | NoSuchElementException _) {
       throw HttpProblem.badRequest("That is not a cursor.");
     }
   }
 
   public String encode() {
     var text = new StringJoiner(SEPARATOR).add(lanes.firstEntry().getValue().encode());
-    if (lanes.size() > 1 || since.isAfter(Instant.EPOCH)) {
-      text.add(Long.toString(since.getEpochSecond()));
+    if (lanes.size() > 1) {
+      text.add("0");
     }
     lanes
         .tailMap(FeedLane.MAIN + 1)

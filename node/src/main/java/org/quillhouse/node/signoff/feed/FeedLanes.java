@@ -66,6 +66,10 @@ public final class FeedLanes {
     return FeedLane.anchorOf(spare);
   }
 
+  StatementStore quickToFail() {
+    return new QuickToFail();
+  }
+
   FeedLane get(int number) {
     return lanes.computeIfAbsent(number, _ -> new FeedLane(number, new QuickToFail()));
   }

@@ -5,14 +5,14 @@ import static java.util.stream.Collectors.groupingBy;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.signoff.item.SignOffRecord;
@@ -25,12 +25,15 @@ import org.quillhouse.node.signoff.item.SignOffs;
 ///
 /// Stories are read side by side, so unreadable ones cost a page one timeout in all. Used once.
 final class FeedPage {
+  /// What one story's entries come to, by their ids.
+  private record Found(Map<String, List<SignOffSummary>> listed, Set<String> delayed) {}
+
   private final SignOffStore store;
   private final Publisher publisher;
   private final FeedLanes lanes;
   private final FeedLane lane;
   private final Instant now;
-  private final Map<String, Forked<Map<String, SignOffSummary>>> stories = new HashMap<>();
+  private final Map<String, Forked<Found>> stories = new HashMap<>();
   private final Map<String, Set<String>> homes = new HashMap<>();
   private final ReentrantLock finishing = new ReentrantLock();
   private final List<SignOffSummary> items = new ArrayList<>();
@@ -42,6 +45,7 @@ final class FeedPage {
       Publisher publisher,
       FeedLanes lanes,
       FeedLane lane,
+      Readership readership,
       Instant now,
       List<LaneCursor.Entry> entries) {
     this.store = store;
@@ -49,9 +53,13 @@ final class FeedPage {
     this.lanes = lanes;
     this.lane = lane;
     this.now = now;
+    if (entries.isEmpty()) {
+      return;
+    }
+    var rule = new Forked<>(readership::read);
     entries.stream()
         .collect(groupingBy(LaneCursor.Entry::story))
-        .forEach((story, its) -> stories.put(story, new Forked<>(() -> lookUp(story, its))));
+        .forEach((story, its) -> stories.put(story, new Forked<>(() -> lookUp(story, its, rule))));
   }
 
   /// Adds the entries that the cursor names. Those that are still delayed keep their room in it.
@@ -86,8 +94,9 @@ final class FeedPage {
 
   private boolean tryAdd(LaneCursor.Entry entry) throws InterruptedException, CoreBusyException {
     try {
-      find(entry).ifPresent(items::add);
-      return true;
+      Found found = Objects.requireNonNull(stories.get(entry.story())).join();
+      items.addAll(found.listed.getOrDefault(entry.id(), List.of()));
+      return !found.delayed.contains(entry.id());
     } catch (HttpProblem _) {
       return false;
     }
@@ -101,19 +110,12 @@ final class FeedPage {
     return List.copyOf(delayed);
   }
 
-  private Optional<SignOffSummary> find(LaneCursor.Entry entry)
-      throws InterruptedException, CoreBusyException {
-    return Optional.ofNullable(
-        Objects.requireNonNull(stories.get(entry.story())).join().get(entry.id()));
-  }
-
   /// Has all of a story's entries decided before it lets any out, since one may be another's kill.
-  /// Returns those that are to be listed, by their ids.
-  private Map<String, SignOffSummary> lookUp(String story, List<LaneCursor.Entry> entries)
+  private Found lookUp(String story, List<LaneCursor.Entry> entries, Forked<Readership.Rule> rule)
       throws InterruptedException, CoreBusyException {
     if (entries.getFirst().isVolume()) {
       lane.log().entriesOf(entries.getFirst().volume());
-      return Map.of();
+      return new Found(Map.of(), Set.of());
     }
     lanes.checkReach(story);
     SignOffs signOffs = publisher.signOffsOf(story);
@@ -127,12 +129,29 @@ final class FeedPage {
     }
     List<String> ids = entries.stream().map(LaneCursor.Entry::id).distinct().toList();
     SignOffs decided = publisher.letOut(signOffs, ids, now);
+    var found = new Found(new HashMap<>(), new HashSet<>());
     // The embargo schedule will bring again any that are still under embargo.
-    return ids.stream()
-        .filter(id -> decided.isListedAt(id, now))
-        .collect(
-            Collectors.toMap(
-                id -> id, id -> decided.summaryOf(decided.forCustomers(id)).forCustomers()));
+    for (String id : ids.stream().filter(it -> decided.isListedAt(it, now)).toList()) {
+      var listed = new ArrayList<SignOffSummary>();
+      for (String each : withLatest(id, decided)) {
+        switch (rule.join().shareOf(each, decided)) {
+          case GIVEN -> listed.add(decided.summaryOf(decided.forCustomers(each)).forCustomers());
+          case DELAYED -> found.delayed.add(id);
+          case LEFT_OUT -> {}
+        }
+      }
+      found.listed.put(id, listed);
+    }
+    return found;
+  }
+
+  /// Lanes have no common order, so a reader may have begun before a sign-off in a spare lane and
+  /// after its hold in another. So a spare lane also lists the last of the item that is out.
+  private List<String> withLatest(String id, SignOffs signOffs) {
+    Stream<String> later =
+        lane.number() == FeedLane.MAIN ? Stream.empty() : signOffs.outAfter(id).stream();
+    return Stream.concat(Stream.of(id), later.filter(it -> signOffs.isListedAt(it, now)).limit(1))
+        .toList();
   }
 
   private SignOffs finish(SignOffs known, LaneCursor.Entry entry)

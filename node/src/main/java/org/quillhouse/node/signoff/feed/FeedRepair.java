@@ -141,7 +141,7 @@ public final class FeedRepair {
     SignOffs signOffs = SignOffs.in(stored, edits);
     decided.addAllIn(signOffs);
     signOffs.ids().forEach(id -> unfiled.put(DecidedRequests.shortened(id), signOffs.story()));
-    var rules = new WireRules(store.lastLossOf(signOffs.story()).rebuild(), clock.instant());
+    var rules = new WireRules(store.lastLossOf(signOffs.story()), clock.instant());
     if (rules.keepIn(signOffs).isPresent() || !WireRules.stopsToRepeat(signOffs).isEmpty()) {
       toSettle.add(signOffs.story());
     }

@@ -84,6 +84,15 @@ record LaneCursor(
     return new LaneCursor(Math.min(volume, firstChanged), Map.of(), schedulePlace, delayed, owed);
   }
 
+  /// This place in the log, or `other` where that comes earlier. It is owed nothing.
+  LaneCursor noFurtherThan(LaneCursor other) {
+    var both = new TreeMap<>(volume <= other.volume ? counts : other.counts);
+    if (volume == other.volume) {
+      both.replaceAll((author, count) -> Math.min(count, other.counts.getOrDefault(author, 0)));
+    }
+    return new LaneCursor(Math.min(volume, other.volume), both, schedulePlace, List.of(), null);
+  }
+
   /// Whether a cursor that names the entries `named` should name `entry` too.
   static boolean hasRoomFor(Entry entry, List<Entry> named, Function<String, Set<String>> homesOf) {
     int bytes = bytesOf(named) + bytesOf(List.of(entry));

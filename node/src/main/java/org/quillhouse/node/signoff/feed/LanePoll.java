@@ -21,14 +21,12 @@ import org.quillhouse.text.edit.Edit;
 ///
 /// If the log or the schedule cannot be read, the cursor waits there, and goes on in the other. If
 /// later volumes can be read, it passes on to those, and comes back once this one can be too.
-///
-/// @param since requests that were taken before this are passed over
 record LanePoll(
     SignOffStore store,
     Publisher publisher,
     FeedLanes lanes,
     FeedLane lane,
-    Instant since,
+    Readership readership,
     Instant now) {
   /// What an internal story that cannot be read counts for, since nobody knows what it holds.
   static final int UNKNOWN_ITEMS = FeedLog.FULL_ENTRIES;
@@ -66,7 +64,7 @@ record LanePoll(
 
     List<LaneCursor.Entry> all =
         Stream.of(cursor.delayed(), filed.entries, noted).flatMap(List::stream).toList();
-    var page = new FeedPage(store, publisher, lanes, lane, now, all);
+    var page = new FeedPage(store, publisher, lanes, lane, readership, now, all);
     page.addNamed(cursor.delayed());
     // No later than `from`: a named entry that is under embargo by this clock has been dropped.
     LaneCursor.Overflow earlier = cursor.overflowWith(0, from);
@@ -114,8 +112,7 @@ record LanePoll(
     while (unread.hasNext() && entries.size() < Feed.PAGE_ITEMS) {
       Edit.SignOff edit = unread.next();
       counts.put(edit.author().nonce(), edit.end());
-      FeedLine.requestsIn(List.of(edit)).stream()
-          .filter(it -> !it.takenAt().isBefore(since))
+      FeedLine.requestsIn(List.of(edit))
           .forEach(it -> entries.add(new LaneCursor.Entry(it.story(), it.id(), cursor.volume())));
     }
     return !unread.hasNext() && volume.isFinal()

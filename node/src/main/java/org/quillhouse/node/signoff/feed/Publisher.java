@@ -106,7 +106,7 @@ public final class Publisher {
     return decided;
   }
 
-  private WireRules rulesFor(SignOffs signOffs, Instant now) {
-    return new WireRules(store.lastLossOf(signOffs.story()).rebuild(), now);
+  public WireRules rulesFor(SignOffs signOffs, Instant now) {
+    return new WireRules(store.lastLossOf(signOffs.story()), now);
   }
 }

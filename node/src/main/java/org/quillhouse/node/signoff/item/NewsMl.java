@@ -1,7 +1,9 @@
 package org.quillhouse.node.signoff.item;
 
 import java.io.ByteArrayOutputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import javax.xml.XMLConstants;
 import javax.xml.parsers.DocumentBuilderFactory;
@@ -25,36 +27,66 @@ public final class NewsMl {
   private static final Pattern NOT_XML =
       Pattern.compile("[\\x00-\\x08\\x0B\\x0C\\x0E-\\x1F\\x{FFFE}\\x{FFFF}]");
 
+  /// The elements in which IPTC's schema allows no tab or line break.
+  private static final Set<String> ON_ONE_LINE = Set.of("slugline", "name");
+
   private NewsMl() {}
 
   /// Renders `signOff`, whose words are `text`, as UTF-8.
-  public static byte[] of(SignOffRecord signOff, String text) {
+  public static SlicedForm of(SignOffRecord signOff, String text) {
+    Document document = newDocument();
+    Element item = document.createElementNS(NAMESPACE, "newsItem");
+    document.appendChild(item);
+    item.setAttribute("guid", Ninjs.uriOf(signOff.story(), signOff.origin().id()));
+    item.setAttribute("version", Integer.toString(signOff.revision()));
+    item.setAttribute("standard", "NewsML-G2");
+    item.setAttribute("standardversion", "2.36");
+    item.setAttribute("conformance", "power");
+    item.setAttributeNS(XMLConstants.XML_NS_URI, "xml:lang", signOff.language());
+    add(item, "catalogRef").setAttribute("href", CATALOG);
+    field(signOff, SignOffRecord.PROVIDER)
+        .ifPresent(it -> addText(add(add(item, "rightsInfo"), "copyrightHolder"), "name", it));
+    addItemMeta(add(item, "itemMeta"), signOff);
+    addContentMeta(add(item, "contentMeta"), signOff);
+    if (!text.isEmpty()) {
+      addText(add(item, "contentSet"), "inlineData", "x").setAttribute("contenttype", "text/plain");
+    }
+    String xml = serialized(document);
+    if (text.isEmpty()) {
+      return SlicedForm.between(xml, text, NewsMl::escaped, "");
+    }
+    int words = xml.lastIndexOf("x</inlineData>");
+    return SlicedForm.between(
+        xml.substring(0, words), text, NewsMl::escaped, xml.substring(words + 1));
+  }
+
+  private static String escaped(String words) {
+    Document document = newDocument();
+    document.appendChild(document.createElement("w")).setTextContent(spellable(words));
+    String xml = serialized(document);
+    return xml.substring(xml.indexOf("<w>") + "<w>".length(), xml.lastIndexOf("</w>"));
+  }
+
+  private static String spellable(String text) {
+    return NOT_XML.matcher(text).replaceAll("\uFFFD");
+  }
+
+  private static Document newDocument() {
     try {
-      Document document =
-          DocumentBuilderFactory.newDefaultNSInstance().newDocumentBuilder().newDocument();
-      Element item = document.createElementNS(NAMESPACE, "newsItem");
-      document.appendChild(item);
-      item.setAttribute("guid", Ninjs.uriOf(signOff.story(), signOff.origin().id()));
-      item.setAttribute("version", Integer.toString(signOff.revision()));
-      item.setAttribute("standard", "NewsML-G2");
-      item.setAttribute("standardversion", "2.36");
-      item.setAttribute("conformance", "power");
-      item.setAttributeNS(XMLConstants.XML_NS_URI, "xml:lang", signOff.language());
-      add(item, "catalogRef").setAttribute("href", CATALOG);
-      field(signOff, SignOffRecord.PROVIDER)
-          .ifPresent(it -> addText(add(add(item, "rightsInfo"), "copyrightHolder"), "name", it));
-      addItemMeta(add(item, "itemMeta"), signOff);
-      addContentMeta(add(item, "contentMeta"), signOff);
-      if (!text.isEmpty()) {
-        addText(add(item, "contentSet"), "inlineData", text)
-            .setAttribute("contenttype", "text/plain");
-      }
+      return DocumentBuilderFactory.newDefaultNSInstance().newDocumentBuilder().newDocument();
+    } catch (ParserConfigurationException e) {
+      throw new IllegalStateException("every JDK writes XML", e);
+    }
+  }
+
+  private static String serialized(Document document) {
+    try {
       var out = new ByteArrayOutputStream();
       TransformerFactory.newDefaultInstance()
           .newTransformer()
           .transform(new DOMSource(document), new StreamResult(out));
-      return out.toByteArray();
-    } catch (ParserConfigurationException | TransformerException e) {
+      return out.toString(StandardCharsets.UTF_8);
+    } catch (TransformerException e) {
       throw new IllegalStateException("every JDK writes XML", e);
     }
   }
@@ -107,7 +139,8 @@ public final class NewsMl {
 
   private static Element addText(Element parent, String name, String text) {
     Element child = add(parent, name);
-    child.setTextContent(NOT_XML.matcher(text).replaceAll("\uFFFD"));
+    child.setTextContent(
+        spellable(ON_ONE_LINE.contains(name) ? text.replaceAll("[\t\r\n]", " ") : text));
     return child;
   }
 }

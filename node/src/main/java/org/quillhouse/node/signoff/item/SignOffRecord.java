@@ -9,6 +9,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.EmbargoTime;
 import org.quillhouse.sync.Embargoes;
@@ -114,6 +115,11 @@ public record SignOffRecord(
     return new SignOffRecord(
         format, id, key, story, by, signedAt, kind, follows, origin, revision, words, fields, "",
         excerpt, takenAt, rebuild);
+  }
+
+  /// Whether it was taken before that loss, which may then have taken what followed it.
+  public boolean cameBefore(Rebuilds.Loss loss) {
+    return rebuild < loss.rebuild() || takenAt.isBefore(loss.at());
   }
 
   /// Whether it was stored as an [EarlierRecord].

@@ -1,6 +1,7 @@
 package org.quillhouse.node.signoff.item;
 
 import java.time.Instant;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -174,6 +175,41 @@ public final class SignOffs {
         .filter(it -> it.revision() <= taken.revision() && item.fateOf(it) == Fate.OUT)
         .map(Taken::signOff)
         .toList();
+  }
+
+  /// The ids of the later revisions of this one's item that are out, the highest first.
+  public List<String> outAfter(String id) {
+    Taken taken = taken(id);
+    ItemHistory item = history(taken.item());
+    return item.all().stream()
+        .filter(it -> it.revision() > taken.revision() && item.fateOf(it) == Fate.OUT)
+        .sorted(Comparator.comparingInt(Taken::revision).reversed())
+        .map(Taken::id)
+        .toList();
+  }
+
+  /// The revision of `other` if that is an earlier one of this sign-off's item, or else 0.
+  public int revisionIfBefore(String id, String other) {
+    Taken taken = taken(id);
+    return history(taken.item())
+        .find(other)
+        .map(Taken::revision)
+        .filter(it -> it < taken.revision())
+        .orElse(0);
+  }
+
+  /// Whether it corrects, holds, kills or lifts a hold, or has withdrawn a sign-off that would
+  /// have.
+  public boolean amends(String id) {
+    var toSee = new ArrayDeque<>(List.of(taken(id)));
+    while (!toSee.isEmpty()) {
+      Taken next = toSee.remove();
+      if (next.follows() != null && next.kind() != SignOffKind.UPDATE) {
+        return true;
+      }
+      next.withdraws().stream().filter(byId::containsKey).map(this::taken).forEach(toSee::add);
+    }
+    return false;
   }
 
   /// Whether the item of this sign-off, one of these, is killed.

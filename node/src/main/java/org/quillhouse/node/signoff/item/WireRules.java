@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.item.WireEntry.Ended;
 import org.quillhouse.node.signoff.item.WireEntry.Refused;
 import org.quillhouse.node.signoff.item.WireEntry.Taken;
@@ -27,11 +28,16 @@ import org.quillhouse.sync.DeskFields;
 ///   comes before that entry, withdraws them.
 /// - Customers hear of a hold or a kill only if they may have had the item. After a loss, that is
 ///   any item from before it.
+/// - After a loss, an older item's next revision is above any that can have been lost.
 /// - Words from before a loss stay in, unless they are recorded as out. What refused or stopped
 ///   them may be what was lost.
 ///
-/// @param lastLoss the latest rebuild that may have taken entries from this ledger
-public record WireRules(long lastLoss, Instant now) {
+/// @param loss the latest that may have taken entries from this ledger
+public record WireRules(Rebuilds.Loss loss, Instant now) {
+  /// The seconds from here to a loss are more than any revision before it, and fit an int until
+  /// 2088.
+  private static final Instant REVISION_EPOCH = Instant.parse("2020-01-01T00:00:00Z");
+
   /// In which to decide on requests whose verdicts are lost: words before a stop that crossed them.
   public static final Comparator<SignOffRecord> ORDER_OF_REQUESTS =
       Comparator.comparingInt(SignOffRecord::revision).thenComparing(SignOffRecord::kind);
@@ -39,9 +45,10 @@ public record WireRules(long lastLoss, Instant now) {
   private static final List<String> LABELS =
       List.of("slug", "headline", DeskFields.LANGUAGE, SignOffRecord.PROVIDER);
 
-  /// For a ledger in a backup, all of which is from before the loss.
+  /// For a ledger in a backup, all of which is from before the loss. Its requests keep their
+  /// revisions.
   public static WireRules afterRestore(Instant now) {
-    return new WireRules(Long.MAX_VALUE, now);
+    return new WireRules(new Rebuilds.Loss(Long.MAX_VALUE, Instant.MIN), now);
   }
 
   /// The next entry on the way to a verdict on a request that is in the feed's log.
@@ -54,7 +61,7 @@ public record WireRules(long lastLoss, Instant now) {
       return item.isKilled() && !(filed.kind() == SignOffKind.KILL && mustRepeatStop(item))
           ? Optional.empty()
           : Optional.of(place(item, filed));
-    } else if (filed.rebuild() < lastLoss) {
+    } else if (filed.rebuild() < loss.rebuild()) {
       List<String> replaces = Stream.ofNullable(filed.follows()).toList();
       return Optional.of(Taken.of(filed, fateAfterLoss(filed), replaces, List.of(), List.of()));
     }
@@ -72,13 +79,18 @@ public record WireRules(long lastLoss, Instant now) {
         .map(it -> end(signOffs.history(it.origin().id()), it));
   }
 
-  /// Ends the wait of one of those that were taken before the loss, and then notes the gaps.
+  /// Ends the wait of one of those that were taken before the loss, and then notes the gaps. That
+  /// of an item which is out can wait for its hold or kill.
   public Optional<WireEntry> keepIn(SignOffs signOffs) {
     return waiting(signOffs, signOffs.ids())
-        .filter(it -> it.rebuild() < lastLoss)
+        .filter(it -> it.rebuild() < loss.rebuild())
         .findFirst()
         .map(it -> end(signOffs.history(it.origin().id()), it))
-        .or(() -> signOffs.histories().stream().flatMap(it -> gapIn(it).stream()).findFirst());
+        .or(() ->
+            signOffs.histories().stream()
+                .filter(it -> !it.mayBeOut())
+                .flatMap(it -> gapIn(it).stream())
+                .findFirst());
   }
 
   /// The oldest builds recorded nothing as out. So in a backup, an [EarlierRecord] that nothing
@@ -130,8 +142,8 @@ public record WireRules(long lastLoss, Instant now) {
   }
 
   /// The revision of whatever comes next in the item of `earlier`.
-  public static int revisionAfter(SignOffs signOffs, SignOffRecord earlier) {
-    return signOffs.history(earlier.origin().id()).lastRevision() + 1;
+  public int revisionAfter(SignOffs signOffs, SignOffRecord earlier) {
+    return nextRevisionIn(signOffs.history(earlier.origin().id()));
   }
 
   private static Optional<HttpProblem> objectionTo(
@@ -161,11 +173,13 @@ public record WireRules(long lastLoss, Instant now) {
     List<Taken> ends = item.ends();
     List<Taken> waiting = ends.stream().filter(it -> item.fateOf(it) == Fate.WAITING).toList();
     for (Taken words : waiting) {
-      if (!words.isEmbargoedAt(filed.takenAt()) || words.signOff().rebuild() < lastLoss) {
+      if (!words.isEmbargoedAt(filed.takenAt()) || words.signOff().rebuild() < loss.rebuild()) {
         return end(item, words.signOff());
       }
     }
-    Predicate<Taken> wasEmbargoed = it -> it.isEmbargoedAt(filed.takenAt());
+    // Its editor must be told even if the request was held up on its way to this node.
+    Predicate<Taken> wasEmbargoed =
+        it -> it.isEmbargoedAt(filed.takenAt()) || it.isEmbargoedAt(filed.signedAt());
     boolean cameUnderEmbargo =
         Stream.concat(ends.stream(), item.find(filed.follows()).stream()).anyMatch(wasEmbargoed);
     List<Taken> tooLate =
@@ -185,22 +199,30 @@ public record WireRules(long lastLoss, Instant now) {
     SignOffRecord stop =
         filed.placed(
             item.latest().map(Taken::id).orElse(filed.follows()),
-            Math.max(filed.revision(), item.lastRevision() + 1),
+            Math.max(filed.revision(), nextRevisionIn(item)),
             labelsOf(item));
     return Taken.of(
         stop, isHeard ? Fate.OUT : Fate.KEPT_IN, idsOf(ends), idsOf(waiting), idsOf(tooLate));
   }
 
-  /// An item that was alive before the loss, and is not known to be out, may have had an update
-  /// that went out at once.
+  /// An item that was alive before the loss may have had an update that went out at once, and to
+  /// other customers.
   private Optional<WireEntry> gapIn(ItemHistory item) {
-    if (item.hasGap() || item.isKilled() || item.mayBeOut()) {
-      return Optional.empty();
-    }
-    return item.all().stream()
-        .findFirst()
-        .filter(it -> it.signOff().rebuild() < lastLoss)
-        .map(it -> new WireEntry.Gap(it.item()));
+    return item.hasGap() || item.isKilled()
+        ? Optional.empty()
+        : firstIfBeforeLoss(item).map(it -> new WireEntry.Gap(it.item()));
+  }
+
+  private Optional<Taken> firstIfBeforeLoss(ItemHistory item) {
+    return item.all().stream().findFirst().filter(it -> it.signOff().cameBefore(loss));
+  }
+
+  private int nextRevisionIn(ItemHistory item) {
+    long aboveLost =
+        firstIfBeforeLoss(item).isPresent()
+            ? loss.at().getEpochSecond() - REVISION_EPOCH.getEpochSecond()
+            : 0;
+    return Math.toIntExact(Math.max(aboveLost, item.lastRevision() + 1L));
   }
 
   /// A hold or a kill goes out at once, so it names its item only by words that are out.
@@ -217,7 +239,7 @@ public record WireRules(long lastLoss, Instant now) {
   private WireEntry end(ItemHistory item, SignOffRecord waiting) {
     // Words can be waiting in a stopped item only if a returned disk has brought the stop.
     Fate usual = item.latest().orElseThrow().kind().hasWords() ? Fate.OUT : Fate.KEPT_IN;
-    Fate fate = waiting.rebuild() < lastLoss ? fateAfterLoss(waiting) : usual;
+    Fate fate = waiting.rebuild() < loss.rebuild() ? fateAfterLoss(waiting) : usual;
     return new Ended(waiting.id(), waiting.origin().id(), fate);
   }
 

@@ -188,6 +188,51 @@ class FeedLanesTest {
   }
 
   @Test
+  void aKillThatIsFiledLongAfterItWasTakenIsListedForACursorThatBeganMeanwhile() {
+    SignOffSummary first = wire.sign(wire.release("libel"));
+    FakeNode paused =
+        wire.node()
+            .beforeWrite(
+                0,
+                () -> {
+                  wire.now = NOON.plusSeconds(600);
+                  IntStream.range(0, 70).forEach(_ -> wire.sign(wire.release("live")));
+                  customer.beginWithRecent();
+                  customer.poll();
+                });
+
+    SignOffSummary kill = paused.sign(wire.next(KILL, first));
+
+    assertThat(customer.idsAt(wire.now)).containsExactly(kill.id());
+  }
+
+  @Test
+  void aNewCustomerThatGetsWordsFromASpareLaneGetsTheirHold() {
+    down.add(tripleOf("_wire.0"));
+    FakeNode node = wire.node();
+    SignOffSummary first = node.sign(wire.release(storyOn(it -> !down.contains(it))));
+    down.clear();
+    SignOffSummary hold = wire.sign(wire.next(HOLD, first));
+    IntStream.range(0, 70).forEach(_ -> node.sign(wire.release("live")));
+
+    customer.beginWithRecent();
+
+    assertThat(customer.idsAt(NOON)).contains(first.id(), hold.id());
+  }
+
+  @Test
+  void anEmbargoThatEndsDuringAMoveIsListedFromTheRestoredPlace() throws Exception {
+    SignOffSummary old = wire.sign(wire.release("old"));
+    SignOffSummary budget = wire.sign(wire.release("budget").until(NOON.plusSeconds(7_300)));
+    Instant caughtUpAt = NOON.plusSeconds(7_200);
+    assertThat(customer.idsAt(caughtUpAt)).containsExactly(old.id());
+
+    customer.cursor = wire.node().feed.afterRestore(customer.cursor, caughtUpAt);
+
+    assertThat(customer.idsAt(NOON.plusSeconds(7_400))).containsExactly(budget.id());
+  }
+
+  @Test
   void aRepairFindsAKillInASpareLaneThatTheNodesHaveForgotten() {
     String story = storyOn(it -> !it.equals(tripleOf("_wire.0")));
     SignOffSummary first = wire.sign(wire.release(story));

@@ -1,0 +1,157 @@
+package org.quillhouse.cli.delivery;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.TreeSet;
+import org.quillhouse.node.signoff.FeedRoutes.Push;
+
+/// What one customer is owed, and which of it is to be tried next. Each item's revisions go one at
+/// a time and in order, and no item waits long for another. Holds and kills go first.
+///
+/// It does no I/O and reads no clock. For one thread at a time. Choosing costs O(items).
+final class Outbox {
+  static final long FIRST_RETRY_MILLIS = 100;
+  static final long LONGEST_RETRY_MILLIS = 5_000;
+
+  /// A customer that answers within this time gets one post at a time.
+  private static final long PATIENCE_MILLIS = 250;
+
+  /// Items that are being stopped have as many again.
+  private static final int MOST_AT_ONCE = 8;
+
+  private static final int REFUSALS_BEFORE_GIVING_WAY = 3;
+
+  /// @param givesWay whether it has been refused so often that a later revision is to replace it
+  /// @param listedMillis when the feed last gave a revision of its item
+  record Attempt(Push push, boolean givesWay, long listedMillis) {}
+
+  private static final class Item {
+    final NavigableSet<Push> revisions =
+        new TreeSet<>(
+            Comparator.comparingInt(Push::revision)
+                .thenComparing(Push::kind)
+                .thenComparing(Push::id));
+    final long owedSinceMillis;
+    long listedMillis;
+    long dueMillis;
+    int failures;
+    int refusals;
+    long takenAtLastFailure;
+
+    /// Whether its last failure was the customer's as a whole.
+    boolean awaitsCustomer;
+
+    Item(long nowMillis) {
+      owedSinceMillis = nowMillis;
+      dueMillis = nowMillis;
+    }
+
+    boolean endsWithWords() {
+      return revisions.getLast().kind().hasWords();
+    }
+  }
+
+  private final SequencedMap<String, Item> byUri = new LinkedHashMap<>();
+
+  /// When each attempt that is under way began, by its item's `uri`.
+  private final SequencedMap<String, Long> underWay = new LinkedHashMap<>();
+
+  private long taken;
+  private long quietUntilMillis = Long.MIN_VALUE;
+
+  /// A customer that is away gets one retry at a time, however much it is owed.
+  private long nextRetryMillis = Long.MIN_VALUE;
+
+  void add(Push push, long nowMillis) {
+    Item item = byUri.computeIfAbsent(push.uri(), _ -> new Item(nowMillis));
+    item.revisions.add(push);
+    item.listedMillis = nowMillis;
+  }
+
+  List<Push> owed() {
+    return byUri.values().stream().flatMap(it -> it.revisions.stream()).toList();
+  }
+
+  int itemCount() {
+    return byUri.size();
+  }
+
+  long longestWaitMillis(long nowMillis) {
+    return byUri.isEmpty() ? 0 : nowMillis - byUri.firstEntry().getValue().owedSinceMillis;
+  }
+
+  /// The attempt to make now, if any. The caller must [#end] it.
+  Optional<Attempt> begin(long nowMillis) {
+    if (nowMillis < quietUntilMillis
+        || (!underWay.isEmpty() && nowMillis - underWay.lastEntry().getValue() < PATIENCE_MILLIS)) {
+      return Optional.empty();
+    }
+    Optional<Item> next =
+        byUri.values().stream()
+            .filter(it -> isDue(it, nowMillis))
+            .min(Comparator.comparing(Item::endsWithWords).thenComparingInt(it -> it.failures));
+    next.ifPresent(item -> {
+      underWay.put(item.revisions.getFirst().uri(), nowMillis);
+      if (item.awaitsCustomer) {
+        nextRetryMillis = nowMillis + pauseMillisAfter(item.failures) / 2;
+      }
+    });
+    return next.map(it ->
+        new Attempt(
+            it.revisions.getFirst(), it.refusals >= REFUSALS_BEFORE_GIVING_WAY, it.listedMillis));
+  }
+
+  void end(Push push, Outcome outcome, long nowMillis) {
+    underWay.remove(push.uri());
+    Item item = Objects.requireNonNull(byUri.get(push.uri()));
+    switch (outcome) {
+      case Outcome.Taken _ -> {
+        taken++;
+        nextRetryMillis = Long.MIN_VALUE;
+        remove(push, item);
+      }
+      case Outcome.LeftOut _ -> {
+        nextRetryMillis = Long.MIN_VALUE;
+        remove(push, item);
+      }
+      case Outcome.NotYet it -> item.dueMillis = nowMillis + it.waitMillis();
+      case Outcome.Failed it -> {
+        boolean tookOthers = item.failures > 0 && taken > item.takenAtLastFailure;
+        item.awaitsCustomer = it.fault() != Outcome.Fault.REFUSED && !tookOthers;
+        item.refusals += item.awaitsCustomer ? 0 : 1;
+        item.takenAtLastFailure = taken;
+        item.dueMillis = nowMillis + pauseMillisAfter(++item.failures);
+        quietUntilMillis =
+            Math.max(
+                quietUntilMillis,
+                nowMillis + Math.min(it.retryAfterMillis(), LONGEST_RETRY_MILLIS));
+      }
+    }
+  }
+
+  private boolean isDue(Item item, long nowMillis) {
+    return nowMillis >= item.dueMillis
+        && (!item.awaitsCustomer || nowMillis >= nextRetryMillis)
+        && underWay.size() < (item.endsWithWords() ? MOST_AT_ONCE : 2 * MOST_AT_ONCE)
+        && !underWay.containsKey(item.revisions.getFirst().uri());
+  }
+
+  private void remove(Push push, Item item) {
+    item.revisions.remove(push);
+    item.failures = 0;
+    item.refusals = 0;
+    item.awaitsCustomer = false;
+    if (item.revisions.isEmpty()) {
+      byUri.remove(push.uri());
+    }
+  }
+
+  private static long pauseMillisAfter(int failures) {
+    return Math.min(FIRST_RETRY_MILLIS << Math.min(failures - 1, 16), LONGEST_RETRY_MILLIS);
+  }
+}

@@ -1,0 +1,25 @@
+package org.quillhouse.cli.delivery;
+
+/// How one attempt to post a revision to a customer ended.
+sealed interface Outcome {
+  /// The customer answered with a 2xx.
+  record Taken() implements Outcome {}
+
+  /// It is not to be posted, now or later.
+  record LeftOut() implements Outcome {}
+
+  /// The cluster does not permit it yet.
+  record NotYet(long waitMillis) implements Outcome {}
+
+  /// @param retryAfterMillis as the customer asked, or 0
+  record Failed(Fault fault, String why, long retryAfterMillis) implements Outcome {}
+
+  enum Fault {
+    /// No answer came. Another deliverer might get one.
+    UNREACHED,
+    /// The customer takes nothing just now.
+    BUSY,
+    /// The customer may never take this item.
+    REFUSED
+  }
+}

@@ -1,0 +1,73 @@
+package org.quillhouse.cli.delivery;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import org.quillhouse.node.delivery.PushPermit;
+import org.quillhouse.node.signoff.FeedRoutes.Push;
+
+/// What a deliverer remembers of its own posts of one item. Its permits answer for all other posts,
+/// so one that has forgotten an item begins again with a new `memory`. For any thread.
+final class PostedItem {
+  /// A rival's permit has then run out, and what it had sent has had a moment to arrive.
+  private static final long RIVAL_MILLIS = PushPermit.VALID_MILLIS + 500;
+
+  private record Last(Push push, boolean isTaken) {}
+
+  private record Claimed(String id, long atMillis) {}
+
+  private final long deliverer;
+  private final long memory;
+  private final Map<String, Last> lastByCustomer = new HashMap<>();
+  private final Map<String, Claimed> waitingByCustomer = new HashMap<>();
+
+  PostedItem(long deliverer, long memory) {
+    this.deliverer = deliverer;
+    this.memory = memory;
+  }
+
+  PushPermit.Claim claimOf(Push push) {
+    return new PushPermit.Claim(push.story(), push.id(), deliverer, memory);
+  }
+
+  /// Whether the customer has taken it, or may have taken a later revision.
+  synchronized boolean isPast(String customer, Push push) {
+    Last last = lastByCustomer.get(customer);
+    return last != null
+        && (push.revision() < last.push.revision()
+            || (last.isTaken && last.push.id().equals(push.id())));
+  }
+
+  /// Notes that the post begins, or else says why it must not.
+  ///
+  /// @param nowMillis is after the permit came
+  synchronized Optional<Outcome> tryBegin(
+      String customer, Outbox.Attempt attempt, PushPermit permit, long nowMillis) {
+    Push push = attempt.push();
+    if (!permit.targets().containsKey(customer)) {
+      return Optional.of(
+          permit.isFinal() ? new Outcome.LeftOut() : new Outcome.NotYet(PushPermit.VALID_MILLIS));
+    } else if (isPast(customer, push)
+        || (attempt.givesWay() && permit.overtaken().contains(customer))) {
+      return Optional.of(new Outcome.LeftOut());
+    }
+    Last last = lastByCustomer.get(customer);
+    if (permit.rivalRevision() >= (last == null ? 1 : last.push.revision())) {
+      Claimed claimed =
+          waitingByCustomer.merge(
+              customer,
+              new Claimed(push.id(), nowMillis),
+              (old, next) -> old.id.equals(next.id) ? old : next);
+      long leftMillis = claimed.atMillis + RIVAL_MILLIS - nowMillis;
+      if (leftMillis > 0) {
+        return Optional.of(new Outcome.NotYet(leftMillis));
+      }
+    }
+    lastByCustomer.put(customer, new Last(push, false));
+    return Optional.empty();
+  }
+
+  synchronized void noteTaken(String customer, Push push) {
+    lastByCustomer.put(customer, new Last(push, true));
+  }
+}

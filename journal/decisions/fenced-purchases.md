@@ -1,0 +1,30 @@
+# Changing what a customer buys
+
+A request that gives or skips an item first reads the customers' records from their homes. If it cannot, it gives only the holds and kills that its node's stored copy owes, and the cursor carries the rest.
+
+## The problem
+
+Nodes went by a copy until they heard of a change. Beyond a cut, that gave unbought words and skipped bought ones for good. With 100 changes at once, 67 of 283 fetched items never got their kill.
+
+## Options
+
+| Option | Why not |
+| --- | --- |
+| A change waits for every node | No record could change while a rack is down. |
+| A lease on the copy, which a change waits out | It saves a read, but is a timer, and is no more available. |
+| Answer 503 without the records | Their homes could then stop every kill. |
+| **Read them after the page's entries, and delay what cannot be judged** | Chosen. |
+
+Any words that a node gives by the old record were thus filed, and out of embargo, before the change was saved. A second entry dates the old purchase's end after that.
+If the node dies between the two, the purchase stays open until the command is repeated, which gives too many corrections and loses none.
+
+## Costs
+
+- While two homes of the records are down, no customer gets words. Before, all did.
+- One more quorum read for each page that has entries, and for each fetch. The records are parsed again only if they have changed.
+- A change takes two entries.
+
+## What is left
+
+A node that knows of no record at all goes on giving everything while it cannot read them, so that a cluster without records pays nothing.
+So the very first record does not bind nodes beyond a cut until it heals.

@@ -1,0 +1,23 @@
+package org.quillhouse.node.delivery;
+
+import java.util.Map;
+import java.util.Set;
+
+/// Says to whom a revision is to be posted now. A deliverer needs one for each post, and sends
+/// nothing more of that post once [#VALID_MILLIS] have passed since it asked.
+///
+/// @param targets by the customers' names
+/// @param overtaken those of them that are owed a later revision too
+/// @param isFinal whether all other customers are to go without it. Otherwise they must ask again.
+/// @param rivalRevision the highest earlier one that another deliverer has claimed, or 0. That
+///   one's permit may still be valid.
+public record PushPermit(
+    Map<String, Target> targets, Set<String> overtaken, boolean isFinal, int rivalRevision) {
+  public static final long VALID_MILLIS = 2_000;
+
+  /// @param deliverer drawn each time that one takes the turn
+  /// @param memory drawn each time that it begins to remember what it has posted of this item
+  public record Claim(String story, String id, long deliverer, long memory) {}
+
+  public record Target(String url, String format, String secret) {}
+}

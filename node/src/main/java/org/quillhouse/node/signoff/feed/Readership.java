@@ -1,0 +1,25 @@
+package org.quillhouse.node.signoff.feed;
+
+import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.signoff.item.SignOffs;
+
+/// Whom a page of the [Feed] is for. Any thread may call it.
+public interface Readership {
+  Readership EVERYBODY = () -> (_, _) -> Share.GIVEN;
+
+  /// What becomes of a sign-off that is out.
+  enum Share {
+    GIVEN,
+    LEFT_OUT,
+    /// It cannot be told just now, so the cursor carries it.
+    DELAYED
+  }
+
+  interface Rule {
+    Share shareOf(String id, SignOffs signOffs);
+  }
+
+  /// Is called after the page's entries have been read, so a change of the readership that came
+  /// before one of them applies to it.
+  Rule read() throws InterruptedException, CoreBusyException;
+}

@@ -1,0 +1,70 @@
+package org.quillhouse.cli.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Set;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.node.signoff.FeedRoutes.Push;
+import org.quillhouse.node.signoff.item.SignOffKind;
+
+class OutboxTest {
+  private final Outbox outbox = new Outbox();
+  private long nowMillis;
+
+  @Test
+  void anItemThatIsRefusedHoldsUpNoOtherAndGivesWayToItsCorrection() {
+    Push tooLong = owe("results", 1, SignOffKind.RELEASE);
+    owe("results", 2, SignOffKind.CORRECTION);
+    Push other = owe("weather", 1, SignOffKind.RELEASE);
+    var refusal = new Outcome.Failed(Outcome.Fault.REFUSED, "413", 0);
+
+    assertThat(attempt(refusal).push()).isEqualTo(tooLong);
+    assertThat(attempt(new Outcome.Taken()).push()).isEqualTo(other);
+    assertThat(Stream.generate(() -> attempt(refusal).givesWay()).limit(3))
+        .containsExactly(false, false, true);
+  }
+
+  @Test
+  void aCustomerThatIsDownLosesNoRevision() {
+    owe("toll", 1, SignOffKind.RELEASE);
+    owe("toll", 2, SignOffKind.CORRECTION);
+
+    assertThat(
+            Stream.generate(() -> attempt(new Outcome.Failed(Outcome.Fault.BUSY, "503", 0)))
+                .limit(20))
+        .noneMatch(Outbox.Attempt::givesWay);
+  }
+
+  @Test
+  void aKillPassesASlowUploadAndAllWordsThatWait() {
+    owe("results", 1, SignOffKind.RELEASE);
+    assertThat(outbox.begin(0)).isPresent();
+    owe("weather", 1, SignOffKind.RELEASE);
+    Push kill = owe("libel", 2, SignOffKind.KILL);
+
+    assertThat(outbox.begin(250).map(Outbox.Attempt::push)).contains(kill);
+  }
+
+  @Test
+  void retryAfterIsObeyedForUpToFiveSeconds() {
+    owe("toll", 1, SignOffKind.RELEASE);
+    attempt(new Outcome.Failed(Outcome.Fault.BUSY, "429", 3_600_000));
+
+    assertThat(outbox.begin(4_999)).isEmpty();
+    assertThat(outbox.begin(5_000)).isPresent();
+  }
+
+  private Push owe(String story, int revision, SignOffKind kind) {
+    var push = new Push(story + revision, story, story, revision, kind, Set.of());
+    outbox.add(push, nowMillis);
+    return push;
+  }
+
+  private Outbox.Attempt attempt(Outcome outcome) {
+    Outbox.Attempt attempt = outbox.begin(nowMillis).orElseThrow();
+    outbox.end(attempt.push(), outcome, nowMillis);
+    nowMillis += Outbox.LONGEST_RETRY_MILLIS;
+    return attempt;
+  }
+}

@@ -1,0 +1,71 @@
+package org.quillhouse.cli.delivery;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.time.InstantSource;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.quillhouse.node.delivery.PushPermit;
+
+@Timeout(120)
+class WebhooksTest {
+  private final List<String> logins = new CopyOnWriteArrayList<>();
+  private final HttpServer receiver;
+
+  WebhooksTest() throws IOException {
+    receiver =
+        HttpServer.create(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+            0,
+            "/",
+            exchange -> {
+              try (exchange) {
+                exchange.getRequestBody().readAllBytes();
+                logins.add(String.valueOf(exchange.getRequestHeaders().getFirst("Authorization")));
+                exchange.getResponseHeaders().add("Retry-After", "3");
+                exchange.sendResponseHeaders(429, -1);
+              }
+            });
+    receiver.start();
+  }
+
+  @AfterEach
+  void stop() {
+    receiver.stop(0);
+  }
+
+  @Test
+  void aUrlsPasswordIsSentAndRetryAfterIsRead() throws InterruptedException {
+    assertThat(post("times:p%40ss@", () -> true))
+        .isEqualTo(new Outcome.Failed(Outcome.Fault.BUSY, "it answered 429", 3_000));
+    assertThat(logins)
+        .containsExactly(
+            "Basic " + Base64.getEncoder().encodeToString("times:p@ss".getBytes(UTF_8)));
+  }
+
+  @Test
+  void anItemWhosePermitHasRunOutIsNotSent() throws InterruptedException {
+    assertThat(post("", () -> false)).isInstanceOf(Outcome.NotYet.class);
+    assertThat(logins).isEmpty();
+  }
+
+  private Outcome post(String login, BooleanSupplier isPermitted) throws InterruptedException {
+    String url = "http://" + login + "127.0.0.1:" + receiver.getAddress().getPort();
+    return new Webhooks(InstantSource.system())
+        .post(
+            new PushPermit.Target(url, "ninjs", "whsec_AAAA"),
+            "id",
+            new byte[100_000],
+            isPermitted);
+  }
+}
