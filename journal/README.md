@@ -38,6 +38,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Steps, bursts, and the bytes that carry them](decisions/edits-and-bursts.md)
 - [One grammar, one rule and one clock for an embargo](decisions/embargo-rule.md)
 - [The engine: Helix runs the cluster, and edits need no leader](decisions/engine.md)
+- [Suggesting edits the text as its user wants it](decisions/exact-suggestions.md)
 - [What a failure costs the nodes that are left](decisions/failover-costs.md)
 - [Failover on real processes: busy is not overloaded](decisions/failover-on-real-processes.md)
 - [Failover: compare two nodes, and do not guess](decisions/failover.md)
@@ -239,6 +240,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 ### Editor
 
 - [An edit that had missed seventeen people's changes marked only sixteen](bugs/editor/a-claim-named-only-16-authors.md)
+- [A click accepted a suggestion that had only just come](bugs/editor/a-click-accepted-a-suggestion-that-had-just-come.md)
 - [A copy from History took the struck-out words too](bugs/editor/a-copy-from-history-took-struck-out-words.md)
 - [A crash during a sign-out left the user's stories in the browser](bugs/editor/a-crash-left-a-signed-out-users-stories.md)
 - [A crash of the browser undid a sign-out, or a sign-in](bugs/editor/a-crash-undid-a-sign-out.md)
@@ -253,9 +255,13 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A PUT that reworded several sentences had the wrong one marked](bugs/editor/a-reworded-put-marked-the-wrong-sentence.md)
 - [A script's replacement of a fresh headline was refused, or replaced the wrong words](bugs/editor/a-scripts-fill-was-refused.md)
 - [Sentences that were typed over a word or two lost a correction without a mark](bugs/editor/a-short-cut-hid-a-lost-correction.md)
+- [A suggestion that was being typed undid a correction](bugs/editor/a-suggestion-undid-a-correction.md)
+- [A suggestion's first second was not saved](bugs/editor/a-suggestions-first-second-was-not-saved.md)
 - [A tab with unsent edits stayed signed in for good](bugs/editor/a-tab-outlived-a-sign-out.md)
 - [A wipe went unreported if the page was moving to another node](bugs/editor/a-wipe-went-unreported-during-a-failover.md)
 - [A word that was put back, or typed, where a colleague had cut others had no mark](bugs/editor/a-word-among-cut-words-had-no-mark.md)
+- [A claimed acceptance could be a letter off](bugs/editor/an-acceptance-could-be-a-letter-off.md)
+- [An accepted suggestion met a change and opened no card](bugs/editor/an-accepted-suggestion-opened-no-card.md)
 - [A key just after opening the big story waited three seconds](bugs/editor/an-early-key-waited-for-every-stamp.md)
 - [On Android, Backspace or a letter took the words that had been selected before](bugs/editor/android-deleted-at-the-earlier-selection.md)
 - [On Android, Enter gave two line breaks after a stall](bugs/editor/android-enter-gave-two-lines.md)
@@ -278,6 +284,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A first visit during a rolling upgrade gave a blank page](bugs/editor/first-visit-in-an-upgrade-was-blank.md)
 - [Choosing among emoji in an input method saved a wrong one too](bugs/editor/input-method-saved-two-emoji.md)
 - [A Java laptop that went on with its own run hid a clash](bugs/editor/java-run-hid-a-clash.md)
+- [Words typed after the accepted wording were lost](bugs/editor/later-words-of-an-accepted-suggestion-were-lost.md)
 - [A merged sentence had no mark if one of the two edits lay just outside it](bugs/editor/merged-sentences-without-a-mark.md)
 - [A move that left the headline empty lost a colleague's correction, with no mark](bugs/editor/move-that-emptied-a-text-had-no-mark.md)
 - [A sentence that was moved to the headline lost a colleague's correction, with no mark](bugs/editor/move-to-the-headline-had-no-mark.md)
@@ -297,9 +304,12 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A colleague's selection was drawn twice](bugs/editor/selection-drawn-twice.md)
 - [Typing over a selection deleted a colleague's words](bugs/editor/selection-took-a-colleagues-words.md)
 - [Small faults of input, and of closed stories in the npm client](bugs/editor/small-faults-of-input-and-closed-stories.md)
+- [With Suggest on, some actions changed the story and others went wrong](bugs/editor/suggest-let-some-actions-through.md)
+- [Suggestions lost their formatting](bugs/editor/suggestions-lost-their-formatting.md)
 - [An edit above the screen garbled it, and keys then changed other characters](bugs/editor/the-screen-differed-from-the-story.md)
 - [The top bar's buttons moved under the pointer](bugs/editor/top-bar-buttons-moved.md)
 - [Words that came and went left a wording that nobody had seen, without a mark](bugs/editor/two-passing-words-hid-a-wording.md)
+- [Suggested words were joined, dropped or misplaced](bugs/editor/two-wordings-of-a-suggestion-were-joined.md)
 - [Other ways of moving a sentence still let an undo bring back its old wording](bugs/editor/undo-of-a-copy-brought-back-old-wording.md)
 - [Undoing a move took back a colleague's correction](bugs/editor/undo-of-a-move-reverted-a-correction.md)
 - [A move that was redone, or had another paste in it, is not known for a move](bugs/editor/undo-of-a-redone-move-brought-back-old-wording.md)

@@ -7,11 +7,18 @@
  *     {"comment":"accept","at":MILLIS,"thread":ID,"seen":0}
  *
  * A start that also has `"from":N,"to":N` is a suggestion: its text is to replace those UTF-16 units of
- * its quote. A node writes the accept, in the edit that makes that change.
+ * its quote. It may have the other members of `Replaced` too. A node writes the accept, in the edit that makes that change.
  *
  * None names its writer. That is the annotation's author, which the node has checked (R9).
  */
-import type { Id } from "../text";
+import {
+  type Id,
+  INLINE_STYLES,
+  PARAGRAPH_STYLES,
+  type ParagraphStyle,
+  type Span,
+  takes,
+} from "../text";
 import { parseId, spellId } from "./spelled-id";
 
 /** In UTF-16 units. JSON takes at most 6 bytes for each, so a comment always fits an annotation. */
@@ -20,6 +27,12 @@ export const MAX_QUOTE_LENGTH = 300;
 
 /** Of a suggestion's text and quote together. */
 export const MAX_SUGGESTION_LENGTH = 2_400;
+
+/** A suggestion names the last steps of at most this many authors. */
+export const MAX_SEEN_AUTHORS = 16;
+
+/** Of a suggestion's words and styles. The rest of an annotation is for its ids and the words around it. */
+const MAX_SUGGESTION_BYTES = 10_000;
 
 const PREFIX = '{"comment":';
 
@@ -30,10 +43,28 @@ export interface Passage {
   readonly quote: string;
 }
 
-/** The part of a quote that a suggestion replaces. */
-export interface Replaced {
+export interface SuggestedStyles {
+  /** The inline styles of the new words, by their UTF-16 units. Absent, they are those of the old words. */
+  readonly spans?: readonly Span[] | undefined;
+  /** The style of each paragraph that the new words will be in. Absent, none changes. */
+  readonly paragraphs?: readonly (ParagraphStyle | null)[] | undefined;
+}
+
+/** The part of a quote that a suggestion replaces. Release 0.2 wrote only `from` and `to`. */
+export interface Replaced extends SuggestedStyles {
   readonly from: number;
   readonly to: number;
+  /** The characters on either side of that part, unless it is at that end of the story. */
+  readonly left?: Id | undefined;
+  readonly right?: Id | undefined;
+  /** The latest steps that its writer had at its first key. */
+  readonly saw?: readonly Id[] | undefined;
+}
+
+/** @param words a suggestion's old and new ones */
+export function fitsAnnotation(words: string, { spans, paragraphs }: SuggestedStyles): boolean {
+  const json = JSON.stringify([words, spans, paragraphs]);
+  return new TextEncoder().encode(json).length <= MAX_SUGGESTION_BYTES;
 }
 
 interface InThread {
@@ -63,12 +94,16 @@ export function encodeComment(event: CommentEvent, follow = (id: Id) => id): str
     return JSON.stringify({ ...head, thread: spell(event.thread), seen: event.seen });
   if (!event.passage) return JSON.stringify(head);
   const { first, last, quote } = event.passage;
+  const { left, right, saw } = event.replaces ?? {};
   return JSON.stringify({
     ...head,
     first: spell(first),
     last: spell(last),
     quote,
     ...event.replaces,
+    left: left && spell(left),
+    right: right && spell(right),
+    saw: saw?.map(spell),
   });
 }
 
@@ -76,18 +111,8 @@ export function encodeComment(event: CommentEvent, follow = (id: Id) => id): str
 export function decodeComment(body: string): CommentEvent | undefined {
   if (!body.startsWith(PREFIX)) return undefined;
   try {
-    const {
-      comment: kind,
-      at,
-      text,
-      first,
-      last,
-      quote,
-      from,
-      to,
-      thread,
-      seen,
-    } = JSON.parse(body);
+    const json = JSON.parse(body);
+    const { comment: kind, at, text, first, last, quote, from, to, thread, seen } = json;
     const atMillis = countIn(at);
     if (kind === "start" && from !== undefined) {
       const passage = {
@@ -101,7 +126,7 @@ export function decodeComment(body: string): CommentEvent | undefined {
         atMillis,
         text: textIn(text, MAX_SUGGESTION_LENGTH),
         passage,
-        replaces: { from, to },
+        replaces: { from, to, ...idsIn(json), ...stylesIn(json, text) },
       };
     }
     if (kind === "start") {
@@ -117,6 +142,27 @@ export function decodeComment(body: string): CommentEvent | undefined {
   } catch {
     return undefined;
   }
+}
+
+function idsIn({ left, right, saw }: { left?: string; right?: string; saw?: string[] }) {
+  return {
+    left: left === undefined ? left : parseId(left),
+    right: right === undefined ? right : parseId(right),
+    saw: saw?.slice(0, MAX_SEEN_AUTHORS).map((each) => parseId(each)),
+  };
+}
+
+function stylesIn({ spans, paragraphs }: SuggestedStyles, text: string): SuggestedStyles {
+  const isSpan = ({ from, to, style, value }: Span) =>
+    countIn(from) < countIn(to) &&
+    to <= text.length &&
+    INLINE_STYLES.some((each) => each === style) &&
+    takes(style, textIn(value, Infinity));
+  const isStyle = (style: ParagraphStyle | null) =>
+    style === null || PARAGRAPH_STYLES.includes(style);
+  if (spans?.every(isSpan) === false || paragraphs?.every(isStyle) === false)
+    throw new RangeError("not styles");
+  return { spans: spans ?? undefined, paragraphs: paragraphs ?? undefined };
 }
 
 function countIn(value: unknown): number {

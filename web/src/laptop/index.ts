@@ -45,11 +45,14 @@ export {
   type CommentEvent,
   decodeComment,
   encodeComment,
+  fitsAnnotation,
   MAX_COMMENT_LENGTH,
   MAX_QUOTE_LENGTH,
+  MAX_SEEN_AUTHORS,
   MAX_SUGGESTION_LENGTH,
   type Passage,
   type Replaced,
+  type SuggestedStyles,
 } from "./comment-codec";
 export { type Network, webSockets } from "./connection/network";
 export { isShortened } from "./embargo";

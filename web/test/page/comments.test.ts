@@ -156,6 +156,26 @@ test.each([
 });
 
 test.each([
+  [1, false],
+  [2, true],
+  [3, false],
+])("a claim that put the new digit at %i counts: %s", (at, isTrue) => {
+  const ana = new Commenter(Author.of("ana", "0".repeat(16)));
+  const { replica, author, threads } = ana;
+  replica.insert(author, 0, " 12 ", 0);
+  const id = (number: number) => ({ author, number });
+  const passage = { first: id(0), last: id(3), quote: " 12 " };
+  const thread = threads.start("0", passage, { from: 2, to: 2, left: id(1), right: id(2) });
+  const program = Author.of("ben", "1".repeat(16));
+  replica.insert(program, at, "0", 0);
+
+  const claim = encodeComment({ kind: "accept", atMillis: 0, thread, seen: 0 });
+  ana.annotations.push(replica.annotate(program, false, claim));
+
+  expect(ana.all().map(({ resolved }) => resolved?.user)).toEqual([isTrue ? "ben" : undefined]);
+});
+
+test.each([
   ["😀 Of 12 men, 12 died.", { from: 18, to: 20 }],
   ["Of 12 dogs, 12 died.", undefined],
 ])("a short passage is followed into %s only if that is its own sentence", (pasted, wanted) => {

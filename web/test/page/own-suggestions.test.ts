@@ -1,13 +1,13 @@
 import { Text } from "@codemirror/state";
+import fc from "fast-check";
 import { expect, test } from "vitest";
-import { type Caret, encodeComment, type Id, type Story } from "../../src/laptop";
-import { Threads } from "../../src/page/comments/threads";
+import { type Caret, encodeComment, Formatting, type Story } from "../../src/laptop";
+import { type Thread, Threads } from "../../src/page/comments/threads";
 import { OwnSuggestions } from "../../src/page/suggestions/own-suggestions";
 import { changeOf } from "../../src/page/suggestions/suggested-change";
 import { Author, Replica } from "../../src/text";
 
 const DRAFT = "He is guilty police say";
-const doc = Text.of([DRAFT]);
 
 /** A change to the draft, written as the text before it and then [what goes|what comes]. */
 function change(spelled: string) {
@@ -18,7 +18,7 @@ function change(spelled: string) {
 
 function desk() {
   const replica = new Replica();
-  const [dev, ana] = [Author.of("dev", "0".repeat(16)), Author.of("ana", "0".repeat(16))];
+  const dev = Author.of("dev", "0".repeat(16));
   replica.insert(dev, 0, DRAFT, 0);
   const story = {
     replica,
@@ -28,24 +28,47 @@ function desk() {
     get length() {
       return replica.length;
     },
+    formatting: Formatting.of(replica),
+    transact: (make: () => void) => make(),
+    stretches: (from: number, to: number) => replica.stretches(from, to),
     annotate: (body: string) => void replica.annotate(dev, false, body),
     caretAt: (position: number) => replica.caretAt(position),
     positionOf: (caret: Caret) => replica.positionOf(caret),
     slice: (from: number, to: number) => replica.text(from, to),
   } as unknown as Story;
   const own = new OwnSuggestions(story, "dev");
+  const body = () => Text.of(replica.text().split("\n"));
+  const threads = new Threads(story);
+  const open = () => {
+    threads.read(Infinity);
+    return threads.inTurn("open");
+  };
+  let acceptances = 0;
+  /** Replaces a range of the text as the user wants it. */
+  const edit = (from: number, to: number, text: string) => {
+    const old = own.proposal(body());
+    own.write(old, old.edited({ from, to }, text, {}, {}).proposal, body(), -1, 0, false);
+  };
   return {
     own,
-    suggest: (spelled: string) => own.finish([change(spelled)], doc, 0),
-    acceptInsertion(thread: Id, spelled: string) {
-      replica.insert(ana, change(spelled).from, change(spelled).text, 0);
-      replica.annotate(ana, false, encodeComment({ kind: "accept", atMillis: 0, thread, seen: 0 }));
+    edit,
+    open,
+    body,
+    suggest(spelled: string) {
+      const [{ from, to, text }, proposal] = [change(spelled), own.proposal(body())];
+      edit(proposal.wanted(from, 1) as number, proposal.wanted(to, 1) as number, text);
     },
-    acceptable() {
-      const threads = new Threads(story);
-      threads.read(Infinity);
-      return threads.inTurn("open").flatMap((thread) => changeOf(story, thread) ?? []);
+    /** As a node does. */
+    accept(thread: Thread) {
+      const { from, to, text } = changeOf(story, thread) ?? expect.fail("It cannot be accepted.");
+      const ana = Author.of("ana", String(++acceptances).padStart(16, "0"));
+      if (from < to) replica.delete(ana, from, to, 0);
+      if (text) replica.insert(ana, from, text, 0);
+      const claim = encodeComment({ kind: "accept", atMillis: 0, thread: thread.id, seen: 0 });
+      replica.annotate(ana, false, claim);
+      own.followAcceptances(body());
     },
+    acceptable: () => open().flatMap((thread) => changeOf(story, thread) ?? []),
   };
 }
 
@@ -69,32 +92,51 @@ test.each([
   expect(acceptable()).toEqual(both.map(change));
 });
 
-test("words that are accepted while their writer goes on typing are not suggested again", () => {
-  const { own, acceptInsertion, acceptable } = desk();
-  own.saveDraft(change("is [|not ]"), doc);
-  const early = own.unfinished as Id;
-  own.saveDraft(change("is [|not ye]"), doc);
+test.each([
+  ["is [|not ]", "is [|yet ]", "He is not ".length, "yet "],
+  ["say[| now]", "say[|.]", `${DRAFT} now`.length, "."],
+])(
+  "if %s is accepted while its writer goes on with %s, only the rest is suggested",
+  (first, next, at, text) => {
+    const { suggest, open, accept, acceptable } = desk();
+    suggest(first);
+    const early = open()[0] as Thread;
+    suggest(next);
 
-  acceptInsertion(early, "is [|not ]");
+    accept(early);
 
-  expect(own.isDraftAnswered).toBe(true);
-  const at = "He is not ".length;
-  expect(own.restAfterAcceptance(change("is [|not yet ]"))).toEqual({
-    from: at,
-    to: at,
-    text: "yet ",
+    expect(acceptable()).toEqual([{ from: at, to: at, text }]);
+  },
+);
+
+test("accepting every suggestion gives what the same edits give directly, even if an early form is accepted first", () => {
+  const edits = fc.record({
+    at: fc.nat(100),
+    cut: fc.nat(4),
+    text: fc.string({ unit: fc.constantFrom("a", "s", " ", "\n", "😀"), maxLength: 3 }),
   });
-  expect(acceptable()).toEqual([]);
-});
+  const property = fc.property(fc.array(edits, { maxLength: 5 }), fc.nat(), (all, choice) => {
+    const { own, edit, open, accept, body } = desk();
+    const direct = [...DRAFT];
+    for (const { at, cut, text } of all) {
+      const start = at % (direct.length + 1);
+      const from = direct.slice(0, start).join("").length;
+      edit(from, from + direct.splice(start, cut, ...text).join("").length, text);
+    }
+    let wanted = direct.join("");
+    const proposal = own.proposal(body());
+    const reworded = proposal.changes[choice % 4];
+    if (reworded) {
+      const early = open().find(({ id }) => id.number === reworded.sources[0]?.number) as Thread;
+      const { from, to } = proposal.rangeOf(reworded);
+      edit(from, to, "X");
+      wanted = `${wanted.slice(0, from)}X${wanted.slice(to)}`;
+      accept(early);
+    }
+    for (let left = open(); left.length > 0; left = open())
+      accept(left[choice % left.length] as Thread);
 
-test("nor can they be accepted again at the end of the story, as part of the finished suggestion", () => {
-  const { own, acceptInsertion, acceptable } = desk();
-  own.saveDraft(change("say[| now]"), doc);
-  const early = own.unfinished as Id;
-  own.saveDraft(change("say[| now.]"), doc);
-  own.finish([], doc, 0);
-
-  acceptInsertion(early, "say[| now]");
-
-  expect(acceptable()).toEqual([]);
+    expect(body().toString()).toBe(wanted);
+  });
+  fc.assert(property, { numRuns: 1000 });
 });

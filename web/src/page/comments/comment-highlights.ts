@@ -3,7 +3,8 @@ import { Decoration, type DecorationSet, EditorView } from "@codemirror/view";
 import type { Range } from "../anchored-range";
 import { redraw } from "../editor/unreported-selection";
 import { highlights } from "../review/highlights";
-import { drawn, type SuggestedChange } from "../suggestions/suggested-change";
+import { drawn } from "../suggestions/drawn-change";
+import type { SuggestedChange } from "../suggestions/suggested-change";
 
 const COMMENTED = Decoration.mark({ class: "commented" });
 const CURRENT = Decoration.mark({ class: "current-comment" });
@@ -29,7 +30,7 @@ export function highlightComments(
     [
       ...highlights(view, all.filter(isSome), COMMENTED),
       ...highlights(view, current && isSome(current) ? [current] : [], CURRENT),
-      ...suggested.flatMap(drawn),
+      ...suggested.flatMap((change) => drawn(change)),
     ],
     true,
   );

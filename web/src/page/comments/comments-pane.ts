@@ -1,4 +1,4 @@
-import type { Extension, SelectionRange } from "@codemirror/state";
+import type { Extension, SelectionRange, Text } from "@codemirror/state";
 import { EditorView, ViewPlugin } from "@codemirror/view";
 import { type Id, type Passage, type Story, spellId } from "../../laptop";
 import type { Range } from "../anchored-range";
@@ -9,13 +9,14 @@ import type { Notices } from "../notices";
 import type { Member } from "../story/member";
 import type { Pane, SidePanel } from "../story/side-panel";
 import { accept } from "../suggestions/accept";
-import { changeOf } from "../suggestions/suggested-change";
+import { changeOf, withSpans } from "../suggestions/suggested-change";
 import { throttle } from "../throttle";
 import { commentHighlights, highlightComments } from "./comment-highlights";
 import { Composer } from "./composer";
 import { findPassage, passageAt, quoteOf } from "./passages";
 import { announceReplies, offerThread } from "./reply-notice";
 import { ThreadCard } from "./thread-card";
+import { quotedIn } from "./thread-quote";
 import { type Thread, Threads } from "./threads";
 
 /** The pane lists this many threads at a time, and the text highlights at most so many. */
@@ -25,6 +26,8 @@ const REFRESH_MILLIS = 250;
 /** Annotations are read for 4 ms and then not for 8 ms, so that they barely delay a key. */
 const WORK_MILLIS = 4;
 const DELAY_MILLIS = 8;
+/** A page cannot ask for the system's setting, which is usually 500 ms or less. */
+const DOUBLE_CLICK_MILLIS = 600;
 
 type Caret = Pick<SelectionRange, "head" | "empty">;
 
@@ -136,13 +139,20 @@ export class CommentsPane implements Pane {
         },
       };
     });
-    const click = ({ target, clientX: x, clientY: y }: MouseEvent, view: EditorView) => {
+    let opening: ReturnType<typeof setTimeout> | undefined;
+    const click = ({ target, detail, clientX: x, clientY: y }: MouseEvent, view: EditorView) => {
       const isOnThread = target instanceof Element && target.closest(".commented, .suggested");
       // After a tap, the editor has yet to hear where the caret went.
-      if (isOnThread && view.state.selection.main.empty)
-        this.#onWordsClicked(view.posAtCoords({ x, y }, false));
+      if (!isOnThread || !view.state.selection.main.empty || detail > 1) return;
+      const place = this.#story.caretAt(view.posAtCoords({ x, y }, false));
+      const show = () => this.#onWordsClicked(this.#story.positionOf(place) ?? 0);
+      // Opening the panel moves the text, which must stay put for a second click.
+      if (this.#panel.element.hidden && hasRoomForPanel())
+        opening = setTimeout(show, DOUBLE_CLICK_MILLIS);
+      else show();
     };
-    return [commentHighlights, plugin, EditorView.domEventObservers({ click })];
+    const mousedown = () => clearTimeout(opening);
+    return [commentHighlights, plugin, EditorView.domEventObservers({ click, mousedown })];
   }
 
   refresh(): void {
@@ -169,7 +179,9 @@ export class CommentsPane implements Pane {
     const ranges = drawn.flatMap(
       ({ passage, replaces }) => (!replaces && this.#find(passage)) || [],
     );
-    const suggested = drawn.flatMap((thread) => changeOf(this.#story, thread) ?? []);
+    const suggested = drawn
+      .flatMap((thread) => changeOf(this.#story, thread) ?? [])
+      .map((change) => withSpans(this.#story, view.state.doc, change));
     highlightComments(view, ranges, this.#find(current), suggested);
   }
 
@@ -185,7 +197,7 @@ export class CommentsPane implements Pane {
   /** On a narrow screen the pane and a keyboard would cover the text, so it is only offered. */
   #onWordsClicked(head: number): void {
     this.#which = "open";
-    if (matchMedia("(width >= 60rem)").matches) this.#panel.show(this);
+    if (hasRoomForPanel()) this.#panel.show(this);
     this.#followCaret({ head, empty: true });
     const thread = this.#current;
     if (!thread || this.element.isConnected) return;
@@ -257,7 +269,7 @@ export class CommentsPane implements Pane {
         a.thread.comment.atMillis - b.thread.comment.atMillis,
     );
     placed.forEach(({ thread, range }, index) => {
-      const card = this.#cardOf(thread);
+      const card = this.#cardOf(thread, state.doc);
       const there = this.#cardList.children[index] ?? null;
       if (there !== card.element) this.#cardList.insertBefore(card.element, there);
       card.refresh(
@@ -266,6 +278,7 @@ export class CommentsPane implements Pane {
         !!changeOf(this.#story, thread),
       );
     });
+    for (const card of this.#cards.values()) card.onPlaced();
     // Moving a card takes the focus out of it.
     if (focused instanceof HTMLElement && this.#cardList.contains(focused))
       focused.focus({ preventScroll: true });
@@ -274,10 +287,10 @@ export class CommentsPane implements Pane {
     this.#more.hidden = listed.length <= this.#limit;
   }
 
-  #cardOf(thread: Thread): ThreadCard {
+  #cardOf(thread: Thread, doc: Text): ThreadCard {
     const known = this.#cards.get(thread);
     if (known) return known;
-    const card = new ThreadCard(thread, {
+    const card = new ThreadCard(thread, quotedIn(this.#story, doc, thread), {
       readOnly: this.#readOnly,
       onVisit: () => this.#showInText(thread),
       onReply: (seen, text) => {
@@ -365,6 +378,10 @@ export class CommentsPane implements Pane {
     const card = isInBody ? this.#followCaret() : undefined;
     (card ?? this.#composer.box).focus();
   }
+}
+
+function hasRoomForPanel(): boolean {
+  return matchMedia("(width >= 60rem)").matches;
 }
 
 /** By `keyCode`, since with Alt `key` may be "µ", and `code` is another key's on some keyboards. */

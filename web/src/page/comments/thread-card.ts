@@ -1,6 +1,7 @@
 import { avatar } from "../avatar";
 import { button, type Child, element, fill, say } from "../element";
 import { count, moment } from "../format";
+import { ReadingDelay } from "../review/reading-delay";
 import { Composer } from "./composer";
 import type { Message, Thread } from "./threads";
 
@@ -25,13 +26,14 @@ export class ThreadCard {
   readonly #fate = element("p", { class: "remark fate", dir: "auto" });
   readonly #messages = element("div");
   readonly #outcome = element("div", { class: "outcome" });
+  readonly #readingDelay = new ReadingDelay(this.#outcome);
   readonly #failure = element("p", { class: "remark failed", role: "status" });
   readonly #composer: Composer;
   #limit = FIRST_REPLIES;
   #seen = 0;
   #shown = "";
 
-  constructor(thread: Thread, actions: ThreadActions) {
+  constructor(thread: Thread, quoted: Child[], actions: ThreadActions) {
     this.#thread = thread;
     this.#actions = actions;
     this.#composer = new Composer("Reply", "Reply", (text) => actions.onReply(this.#seen, text));
@@ -45,7 +47,7 @@ export class ThreadCard {
         "aria-label": `${replaces ? "Suggestion" : "Comment"} by ${comment.user}`,
       },
       passage
-        ? button(quote, actions.onVisit, element("span", {}, ...quoteOf(thread, passage.quote)))
+        ? button(quote, actions.onVisit, element("span", {}, ...quoted))
         : element("p", { class: "eyebrow" }, "The whole story"),
       this.#fate,
       this.#messages,
@@ -56,6 +58,12 @@ export class ThreadCard {
 
   get hasDraft(): boolean {
     return this.#composer.hasDraft;
+  }
+
+  /** A suggestion that has just taken another's place must not get the click that was meant for that one. */
+  onPlaced(): void {
+    if (this.#thread.replaces)
+      this.#readingDelay.onDrawn(`${this.element.offsetTop} ${this.#shown}`);
   }
 
   /** @param wordsNow how the passage reads now, if this replica has it */
@@ -132,17 +140,6 @@ export class ThreadCard {
       !readOnly && button({ class: "button" }, () => onReply(this.#seen, ""), "Reopen"),
     ];
   }
-}
-
-function quoteOf({ replaces, comment }: Thread, quote: string): Child[] {
-  if (!replaces) return [quote.trim() || "(a space)"];
-  const shown = (text: string) => text.replaceAll("\n", "¶");
-  return [
-    shown(quote.slice(0, replaces.from).trimStart()),
-    element("del", {}, shown(quote.slice(replaces.from, replaces.to))),
-    element("ins", {}, shown(comment.text)),
-    shown(quote.slice(replaces.to).trimEnd()),
-  ];
 }
 
 function fateOf(quote: string, wordsNow: string | undefined): string {

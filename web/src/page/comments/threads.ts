@@ -30,6 +30,7 @@ class Discussion {
   readonly replies: Message[] = [];
   /** By how many replies each had seen. */
   readonly resolves = new Map<number, Message>();
+  readonly resolvers = new Set<string>();
   /** Undefined until the comment that starts it is here. */
   thread: Thread | undefined;
   /** Claims to have accepted it, which wait for the thread to be checked against. */
@@ -37,6 +38,7 @@ class Discussion {
   accepted: Message | undefined;
 
   addResolve(message: Message): void {
+    this.resolvers.add(message.user);
     const rival = this.resolves.get(message.seen);
     if (!rival || inOrder(message, rival) < 0) this.resolves.set(message.seen, message);
   }
@@ -109,6 +111,11 @@ export class Thread {
   /** Nothing reopens a suggestion that is accepted. To resolve one is to reject it. */
   get accepted(): Message | undefined {
     return this.#own.accepted;
+  }
+
+  /** Whether its writer has resolved it. An acceptance by somebody who had not heard of that still counts. */
+  get wasTakenBack(): boolean {
+    return this.#own.resolvers.has(this.comment.user);
   }
 
   /** Whether it is a suggestion that its writer took back, or went on typing, before anybody answered. */

@@ -1,13 +1,17 @@
-import type { Transaction } from "@codemirror/state";
+import { Annotation, type ChangeSet, type Transaction } from "@codemirror/state";
 import type { EditorView } from "@codemirror/view";
 import { SECTIONS, type Section, type Story } from "../../laptop";
 import type { SectionViews } from "./editor";
+import { vetoOn } from "./story-binding";
 import { isEdit } from "./undo";
+
+/** On a transaction that suggests these changes, in place of making them. */
+export const divertedChanges = Annotation.define<ChangeSet>();
 
 /**
  * Changes the body, the headline and the note as one edit, which colleagues see whole.
  *
- * @returns why nothing was changed, if the edit is too large
+ * @returns why nothing was changed, if the edit is too large or not allowed
  */
 export function editTogether(
   story: Story,
@@ -17,7 +21,11 @@ export function editTogether(
   const parts = SECTIONS.map((section) => ({
     section,
     transaction: edit(views[section], section),
-  })).filter(({ transaction }) => isEdit(transaction));
+  })).filter(({ transaction }) => isEdit(transaction) || transaction.annotation(divertedChanges));
+  for (const { transaction } of parts) {
+    const veto = isEdit(transaction) ? vetoOn(transaction.startState) : undefined;
+    if (veto !== undefined) return veto;
+  }
   const sizes: { section: Section; from: number; to: number; inserted: number }[] = [];
   for (const { section, transaction } of parts)
     transaction.changes.iterChangedRanges((from, to, start, end) =>

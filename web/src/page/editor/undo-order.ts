@@ -14,6 +14,7 @@ export interface UndoStep {
   take(): void;
   /** Puts the focus where it was taken. */
   show(): void;
+  isSuggestion?: true;
 }
 
 const COMMANDS = { undo: undoMine, redo: redoMine };
@@ -39,6 +40,8 @@ export class UndoOrder {
   readonly #views: () => SectionViews;
   readonly #otherSteps: ((direction: Direction) => UndoStep[])[] = [];
   #action = 0;
+  /** Is asked before a step that would change the story itself. If it refuses, it tells the user why. */
+  refusesChange = () => false;
 
   /** @param views is not called before the editors are mounted */
   constructor(story: Story, views: () => SectionViews) {
@@ -88,6 +91,7 @@ export class UndoOrder {
     ];
     const last = Math.max(...steps.map(({ action }) => action));
     const parts = steps.filter(({ action }) => action === last);
+    if (parts.some(({ isSuggestion }) => !isSuggestion) && this.refusesChange()) return true;
     const takeAll = () => {
       for (const part of parts) part.take();
     };

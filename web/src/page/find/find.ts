@@ -3,7 +3,8 @@ import { type ChangeDesc, type Extension, Text } from "@codemirror/state";
 import { EditorView, keymap, runScopeHandlers, showPanel } from "@codemirror/view";
 import type { Section, Story } from "../../laptop";
 import type { SectionViews } from "../editor/editor";
-import { editTogether } from "../editor/joint-edit";
+import { divertedChanges, editTogether } from "../editor/joint-edit";
+import { vetoOn } from "../editor/story-binding";
 import { redraw } from "../editor/unreported-selection";
 import { say } from "../element";
 import { figure, listed, quoted } from "../format";
@@ -178,7 +179,7 @@ export class Find {
     if (!query || query.isEmpty) return;
     const insert = this.#panel.replacement.value;
     const unlike: string[] = [];
-    let replaced = 0;
+    let [replaced, barred] = [0, 0];
     const refusal = editTogether(this.#story, this.#views(), ({ state }) => {
       const changes = [...query.matches(state.doc)].flatMap((match) => {
         const found = state.sliceDoc(match.from, match.to);
@@ -188,7 +189,14 @@ export class Find {
       });
       const annotations = isolateHistory.of("full");
       const transaction = state.update({ changes, annotations, userEvent: "input.replace.all" });
-      replaced += countChanged(changes, transaction.changes);
+      if (transaction.docChanged && vetoOn(state)) {
+        barred += changes.length;
+        return state.update({});
+      }
+      replaced += countChanged(
+        changes,
+        transaction.annotation(divertedChanges) ?? transaction.changes,
+      );
       return transaction;
     });
     this.#hasJustReplaced ||= replaced > 0;
@@ -196,7 +204,10 @@ export class Find {
       unlike.length > 0
         ? ` Left ${figure(unlike.length)} written differently, such as ${quoted(unlike[0] ?? "")}.`
         : "";
-    this.#showRemark(refusal ?? `Replaced ${matchesInWords(replaced)}.${left}`);
+    const done = vetoOn(this.#views().body.state) ? "Suggested changing" : "Replaced";
+    const outside =
+      barred > 0 ? ` Left ${figure(barred)} outside the body, since Suggest is on.` : "";
+    this.#showRemark(refusal ?? `${done} ${matchesInWords(replaced)}.${left}${outside}`);
   }
 }
 

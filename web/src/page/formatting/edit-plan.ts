@@ -8,7 +8,6 @@
  */
 import { Annotation, type Line, type Text, type Transaction } from "@codemirror/state";
 import {
-  type Formatting,
   INLINE_STYLES,
   type Layer,
   layerOf,
@@ -18,9 +17,10 @@ import {
   type Style,
   spansBetween,
 } from "../../laptop";
+import { differingPart } from "../differing-part";
 import type { Range } from "../review/sentences";
 import { type Cut, cutFinder, cutOf, returns } from "./cuts";
-import { type Look, patchesIn, wholeLines } from "./patches";
+import { type Look, patchesIn, type Styles, wholeLines } from "./patches";
 
 /** Styles for what is typed next. A layer that is there with no look is to be plain. */
 export type Looks = Readonly<Partial<Record<Layer, Look>>>;
@@ -51,7 +51,7 @@ export interface EmptyParagraph {
 }
 
 /** The inline styles that words get if they are typed in place of a range. */
-export function looksAt(formatting: Formatting, doc: Text, { from, to }: Range): Looks {
+export function looksAt(formatting: Styles, doc: Text, { from, to }: Range): Looks {
   const throughout = (start: number, end: number): Looks =>
     Object.fromEntries(
       formatting
@@ -67,21 +67,68 @@ export function looksAt(formatting: Formatting, doc: Text, { from, to }: Range):
   return { ...(left ?? right), link: ifInside("link"), superscript: ifInside("superscript") };
 }
 
+export function spansOf(looks: Looks, from: number, to: number): Span[] {
+  return INLINE_STYLES.flatMap((style) => {
+    const value = looks[style];
+    return value && from < to ? { from, to, style, value } : [];
+  });
+}
+
+/**
+ * The inline styles of words that Replace puts in place of a range, from their own start. Each part has
+ * those of the part that it stands for: word for word if there are as many, and else by what is unchanged.
+ */
+function carriedOver(formatting: Styles, doc: Text, old: Range, text: string): Span[] {
+  const spans = formatting.inlineSpans(old.from, old.to);
+  if (spans.every(({ from, to }) => from === old.from && to === old.to))
+    return spansOf(looksAt(formatting, doc, old), 0, text.length);
+  const was = doc.sliceString(old.from, old.to);
+  const [olds = [], news = []] = [was, text].map((each) => [...each.matchAll(/\s+|\S+/g)]);
+  if (olds.length > 1 && olds.length === news.length)
+    return olds.flatMap(({ 0: word, index }, count) => {
+      const { 0: replacement, index: start } = news[count] as RegExpExecArray;
+      const range = { from: old.from + index, to: old.from + index + word.length };
+      return spansBetween(carriedOver(formatting, doc, range, replacement), 0, Infinity, start);
+    });
+  const { from, to, insert } = differingPart(was, text);
+  const [changed, end] = [{ from: old.from + from, to: old.from + to }, from + insert.length];
+  return [
+    ...spansBetween(spans, old.from, changed.from, 0),
+    ...spansOf(looksAt(formatting, doc, changed), from, end),
+    ...spansBetween(spans, changed.to, old.to, end),
+  ];
+}
+
 /** The story must not have the edit yet. */
 export function planEdit(story: Story, transaction: Transaction, pending: Looks): EditPlan {
-  const { formatting } = story;
-  const { changes, newDoc, effects } = transaction;
-  const { doc } = transaction.startState;
-  const plan: EditPlan = { wishes: [], cuts: [], emptied: [], pending: {} };
+  const { changes, effects, startState } = transaction;
+  const cuts: Cut[] = [];
   changes.iterChangedRanges(
-    (from, to) => from < to && plan.cuts.push(cutOf(story, doc, { from, to })),
+    (from, to) => from < to && cuts.push(cutOf(story, startState.doc, { from, to })),
   );
-  const given = transaction.annotation(formattedAs);
   const findCut = cutFinder(
     story,
     effects.flatMap((effect) => (effect.is(returns) ? effect.value : [])),
   );
-  const moved = transaction.isUserEvent("move") ? plan.cuts[0] : undefined;
+  const moved = transaction.isUserEvent("move") ? cuts[0] : undefined;
+  return { ...planWishes(story.formatting, transaction, pending, findCut, moved), cuts };
+}
+
+/**
+ * @param formatting that of the text before the edit
+ * @param findCut finds the words that an undo brings back
+ */
+export function planWishes(
+  formatting: Styles,
+  transaction: Transaction,
+  pending: Looks,
+  findCut?: ReturnType<typeof cutFinder>,
+  moved?: Cut,
+): Omit<EditPlan, "cuts"> {
+  const { changes, newDoc } = transaction;
+  const { doc } = transaction.startState;
+  const plan: Omit<EditPlan, "cuts"> = { wishes: [], emptied: [], pending: {} };
+  const given = transaction.annotation(formattedAs);
   const restyled = patchesIn(transaction).filter(({ layer }) => layer === "paragraph");
   const styleOf = ({ from, to }: Line): Look => {
     if (from === to) return pending.paragraph;
@@ -92,7 +139,7 @@ export function planEdit(story: Story, transaction: Transaction, pending: Looks)
   changes.iterChanges((oldFrom, oldTo, from, to, inserted) => {
     const old = { from: oldFrom, to: oldTo };
     const [head, tail] = [doc.lineAt(oldFrom), doc.lineAt(oldTo)];
-    const back = findCut(old, inserted.toString());
+    const back = findCut?.(old, inserted.toString());
     const cut = back ?? moved;
     const own = cut
       ? spansBetween(cut.spans, 0, to - from, from)
@@ -100,10 +147,10 @@ export function planEdit(story: Story, transaction: Transaction, pending: Looks)
     const hasLines = inserted.lines > 1;
 
     const looks = { ...looksAt(formatting, doc, old), ...pending };
-    const typed = INLINE_STYLES.flatMap((style) => {
-      const value = looks[style];
-      return value ? { from, to: from + inserted.line(1).length, style, value } : [];
-    });
+    const typed =
+      transaction.isUserEvent("input.replace") && !hasLines
+        ? spansBetween(carriedOver(formatting, doc, old, inserted.toString()), 0, Infinity, from)
+        : spansOf(looks, from, from + inserted.line(1).length);
     // A line break ends a mark's growth, so the words after it may need marks of their own.
     const end = hasLines ? changes.mapPos(tail.to, 1) : to;
     const rest = hasLines ? formatting.inlineSpans(oldTo, tail.to) : [];

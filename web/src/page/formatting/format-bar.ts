@@ -9,6 +9,7 @@ import { formattedCopy } from "./formatted-copy";
 import { keptFormatting, pendingLooks } from "./kept-formatting";
 import { askForLink, selectedLink } from "./link-dialog";
 import { type StyleSource, styledText } from "./styled-text";
+import { tableInput } from "./table-input";
 
 const MARKS_BEFORE_SHOWING = 300;
 /** These take about 5 ms. */
@@ -72,6 +73,7 @@ export class FormatBar {
     this.extension = [
       keptFormatting(story),
       formattedCopy(story),
+      tableInput(story),
       styledText(styles, (state) => state.field(pendingLooks).paragraph),
       keymap.of([
         ...TOOLS.map(({ style, key }) => ({ key, run: () => apply(style) })),

@@ -1,4 +1,4 @@
-import type { EditorState, Extension } from "@codemirror/state";
+import type { Extension, Text } from "@codemirror/state";
 import { ViewPlugin } from "@codemirror/view";
 import {
   type FormattedText,
@@ -10,7 +10,8 @@ import {
   spansBetween,
   takes,
 } from "../../laptop";
-import { spansIn } from "./patches";
+import type { Range } from "../review/sentences";
+import { type Styles, spansIn } from "./patches";
 
 /** HTML would lose blank lines and exact spaces, so a copy also has the text and its spans. */
 const OWN_TYPE = "application/x-quillhouse+json";
@@ -24,19 +25,24 @@ export function formattedCopy(story: Story): Extension {
       view.dom.addEventListener(
         type,
         () => {
-          copied = selected(story, view.state);
+          copied = copyOf(story.formatting, view.state.doc, view.state.selection.main);
         },
         true,
       );
       view.dom.addEventListener(type, ({ clipboardData }) => {
-        if (copied.spans.length === 0 || clipboardData?.getData("text/plain") !== copied.text)
-          return;
-        clipboardData.setData("text/html", htmlOf(copied));
-        clipboardData.setData(OWN_TYPE, JSON.stringify(copied));
+        if (copied.spans.length > 0 && clipboardData?.getData("text/plain") === copied.text)
+          putOnClipboard(clipboardData, copied);
       });
     }
     return {};
   });
+}
+
+export function putOnClipboard(data: DataTransfer, copied: FormattedText): void {
+  data.setData("text/plain", copied.text);
+  if (copied.spans.length === 0) return;
+  data.setData("text/html", htmlOf(copied));
+  data.setData(OWN_TYPE, JSON.stringify(copied));
 }
 
 /** What an editor copied. Any page can write this type, so it counts only if it has the plain text's words. */
@@ -59,8 +65,7 @@ export function ownCopyIn(data: DataTransfer): FormattedText | undefined {
 }
 
 /** Some words from within one paragraph do not take its style along. */
-function selected({ formatting }: Story, { doc, selection }: EditorState): FormattedText {
-  const { from, to } = selection.main;
+export function copyOf(formatting: Styles, doc: Text, { from, to }: Range): FormattedText {
   const text = doc.sliceString(from, to);
   const spans = spansIn(formatting, doc, { from, to }).filter(
     (span) =>

@@ -13,6 +13,9 @@ import type { Range } from "../review/sentences";
 
 export const LAYERS: readonly Layer[] = [...INLINE_STYLES, "paragraph"];
 
+/** The formatting of some text. */
+export type Styles = Pick<Formatting, "count" | "inlineSpans" | "paragraphStyle">;
+
 /** What one layer says at one place: a paragraph's style, a link's address, `ON`, or nothing. */
 export type Look = string | undefined;
 
@@ -50,7 +53,7 @@ export function wholeLines(doc: Text, { from, to }: Range): Range {
 }
 
 /** Inline spans are cut to the range. Each paragraph that it touches has its whole span. */
-export function spansIn(formatting: Formatting, doc: Text, { from, to }: Range): Span[] {
+export function spansIn(formatting: Styles, doc: Text, { from, to }: Range): Span[] {
   const spans = formatting.inlineSpans(from, to);
   for (let at = from; at <= to && formatting.count > 0; ) {
     const line = doc.lineAt(at);

@@ -6,13 +6,12 @@ import {
   ViewPlugin,
   type ViewUpdate,
 } from "@codemirror/view";
-import type { Formatting, Span } from "../../laptop";
-import type { Look } from "./patches";
+import type { Span } from "../../laptop";
+import type { Look, Styles } from "./patches";
+import { TAGS } from "./styled-words";
 import { tableCells } from "./table-cells";
 
-const TAGS: Record<string, string> = { bold: "strong", italic: "em", superscript: "sup" };
-
-export interface StyleSource extends Pick<Formatting, "count" | "inlineSpans" | "paragraphStyle"> {
+export interface StyleSource extends Styles {
   /** How many items of a numbered list came before the text that is shown. */
   readonly itemsBefore?: number;
 }

@@ -1,7 +1,8 @@
 /** Any other element is taken for a block, since a needless break is safer than joined figures. */
 const INLINE =
   "a, abbr, b, bdi, bdo, big, cite, code, data, del, dfn, em, font, i, img, ins, kbd, label, mark, nobr, q, s, samp, small, span, strike, strong, sub, sup, time, tt, u, var, wbr, math, math *";
-const UNSHOWN = "script, style, template, title, noscript, annotation, [hidden]";
+const UNSHOWN =
+  "script, style, template, title, noscript, annotation, [hidden], .MsoCommentReference:has([href^='#_msocom'])";
 
 /** These stand for a line break and a tab while the spaces of a page's source are being collapsed. */
 const BREAK = "\u2029";
@@ -18,11 +19,15 @@ export class CopiedPage {
   readonly text: string;
   /** The elements that are shown, each before those inside it. */
   readonly elements = new Map<Element, Letters>();
+  /** The description of each picture that the plain text joins to the word after it, and that word. */
+  readonly icons: [string, string][] = [];
+  readonly #plain: string;
   readonly #sheetStyles = new Map<Element, string>();
   readonly #parts: string[] = [];
   #letters = 0;
 
-  constructor(html: string) {
+  constructor(html: string, plain = "") {
+    this.#plain = plain;
     // A parsed document runs no script and loads nothing.
     const page = new DOMParser().parseFromString(html, "text/html");
     for (const { textContent } of page.querySelectorAll("style"))
@@ -72,6 +77,13 @@ export class CopiedPage {
     if (!(node instanceof Element)) return;
     const display = this.style(node, "display");
     if (node.matches(UNSHOWN) || display === "none") return;
+    if (node instanceof HTMLImageElement && node.alt !== "") {
+      const [word] = /^\S+/.exec(node.nextSibling?.textContent ?? "") ?? [];
+      if (word && this.#plain.includes(node.alt + word)) {
+        this.icons.push([node.alt, word]);
+        this.#read(new Text(`${node.alt} `), false);
+      }
+    }
     const isBlock =
       !node.matches(INLINE) ||
       /^(block|flex|grid|list-item|table)/.test(display) ||

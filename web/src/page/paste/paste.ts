@@ -7,6 +7,7 @@ import { spellOut } from "./spell-out";
 import { readTextFiles } from "./text-files";
 
 const NO_TEXT = "The clipboard has no text. A story cannot hold a picture or a file.";
+const SPLITS_ROW = "Those rows would split this one. Paste one row at a time, or between two rows.";
 
 export interface PasteListener {
   onRefused(reason: string): void;
@@ -40,10 +41,20 @@ export function truthfulPaste({ onRefused, onDoubt }: PasteListener, isBody: boo
       paste({ clipboardData }, view) {
         const { state } = view;
         if (!clipboardData || state.readOnly) return false;
-        const pasted = filtered(textOf(clipboardData), state);
-        const { text } = pasted;
+        const whole = filtered(textOf(clipboardData), state);
+        const { from, to } = state.selection.main;
+        const row = state.doc.lineAt(to);
+        const isInRow =
+          row.from < to &&
+          row.text.includes("\t") &&
+          /<table/i.test(clipboardData.getData("text/html"));
+        // A spreadsheet ends even a single cell with a line break.
+        const text = isInRow ? whole.text.replace(/\n$/, "") : whole.text;
+        const pasted = { ...whole, text };
         // Some programs put a space or a line break beside a picture.
         if ((clipboardData.files.length > 0 ? text.trim() : text) === "") onRefused(NO_TEXT);
+        else if (isInRow && row.from <= from && to < row.to && text.includes("\n"))
+          onRefused(SPLITS_ROW);
         else
           view.dispatch(insertion(state, state.selection.main, pasted, false), {
             userEvent: "input.paste",

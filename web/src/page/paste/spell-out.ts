@@ -37,8 +37,8 @@ export interface SpelledOut extends FormattedText {
 /** Either `plain` or `html` may be empty. */
 export function spellOut(plain: string, html: string, into: Destination): SpelledOut {
   if (html === "") return { text: plain, spans: [], doubt: undefined };
-  const page = new CopiedPage(html);
-  const text = new AlignedText(unquoted(plain, page) || page.text, page.text);
+  const page = new CopiedPage(html, plain);
+  const text = new AlignedText(apartFromIcons(unquoted(plain, page), page) || page.text, page.text);
   const [numbers, cells] = [listNumbers(page), cellStarts(page)];
   const starts = [...page.elements].filter(([, { from }]) => from === 0).map(([it]) => it);
   let doubt = starts.some(hasShortFirstRow) ? CUT_SHORT : undefined;
@@ -65,7 +65,9 @@ export function spellOut(plain: string, html: string, into: Destination): Spelle
       else doubt = NOT_FOUND;
     };
     const is = (selector: string, alignment: string) =>
-      element.matches(selector) || page.style(element, "vertical-align") === alignment;
+      element.matches(selector) ||
+      page.style(element, "vertical-align") === alignment ||
+      shiftOf(element, page) === alignment;
     const [address, number, cell] = [addressOf(element), numbers.get(element), cells.get(element)];
     if (is("sup, msup > :nth-child(2)", "super")) spell(offTheLine(RAISED, styled("superscript")));
     if (is("sub, msub > :nth-child(2)", "sub")) spell(offTheLine(LOWERED));
@@ -82,6 +84,23 @@ export function spellOut(plain: string, html: string, into: Destination): Spelle
     spans: spans.map((span) => ({ ...span, ...locate(span) })),
     doubt,
   };
+}
+
+/** Word and some sites raise a figure by moving it. Longer words are moved only for the layout's sake. */
+function shiftOf(element: Element, page: CopiedPage): "super" | "sub" | undefined {
+  if (!element.matches("span") || page.style(element, "position") !== "relative") return undefined;
+  if (!/^[-−+]?\d+$/.test(element.textContent.trim())) return undefined;
+  const offset = (side: string) => Number.parseFloat(page.style(element, side));
+  const down = offset("top") || -offset("bottom");
+  return down < 0 ? "super" : down > 0 ? "sub" : undefined;
+}
+
+/** A browser copies a picture as its description, with no space before the next word. */
+function apartFromIcons(plain: string, page: CopiedPage): string {
+  return page.icons.reduce(
+    (text, [name, word]) => text.replaceAll(name + word, () => `${name} ${word}`),
+    plain,
+  );
 }
 
 function between(before: string, after: string): Spelling {

@@ -1,7 +1,8 @@
 import type { EditorView } from "@codemirror/view";
-import type { IdRange, Section, SectionRange, Story } from "../../laptop";
+import type { IdRange, Section, SectionRange, Span, Story } from "../../laptop";
 import { alreadyChosen } from "../editor/exact-deletes";
 import { button, element } from "../element";
+import { formattedAs } from "../formatting/edit-plan";
 import type { RecentArrivals } from "../recent-arrivals";
 import type { Member } from "../story/member";
 import type { Card } from "./card-set";
@@ -11,7 +12,9 @@ import { READING_MILLIS } from "./reading-delay";
 import { type CardStatus, mayCheck, type ReviewAnnotations } from "./review-annotations";
 import { type Drawing, Stepper } from "./stepper";
 import { RESOLVE } from "./unseen-edits";
+import { stylesOfLetters, stylesRestoredBy } from "./wording-styles";
 import { type Wording, wordingsOf } from "./wordings";
+import { writersIn } from "./writers";
 
 const HEADINGS: Record<CardStatus, { title: string; noun: string; remark: string }> = {
   unchecked: {
@@ -50,7 +53,7 @@ export class CardList {
   readonly #status: CardStatus;
   readonly #options: CardListOptions;
   /** What the card shows. A check covers that, and not what has arrived since it was drawn. */
-  #shown: { steps: readonly IdRange[]; summary: string } | undefined;
+  #shown: { steps: readonly IdRange[]; summary: string; styles: Span[][] } | undefined;
 
   constructor(status: CardStatus, options: CardListOptions) {
     const { title, noun, remark } = HEADINGS[status];
@@ -72,8 +75,15 @@ export class CardList {
 
   #draw(card: Card): Drawing {
     const { member, story, annotations, cards } = this.#options;
-    const wordings = wordingsOf(story.replica, card);
-    this.#shown = { steps: card.steps, summary: this.#summaryOf(card, wordings) };
+    const wordings = wordingsOf(story.replica, card, writersIn(story));
+    const summary = this.#summaryOf(card, wordings);
+    const styles =
+      this.#shown?.summary === summary
+        ? this.#shown.styles
+        : wordings.map(({ letters }) =>
+            card.section === "body" ? stylesOfLetters(story, letters) : [],
+          );
+    this.#shown = { steps: card.steps, summary, styles };
     const [clash] = card.clashes;
     const checkers = clash ? annotations.checkersOf(clash.own.concat(clash.others)) : [];
     const passage = describeCard(story.section(card.section), card, checkers);
@@ -90,7 +100,7 @@ export class CardList {
         button({ class: "button" }, () => this.#showNextCopy(), "Show the copy"),
       );
     if (!mayCheck(member, this.#status))
-      return { passage, actions: [...showWordings(wordings, undefined), copies] };
+      return { passage, actions: [...showWordings(wordings, styles, undefined), copies] };
     const buttons = element(
       "div",
       { class: "card-actions" },
@@ -101,7 +111,7 @@ export class CardList {
     return {
       passage,
       toRead: this.#shown.summary,
-      actions: [...showWordings(wordings, (words) => this.#keep(words)), copies, buttons],
+      actions: [...showWordings(wordings, styles, (words) => this.#keep(words)), copies, buttons],
     };
   }
 
@@ -157,7 +167,8 @@ export class CardList {
     if (card && wording && this.#summaryOf(card, wordings) === this.#shown?.summary) {
       const view = views.get(card.section) as EditorView;
       const { doc } = view.state;
-      const annotations = alreadyChosen.of(true);
+      const spans = card.section === "body" ? stylesRestoredBy(story, wording.splices) : [];
+      const annotations = [alreadyChosen.of(true), formattedAs.of({ spans })];
       view.dispatch({ changes: wording.splices, userEvent: RESOLVE, annotations });
       if (view.state.doc !== doc && cards.hints.copiesOf(card).length === 0)
         this.#check(card.steps);

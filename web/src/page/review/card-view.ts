@@ -1,6 +1,7 @@
-import type { IdRange, Step, Story } from "../../laptop";
+import { type IdRange, type Span, type Step, type Story, spansBetween } from "../../laptop";
 import { button, type Child, element } from "../element";
 import { listed, names } from "../format";
+import { styledWords } from "../formatting/styled-words";
 import type { Card } from "./card-set";
 import type { Clash } from "./clashes";
 import type { Checker } from "./review-annotations";
@@ -17,6 +18,7 @@ const REASONS: Clash["reason"][] = [
   "remade",
   "undo",
   "shifted",
+  "suggested",
   "too-soon",
   "concurrent",
   "crowded",
@@ -42,9 +44,11 @@ export function describeCard(text: Story, card: Card, checkers: readonly Checker
 /** Each writer's wording. With `onKeep`, those that differ from the story have a button. */
 export function showWordings(
   wordings: readonly Wording[],
+  styles: readonly (readonly Span[])[],
   onKeep: ((text: string) => void) | undefined,
 ): Child[] {
-  return wordings.map(({ users, text, splices, undoes }) => {
+  return wordings.map(({ users, text, splices, undoes }, index) => {
+    const spans = spansBetween(styles[index] ?? [], text.search(/\S/), text.trimEnd().length, 0);
     const isEmpty = text.trim() === "";
     const had = `${names(users)} had${isEmpty ? " nothing here" : ""}`;
     const label =
@@ -55,7 +59,8 @@ export function showWordings(
       "div",
       { class: "wording" },
       element("p", { class: "remark" }, splices.length > 0 ? had : `${had}, as it reads now`),
-      !isEmpty && element("blockquote", { dir: "auto" }, text.trim()),
+      !isEmpty &&
+        element("blockquote", { dir: "auto" }, ...styledWords({ text: text.trim(), spans })),
       ...(onKeep ? warnOf(undoes) : []),
       onKeep && splices.length > 0 && button({ class: "button" }, () => onKeep(text), label),
     );
@@ -86,6 +91,8 @@ function why({ reason, edit: { author }, others, claimed }: Clash): string {
       return "Neither had seen the other’s change, so both were kept.";
     case "too-soon":
       return `${author.user} changed these words a moment after ${colleagues} did.`;
+    case "suggested":
+      return `${author.user} accepted a suggestion whose writer had not seen the other change.`;
     case "undo":
       return `${author.user} undid an edit after ${colleagues} had changed these words, or what may be a copy of them.`;
     case "shifted":

@@ -37,7 +37,12 @@ export interface Clash {
   /** The first and last characters of the part, of the sentences that it changed, and of `others`. */
   readonly first: Id;
   readonly last: Id;
-  readonly reason: "concurrent" | "too-soon" | "shifted" | NonNullable<EditRun["ownReason"]>;
+  readonly reason:
+    | "concurrent"
+    | "suggested"
+    | "too-soon"
+    | "shifted"
+    | NonNullable<EditRun["ownReason"]>;
 }
 
 export interface Verdict {
@@ -173,7 +178,8 @@ function clashOf(
     last: weave.characterAt(to - 1),
     reason:
       run.ownReason ??
-      ((isClaimed && run.claim?.reason) || (puts.length > 0 ? "shifted" : "concurrent")),
+      ((isClaimed && (run.claim?.base ? "suggested" : run.claim?.reason)) ||
+        (puts.length > 0 ? "shifted" : "concurrent")),
   };
 }
 

@@ -9,6 +9,7 @@ import {
 } from "../../laptop";
 import type { ReviewAnnotations, UnseenClaim } from "./review-annotations";
 import { had, rangesOn, stepOf } from "./steps";
+import type { SuggestionBase } from "./suggestion-claims";
 import { type Reading, type Role, readBeyond, stretchOf, type Versions } from "./surroundings";
 import { Weave } from "./weave";
 
@@ -92,6 +93,7 @@ export class EditRun implements IdRange, Versions {
 
   /** Whether the run's author says that they had not noticed a step, though it may have arrived. */
   isClaimed({ author, step }: Pick<Step, "author" | "step">): boolean {
+    if (this.claim?.base) return !this.#wasInBase(this.claim.base, author, step);
     return this.#claims(
       (range) => range.author === author && range.from <= step && step < range.to,
     );
@@ -99,6 +101,7 @@ export class EditRun implements IdRange, Versions {
 
   isPast(step: Step): boolean {
     if (step.author === this.author) return step.step < this.from;
+    if (this.claim?.base) return had(this.#replica, this.last, step) && !this.isClaimed(step);
     const isAtOrBefore = ({ author, from }: IdRange) => author === step.author && from <= step.step;
     return had(this.#replica, this.last, step) && !this.#claims(isAtOrBefore);
   }
@@ -128,6 +131,18 @@ export class EditRun implements IdRange, Versions {
   /** The same, with each step labelled by its time. */
   weave({ stretches }: Reading): Weave {
     return new Weave(stretches, this.timeOf, !this.claim);
+  }
+
+  #wasInBase({ saw, ownAcceptances }: SuggestionBase, author: Author, number: number): boolean {
+    const replica = this.#replica;
+    const own = saw.find((each) => each.author === author);
+    if (ownAcceptances.has(author)) return true;
+    if (own) return number <= own.number;
+    const step = stepOf(replica, author, number);
+    return saw.some((each) => {
+      const last = Math.min(each.number, replica.history.count(each.author) - 1);
+      return last >= 0 && had(replica, stepOf(replica, each.author, last), step);
+    });
   }
 
   #claims(test: (range: IdRange) => boolean): boolean {

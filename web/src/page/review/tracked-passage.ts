@@ -4,6 +4,7 @@ import { element } from "../element";
 import { moment } from "../format";
 import { inColourOf } from "../user-colours";
 import type { Range } from "./sentences";
+import { type WriterOf, writersIn } from "./writers";
 
 const MAX_SHOWN_LENGTH = 600;
 const MAX_QUOTED_LENGTH = 80;
@@ -35,9 +36,10 @@ export function describePassage(
   });
   if (contextLength > 0) trimToWords(parts, from > 0, to < story.length);
   else if (to < range.to) parts.push({ text: " …", verb: undefined, deeds: [] });
+  const writerOf = writersIn(story);
   return [
-    element("blockquote", { dir: "auto" }, ...parts.map(tracked)),
-    element("ul", { class: "deeds" }, ...whoDidWhat(parts)),
+    element("blockquote", { dir: "auto" }, ...parts.map((part) => tracked(part, writerOf))),
+    element("ul", { class: "deeds" }, ...whoDidWhat(parts, writerOf)),
   ];
 }
 
@@ -90,17 +92,17 @@ function trimToWords(parts: Part[], cutBefore: boolean, cutAfter: boolean): void
   }
 }
 
-function tracked({ text, verb, goneBy, deeds: [deed] }: Part): Node | string {
+function tracked({ text, verb, goneBy, deeds: [deed] }: Part, writerOf: WriterOf): Node | string {
   if (!deed) return text;
   const shown = element(
     verb === "typed" && !goneBy ? "ins" : "del",
     {},
     shortened(text, MAX_SHOWN_LENGTH),
   );
-  return inColourOf(deed.author.user, shown);
+  return inColourOf(writerOf(deed.author), shown);
 }
 
-function whoDidWhat(parts: Part[]): HTMLElement[] {
+function whoDidWhat(parts: Part[], writerOf: WriterOf): HTMLElement[] {
   const byUser = new Map<string, { timeMillis: number; deleted: string[]; typed: string[] }>();
   const deletions = parts.map(
     (part): Part => ({ ...part, verb: "deleted", deeds: part.goneBy ?? [] }),
@@ -108,9 +110,9 @@ function whoDidWhat(parts: Part[]): HTMLElement[] {
   for (const { text, verb, deeds } of parts.concat(deletions)) {
     if (!verb) continue;
     for (const { author, timeMillis } of deeds) {
-      const done = byUser.get(author.user) ?? { timeMillis, deleted: [], typed: [] };
+      const done = byUser.get(writerOf(author)) ?? { timeMillis, deleted: [], typed: [] };
       done[verb].push(text.replaceAll("\n", "¶"));
-      byUser.set(author.user, done);
+      byUser.set(writerOf(author), done);
     }
   }
   return [...byUser].slice(0, MAX_PEOPLE).map(([user, done]) => {

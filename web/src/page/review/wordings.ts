@@ -5,6 +5,8 @@ import type { Range } from "./sentences";
 import { groupBy, had, stepOf } from "./steps";
 import { readBetween, readBeyond, type Versions } from "./surroundings";
 import { type Fragment, firstOf, hull, overlap, stands, textOf, Weave } from "./weave";
+import type { Letters } from "./wording-styles";
+import type { WriterOf } from "./writers";
 
 /** A card shows the wordings of this many writers, the latest first, and of no larger passage. */
 const MAX_WRITERS = 8;
@@ -12,6 +14,8 @@ const MAX_STRETCHES = 4_096;
 
 export interface Splice extends Range {
   readonly insert: string;
+  /** The deleted characters that `insert` types again. */
+  readonly letters: readonly Letters[];
 }
 
 /** Words that somebody typed or deleted. */
@@ -26,6 +30,8 @@ export interface Wording {
   /** More than one if their screens read the same. */
   readonly users: readonly string[];
   readonly text: string;
+  /** The characters that `text` is made of. */
+  readonly letters: readonly Letters[];
   /** What makes the story read so. None if it does. */
   readonly splices: readonly Splice[];
   /** Each change that the splices undo, unless the card shows it in its own writer's wording. */
@@ -37,7 +43,11 @@ export interface Wording {
  * wordings run between the same two characters. Those are inside no sentence, and inside no change, on
  * any of the screens or in the story as it is now. So keeping one leaves no part of another behind.
  */
-export function wordingsOf(replica: ReadonlyReplica, card: Card): Wording[] {
+export function wordingsOf(
+  replica: ReadonlyReplica,
+  card: Card,
+  writerOf: WriterOf = ({ user }) => user,
+): Wording[] {
   const screens = screensOf(replica, card);
   // A step's label has a bit for each screen that had it. The highest is for the story as it is now.
   const now = 1 << screens.length;
@@ -78,10 +88,11 @@ export function wordingsOf(replica: ReadonlyReplica, card: Card): Wording[] {
     const shows = same[0]?.shows ?? Boolean;
     const wrong = text === present ? [] : fragments.filter((it) => shows(it) !== shownBy(now)(it));
     return {
-      users: [...new Set(same.map(({ screen }) => screen.author.user))],
+      users: [...new Set(same.map(({ screen }) => writerOf(screen.author)))],
       text,
+      letters: fragments.filter(shows).map((it) => ({ first: firstOf(it), text: it.text })),
       splices: splicesToggling(replica, wrong),
-      undoes: changesBehind(wrong, isShown),
+      undoes: changesBehind(wrong, isShown, writerOf),
     };
   });
 }
@@ -123,14 +134,18 @@ function widened(range: Range, wholes: readonly Range[]): Range {
 }
 
 /** Who typed those of the fragments that stand, and who deleted the others. */
-function changesBehind(fragments: readonly Fragment[], isShown: (step: Step) => boolean): Change[] {
+function changesBehind(
+  fragments: readonly Fragment[],
+  isShown: (step: Step) => boolean,
+  writerOf: WriterOf,
+): Change[] {
   const changes: Change[] = [];
   let end = -1;
   for (const { stretch, index, text, from, to } of fragments) {
     const did = stretch.length > 0 ? "typed" : "deleted";
     const steps = stretch.stepsOn(index).slice(did === "typed" ? 0 : 1);
     if (steps.some(isShown)) continue;
-    const { user } = (steps[0] as Step).author;
+    const user = writerOf((steps[0] as Step).author);
     const last = changes.at(-1);
     const joins = end === from && last?.user === user && last.did === did;
     changes.push({ user, did, text: (joins ? changes.pop()?.text : "") + text });
@@ -151,6 +166,9 @@ function splicesToggling(replica: ReadonlyReplica, fragments: readonly Fragment[
       from: last?.from ?? from,
       to: isWanted ? from : from + fragment.text.length,
       insert: (last?.insert ?? "") + (isWanted ? fragment.text : ""),
+      letters: (last?.letters ?? []).concat(
+        isWanted ? { first: firstOf(fragment), text: fragment.text } : [],
+      ),
     });
   }
   return splices;

@@ -65,8 +65,13 @@ const commentsAndSuggestions: Feature = (page) => {
     editor: () => page.views().body,
     undoOrder,
     onRefused,
+    onStale: (what) =>
+      page.notices.tell("edit", what, "It stays under Comments, but cannot be accepted.", {
+        alarm: true,
+      }),
     onWritten: (unfinished) => comments.onSuggested(unfinished),
   });
+  suggesting.guardFields(page.places.header);
   return {
     extensionFor: (text) =>
       text === story ? [suggesting.extension, Prec.low(comments.extension)] : suggesting.guard,

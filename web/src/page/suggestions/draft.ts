@@ -1,47 +1,40 @@
-import { findClusterBreak, StateEffect, StateField, type Text } from "@codemirror/state";
+import { StateEffect, StateField, Transaction } from "@codemirror/state";
 import { Decoration, EditorView } from "@codemirror/view";
-import { drawn, type SuggestedChange } from "./suggested-change";
+import type { Looks } from "../formatting/edit-plan";
+import { drawn } from "./drawn-change";
+import type { SuggestedChange } from "./suggested-change";
 
-export const setDraft = StateEffect.define<SuggestedChange | undefined>();
+/**
+ * The user's own suggestion that their selection is in. The editor's selection is anchored at its `to`,
+ * and `anchor` and `head` go on from there, into its new words. `head` counts if that selection is empty.
+ */
+export interface Draft extends SuggestedChange {
+  readonly anchor: number;
+  readonly head: number;
+  /** The styles for the next key. */
+  readonly pending: Looks;
+}
 
-/** The suggestion that is being typed. The caret is at its end. */
-export const draft = StateField.define<SuggestedChange | undefined>({
+export const setDraft = StateEffect.define<Draft | undefined>();
+
+export const draft = StateField.define<Draft | undefined>({
   create: () => undefined,
-  update(old, { changes, effects }) {
+  update(old, transaction) {
+    const { changes, effects, selection, docChanged } = transaction;
     const set = effects.find((effect) => effect.is(setDraft));
-    if (set || !old || changes.empty) return set ? set.value : old;
-    const to = changes.mapPos(old.to, -1);
-    return { from: Math.min(to, changes.mapPos(old.from, 1)), to, text: old.text };
+    if (set || !old) return set?.value;
+    if (!transaction.annotation(Transaction.remote))
+      return docChanged || (selection && selection.main.anchor !== old.to) ? undefined : old;
+    const to = transaction.newSelection.main.anchor;
+    return { ...old, from: Math.min(to, changes.mapPos(old.from, 1)), to };
   },
   provide: (field) =>
-    EditorView.decorations.from(field, (change) => Decoration.set(change ? drawn(change) : [])),
+    EditorView.decorations.from(field, (own) => {
+      if (!own) return Decoration.none;
+      const { anchor, head } = own;
+      return Decoration.set(
+        drawn(own, { from: Math.min(anchor, head), to: Math.max(anchor, head) }),
+        true,
+      );
+    }),
 });
-
-/** The draft after an edit that goes on from its end, if `edit` does. */
-export function extended(
-  old: SuggestedChange,
-  edit: SuggestedChange,
-  doc: Text,
-): SuggestedChange | undefined {
-  if (edit.from === old.to) return { from: old.from, to: edit.to, text: old.text + edit.text };
-  if (edit.to !== old.to || edit.text !== "") return undefined;
-  return old.text === "" && edit.from < old.from ? edit : backspaced(old, doc);
-}
-
-/** Takes back its last new word, or strikes out one more. */
-export function wordBackspaced(old: SuggestedChange, doc: Text): SuggestedChange {
-  const withoutLastWord = (text: string) => text.trimEnd().replace(/(?<!\S)\S+$/, "");
-  if (old.text) return { ...old, text: withoutLastWord(old.text) };
-  const line = doc.lineAt(old.from);
-  if (old.from === line.from) return backspaced(old, doc);
-  return { ...old, from: line.from + withoutLastWord(doc.sliceString(line.from, old.from)).length };
-}
-
-/** Takes back its last new letter, or strikes out one more. */
-export function backspaced({ from, to, text }: SuggestedChange, doc: Text): SuggestedChange {
-  if (text) return { from, to, text: text.slice(0, findClusterBreak(text, text.length, false)) };
-  const line = doc.lineAt(from);
-  const start =
-    from > line.from ? line.from + findClusterBreak(line.text, from - line.from, false) : from - 1;
-  return { from: Math.max(0, start), to, text };
-}

@@ -1,9 +1,16 @@
 import type { Text } from "@codemirror/state";
 import { type Id, type Passage, type Replaced, type Story, spellId } from "../../laptop";
-import type { Range } from "../anchored-range";
 import { type Thread, Threads } from "../comments/threads";
 import type { Direction } from "../editor/undo-order";
-import { changeOf, isTooLong, passageOf, type SuggestedChange } from "./suggested-change";
+import { passageNow, restAfterAcceptance } from "./after-acceptance";
+import { type OwnChange, Proposal } from "./proposal";
+import {
+  changeOf,
+  latestSteps,
+  passageOf,
+  type SuggestedChange,
+  withSpans,
+} from "./suggested-change";
 
 /** A suggestion that Undo or Redo may have to make again, which gives it a new id. */
 interface Posted {
@@ -13,13 +20,6 @@ interface Posted {
   readonly replaces: Replaced;
 }
 
-/** One that is open, unanswered and still fits. */
-interface Standing {
-  readonly posted: Posted;
-  readonly change: SuggestedChange;
-  readonly passage: Range;
-}
-
 interface Step {
   readonly action: number;
   readonly made: Posted[];
@@ -27,8 +27,8 @@ interface Step {
 }
 
 /**
- * Writes one user's suggestions. A suggestion never changes, so each save of a draft withdraws the
- * one before. Two that touch the same words become one, since accepting either would spoil the other.
+ * Stores one user's `Proposal`. A suggestion never changes, so that nobody accepts words that they were
+ * not shown. Each key withdraws it and writes its next form, which keeps the first one's base.
  */
 export class OwnSuggestions {
   readonly #story: Story;
@@ -36,10 +36,10 @@ export class OwnSuggestions {
   readonly #threads: Threads;
   readonly #posted = new Map<string, Posted>();
   readonly #steps: Record<Direction, Step[]> = { undo: [], redo: [] };
-  /** Each save of the draft. A colleague may accept any of them. */
-  #versions: Posted[] = [];
-  /** The finished suggestion that the draft goes on from. */
-  #resumed: Posted[] = [];
+  /** The one that the caret is in. */
+  #draft: Posted | undefined;
+  /** The step that further keys belong to. */
+  #growing: Step | undefined;
 
   constructor(story: Story, user: string) {
     this.#story = story;
@@ -47,64 +47,98 @@ export class OwnSuggestions {
     this.#threads = new Threads(story);
   }
 
-  /** The suggestion that stands for the draft. */
-  get unfinished(): Id | undefined {
-    return this.#versions.at(-1)?.id;
+  get draft(): Id | undefined {
+    return this.#draft?.id;
   }
 
-  endingAt(position: number): SuggestedChange | undefined {
-    return this.#standing().find(({ change }) => change.to === position)?.change;
-  }
-
-  /** Makes the one that `endingAt` gives the draft again. */
-  resumeAt(position: number): void {
-    const found = this.#standing().find(({ change }) => change.to === position);
-    this.#resumed = found ? [found.posted] : [];
-    this.#versions = [...this.#resumed];
-  }
-
-  saveDraft(change: SuggestedChange, doc: Text): void {
-    this.#withdraw(this.#versions.slice(-1));
-    this.#versions.push(...this.#post(change, doc));
-  }
-
-  /** Ends the draft, and makes these further suggestions, as one step for Undo. */
-  finish(further: readonly SuggestedChange[], doc: Text, action: number): void {
-    const [last] = this.#versions.splice(0).slice(-1);
-    const resumed = this.#resumed.splice(0);
-    const kept = last && this.#isUnanswered(last) ? [last] : [];
-    const made = kept.filter((each) => !resumed.includes(each));
-    made.push(...further.flatMap((change) => this.#post(change, doc)));
-    const replaced = resumed.filter((each) => this.#threadOf(each)?.isWithdrawn);
-    if (made.length + replaced.length === 0) return;
-    const step = { action, made, replaced };
-    this.#joinNeighbours(step, doc);
-    this.#steps.undo.push(step);
-    this.#steps.redo = [];
-  }
-
-  /** Whether a colleague has accepted, rejected or answered what was saved of the draft. */
+  /** Whether a colleague has accepted, rejected or answered the draft. */
   get isDraftAnswered(): boolean {
-    const last = this.#threadOf(this.#versions.at(-1));
-    const isAnswered = !!last && !last.isWithdrawn && (last.replyCount > 0 || !!last.resolved);
-    return isAnswered || this.#versions.some((each) => this.#threadOf(each)?.accepted);
+    return !!this.#draft && !isUnanswered(this.#threadOf(this.#draft));
+  }
+
+  get isDraftStale(): boolean {
+    const thread = this.#threadOf(this.#draft);
+    return isUnanswered(thread) && !changeOf(this.#story, thread);
+  }
+
+  /** @param shown how the draft is drawn. It takes keys even if its passage has changed, so that it stays whole. */
+  proposal(doc: Text, shown?: SuggestedChange): Proposal {
+    const changes: OwnChange[] = [];
+    // Two laptops of one user may have suggested changes to the same words. The later counts.
+    for (const thread of this.#own.filter(isUnanswered).reverse()) {
+      const isDraft = this.#draft && thread.comment.key === spellId(this.#draft.id);
+      const change = changeOf(this.#story, thread) ?? (isDraft ? shown : undefined);
+      if (change && changes.every(({ from, to }) => change.to < from || to < change.from))
+        changes.push({ ...withSpans(this.#story, doc, change), sources: [thread.id] });
+    }
+    changes.sort((a, b) => a.from - b.from);
+    return new Proposal(this.#story, doc, changes);
+  }
+
+  /** The caret has been put in one of `proposal`'s changes, or in none. */
+  enter(change: OwnChange | undefined): void {
+    [this.#draft] = this.#sourcesOf(change);
+    this.#growing = undefined;
   }
 
   /**
-   * If a save of the draft was accepted, withdraws any later one. Returns what was typed beyond the
-   * accepted words, placed after them.
+   * Stores what an action has changed.
+   *
+   * @param caret is in the body. The change that ends there becomes the draft.
+   * @param isKey whether it is one step for Undo with the keys before and after it
    */
-  restAfterAcceptance({ text }: SuggestedChange): SuggestedChange | undefined {
-    const accepted = this.#versions.find((each) => this.#threadOf(each)?.accepted);
-    if (!accepted) return undefined;
-    this.#withdraw(this.#versions.splice(0).slice(-1));
-    this.#resumed = [];
-    const { last, quote } = accepted.passage;
-    const after = quote.length - accepted.replaces.to;
-    const end = after > 0 ? this.#story.positionOf({ left: last }) : this.#story.length;
-    const at = Math.max(0, (end ?? 0) - after);
-    const rest = text.startsWith(accepted.text) ? text.slice(accepted.text.length) : "";
-    return { from: at, to: at, text: rest };
+  write(old: Proposal, next: Proposal, doc: Text, caret: number, action: number, isKey: boolean) {
+    const gone = old.changes
+      .filter((each) => !next.changes.includes(each))
+      .flatMap((each) => this.#sourcesOf(each));
+    const stale = this.isDraftStale ? this.#draft : undefined;
+    const made: Posted[] = [];
+    this.#story.transact(() => {
+      this.#draft = undefined;
+      for (const change of next.changes) {
+        const isNew = !old.changes.includes(change);
+        const sources = this.#sourcesOf(change);
+        if (isNew) made.push(this.#post(change, doc, sources, stale));
+        if (change.to === caret) this.#draft = isNew ? made.at(-1) : sources[0];
+      }
+      this.#withdraw(gone);
+    });
+    const earlier = isKey && this.#growing ? this.#steps.undo.pop() : undefined;
+    const step = {
+      action,
+      made: (earlier?.made ?? []).filter((each) => !gone.includes(each)).concat(made),
+      replaced: gone
+        .filter((each) => !earlier?.made.includes(each))
+        .concat(earlier?.replaced ?? []),
+    };
+    const isSome = step.made.length + step.replaced.length > 0;
+    if (isSome) this.#steps.undo.push(step);
+    this.#steps.redo = [];
+    this.#growing = isSome && isKey ? step : undefined;
+  }
+
+  /**
+   * Suggests anew what is left of each suggestion of which an earlier form has been accepted. If that
+   * happened to the draft, or it was accepted itself, returns the wanted position of its words.
+   */
+  followAcceptances(doc: Text): number | undefined {
+    const draft = this.#threadOf(this.#draft);
+    const earlier = this.#own.filter((each) => each.accepted && each.wasTakenBack).reverse();
+    let isDraftGone = !!draft?.accepted;
+    for (const thread of earlier.length > 0 ? this.#own.filter(isUnanswered) : []) {
+      const rest =
+        !changeOf(this.#story, thread) && restAfterAcceptance(this.#story, doc, thread, earlier);
+      if (!rest) continue;
+      const sources = [this.#postedOf(thread)];
+      this.#story.transact(() => {
+        if (rest.from < rest.to || rest.text !== "") this.#post(rest, doc, sources);
+        this.#withdraw(sources);
+      });
+      isDraftGone ||= thread === draft;
+    }
+    const passage = isDraftGone && draft && passageNow(this.#story, draft);
+    const start = passage ? this.proposal(doc).wanted(passage.from, -1) : undefined;
+    return start === undefined ? undefined : start + (draft?.replaces?.from ?? 0);
   }
 
   /** The action that `reverse` would take back. */
@@ -114,45 +148,58 @@ export class OwnSuggestions {
 
   /** It changes nothing if a colleague has settled or answered what that step made. */
   reverse(direction: Direction, action: number): void {
+    this.enter(undefined);
     const step = this.#steps[direction].pop();
-    if (!step?.made.every((each) => this.#isUnanswered(each))) return;
+    if (!step?.made.every((each) => isUnanswered(this.#threadOf(each)))) return;
     this.#withdraw(step.made);
     for (const each of step.replaced) this.#start(each);
     const reversal = { action, made: step.replaced, replaced: step.made };
     this.#steps[direction === "undo" ? "redo" : "undo"].push(reversal);
   }
 
-  #joinNeighbours({ made, replaced }: Step, doc: Text): void {
-    for (let index = 0; index < made.length; index++) {
-      const standing = this.#standing();
-      const own = standing.find(({ posted }) => posted === made[index]);
-      const other = own && standing.find((each) => each !== own && areNeighbours(own, each));
-      const both = other && joined(other.change, own.change, doc);
-      if (!both || isTooLong(both)) continue;
-      this.#withdraw([own.posted, other.posted]);
-      made.splice(index, 1, ...this.#post(both, doc));
-      if (made.includes(other.posted)) made.splice(made.indexOf(other.posted), 1);
-      else replaced.push(other.posted);
-      index = -1;
-    }
-  }
-
-  #standing(): Standing[] {
+  get #own(): readonly Thread[] {
     this.#threads.read(Infinity);
-    return this.#threads.startedBy(this.#user).flatMap((thread) => {
-      const { id, comment, passage, replaces, resolved, replyCount } = thread;
-      const change = !resolved && replyCount === 0 && changeOf(this.#story, thread);
-      if (!change || !passage || !replaces) return [];
-      const posted = this.#posted.get(comment.key) ?? { id, text: comment.text, passage, replaces };
-      const from = change.from - replaces.from;
-      return { posted, change, passage: { from, to: from + passage.quote.length } };
-    });
+    return this.#threads.startedBy(this.#user);
   }
 
-  /** Nothing, if it would change nothing. */
-  #post(change: SuggestedChange, doc: Text): Posted[] {
-    if (doc.length === 0 || doc.sliceString(change.from, change.to) === change.text) return [];
-    return [this.#start({ text: change.text, ...passageOf(this.#story, doc, change) })];
+  /** The earliest first. */
+  #sourcesOf(change: OwnChange | undefined): Posted[] {
+    const seen = ({ replaces }: Posted) =>
+      (replaces.saw ?? []).reduce((steps, { number }) => steps + number + 1, 0);
+    return (change?.sources ?? [])
+      .flatMap((id) => this.#threads.find(id) ?? [])
+      .map((thread) => this.#postedOf(thread))
+      .sort((a, b) => seen(a) - seen(b));
+  }
+
+  #postedOf({ id, comment, passage, replaces }: Thread): Posted {
+    const posted =
+      this.#posted.get(comment.key) ?? ({ id, text: comment.text, passage, replaces } as Posted);
+    this.#posted.set(comment.key, posted);
+    return posted;
+  }
+
+  /** @param stale keeps its old passage, or the next key would undo the colleague's change to it */
+  #post(change: SuggestedChange, doc: Text, sources: readonly Posted[], stale?: Posted): Posted {
+    const story = this.#story;
+    const { passage, replaces } =
+      stale && sources.includes(stale) ? stale : passageOf(story, doc, change);
+    const { text, spans = [], paragraphs } = change;
+    // With no styles of its own, it follows any that a colleague gives the old words meanwhile.
+    const inherited = withSpans(story, doc, { ...change, spans: undefined }).spans;
+    const isPlain = story.formatting.count === 0;
+    const inherits =
+      JSON.stringify(spans) === JSON.stringify(inherited) && (isPlain || change.from < change.to);
+    return this.#start({
+      text,
+      passage,
+      replaces: {
+        ...replaces,
+        saw: sources[0]?.replaces.saw ?? latestSteps(story),
+        spans: inherits ? undefined : spans,
+        paragraphs: isPlain && !paragraphs?.some(Boolean) ? undefined : paragraphs,
+      },
+    });
   }
 
   #start(words: Omit<Posted, "id">): Posted {
@@ -163,12 +210,10 @@ export class OwnSuggestions {
   }
 
   #withdraw(all: readonly Posted[]): void {
-    for (const each of all) if (this.#isUnanswered(each)) this.#threads.resolve(each, 0);
-  }
-
-  #isUnanswered(posted: Posted): boolean {
-    const thread = this.#threadOf(posted);
-    return !!thread && !thread.resolved && thread.replyCount === 0;
+    for (const each of all) {
+      if (isUnanswered(this.#threadOf(each))) this.#threads.resolve(each, 0);
+      this.#posted.delete(spellId(each.id));
+    }
   }
 
   #threadOf(posted: Posted | undefined): Thread | undefined {
@@ -177,18 +222,6 @@ export class OwnSuggestions {
   }
 }
 
-function areNeighbours(a: Standing, b: Standing): boolean {
-  const spoils = ({ change }: Standing, { passage, change: other }: Standing) =>
-    (change.from < passage.to && passage.from < change.to) || change.to === other.from;
-  return spoils(a, b) || spoils(b, a);
-}
-
-/** One change that makes both. If the newer strikes out all of the older, its words go too. */
-function joined(older: SuggestedChange, newer: SuggestedChange, doc: Text): SuggestedChange {
-  const overlap = newer.from < older.to && older.from < newer.to;
-  if (overlap && newer.from <= older.from && older.to <= newer.to) return newer;
-  const isOlderFirst = (older.from - newer.from || older.to - newer.to) <= 0;
-  const [a, b] = isOlderFirst ? [older, newer] : [newer, older];
-  const between = a.to < b.from ? doc.sliceString(a.to, b.from) : "";
-  return { from: a.from, to: Math.max(a.to, b.to), text: a.text + between + b.text };
+function isUnanswered(thread: Thread | undefined): thread is Thread {
+  return !!thread?.replaces && !thread.resolved && thread.replyCount === 0;
 }

@@ -1,40 +1,64 @@
 import {
   EditorState,
   type Extension,
-  Prec,
   StateEffect,
-  type Transaction,
+  Transaction,
   type TransactionSpec,
 } from "@codemirror/state";
-import { EditorView, keymap, type ViewUpdate } from "@codemirror/view";
-import type { Id, Story } from "../../laptop";
+import { EditorView, ViewPlugin, type ViewUpdate } from "@codemirror/view";
+import { fitsAnnotation, type Id, type Span, type Story, spansBetween } from "../../laptop";
+import type { Range } from "../anchored-range";
+import { alreadyChosen } from "../editor/exact-deletes";
+import { divertedChanges } from "../editor/joint-edit";
+import { editVeto } from "../editor/story-binding";
 import { isEdit } from "../editor/undo";
 import type { Direction, UndoOrder, UndoStep } from "../editor/undo-order";
+import { readFinalSelection } from "../editor/unreported-selection";
 import { button, element } from "../element";
+import { formattedAs } from "../formatting/edit-plan";
+import { copyOf } from "../formatting/formatted-copy";
+import { pendingLooks } from "../formatting/kept-formatting";
 import { icon } from "../icons";
-import { backspaced, draft, extended, setDraft, wordBackspaced } from "./draft";
+import { draft, setDraft } from "./draft";
 import { OwnSuggestions } from "./own-suggestions";
-import { isTooLong, type SuggestedChange } from "./suggested-change";
+import type { Proposal } from "./proposal";
+import { proposalInput } from "./proposal-input";
+import { selecting, wantedRange } from "./proposal-view";
+import { isTooLong } from "./suggested-change";
 
-/** A draft is saved this long after its first unsaved key, in place of what was saved of it before. */
-const SAVE_MILLIS = 1_000;
 const MAX_AT_ONCE = 100;
 
-/** Finished changes, in place of the draft. */
-const finish = StateEffect.define<readonly SuggestedChange[]>();
-/** Makes the suggestion that ends here the draft again. */
-const resume = StateEffect.define<number>();
+const NOT_WORDS = "Only words of the body can be suggested. Switch Suggest off, or add a comment.";
+const REAL_CHANGE = "That would change the story itself. Switch Suggest off first.";
+const TOO_LARGE =
+  "A suggestion has at most 2,300 old and new characters, and one action makes at most 100.";
+const TOO_STYLED = "That has too much formatting for one suggestion. Suggest it in parts.";
+const STRUCK_OUT =
+  "You have struck out those words already. Change your new words, or select all the old ones.";
+const STALE = "A colleague has changed the words under your suggestion.";
+
+/** An action that has become suggestions. */
+const propose = StateEffect.define<{ old: Proposal; next: Proposal; isKey: boolean }>();
+
+/** A change to a wanted range. */
+interface Edit extends Range {
+  readonly text: string;
+  /** From the start of `text`, if it brings its own formatting. */
+  readonly spans?: readonly Span[] | undefined;
+}
 
 export interface SuggestingOptions {
   user: string;
   editor(): EditorView;
   undoOrder: UndoOrder;
   onRefused(reason: string): void;
+  /** The suggestion that is being typed can no longer be accepted. */
+  onStale(what: string): void;
   /** @param unfinished the suggestion that stands for the draft, and so must not be drawn too */
   onWritten(unfinished: Id | undefined): void;
 }
 
-/** Suggesting mode, in which no edit of the body reaches the text. Each becomes a suggestion. */
+/** Suggesting mode, in which no action changes the story's words. Each edits a `Proposal`, or is refused. */
 export class Suggesting {
   readonly #toggle = button(
     {
@@ -55,45 +79,73 @@ export class Suggesting {
   /** For the body's editor. */
   readonly extension: Extension;
   /** For the headline's and the note's. */
-  readonly guard: Extension = EditorState.transactionFilter.of((transaction) =>
-    this.#isOn && transaction.docChanged ? this.#refuseOther() : transaction,
-  );
+  readonly guard: Extension = editVeto.of(() => (this.#isOn ? NOT_WORDS : undefined));
+  readonly #story: Story;
   readonly #own: OwnSuggestions;
   readonly #options: SuggestingOptions;
-  #saving: ReturnType<typeof setTimeout> | undefined;
-  /** The action of the draft's last key. */
-  #action = 0;
   /** It outlasts a reload, after which the user would otherwise change the text unawares. */
   #isOn = history.state?.isSuggesting === true;
+  #annotationsFollowed = 0;
+  #wasStale = false;
 
   constructor(story: Story, options: SuggestingOptions) {
+    this.#story = story;
     this.#own = new OwnSuggestions(story, options.user);
     this.#options = options;
     this.#toggle.ariaPressed = String(this.#isOn);
-    const shorten = (shortened: typeof backspaced) => (view: EditorView) => {
-      const old = view.state.field(draft);
-      if (old) view.dispatch(this.#drafting(shortened(old, view.state.doc)));
-      return !!old;
-    };
     this.extension = [
       draft,
+      editVeto.of(() => (this.#isOn ? REAL_CHANGE : undefined)),
       EditorState.transactionFilter.of((transaction) =>
         this.#isOn && isEdit(transaction) ? this.#divert(transaction) : transaction,
       ),
       EditorView.updateListener.of((update) => this.#onUpdate(update)),
-      Prec.high(
-        keymap.of([
-          { key: "Backspace", run: shorten(backspaced) },
-          { key: "Mod-Backspace", mac: "Alt-Backspace", run: shorten(wordBackspaced) },
-        ]),
+      proposalInput(
+        (state) => (this.#isOn ? this.#proposalIn(state) : undefined),
+        (range) => this.#replace(range, "", "delete"),
       ),
-      EditorView.domEventObservers({
-        compositionstart: () => void (this.#isOn && this.#composeInBox()),
-      }),
+      ViewPlugin.define((view) => this.#listenTo(view)),
     ];
     options.undoOrder.include((direction) => this.#nextSteps(direction));
-    story.onArrival(() => this.#followAnswers());
-    addEventListener("beforeunload", (event) => this.#saving && event.preventDefault());
+  }
+
+  /** Refuses typing in the lines of `fields`, such as the dateline, and the undoing of it. */
+  guardFields(fields: HTMLElement): void {
+    const isRefused = (reason: string) => {
+      if (this.#isOn) this.#options.onRefused(reason);
+      return this.#isOn;
+    };
+    fields.addEventListener("beforeinput", (event) => {
+      const isTyping =
+        event.target instanceof HTMLInputElement && !/^history/.test(event.inputType);
+      if (isTyping && isRefused(NOT_WORDS)) event.preventDefault();
+    });
+    // An input method's letters cannot be prevented. The field shows its value again when it is left.
+    const dropComposed = (event: Event) => {
+      const { target } = event;
+      if (target instanceof HTMLInputElement && target.type === "text" && isRefused(NOT_WORDS))
+        event.stopPropagation();
+    };
+    fields.addEventListener("input", dropComposed, true);
+    this.#options.undoOrder.refusesChange = () => isRefused(REAL_CHANGE);
+  }
+
+  #listenTo(view: EditorView) {
+    const onComposition = (event: Event) => {
+      if (!this.#isOn || event.target !== view.contentDOM) return;
+      // The editor would wait for the composition's end, which goes to the box, and hold back colleagues' edits.
+      event.stopPropagation();
+      this.#composeInBox(view);
+    };
+    view.dom.addEventListener("compositionstart", onComposition, true);
+    const stop = this.#story.onArrival(() => this.#followColleagues(view));
+    setTimeout(() => this.#followColleagues(view));
+    return {
+      destroy() {
+        view.dom.removeEventListener("compositionstart", onComposition, true);
+        stop();
+      },
+    };
   }
 
   #switch(): void {
@@ -105,123 +157,155 @@ export class Suggesting {
   }
 
   #endDraft(): void {
-    this.#options.editor().dispatch({ effects: [finish.of([]), setDraft.of(undefined)] });
+    this.#options.editor().dispatch({ effects: setDraft.of(undefined) });
   }
 
-  #divert({ changes, startState }: Transaction): TransactionSpec {
-    const edits: SuggestedChange[] = [];
-    changes.iterChanges((from, to, _from, _to, text) =>
-      edits.push({ from, to, text: text.toString() }),
-    );
-    const [first] = edits;
-    if (!first) return this.#refuseOther();
-    if (startState.doc.length === 0)
+  #proposalIn(state: EditorState): Proposal {
+    return this.#own.proposal(state.doc, state.field(draft));
+  }
+
+  #divert(transaction: Transaction): TransactionSpec[] {
+    const { changes, startState: state } = transaction;
+    if (changes.empty) return this.#refuse(NOT_WORDS);
+    // Keep and the restores speak of the story's own characters, and not of the proposal's.
+    if (transaction.annotation(alreadyChosen) && !transaction.isUserEvent("delete"))
+      return this.#refuse(REAL_CHANGE);
+    const proposal = this.#proposalIn(state);
+    const given = transaction.annotation(formattedAs)?.spans;
+    const found: (Edit | undefined)[] = [];
+    changes.iterChanges((from, to, start, end, text) => {
+      const range = wantedRange(proposal, state, { from, to });
+      const spans = given && spansBetween(given, start, end, 0);
+      found.push(range && { ...range, text: text.toString(), spans });
+    });
+    let edits = found.filter((each) => each !== undefined);
+    if (edits.length < found.length) return this.#refuse(STRUCK_OUT);
+    const dragged = transaction.isUserEvent("move") && edits.find(({ text }) => text === "");
+    if (dragged) {
+      const words = copyOf(proposal, proposal.doc, dragged);
+      edits = edits.map((each) => (each === dragged ? each : { ...each, ...words }));
+    }
+    const userEvent = transaction.annotation(Transaction.userEvent) ?? "input";
+    const specs = this.#proposing(state, proposal, edits, userEvent);
+    return specs.length > 0 ? [...specs, { annotations: divertedChanges.of(changes) }] : [];
+  }
+
+  #replace({ from, to }: Range, text: string, userEvent: string): boolean {
+    const view = this.#options.editor();
+    const { state } = view;
+    const specs = this.#proposing(state, this.#proposalIn(state), [{ from, to, text }], userEvent);
+    view.dispatch(...specs);
+    return specs.length > 0;
+  }
+
+  /** Makes all the edits or none. The caret is left after the first that inserts anything. */
+  #proposing(
+    state: EditorState,
+    old: Proposal,
+    edits: Edit[],
+    userEvent: string,
+  ): TransactionSpec[] {
+    if (state.doc.length === 0)
       return this.#refuse("An empty story has nothing to suggest a change to.");
-    if (edits.length > MAX_AT_ONCE || edits.some(isTooLong)) return this.#refuseSize();
-    if (edits.length > 1) return { effects: [finish.of(edits), setDraft.of(undefined)] };
-    const old = startState.field(draft);
-    const longer = old && extended(old, first, startState.doc);
-    if (longer) return this.#drafting(longer);
-    const { empty, head } = startState.selection.main;
-    const earlier = !old && empty ? this.#own.endingAt(head) : undefined;
-    const resumed = earlier && extended(earlier, first, startState.doc);
-    return resumed
-      ? this.#drafting(resumed, resume.of(head))
-      : this.#drafting(first, finish.of([]));
-  }
+    if (edits.length > MAX_AT_ONCE || edits.some(({ text }) => isTooLong({ from: 0, to: 0, text })))
+      return this.#refuse(TOO_LARGE);
+    const own = state.field(draft);
+    let [next, pending] = [old, { ...own?.pending, ...state.field(pendingLooks) }];
+    for (const { text, spans, ...range } of edits.toReversed()) {
+      const annotations = spans
+        ? formattedAs.of({ spans: spansBetween(spans, 0, Infinity, range.from) })
+        : [];
+      const looks = edits.length === 1 ? pending : {};
+      ({ proposal: next, pending } = next.edited(range, text, { annotations, userEvent }, looks));
+    }
+    const made = next.changes.filter((each) => !old.changes.includes(each));
+    if (made.some(isTooLong)) return this.#refuse(TOO_LARGE);
+    if (!made.every((each) => fitsAnnotation(state.sliceDoc(each.from, each.to) + each.text, each)))
+      return this.#refuse(TOO_STYLED);
+    const stale = this.#own.isDraftStale && old.changes.find(({ to }) => to === own?.to);
+    const wider = stale && made.find(({ from, to }) => from <= stale.from && stale.to <= to);
+    if (wider && wider.to - wider.from > stale.to - stale.from) return this.#refuse(STALE);
 
-  #drafting(change: SuggestedChange, ...effects: StateEffect<unknown>[]): TransactionSpec {
-    if (isTooLong(change)) return this.#refuseSize();
-    return {
-      effects: [...effects, setDraft.of(change)],
-      selection: { anchor: change.to },
-      userEvent: "select",
-    };
+    const leading = edits.slice(0, Math.max(1, edits.findIndex(({ text }) => text !== "") + 1));
+    const grown = leading.reduce((sum, { from, to, text }) => sum + text.length - (to - from), 0);
+    const caret = (leading.at(-1)?.to ?? 0) + grown;
+    return [
+      selecting(next, caret, caret, pending),
+      { effects: propose.of({ old, next, isKey: edits.length === 1 }) },
+    ];
   }
 
   #onUpdate({ transactions, docChanged, startState, state, view }: ViewUpdate): void {
-    for (const effect of transactions.flatMap(({ effects }) => effects)) {
-      if (effect.is(finish)) {
-        this.#save(startState.field(draft));
-        if (effect.value.length > 0) this.#action = this.#options.undoOrder.action;
-        this.#own.finish(effect.value, state.doc, this.#action);
-        this.#options.onWritten(undefined);
-      } else if (effect.is(resume)) {
-        this.#own.resumeAt(effect.value);
-        this.#options.onWritten(this.#own.unfinished);
-      } else if (effect.is(setDraft) && effect.value) {
-        this.#action = this.#options.undoOrder.action;
-        this.#saving ??= setTimeout(() => this.#save(view.state.field(draft)), SAVE_MILLIS);
-      }
+    const effects = transactions.flatMap((each) => each.effects);
+    const proposed = effects.find((effect) => effect.is(propose))?.value;
+    const [was, is] = [startState.field(draft), state.field(draft)];
+    const isMoved = effects.some((effect) => effect.is(setDraft)) || (was && !is);
+    if (proposed) {
+      const [{ old, next, isKey }, { action }] = [proposed, this.#options.undoOrder];
+      this.#own.write(old, next, state.doc, is?.to ?? -1, action, isKey);
+    } else if (isMoved) {
+      this.#own.enter(
+        is && this.#own.proposal(state.doc, was).changes.find(({ to }) => to === is.to),
+      );
     }
-    // An acceptance may have moved the caret, which must not end the draft as it was.
-    if (docChanged) this.#followAnswers();
-    const [current, { anchor, head }] = [view.state.field(draft), view.state.selection.main];
-    if (current && (anchor !== current.to || head !== current.to)) this.#endDraft();
+    if (isMoved) this.#options.onWritten(this.#own.draft);
+    if (docChanged) this.#followColleagues(view);
   }
 
-  #save(change: SuggestedChange | undefined): void {
-    if (!this.#saving) return;
-    clearTimeout(this.#saving);
-    this.#saving = undefined;
-    if (change) this.#own.saveDraft(change, this.#options.editor().state.doc);
-    this.#options.onWritten(this.#own.unfinished);
-  }
-
-  /** Accepted words leave the draft. They would otherwise be shown twice, and suggested again. */
-  #followAnswers(): void {
-    const view = this.#own.unfinished && this.#options.editor();
-    const current = view?.state.field(draft);
-    if (!view || !current || !this.#own.isDraftAnswered) return;
-    const rest = this.#own.restAfterAcceptance(current);
-    if (rest) view.dispatch(this.#drafting(rest));
-    else if (this.#saving) return;
-    else this.#endDraft();
-    if (!this.#box.hidden) view.focus();
+  /** Accepted words leave the user's suggestions. They would otherwise be shown twice, and suggested again. */
+  #followColleagues(view: EditorView): void {
+    const [{ annotations }, { state }] = [this.#story, view];
+    const own = state.field(draft);
+    const hasNews = annotations.length !== this.#annotationsFollowed;
+    if (state.readOnly || state.doc.length !== this.#story.length || !(own || hasNews)) return;
+    this.#annotationsFollowed = annotations.length;
+    if (!own && !annotations.some(({ author }) => author.user === this.#options.user)) return;
+    const start = this.#own.followAcceptances(state.doc);
+    if (own && start !== undefined) {
+      const caret = start + own.head;
+      const spec = selecting(this.#own.proposal(state.doc), caret, caret, own.pending);
+      view.dispatch({ ...spec, scrollIntoView: false });
+    } else if (this.#own.isDraftAnswered) {
+      this.#endDraft();
+      if (!this.#box.hidden) view.focus();
+    } else if (annotations.length > this.#annotationsFollowed) {
+      this.#options.onWritten(this.#own.draft);
+    }
+    const isStale = this.#own.isDraftStale;
+    if (isStale && !this.#wasStale) this.#options.onStale(STALE);
+    this.#wasStale = isStale;
   }
 
   #nextSteps(direction: Direction): UndoStep[] {
     const { editor, undoOrder } = this.#options;
-    const hasDraft = direction === "undo" && editor().state.field(draft) !== undefined;
-    const action = hasDraft ? this.#action : this.#own.nextAction(direction);
+    const action = this.#own.nextAction(direction);
     const take = () => {
+      this.#own.reverse(direction, undoOrder.action);
       this.#endDraft();
-      if (this.#own.nextAction(direction) === action)
-        this.#own.reverse(direction, undoOrder.action);
-      this.#options.onWritten(undefined);
     };
-    return action === undefined ? [] : [{ action, take, show: () => editor().focus() }];
+    const show = () => editor().focus();
+    return action === undefined ? [] : [{ action, take, show, isSuggestion: true }];
   }
 
-  #composeInBox(): void {
-    const [view, box] = [this.#options.editor(), this.#box];
-    const { from, to } = view.state.selection.main;
-    const start = view.state.field(draft) ?? { from, to, text: "" };
-    view.dispatch(this.#drafting(start));
+  #composeInBox(view: EditorView): void {
+    readFinalSelection(view);
+    const box = this.#box;
+    /** What the suggestion has of the box's letters, which end at the caret. */
+    let taken = "";
     Object.assign(box, { value: "", hidden: false });
     box.oninput = () => {
-      const current = view.state.field(draft);
-      if (current)
-        view.dispatch(this.#drafting({ ...current, text: start.text + box.value.toWellFormed() }));
+      const range = wantedRange(this.#proposalIn(view.state), view.state);
+      const text = box.value.toWellFormed();
+      if (!range) this.#refuse(STRUCK_OUT);
+      else if (this.#replace({ from: range.from - taken.length, to: range.to }, text, "input.type"))
+        taken = text;
     };
     box.onblur = () => box.setAttribute("hidden", "");
     box.focus();
   }
 
-  #refuseOther(): TransactionSpec {
-    return this.#refuse(
-      "Only words of the body can be suggested. Switch Suggest off, or add a comment.",
-    );
-  }
-
-  #refuseSize(): TransactionSpec {
-    return this.#refuse(
-      "A suggestion has at most 2,300 old and new characters, and one action makes at most 100.",
-    );
-  }
-
-  #refuse(reason: string): TransactionSpec {
+  #refuse(reason: string): TransactionSpec[] {
     this.#options.onRefused(reason);
-    return {};
+    return [];
   }
 }

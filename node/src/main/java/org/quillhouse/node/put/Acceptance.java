@@ -1,6 +1,5 @@
 package org.quillhouse.node.put;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -13,11 +12,7 @@ import org.quillhouse.sync.PutField;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Section;
-import org.quillhouse.text.format.FormattedText;
-import org.quillhouse.text.format.Mark;
-import org.quillhouse.text.format.Span;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
 
@@ -67,7 +62,8 @@ final class Acceptance implements ScriptWrite {
               .orElseThrow(
                   () -> new HttpProblem(409, "That version has edits that are not saved yet."));
       Splice change = suggestion.placedIn(then).orElseThrow(Acceptance::changed);
-      List<IntFunction<Edit>> lastSteps = marksFor(change, then);
+      List<IntFunction<Edit>> lastSteps =
+          suggestion.styles().marksFor(change, then, planner.author());
       lastSteps.add(this::annotation);
       plan =
           new PlanBuilder(planner.view(history, version), record, planner)
@@ -84,29 +80,6 @@ final class Acceptance implements ScriptWrite {
         .map(Edit::author)
         .distinct()
         .toList();
-  }
-
-  /// The new words get the styles of those that they replace, or a raised 6 would become a plain 7.
-  private List<IntFunction<Edit>> marksFor(Splice change, TextSnapshot story) {
-    var steps = new ArrayList<IntFunction<Edit>>();
-    if (change.deleted() == 0
-        || change.inserted().isEmpty()
-        || FormattedText.marksIn(story).isEmpty()) {
-      return steps;
-    }
-    Author author = planner.author();
-    for (Span span : FormattedText.of(story).spans()) {
-      if (span.from() <= change.at() && change.end() <= span.to()) {
-        int marksBefore = steps.size();
-        steps.add(number -> {
-          var first = new Id(author, number - marksBefore - change.insertedLength());
-          var last = new Id(author, number - marksBefore - 1);
-          String mark = new Mark(span.style(), span.value(), first, last, false, null).spelled();
-          return new Edit.Field(author, number, null, Mark.FIELD, mark);
-        });
-      }
-    }
-    return steps;
   }
 
   private Edit annotation(int number) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -15,7 +16,7 @@ import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.history.History;
 
 /// Checks a claim to have accepted a [Suggestion]. It is true if its author typed exactly the new
-/// words and deleted exactly the old ones, in the suggestion's passage. The browser's
+/// words and deleted exactly the old ones, at the suggestion's place. The browser's
 /// `acceptance-proof.ts` has the same rule.
 final class AcceptanceProof {
   /// The first character of each run that one author typed, and of each that it deleted.
@@ -33,8 +34,10 @@ final class AcceptanceProof {
     }
     Stream<Id> touched =
         changes.stream().flatMap(it -> Stream.concat(it.typed.stream(), it.deleted.stream()));
-    Map<Id, Long> ranks =
-        ranksOf(Stream.concat(touched, Stream.of(suggestion.first(), suggestion.last())), story);
+    Stream<Id> named =
+        Stream.of(suggestion.first(), suggestion.last(), suggestion.left(), suggestion.right())
+            .filter(Objects::nonNull);
+    Map<Id, Long> ranks = ranksOf(Stream.concat(touched, named), story);
     return changes.stream().anyMatch(it -> isInPassage(it, suggestion, ranks));
   }
 
@@ -69,6 +72,8 @@ final class AcceptanceProof {
   private static boolean isInPassage(Touched touched, Suggestion suggestion, Map<Id, Long> ranks) {
     long first = ranks.getOrDefault(suggestion.first(), Long.MAX_VALUE);
     long last = ranks.getOrDefault(suggestion.last(), -1L);
+    first = Math.max(first, ranks.getOrDefault(suggestion.left(), -1L) + 1);
+    last = Math.min(last, ranks.getOrDefault(suggestion.right(), Long.MAX_VALUE) - 1);
     long from = suggestion.change().at() == 0 ? 0 : first;
     long to = suggestion.reachesEnd() ? Long.MAX_VALUE : last;
     return areBetween(first, last, touched.deleted, ranks)

@@ -4,6 +4,7 @@ import java.util.HexFormat;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
@@ -17,7 +18,17 @@ import tools.jackson.databind.JsonNode;
 
 /// A proposed change, as the browser's `comment-codec.ts` writes it in an annotation. The passage
 /// from `first` to `last` read `quote`, in which `change` is to be made.
-record Suggestion(Id first, Id last, String quote, Splice change) {
+///
+/// @param left the character before the change, and `right` the one after. Each is null at that end
+///   of the story, and in a suggestion of release 0.2.
+record Suggestion(
+    Id first,
+    Id last,
+    String quote,
+    Splice change,
+    @Nullable Id left,
+    @Nullable Id right,
+    SuggestedStyles styles) {
   private static final Pattern ID = Pattern.compile("(?s)([0-9a-f]{16}):(0|[1-9][0-9]{0,8}):(.+)");
 
   /// Empty unless the step with this id is one. Anybody may have written anything in either.
@@ -43,7 +54,10 @@ record Suggestion(Id first, Id last, String quote, Splice change) {
                   parseId(json.required("first").asString()),
                   parseId(json.required("last").asString()),
                   quote,
-                  change))
+                  change,
+                  json.has("left") ? parseId(json.required("left").asString()) : null,
+                  json.has("right") ? parseId(json.required("right").asString()) : null,
+                  SuggestedStyles.read(json, text)))
           .filter(_ ->
               Unicode.isWellFormed(text)
                   && change.end() <= quote.codePointCount(0, quote.length()));

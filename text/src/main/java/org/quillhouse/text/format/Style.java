@@ -48,7 +48,7 @@ public enum Style {
     return this != LINK && this != SUPERSCRIPT;
   }
 
-  boolean takes(String value) {
+  public boolean takes(String value) {
     return this == LINK
         ? value.length() <= MAX_ADDRESS_LENGTH && ADDRESS.matcher(value).matches()
         : value.equals(ON);

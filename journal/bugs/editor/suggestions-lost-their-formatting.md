@@ -1,0 +1,11 @@
+# Suggestions lost their formatting
+
+**How it showed.** A moved 10⁶ became 106, a pasted list lost its numbers, and a new item split a list.
+
+**Found by.** An independent tester, using the page in Chromium against three real nodes.
+
+**Cause.** A suggestion stored only plain words.
+
+**Fix.** It stores the styles that typing would have given, and the node makes those marks.
+
+**Test.** `exact-suggestions.test.ts`.

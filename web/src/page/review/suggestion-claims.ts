@@ -1,0 +1,45 @@
+import { type Annotation, type Author, decodeComment, type Id, spellId } from "../../laptop";
+
+/** What the writer of an accepted suggestion had seen. The acceptance is judged as if they had typed it then. */
+export interface SuggestionBase {
+  readonly user: string;
+  /** They had these steps, and all that those had seen. */
+  readonly saw: readonly Id[];
+  /** The acceptances of the same user's suggestions, which that user had on screen as if they were made. */
+  readonly ownAcceptances: ReadonlySet<Author>;
+}
+
+/** Finds, among a story's annotations in any order, the suggestion that each acceptance made. */
+export class SuggestionClaims {
+  readonly #bases = new Map<string, SuggestionBase>();
+  readonly #acceptancesFor = new Map<string, Set<Author>>();
+  readonly #accepted = new Map<Author, { thread: string; steps: number }>();
+  readonly #early = new Map<string, Author[]>();
+
+  /** Says whether it is a suggestion whose acceptance came first, and must be judged again. */
+  take(annotation: Annotation): boolean {
+    const { author, number, body } = annotation;
+    const event = decodeComment(body);
+    if (event?.kind === "accept" && !this.#accepted.has(author)) {
+      const thread = spellId(event.thread);
+      const base = this.#bases.get(thread);
+      this.#accepted.set(author, { thread, steps: number });
+      if (base) this.#acceptancesFor.get(base.user)?.add(author);
+      else this.#early.set(thread, [...(this.#early.get(thread) ?? []), author]);
+    }
+    if (event?.kind !== "start" || !event.replaces?.saw) return false;
+    const [{ user }, key] = [author, spellId(annotation)];
+    const ownAcceptances = this.#acceptancesFor.get(user) ?? new Set();
+    this.#acceptancesFor.set(user, ownAcceptances);
+    this.#bases.set(key, { user, saw: event.replaces.saw, ownAcceptances });
+    for (const accepter of this.#early.get(key) ?? []) ownAcceptances.add(accepter);
+    return this.#early.delete(key);
+  }
+
+  /** If this author accepted a suggestion: its base, and how many steps that took. */
+  of(author: Author): { base: SuggestionBase; steps: number } | undefined {
+    const accepted = this.#accepted.get(author);
+    const base = accepted && this.#bases.get(accepted.thread);
+    return base && { base, steps: accepted.steps };
+  }
+}

@@ -1,0 +1,168 @@
+import { afterEach, expect, test } from "vitest";
+import { arrive, forgive, savedText } from "./support/fixtures";
+import type { Tab } from "./support/tab";
+import { replace } from "./support/two-writers";
+
+// Chromium reports the styles in pasted HTML, though that is only parsed.
+afterEach(() => forgive(/inline style/));
+
+const ROWS = "North|110|12000|130\nSouth|210||230\n|310|320|330";
+
+/** As a spreadsheet copies it. */
+function copied(rows: string, end = "") {
+  const cells = rows.replaceAll("|", "<td>").replaceAll("\n", "<tr><td>");
+  return {
+    "text/plain": rows.replaceAll("|", "\t") + end,
+    "text/html": `<table><tr><td>${cells}</table>`,
+  };
+}
+
+async function withTable() {
+  const ana = await arrive("ana");
+  await ana.paste(copied(ROWS));
+  return ana;
+}
+
+async function hasRows(rows: string): Promise<void> {
+  await expect.poll(savedText).toBe(rows.replaceAll("|", "\t"));
+}
+
+function styled(tab: Tab, selector: string) {
+  return expect.poll(() => tab.editor.locator(selector).allTextContents());
+}
+
+test("a click, a double click, Down and Home all reach an empty cell", async () => {
+  const ana = await withTable();
+  const cell = ana.editor.locator(".cm-line").nth(1).locator(".cell-gap").nth(2);
+  const position = { x: 0.8 * ((await cell.boundingBox())?.width ?? 0), y: 8 };
+  for (const point of [
+    () => cell.click({ position }),
+    () => cell.dblclick(),
+    () =>
+      ana
+        .caretAfter("12000")
+        .then(() => ana.type("0"))
+        .then(() => ana.press("ArrowDown")),
+  ]) {
+    await point();
+    await ana.type("7");
+    await expect.poll(() => ana.text()).toContain("South\t210\t7\t230");
+    await ana.press("Backspace");
+  }
+  await ana.caretAfter("320");
+  await ana.press("Home");
+  await ana.type("East");
+  await expect.poll(savedText).toContain("\nEast\t310");
+});
+
+test("a spreadsheet's cells that are pasted over a row's leave it whole", async () => {
+  const ana = await withTable();
+  await ana.select("12000");
+  await ana.paste(copied("125", "\r\n"));
+  await ana.select("310");
+  await ana.press("Shift+ArrowRight", 4);
+  await ana.paste(copied("311|321", "\r\n"));
+  await ana.select("210");
+  await ana.paste(copied("1|2\n3|4", "\r\n"));
+
+  await ana.page.getByText("Those rows would split this one.").waitFor();
+  await hasRows("North|110|125|130\nSouth|210||230\n|311|321|330");
+});
+
+test("Backspace, Delete and Enter neither join two cells nor split a row", async () => {
+  const ana = await withTable();
+  await ana.caretAfter("110");
+  for (const key of ["Delete", "Backspace", "Enter", "X"]) await ana.press(key);
+
+  await hasRows(ROWS.replace("\n", "\nX\n"));
+});
+
+test("on a phone, a figure in a wide table stays on one line", async () => {
+  const ana = await arrive("ana", 0, { viewport: { width: 360, height: 700 } });
+  await ana.paste(copied(`7${"|-1,234.50".repeat(7)}`));
+
+  const heights = await ana.editor
+    .locator(".cell")
+    .evaluateAll((all) => all.map((it) => it.clientHeight));
+  expect(heights).toEqual(Array(8).fill(heights[0]));
+});
+
+test("in Arabic, Home and End pass a number at the line's edge", async () => {
+  const ana = await arrive("ana");
+  await ana.paste("12 عدد القتلى 345");
+  await ana.caretAfter("عدد");
+  for (const key of ["End", "Enter", "ArrowUp", "Home", "#"]) await ana.press(key);
+
+  await expect.poll(savedText).toBe("#12 عدد القتلى 345\n");
+});
+
+test("a double click on commented words selects them, though the panel is shut", async () => {
+  const ana = await arrive("ana");
+  await ana.paste("Police said 12 people died on Monday in the north.");
+  await ana.select("12");
+  await ana.button(/^Comments/).click();
+  await ana.type("Sure?\n");
+  await ana.button("Close the panel").click();
+
+  await ana.editor.locator(".commented").dblclick();
+  await ana.type("14");
+
+  await expect.poll(savedText).toBe("Police said 14 people died on Monday in the north.");
+});
+
+test("Replace all keeps each word's link, and a raised figure raised", async () => {
+  const ana = await arrive("ana");
+  await ana.paste({ "text/html": 'Mary <a href="https://a.example/">Jonson</a> 106' });
+  await ana.select("6");
+  await ana.button("Superscript").click();
+  await ana.find("Mary Jonson 106", "Marie Johnson 107");
+
+  await ana.button("Replace all").click();
+
+  await styled(ana, ".style-link, sup").toEqual(["Johnson", "7"]);
+});
+
+test("a kept wording has its raised figure, on the card and in the story", async () => {
+  const ana = await arrive("ana");
+  await ana.paste("It cost 106 dollars.");
+  await ana.select("6");
+  await ana.button("Superscript").click();
+  await ana.says("Saved");
+  const ben = await arrive("ben", 1);
+  ana.proxy.cut();
+  await replace(ana, "cost", "made");
+  await replace(ben, "106", "many");
+  ana.proxy.mend();
+  await expect.poll(() => ben.cardCount()).toBe(1);
+  await ben
+    .button(/^Review/)
+    .first()
+    .click();
+  await ben.page.locator(".wording sup").waitFor();
+
+  await ben.button("Keep ana’s wording").click();
+
+  await ana.shows("It made 106 dollars.");
+  await styled(ana, "sup").toEqual(["6"]);
+});
+
+test.each([
+  ["52", '5<span style="position: relative; top: -0.5em">2</span>', "5²"],
+  ["Ayr\tup7", '<table><tr><td>Ayr<td><img alt="up">7</table>', "Ayr\tup 7"],
+])("a paste of %s keeps its figure apart", async (plain, html, wanted) => {
+  const ana = await arrive("ana");
+  await ana.paste({ "text/plain": plain, "text/html": html });
+
+  await ana.shows(wanted);
+});
+
+test("pasted words keep their style up to a word processor's comment", async () => {
+  const ana = await arrive("ana");
+  const anchor = '<span class="MsoCommentReference"><a href="#_msocom_1">[A1]</a></span>';
+  await ana.paste({
+    "text/plain": "He resigned today.",
+    "text/html": `He <b>resigned${anchor}</b> today.`,
+  });
+
+  await styled(ana, "strong").toEqual(["resigned"]);
+});

@@ -1,0 +1,325 @@
+import fc from "fast-check";
+import { expect, test } from "vitest";
+import { arrive, cluster, savedText, story, tokenOf } from "./support/fixtures";
+import { type Tab, UP_TO_DATE } from "./support/tab";
+import { replace } from "./support/two-writers";
+
+const DRAFT = "Police said 12 people died on Monday. The mayor is guilty, police say.";
+
+/** Dev has Suggest on, and Ana has the comments open. */
+async function desk(write = (tab: Tab) => tab.paste(DRAFT)) {
+  const dev = await arrive("dev", 1);
+  await write(dev);
+  await dev.says("Saved");
+  await dev.button("Suggest").click();
+  const ana = await arrive("ana");
+  await ana.button(/^Comments/).click();
+  return { ana, dev };
+}
+
+function threads(tab: Tab) {
+  return tab.page.getByRole("article", { name: /^Suggestion by/ });
+}
+
+async function offers(tab: Tab, ...newWords: string[]): Promise<void> {
+  await expect.poll(() => threads(tab).locator("ins").allTextContents()).toEqual(newWords);
+}
+
+async function acceptFirst(tab: Tab): Promise<void> {
+  const thread = await threads(tab).first().elementHandle();
+  await threads(tab).first().locator(".outcome:not([aria-disabled]) .primary").click();
+  await thread?.waitForElementState("hidden");
+}
+
+/** By their writer, whose own list is never behind. */
+async function acceptAll(tab: Tab): Promise<void> {
+  await tab.says("Saved");
+  await tab.button(/^Comments/).click();
+  while ((await threads(tab).count()) > 0) await acceptFirst(tab);
+}
+
+async function savedHtml(id = story): Promise<string> {
+  const headers = { Authorization: `Bearer ${tokenOf("ana")}` };
+  const answer = await fetch(`${cluster.node(2).url}/api/stories/${id}/html`, { headers });
+  return (await answer.text()).replaceAll("\n", "");
+}
+
+test("what was typed offline after the wording that was accepted becomes a new suggestion", async () => {
+  const { ana, dev } = await desk();
+  await dev.type(" He denies it.");
+  await offers(ana, " He denies it.");
+  dev.proxy.cut();
+  await dev.press("Backspace");
+  await dev.type(" and will appeal.");
+  await acceptFirst(ana);
+  dev.proxy.mend();
+
+  await offers(ana, " and will appeal");
+  await dev.type(" More.");
+  await acceptAll(dev);
+  expect(await savedText()).toBe(`${DRAFT} He denies it and will appeal. More.`);
+});
+
+test("a change to struck-out words changes their new wording, or is refused", async () => {
+  const { dev } = await desk();
+  await replace(dev, "12 people", "14 people");
+  await replace(dev, "12", "15");
+  await replace(dev, "on Monday", "last night");
+  await replace(dev, "Monday", "Friday");
+  await dev.page.getByText("You have struck out those words already.").waitFor();
+
+  await acceptAll(dev);
+
+  expect(await savedText()).toContain("said 15 people died last night.");
+});
+
+test("a sentence that is cut and pasted takes its suggested words along", async () => {
+  const { dev } = await desk();
+  await dev.caretAfter("mayor is");
+  await dev.type(" not");
+  await dev.select("The mayor is guilty, police say.");
+  for (const key of ["ControlOrMeta+x", "ControlOrMeta+Home", "ControlOrMeta+v", "Space"])
+    await dev.press(key);
+
+  await acceptAll(dev);
+
+  expect(await savedText()).toBe(
+    "The mayor is not guilty, police say. Police said 12 people died on Monday. ",
+  );
+});
+
+test("the arrows, a click and a double click reach into suggested words", async () => {
+  const { ana, dev } = await desk();
+  await dev.caretAfter("mayor is ");
+  await dev.type("nt ");
+  await dev.press("ArrowLeft", 2);
+  await dev.type("o");
+  await offers(ana, "not ");
+  await dev.press("End");
+  await dev.editor.locator("ins").click({ position: { x: 1, y: 8 } });
+  await dev.type("still ");
+  await offers(ana, "still not ");
+  await dev.editor
+    .locator("ins")
+    .first()
+    .dblclick({ position: { x: 15, y: 8 } });
+  await dev.type("now");
+  await dev.press("Shift+ArrowLeft", 3);
+  await dev.type("also");
+
+  await acceptAll(dev);
+
+  expect(await savedText()).toContain("mayor is also not guilty");
+});
+
+test.each(["typed", "suggested"])(
+  "a suggestion opens a card if its writer had not seen what was %s in its sentence",
+  async (how) => {
+    const { ana, dev } = await desk();
+    dev.proxy.cut();
+    await replace(dev, "guilty", "innocent");
+    await replace(dev, "12", "14");
+    await replace(dev, "Monday", "Friday");
+    if (how === "suggested") await ana.button("Suggest").click();
+    await ana.caretAfter("mayor is");
+    await ana.type(" not");
+    if (how === "suggested") await acceptFirst(ana);
+    await ana.says("Saved");
+    dev.proxy.mend();
+    await offers(ana, "14", "Friday", "innocent");
+
+    for (let left = 3; left > 0; left--) await acceptFirst(ana);
+
+    for (const tab of [ana, dev]) {
+      const underlined = async () => (await tab.underlined()).join("");
+      await expect.poll(underlined).toBe("The mayor is not innocent, police say.");
+      await expect.poll(() => tab.cardCount()).toBe(1);
+    }
+    await ana
+      .button(/^Review/)
+      .first()
+      .click();
+    await ana.page.getByText("ana accepted a suggestion whose writer had not seen").waitFor();
+  },
+);
+
+test("a colleague's correction under a suggestion that is being typed is not undone by it", async () => {
+  const { ana, dev } = await desk();
+  await replace(dev, "Police said 12 people died on Monday.", "On Monday 12 ");
+  await offers(ana, "On Monday 12 ");
+  await replace(ana, "12", "40");
+  await dev.page.getByText("A colleague has changed the words under your suggestion.").waitFor();
+  await dev.type("people died.");
+
+  await offers(ana, "On Monday 12 people died.");
+  await ana.page.getByText("so this cannot be accepted").waitFor();
+  expect(await ana.button("Accept").count()).toBe(0);
+});
+
+test("a click on a suggestion that has only just come is ignored", async () => {
+  const { ana, dev } = await desk();
+  await ana.page.locator(".comments-pane").evaluate((pane) => {
+    const observer = new MutationObserver(() => {
+      const accept = pane.querySelector<HTMLElement>(".outcome .primary");
+      if (!accept) return;
+      observer.disconnect();
+      accept.click();
+      pane.setAttribute("data-after-click", accept.textContent);
+    });
+    observer.observe(pane, { subtree: true, childList: true });
+  });
+
+  await dev.paste(" Ends.");
+
+  const pane = ana.page.locator("[data-after-click]");
+  expect(await pane.getAttribute("data-after-click")).toBe("Accept");
+});
+
+test("with Suggest on, undo, redo, a restore and the dateline change nothing", async () => {
+  const { dev } = await desk(async (tab) => {
+    const ben = await arrive("ben");
+    await ben.paste("One.");
+    await tab.shows("One.");
+    await tab.press("End");
+    await tab.paste(" Two.");
+    await tab.page.getByLabel("Dateline").fill("AYR");
+    await tab.press("ControlOrMeta+z");
+  });
+  await dev.button("Redo").click();
+  await dev.page.getByText("Switch Suggest off first.").waitFor();
+  await dev.button("Undo my last edit").click();
+  await dev.page.getByLabel("Dateline").pressSequentially("X");
+  await dev.button("History").click();
+  await dev.press("Home");
+  await dev.button("Restore this version").click();
+
+  await dev.page.getByRole("dialog").getByText("Switch Suggest off first.").waitFor();
+  expect(await dev.page.getByLabel("Dateline").inputValue()).toBe("");
+  await dev.press("Escape");
+  await dev.shows("One. Two.");
+});
+
+test("a card names an accepted suggestion's writer, and its Keep is refused while Suggest is on", async () => {
+  const { ana, dev } = await desk();
+  const ben = await arrive("ben");
+  ben.proxy.cut();
+  await replace(ben, "12", "15");
+  await replace(dev, "12", "14");
+  await offers(ana, "14");
+  await acceptFirst(ana);
+  ben.proxy.mend();
+  await expect.poll(() => dev.cardCount()).toBe(1);
+  const merged = await savedText();
+  await dev
+    .button(/^Review/)
+    .first()
+    .click();
+
+  await dev.button("Keep ben’s wording").click();
+
+  await dev.page.getByText("Switch Suggest off first.").waitFor();
+  await dev.shows(merged);
+  await dev.button("Keep dev’s wording").waitFor();
+  const rows = dev.page.getByRole("region", { name: "Cards to check" }).getByRole("listitem");
+  expect(await rows.allTextContents()).toContainEqual(expect.stringMatching(/dev.*typed “14”/));
+});
+
+test("Replace all makes a suggestion for each match", async () => {
+  const { dev } = await desk();
+  await dev.find("police", "judges");
+  await dev.button("Replace all").click();
+  await dev.page.getByText("Suggested changing 2 matches.").waitFor();
+
+  await acceptAll(dev);
+
+  expect(await savedText()).toBe(DRAFT.replace("Police", "Judges").replace("police", "judges"));
+});
+
+test("a suggested move keeps a raised figure, bold and a link, and a pasted list its numbers", async () => {
+  const { ana, dev } = await desk((tab) =>
+    tab
+      .paste({
+        "text/plain": "It cost 106 dollars. He left.",
+        "text/html": '<p>It <a href="https://a.example/">cost</a> 106 <b>dollars</b>. He left.</p>',
+      })
+      .then(async () => {
+        await tab.select("6");
+        await tab.button("Superscript").click();
+      }),
+  );
+  await dev.select("It cost 106 dollars. ");
+  for (const key of ["ControlOrMeta+x", "End", "Space", "ControlOrMeta+v", "Enter"])
+    await dev.press(key);
+  await dev.paste({
+    "text/plain": "Won:\nOake\nBirch\nEnds",
+    "text/html": "<p>Won:</p><ol><li>Oake</li><li>Birch</li></ol><p>Ends</p>",
+  });
+  await threads(ana).locator("ins sup").waitFor();
+
+  await acceptAll(dev);
+
+  expect(await savedHtml()).toBe(
+    '<p>He left. It <a href="https://a.example/">cost</a> 10<sup>6</sup> <strong>dollars</strong>. </p>' +
+      "<p>Won:</p><ol><li>Oake</li><li>Birch</li></ol><p>Ends</p>",
+  );
+});
+
+test("a suggestion's key is saved when the page says so", async () => {
+  const { ana, dev } = await desk();
+  await dev.type("!");
+  await dev.says("Saved");
+  dev.page.on("dialog", (dialog) => void dialog.accept());
+  await dev.page.reload();
+
+  await offers(ana, "!");
+});
+
+test("an input method's suggestion is shown as accepted at once", async () => {
+  const { ana, dev } = await desk();
+  // With the clock slowed, an edit that waited for the composition to go idle would wait for minutes.
+  await dev.select("police say");
+  await dev.page.evaluate(() => {
+    const [now, start] = [performance.now.bind(performance), performance.now()];
+    performance.now = () => start + (now() - start) / 10;
+  });
+  await dev.compose("k", "けい");
+  await dev.page.keyboard.insertText("警察");
+  await offers(ana, "警察");
+
+  await acceptFirst(ana);
+
+  await dev.shows(DRAFT.replace("police say", "警察"));
+});
+
+const KEYS = ["x", "7", "Space", "Enter", "Backspace", "Delete", "ArrowLeft", "ArrowRight"];
+const [drawnKeys = []] = fc.sample(
+  fc.array(fc.constantFrom(...KEYS), { minLength: 30, maxLength: 30 }),
+  1,
+);
+
+test.each([
+  ["a new item", "Oake", ["Enter", "E", "l", "m"]],
+  ["joined paragraphs", "is shut", ["End", "Delete"]],
+  ["random keys", "long ro", drawnKeys],
+])("%s come out the same, typed or suggested and accepted", async (_, after, keys) => {
+  const words = "and so on, and so forth, and so on";
+  const write = (tab: Tab) =>
+    tab.paste({
+      "text/plain": `Oake\nBirch\n${words} long road ${words} is shut\nLatest`,
+      "text/html": `<ol><li>Oake</li><li>Birch</li></ol><p>${words} long <b>road</b> ${words} is shut</p><h2>Latest</h2>`,
+    });
+  const { dev } = await desk(write);
+  const direct = await dev.machine.visit(`${cluster.node(1).url}/stories/${story}-direct`);
+  await direct.says(UP_TO_DATE);
+  await write(direct);
+  for (const tab of [direct, dev]) {
+    await tab.caretAfter(after);
+    for (const key of keys) await tab.press(key);
+  }
+
+  await acceptAll(dev);
+
+  await expect.poll(() => savedText(`${story}-direct`)).toBe(await direct.text());
+  expect(await savedText(), keys.join()).toBe(await direct.text());
+  expect(await savedHtml(), keys.join()).toBe(await savedHtml(`${story}-direct`));
+});
