@@ -165,8 +165,10 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ### Clients
 
+- [Inserting a Buffer stopped all saving](bugs/clients/a-buffer-stopped-all-saving.md)
 - [A colleague's false copy made a laptop delete other words](bugs/clients/a-false-copy-deleted-other-words.md)
 - [A colleague's false note moved words that were made again](bugs/clients/a-false-note-moved-words.md)
+- [A story that had been fetched was not on the laptop](bugs/clients/a-fetched-story-was-not-stored.md)
 - [After a restore, a delete's full stamp hid a clash](bugs/clients/a-full-stamp-hid-a-clash.md)
 - [Anybody could prove a delete of lost words that they had never seen](bugs/clients/a-guess-proved-a-delete.md)
 - [After a restore, a hand-in that had been taken back stood again](bugs/clients/a-hand-in-came-back.md)
@@ -174,12 +176,15 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A mending took a comment's passage away](bugs/clients/a-mending-took-a-comments-passage.md)
 - [A mending tore a corrected word apart](bugs/clients/a-mending-tore-words-apart.md)
 - [A reporter's note could destroy a colleague's lost words](bugs/clients/a-note-destroyed-lost-words.md)
+- [A program's state was saved, and did nothing](bugs/clients/a-programs-state-did-nothing.md)
 - [After a restore, a lost value came back over a colleague's correction](bugs/clients/a-remade-field-undid-a-correction.md)
 - [After a restore, a reply was shown to nobody](bugs/clients/a-reply-was-lost-with-its-comment.md)
+- [A reporter's shorter embargo was called saved](bugs/clients/a-reporters-shorter-embargo-was-called-saved.md)
 - [A restored node without `desk.id` named a new desk](bugs/clients/a-restored-node-named-a-new-desk.md)
 - [An edit of many pieces was slow, because each described its author's own neighbours](bugs/clients/a-stamp-described-its-authors-own-pieces.md)
 - [A tab that stopped in the middle of a write kept the others from storing (partly open)](bugs/clients/a-stopped-tab-kept-others-from-storing.md)
 - [A browser's transaction was none if it began with a field or an annotation](bugs/clients/a-transaction-that-began-with-a-field-was-split.md)
+- [An open story list kept a denied story](bugs/clients/an-open-list-kept-a-denied-story.md)
 - [An unrelated desk at the same address was sent every story](bugs/clients/another-desk-was-sent-every-story.md)
 - [An unrelated desk was sent a story that was open, or had unsaved edits](bugs/clients/another-desk-was-sent-open-stories.md)
 - [After one failed read, another desk's copy kept a browser from storing a story](bugs/clients/another-desks-copy-stopped-a-browsers-storage.md)
@@ -200,6 +205,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A Java laptop brought lost words back only in stories that were opened again](bugs/clients/java-laptop-recovered-only-open-stories.md)
 - [In a second tab, the npm client took edits that were neither stored nor sent](bugs/clients/npm-client-took-edits-into-a-dead-copy.md)
 - [The npm client took an edit that no node would](bugs/clients/npm-client-took-too-large-an-edit.md)
+- [Refused stories kept others from being sent](bugs/clients/refused-stories-held-up-others.md)
 - [Sentences that a laptop made again after a restore were not marked](bugs/clients/remade-sentences-were-not-marked.md)
 - [In TypeScript, closing and reopening a story ended a run](bugs/clients/reopening-a-story-ended-a-run.md)
 - [After a restore, laptops said "Saved" of lost words, and could never save again](bugs/clients/restore-stranded-laptops.md)
@@ -208,7 +214,10 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A second restore doubled the words of a user who has two laptops](bugs/clients/second-restore-doubled-words.md)
 - [Spare writes were missed offline, or dropped (partly open)](bugs/clients/spare-writes-were-missed-or-dropped.md)
 - [The editor keeps taking keys while its storage lags (open)](bugs/clients/the-editor-takes-keys-while-storage-lags.md)
-- [The npm client called a story up to date that lacked saved edits](bugs/clients/up-to-date-with-old-text.md)
+- [The example page was blank after an install from git](bugs/clients/the-example-failed-after-an-install-from-git.md)
+- [The npm client kept a denied story](bugs/clients/the-npm-client-kept-a-denied-story.md)
+- [The storage alarm never ended](bugs/clients/the-storage-alarm-never-ended.md)
+- [`upToDate` gave old text](bugs/clients/up-to-date-with-old-text.md)
 - [A tab sent most of an upload again while it dialled the node that had it](bugs/clients/upload-was-sent-again-while-redialling.md)
 - [One exception in a Java watcher hung its laptop](bugs/clients/watcher-exception-hung-the-laptop.md)
 
@@ -322,6 +331,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [One node's fast clock let a reporter clear an embargo](bugs/embargoes/a-fast-clock-let-a-reporter-clear-an-embargo.md)
 - [A held-up PATCH cleared a later embargo](bugs/embargoes/a-held-up-patch-cleared-a-later-embargo.md)
 - [A reporter lifted an embargo that an editor had begun to retype](bugs/embargoes/a-reporter-lifted-a-half-typed-embargo.md)
+- [Half of a date no longer blocked a colleague's sign-off](bugs/embargoes/half-a-date-blocked-only-its-writer.md)
 - [Nodes and pages read an embargo differently](bugs/embargoes/nodes-and-pages-read-an-embargo-differently.md)
 
 ### Five seconds

@@ -46,6 +46,7 @@ export interface Laptop {
  * JavaScript's strings do. A bad argument gets a `RangeError`, and then nothing has changed.
  *
  * After a restore, or on a cloned laptop, another tab may replace the browser's copy of the story.
+ * And a copy with no unsaved edits is erased when its user loses access.
  * This one then stops being `live`, and its edits throw. Close it, and open it again.
  */
 export interface Story {
@@ -77,6 +78,10 @@ export interface Story {
   /** The body with its formatting, as a fragment. */
   html(): string;
   field(name: Field): string;
+  /**
+   * The state is "draft", "ready" or "spiked". Only an editor may shorten an embargo, or change to or
+   * from "spiked", and the latter not within `transact`.
+   */
   setField(name: Field, value: string): void;
   /**
    * Hears of changes from elsewhere, each to the text as the last left it, until the story is closed.

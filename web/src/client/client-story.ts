@@ -1,5 +1,8 @@
+import { isShortened } from "../laptop/embargo";
 import { EMBARGO_TIME_RULE, timeIn } from "../laptop/embargo-time";
 import { isSection, type Story } from "../laptop/story";
+import type { StoryState } from "../laptop/story-state";
+import { DENIED } from "../laptop/subscription";
 import { htmlOf, ON } from "../text";
 import type * as api from "./api";
 import type { Opening } from "./opening";
@@ -37,6 +40,10 @@ export class ClientStory implements api.Story {
     return !this.isClosed && this.story.live;
   }
 
+  get isUpToDate(): boolean {
+    return this.live && this.#opening.isUpToDate();
+  }
+
   get isClosed(): boolean {
     return this.#opening.isClosed;
   }
@@ -50,11 +57,13 @@ export class ClientStory implements api.Story {
   }
 
   insert(at: number, text: string): void {
+    checkTypes([at], [text]);
     this.#editableText.insert(at, text);
     this.#opening.reversals?.push(() => this.story.delete(at, at + text.length));
   }
 
   delete(from: number, to: number): void {
+    checkTypes([from, to], []);
     const { reversals } = this.#opening;
     const deleted = reversals ? this.story.slice(from, to) : "";
     this.#editableText.delete(from, to);
@@ -85,10 +94,12 @@ export class ClientStory implements api.Story {
   }
 
   section(name: "headline" | "note"): api.Story {
+    if (!isSection(name)) throw new RangeError("a section is the headline or the note");
     return new ClientStory(this.story.section(name), this.#opening);
   }
 
   format(from: number, to: number, style: api.Style, value: string | null = ON): void {
+    checkTypes([from, to], [style, value ?? ""]);
     const story = this.#editable;
     if (story.sectionName !== "body") throw new RangeError("only the body can be formatted");
     const reverse = story.format({ from, to, style, value: value ?? undefined });
@@ -104,12 +115,32 @@ export class ClientStory implements api.Story {
   }
 
   setField(name: api.Field, value: string): void {
+    checkTypes([], [name, value]);
     if (isSection(name)) throw new RangeError(`the ${name} is no field: edit it as a section`);
-    if (name === "embargo" && value !== "" && !timeIn(value))
-      throw new RangeError(EMBARGO_TIME_RULE);
+    const story = this.#editable;
     const old = this.field(name);
-    this.#editable.setField(name, value);
-    this.#opening.reversals?.push(() => this.story.setField(name, old));
+    if (name === "embargo") this.#checkEmbargo(old, value);
+    if (name === "state") this.#checkState(old, value);
+    const set = (to: string) =>
+      name === "state" ? story.setState(to as StoryState) : story.setField(name, to);
+    set(value);
+    this.#opening.reversals?.push(() => set(old));
+  }
+
+  #checkEmbargo(old: string, value: string): void {
+    if (value !== "" && !timeIn(value)) throw new RangeError(EMBARGO_TIME_RULE);
+    if (!this.#opening.isEditor() && isShortened(old, value))
+      throw new RangeError("only an editor may shorten or clear an embargo");
+  }
+
+  #checkState(old: string, value: string): void {
+    if (!["draft", "ready", "spiked"].includes(value))
+      throw new RangeError("the state is draft, ready or spiked");
+    if (old !== "spiked" && value !== "spiked") return;
+    if (!this.#opening.isEditor())
+      throw new RangeError("only an editor may spike a story, or bring it back");
+    if (this.#opening.reversals)
+      throw new RangeError("a story cannot be spiked or brought back within transact");
   }
 
   onChange(listener: (changes: readonly api.Change[]) => void): () => void {
@@ -132,7 +163,13 @@ export class ClientStory implements api.Story {
 
   get #editable(): Story {
     if (this.isClosed) throw new Error("the story is closed");
-    if (this.story.isSetAside) throw new Error(REPLACED);
+    if (this.story.isSetAside) throw new Error(this.story.denial ? DENIED : REPLACED);
     return this.story;
   }
+}
+
+/** A program in plain JavaScript can pass anything, and the replica trusts the types. */
+function checkTypes(positions: readonly unknown[], texts: readonly unknown[]): void {
+  if (!positions.every(Number.isInteger)) throw new RangeError("a position is a whole number");
+  if (texts.some((text) => typeof text !== "string")) throw new RangeError("text is a string");
 }

@@ -1,6 +1,7 @@
 import type { Laptop } from "../laptop";
 import { Listeners } from "../laptop/listeners";
 import type { Story } from "../laptop/story";
+import { DENIED } from "../laptop/subscription";
 import type * as api from "./api";
 import { ClientStory, REPLACED } from "./client-story";
 import { Opening } from "./opening";
@@ -31,18 +32,21 @@ export class Client implements api.Laptop {
   }
 
   async open(id: string): Promise<api.Story> {
+    const isUpToDate = this.#laptop.whenUpToDate(id);
     const story = await this.#laptop.open(id);
     // Its last opener may have closed it while this one waited.
     if (story.isClosed) return this.open(id);
     const shared = this.#shared.get(story) ?? new SharedStory(story);
     this.#shared.set(story, shared);
-    return new ClientStory(story, new Opening(shared, () => this.#endListeners.tell()));
+    const isEditor = () => this.#laptop.isEditor;
+    const opening = new Opening(shared, isUpToDate, isEditor, () => this.#endListeners.tell());
+    return new ClientStory(story, opening);
   }
 
   upToDate(story: api.Story): Promise<void> {
     return this.#until(
       story,
-      () => story.live,
+      (view) => view.isUpToDate,
       ({ isClosed }) => (isClosed ? "the story is closed" : undefined),
     );
   }
@@ -52,7 +56,7 @@ export class Client implements api.Laptop {
     const isStorageFailing = () => this.#laptop.storageFailure !== undefined;
     return this.#until(
       story,
-      (it) => it.unsaved === 0 || (isStorageFailing() && it.isAcknowledged),
+      ({ story: it }) => it.unsaved === 0 || (isStorageFailing() && it.isAcknowledged),
     );
   }
 
@@ -72,7 +76,7 @@ export class Client implements api.Laptop {
 
   #until(
     view: api.Story,
-    isSo: (story: Story) => boolean,
+    isSo: (view: ClientStory) => boolean,
     ownObstacleTo?: (view: ClientStory) => string | undefined,
   ): Promise<void> {
     return new Promise((resolve, reject) => {
@@ -80,7 +84,7 @@ export class Client implements api.Laptop {
       const { story } = view;
       const check = () => {
         const obstacle = this.#obstacleTo(story) ?? ownObstacleTo?.(view);
-        if (isSo(story)) resolve();
+        if (isSo(view)) resolve();
         else if (obstacle !== undefined) reject(new Error(obstacle));
         else return;
         for (const stop of stops) stop();
@@ -90,9 +94,9 @@ export class Client implements api.Laptop {
     });
   }
 
-  #obstacleTo({ archived, refusal, isSetAside }: Story): string | undefined {
+  #obstacleTo({ archived, denial, refusal, isSetAside }: Story): string | undefined {
     if (this.#isStopped) return "the laptop has stopped";
-    if (isSetAside) return REPLACED;
+    if (isSetAside) return denial ? DENIED : REPLACED;
     if (archived) return `the story is archived, and carries on as ${archived.successor}`;
     return this.rejection ?? (refusal?.retryable === false ? refusal.reason : undefined);
   }

@@ -10,6 +10,8 @@ export class Opening {
 
   constructor(
     readonly shared: SharedStory,
+    readonly isUpToDate: () => boolean,
+    readonly isEditor: () => boolean,
     onClosed: () => void,
   ) {
     this.#onClosed = onClosed;

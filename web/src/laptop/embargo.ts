@@ -3,7 +3,14 @@ import type { Field } from "../text/edit/edit";
 import type { History } from "../text/history/history";
 import { millisIn } from "./embargo-time";
 
-export function standingEmbargo(history: History): Field | undefined {
+/** Says that somebody has typed half of a date. It is never the field's value. */
+export const HALF_TYPED = "half typed";
+
+/** It is unfinished while the latest change that counts is neither a time nor empty. */
+export function embargoOf(history: History): {
+  standing: Field | undefined;
+  isUnfinished: boolean;
+} {
   const noted = new Map<string, number>();
   for (const { author, value } of history.changesOf("embargo-note")) {
     const [, millis, id] = /^(\d{1,15}) (.*)$/s.exec(value) ?? [];
@@ -11,14 +18,15 @@ export function standingEmbargo(history: History): Field | undefined {
       noted.set(id, Math.min(Number(millis), noted.get(id) ?? Infinity));
   }
   let standing: Field | undefined;
+  let isUnfinished = false;
   for (const change of history.changesOf("embargo")) {
     const millis = noted.get(`${change.author.nonce}:${change.number}:${change.author.user}`);
     const [present, next] = [standing?.value ?? "", change.value];
-    const hidesATime = isTime(present) && !isTime(next) && next !== "";
-    if (!hidesATime && (millis === undefined || !isShortened(present, next, millis)))
-      standing = change;
+    if (millis !== undefined && isShortened(present, next, millis)) continue;
+    isUnfinished = !isTime(next) && next !== "";
+    if (!isUnfinished || !(isTime(present) || next === HALF_TYPED)) standing = change;
   }
-  return standing;
+  return { standing, isUnfinished };
 }
 
 /** Whether `next` would let words out sooner than `present`, which only an editor may do. */

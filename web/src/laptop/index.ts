@@ -55,7 +55,7 @@ export {
   type SuggestedStyles,
 } from "./comment-codec";
 export { type Network, webSockets } from "./connection/network";
-export { isShortened } from "./embargo";
+export { HALF_TYPED, isShortened } from "./embargo";
 export { EMBARGO_TIME_RULE, timeIn } from "./embargo-time";
 export { Laptop, type LaptopOptions } from "./laptop";
 export type { Person } from "./presence";

@@ -28,6 +28,8 @@ const STORY_ID = /^[A-Za-z0-9][A-Za-z0-9._-]{0,127}$/;
 const SWEEP_MILLIS = 2_000;
 /** How many stories that nobody has open are in memory at once, to be sent. */
 const MAX_BACKGROUND_STORIES = 16;
+/** How long one of them stays out, once it has given its place to another. */
+const STUCK_WAIT_MILLIS = 60_000;
 /** The subject of a storage failure that belongs to no story. */
 const WHOLE_STORAGE = "";
 
@@ -61,6 +63,8 @@ export class Laptop {
   readonly #storageFailures = new Map<string, string>();
   /** By story. A run goes on over a close only if its author does. */
   readonly #closedAuthors = new Map<string, AuthorInUse>();
+  /** By story, when each that was stuck last gave up its place in memory. */
+  readonly #gaveWayAtMillis = new Map<string, number>();
   readonly #closing = new Set<Promise<void>>();
   #role: Role;
   #issuer: string;
@@ -182,6 +186,7 @@ export class Laptop {
     if (issuerOf(token) !== this.#issuer) this.#unchecked = undefined;
     this.#issuer = issuerOf(token);
     this.#rejection = undefined;
+    for (const id of this.#gaveWayAtMillis.keys()) this.#gaveWayAtMillis.set(id, -Infinity);
     this.#failover.renew(token);
     this.#failover.connect();
     for (const { subscription } of this.#localStories.values()) subscription?.outgoing.offerAgain();
@@ -227,6 +232,25 @@ export class Laptop {
     return story;
   }
 
+  /**
+   * The result says whether the story, which is open by then, has all that was saved before this call.
+   * Only a later subscription shows that, so asking it begins one when the present one has caught up.
+   */
+  whenUpToDate(id: string): () => boolean {
+    const earlier = this.#localStories.get(id)?.subscription;
+    return () => {
+      const localStory = this.#localStories.get(id);
+      if (!localStory?.isLive) return false;
+      if (localStory.subscription !== earlier) return true;
+      // Not at once: those who waited for this subscription have yet to hear of it.
+      queueMicrotask(() => {
+        if (localStory.subscription === earlier)
+          localStory.resubscribe(this.#failover.current, true);
+      });
+      return false;
+    };
+  }
+
   /** Resolves once every edit is durable, or storage has failed once more. */
   async stop(): Promise<void> {
     this.#isStopped = true;
@@ -265,6 +289,7 @@ export class Laptop {
       this.#closedAuthors.get(id),
     );
     this.#closedAuthors.delete(id);
+    this.#gaveWayAtMillis.delete(id);
     this.#localStories.set(id, localStory);
     void localStory.loading.then(() => {
       if (this.#localStories.get(id) === localStory)
@@ -280,6 +305,9 @@ export class Laptop {
     if (authorInUse) this.#closedAuthors.set(localStory.story, authorInUse);
     const closing = localStory.close().then(() => {
       this.#closing.delete(closing);
+      // No later write would clear its failure.
+      if (localStory.unsavedEdits.unstored === 0 && !this.#localStories.has(localStory.story))
+        this.#storageFailures.delete(localStory.story);
       this.#listeners.tell();
     });
     this.#closing.add(closing);
@@ -339,23 +367,41 @@ export class Laptop {
     const found = (await this.#unchecked) ?? [];
     const unchecked = issuer === this.#issuer ? found : [];
     if (this.#isStopped || !this.#failover.current) return;
-    while (unchecked.length > 0 && this.#hasRoomInBackground) {
+    while (unchecked.length > 0 && this.#makeRoomInBackground()) {
       const copy = unchecked.pop() as string;
       if (!this.#localStories.has(storyOf(copy))) this.#load(copy);
     }
     let hasMore = unchecked.length > 0;
-    for (const { id, changedAtMillis } of headers) {
-      const localStory = this.#localStories.get(storyOf(id));
-      if (Math.abs(clock.epochMillis() - changedAtMillis) < minAgeMillis) continue;
+    const unsent = headers
+      .filter((it) => Math.abs(clock.epochMillis() - it.changedAtMillis) >= minAgeMillis)
+      .map(({ id }) => id)
+      .filter((copy) => !this.#gaveWayAtMillis.has(storyOf(copy)));
+    const due = [...this.#gaveWayAtMillis]
+      .filter(([, millis]) => clock.nowMillis() - millis >= STUCK_WAIT_MILLIS)
+      .map(([id]) => id);
+    for (const copy of [...unsent, ...due]) {
+      const localStory = this.#localStories.get(storyOf(copy));
       if (localStory) void localStory.stored.read();
-      else if (this.#hasRoomInBackground) this.#load(id);
+      else if (this.#makeRoomInBackground()) this.#load(copy);
       else hasMore = true;
     }
     this.#sweeping.runWithin(hasMore ? SWEEP_MILLIS / 10 : SWEEP_MILLIS);
   }
 
-  get #hasRoomInBackground(): boolean {
-    return this.#localStories.size - this.#open.size < MAX_BACKGROUND_STORIES;
+  /** Whether one more story may be loaded. If need be, one that is stuck gives up its place. */
+  #makeRoomInBackground(): boolean {
+    const most = Math.min(
+      this.#open.size + MAX_BACKGROUND_STORIES,
+      Protocol.MAX_SUBSCRIPTIONS_PER_LAPTOP,
+    );
+    if (this.#localStories.size < most) return true;
+    const stuck = [...this.#localStories.values()].find(
+      ({ story, isStuck }) => isStuck && !this.#open.has(story),
+    );
+    if (!stuck) return false;
+    this.#release(stuck);
+    this.#gaveWayAtMillis.set(stuck.story, this.#context.clock.nowMillis());
+    return true;
   }
 
   /** After a restore, any story on this laptop may have words that were lost. */

@@ -143,18 +143,17 @@ describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () =
     expect(counts, "the steps that the header counts").toEqual(["He is ".length]);
   });
 
-  test("a half-typed embargo is kept in its field, and blocks the sign-off", async () => {
-    const ana = await open();
+  test("a half-typed embargo is kept, and blocks a colleague's sign-off", async () => {
+    const [ana, ben] = await Promise.all([open(), arrive("ben", 1)]);
     await ana.type("Rates rise.");
     await ana.page.focus("[name=embargo]");
     await ana.type("0106");
     await ana.focus("Story text");
 
-    await ana.has("The embargo is unfinished.");
-    await ana.press("Control+Enter");
-    await ana.click("Sign off…");
-    await ana.has("Finish it or remove it first.");
-    await ana.page.waitForSelector("dialog button:disabled ::-p-text(Send to the wire)");
+    await ben.page.getByText("The embargo is unfinished.").waitFor();
+    await ben.button("Wire").click();
+    await ben.button("Sign off…").click();
+    expect(await ben.button("Send to the wire").isDisabled()).toBe(true);
   });
 
   test("words are copied and pasted, an old version is restored, and it goes to the wire", async () => {

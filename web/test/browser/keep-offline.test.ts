@@ -45,3 +45,32 @@ test("a reporter's own stories, and one that they keep, can be read offline thou
     await desk.shows(`${name} ${word}`);
   }
 });
+
+test("a copy is stored before the list says that there is one", async () => {
+  const { url } = cluster.node(0);
+  const headers = { Authorization: `Bearer ${tokenOf("ben")}` };
+  await fetch(`${url}/api/stories/${story}/text`, { method: "PUT", headers, body: "Guilty." });
+  const desk = await (await Machine.start()).visit(`${url}/#token=${tokenOf("ana")}`);
+  await desk.page.getByRole("searchbox").fill(story);
+  const events = await desk.page.evaluateHandle((id) => {
+    const events: string[] = [];
+    const { add } = IDBObjectStore.prototype;
+    IDBObjectStore.prototype.add = function (...call) {
+      if (call[0]?.header?.id === id)
+        this.transaction.addEventListener("complete", () => events.push("stored"), true);
+      return add.apply(this, call);
+    };
+    const { setItem } = Storage.prototype;
+    Storage.prototype.setItem = function (name, value) {
+      if (value.includes("checkedMillis")) events.push("dated");
+      setItem.call(this, name, value);
+    };
+    return events;
+  }, story);
+  const keep = desk.page.locator(`.keep[data-story="${story}"]`);
+
+  await keep.click();
+
+  await expect.poll(() => keep.getAttribute("title")).toContain("Copy from");
+  expect((await events.jsonValue())[0]).toBe("stored");
+});

@@ -199,3 +199,28 @@ test("a member who may only read gets no way to edit, until they may write", asy
   await expect.poll(() => grant("write")).toBe(200);
   await dev.button("Bold").waitFor();
 });
+
+test("a copy is erased when its story leaves the open story list", async () => {
+  const ana = await arrive("ana");
+  const word = `w${story.replaceAll("-", "")}`;
+  await ana.page.keyboard.insertText(word);
+  await ana.says("Saved");
+  const ben = await arrive("ben", 1);
+  await ben.shows(word);
+  const row = ben.page.locator(`.keep[data-story="${story}"]`);
+  await expect.poll(() => row.getAttribute("title")).toContain("Copy from");
+  const list = await ben.page.context().newPage();
+  const firstLook = list.waitForResponse(`**/${story}/access`);
+  await ben.page.close();
+  await list.goto(`${cluster.node(1).url}/?q=${word}`);
+  await firstLook;
+  const listed = list.locator(`.keep[data-story="${story}"]`);
+  await listed.waitFor();
+
+  await restrict(ana, "All staff");
+
+  await listed.waitFor({ state: "detached" });
+  await list.getByRole("button", { name: "On this laptop" }).click();
+  await list.getByText("On this laptop, only headlines and openings are searched.").waitFor();
+  forgive(/status of 404/);
+});

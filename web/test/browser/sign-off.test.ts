@@ -121,7 +121,7 @@ test("removing invisible characters between two nodes is not taken for a colleag
   await send(ana);
 });
 
-test("an unfinished embargo stays in its field, and blocks its writer's sign-off until it is finished", async () => {
+test("an unfinished embargo is kept, and blocks every editor until it is finished", async () => {
   const [ana, ben] = await Promise.all([
     arrive("ana", 0, { timezoneId: "America/New_York", locale: "en-US" }),
     arrive("ben", 1, { timezoneId: "Asia/Tokyo", locale: "en-GB" }),
@@ -133,20 +133,25 @@ test("an unfinished embargo stays in its field, and blocks its writer's sign-off
 
   await ana.page.getByLabel("Embargo").focus();
   await ana.type("010620990930");
-  await ana.button("Wire").click();
-  await ana.page.getByText("The embargo is unfinished.").waitFor();
-  await ana.button("Sign off…").click();
-  expect(await ana.button("Send to the wire").isDisabled()).toBe(true);
-  await ana.press("Escape");
-  await expectNothingFromAxe(ana);
-
-  await ana.page.getByLabel("Embargo").focus();
-  await ana.press("ArrowRight", 5);
-  await ana.type("A");
   await ben.page.getByText("The story has changed since").waitFor();
   await ben.button("Send to the wire").click();
   await ben.page.getByText(/The embargo has changed.*Nothing was sent/).waitFor();
   await ben.press("Escape");
+  await ana.button("Wire").click();
+  for (const tab of [ana, ben]) {
+    await tab.page.getByText("The embargo is unfinished.").waitFor();
+    await tab.button("Sign off…").click();
+    expect(await tab.button("Send to the wire").isDisabled()).toBe(true);
+    await tab.press("Escape");
+  }
+  await expectNothingFromAxe(ana);
+  const headers = { Authorization: `Bearer ${tokenOf("ben")}` };
+  const proof = await fetch(`${cluster.node(1).url}/api/stories/${story}/proof`, { headers });
+  expect((await proof.json()).fields.embargo, "what a node refuses to send").toBe("half typed");
+
+  await ana.page.getByLabel("Embargo").focus();
+  await ana.press("ArrowRight", 5);
+  await ana.type("A");
   await ben.page.getByText("Embargo · UTC+9").waitFor();
   await expect.poll(() => ben.page.getByLabel("Embargo").inputValue()).toBe("2099-01-06T23:30");
   await ben.button("Sign off…").click();

@@ -1,6 +1,6 @@
 import { readFileSync } from "node:fs";
 import { expect, test } from "vitest";
-import { standingEmbargo } from "../../src/laptop/embargo";
+import { embargoOf } from "../../src/laptop/embargo";
 import { millisIn, timeIn } from "../../src/laptop/embargo-time";
 import { Author } from "../../src/text/edit/author";
 import { Replica } from "../../src/text/replica";
@@ -22,7 +22,7 @@ test.each([
   story.setField(Author.of(noter, NONCE), "embargo-note", note, 0);
   story.setField(Author.of("ben", NONCE), "embargo", value, 0);
 
-  expect(standingEmbargo(story.history)?.value).toBe(expected);
+  expect(embargoOf(story.history).standing?.value).toBe(expected);
 });
 
 /** Cases that `EmbargoesTest.java` passes too. */
@@ -46,5 +46,6 @@ test.each(shared("embargo-changes.tsv"))("%s stands after %s, %s", (standing, ..
       story.setField(Author.of("(embargo)", NONCE), "embargo-note", note, 0);
   }
 
-  expect(standingEmbargo(story.history)?.value).toBe(standing);
+  const embargo = embargoOf(story.history);
+  expect(`${embargo.isUnfinished ? "?" : ""}${embargo.standing?.value ?? ""}`).toBe(standing);
 });

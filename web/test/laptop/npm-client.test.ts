@@ -1,7 +1,8 @@
+import { readFileSync } from "node:fs";
 import { expect, test, vi } from "vitest";
-import type { Field } from "../../src/client/api";
+import type { Field, Story } from "../../src/client/api";
 import { Client } from "../../src/client/client";
-import { Machine } from "./support/machine";
+import { Line, Machine, unsignedToken } from "./support/machine";
 
 const until = (check: () => unknown) => vi.waitFor(check, { timeout: 20_000, interval: 1 });
 
@@ -135,4 +136,58 @@ test("a transaction that would wait for a promise is refused, and changes nothin
 
   const reopened = await client.open("budget");
   expect([reopened.text(), reopened.field("slug")]).toEqual(["He is not guilty.", ""]);
+});
+
+test("an argument of the wrong type changes nothing, and later keys are stored", async () => {
+  const machine = new Machine();
+  const client = new Client((await machine.offlineTab()).laptop);
+  const story = await client.open("budget");
+
+  for (const text of [Buffer.from("Guilty."), 12, ["a"], undefined] as unknown as string[]) {
+    expect(() => story.insert(0, text)).toThrow(RangeError);
+    expect(() => story.setField("slug", text)).toThrow(RangeError);
+  }
+  expect(() => story.insert("0" as unknown as number, "x")).toThrow(RangeError);
+  story.insert(0, "x");
+
+  await client.stop();
+  expect((await (await machine.offlineTab()).open("budget")).shown).toBe("x");
+});
+
+async function runAs(role: string, machine: Machine, act: (story: Story) => void): Promise<void> {
+  const token = unsignedToken("ana", role);
+  const client = new Client((await machine.tab(new Line(() => "refused"), { token })).laptop);
+  act(await client.open("budget"));
+  await client.stop();
+}
+
+test("a program's state takes effect, whatever an earlier run set", async () => {
+  const machine = new Machine();
+  for (const state of ["ready", "draft", "spiked", "ready"]) {
+    await runAs("editor", machine, (story) => {
+      story.setField("state", state);
+      expect(story.field("state")).toBe(state);
+    });
+  }
+});
+
+test("a state or an embargo that would not count is refused", async () => {
+  await runAs("reporter", new Machine(), (story) => {
+    story.setField("embargo", "2099-05-01T06:00:00Z");
+    const { unsaved } = story;
+
+    expect(() => story.setField("state", "spiked")).toThrow("only an editor");
+    expect(() => story.setField("state", "done")).toThrow(RangeError);
+    expect(() => story.setField("embargo", "2098-05-01T06:00:00Z")).toThrow("only an editor");
+    expect(story.unsaved).toBe(unsaved);
+  });
+});
+
+test("an install from git has its files where the archive has them", () => {
+  const [fromGit, archive] = ["../../../package.json", "../../client/package.json"].map((path) => {
+    const { type, exports } = JSON.parse(readFileSync(new URL(path, import.meta.url), "utf8"));
+    return { type, exports };
+  });
+
+  expect(fromGit).toEqual(archive);
 });

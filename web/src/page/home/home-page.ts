@@ -1,5 +1,5 @@
 import type { Laptop } from "../../laptop";
-import { eraseDeniedStories } from "../access/denied-story";
+import { eraseDeniedCopies, watchForDeniedCopies } from "../access/denied-copies";
 import { privatePrefixOf } from "../access/private-ids";
 import { avatar } from "../avatar";
 import { button, type Child, element, say } from "../element";
@@ -19,8 +19,10 @@ const FIRST_CONNECT_MILLIS = 2_000;
 export function showHome(laptop: Laptop, onNewStory: (idPrefix: string) => void): void {
   const notices = new Notices();
   const connection = element("p", { class: "save-state" });
-  const finder = new StoryFinder(laptop);
   const left = new AbortController();
+  const finder = new StoryFinder(laptop, (ids) => {
+    eraseDeniedCopies(laptop, (id) => ids.includes(id), left.signal).catch(() => {});
+  });
   const begin = (idPrefix: string) => {
     finder.close();
     left.abort();
@@ -33,18 +35,12 @@ export function showHome(laptop: Laptop, onNewStory: (idPrefix: string) => void)
     );
   }
 
-  let hasLookedForDenied = false;
+  watchForDeniedCopies(laptop, left.signal);
   let connecting = true;
   const refresh = () => {
     const [kind, words] = connectionState(laptop, connecting);
     connection.dataset.kind = kind;
     say(connection, words);
-    if (laptop.node !== undefined && !hasLookedForDenied) {
-      hasLookedForDenied = true;
-      eraseDeniedStories(laptop, left.signal).catch(() => {
-        hasLookedForDenied = left.signal.aborted;
-      });
-    }
   };
   refresh();
   laptop.onStatus(refresh);

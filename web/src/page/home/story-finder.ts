@@ -67,7 +67,14 @@ export class StoryFinder {
   readonly #listPoller = new ListPoller((listing) => {
     this.#listing = listing;
     this.#draw();
+    if (typeof listing === "string") return;
+    const listed = listing.stories.map(({ id }) => id);
+    const gone = this.#listedIds.filter((id) => !listed.includes(id));
+    this.#listedIds = listed;
+    if (gone.length > 0) this.#onUnlisted(gone);
   });
+  readonly #onUnlisted: (ids: readonly string[]) => void;
+  #listedIds: readonly string[] = [];
   readonly #filters: DeskFilters;
   readonly #total = element("p", { class: "remark" });
   readonly #next = button({ class: "button" }, () => this.#turnTo(this.#nextCursor), "Next page");
@@ -84,7 +91,9 @@ export class StoryFinder {
   #listing: Listing | "unreachable" | undefined;
   #local: StorySummary[] = [];
 
-  constructor(laptop: Laptop) {
+  /** @param onUnlisted hears of stories that the cluster's last answer had, and this one lacks */
+  constructor(laptop: Laptop, onUnlisted: (ids: readonly string[]) => void) {
+    this.#onUnlisted = onUnlisted;
     this.#laptop = laptop;
     const asked = new URLSearchParams(location.search);
     const view = asked.get("view") ?? "";

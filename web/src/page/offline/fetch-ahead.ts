@@ -103,7 +103,7 @@ async function ownStories(
 async function fetchStory(laptop: Laptop, id: string): Promise<boolean> {
   const story = await laptop.open(id);
   await untilLive(story);
-  const isFetched = story.live && laptop.storageFailure === undefined;
+  const isFetched = story.live && (await story.store());
   story.close();
   return isFetched;
 }

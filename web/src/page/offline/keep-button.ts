@@ -24,14 +24,15 @@ export function keepButton(id: string): HTMLElement {
 /** Notes, once a minute, that the story on this page is up to date. */
 export function noteWhileLive(user: string, story: Story): void {
   let notedMillis = 0;
-  const note = () => {
+  const note = async () => {
     if (!story.live || story.isBlank || Math.abs(Date.now() - notedMillis) < NOTE_MILLIS) return;
-    notedMillis = Date.now();
-    noteCopy(user, story.id, { checkedMillis: notedMillis });
+    const checkedMillis = Date.now();
+    notedMillis = checkedMillis;
+    if (await story.store()) noteCopy(user, story.id, { checkedMillis });
   };
   story.onStatus(note);
   setInterval(note, NOTE_MILLIS / 2);
-  note();
+  void note();
 }
 
 function refresh(keep: HTMLElement): void {

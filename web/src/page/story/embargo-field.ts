@@ -1,4 +1,4 @@
-import { isShortened, type Story } from "../../laptop";
+import { HALF_TYPED, isShortened, type Story } from "../../laptop";
 import { button, element, fill } from "../element";
 import { type Embargo, readEmbargo, spellTime, zonedTime, zoneOf } from "../embargo";
 import { FIELD_LABELS } from "../fields";
@@ -8,9 +8,9 @@ const MAX_QUOTED = 60;
 
 const halfTyped = new WeakSet<Story>();
 
-/** Why this page must not sign off, if its user has left half of a date in the field. */
+/** Why this page must not sign off, if anybody has left half of a date in the field. */
 export function unfinishedEmbargo(story: Story): string | undefined {
-  if (!halfTyped.has(story)) return undefined;
+  if (!halfTyped.has(story) && !story.isEmbargoUnfinished) return undefined;
   return "The embargo is unfinished. Finish it or remove it first.";
 }
 
@@ -20,7 +20,7 @@ export function unfinishedEmbargo(story: Story): string | undefined {
  *
  * Typing one date, or picking it, passes through others. So it is stored when its user leaves the
  * field or presses Enter. An editor's later time is stored at once, since that lets nothing out,
- * and she can take it back. Half of a date is never stored.
+ * and she can take it back. For half of a date only a marker is stored, which blocks sign-offs.
  */
 export function embargoField(
   story: Story,
@@ -49,8 +49,21 @@ export function embargoField(
   const entered = () => control.value && spellTime(new Date(control.value));
   const isChanged = () =>
     control.validity.valid && control.value !== localValue(readEmbargo(story.field("embargo")));
+  const save = (value: string) => {
+    if (value !== story.field("embargo")) setField("embargo", value);
+    else if (story.isEmbargoUnfinished) story.setField("embargo", value);
+  };
+  const mark = () => {
+    const stored = story.field("embargo");
+    const wasHalfTyped = halfTyped.has(story);
+    if (control.validity.valid) {
+      if (wasHalfTyped && !isChanged()) save(stored);
+    } else if (!story.isEmbargoUnfinished && (isEditor() || !isShortened(stored, HALF_TYPED))) {
+      story.setField("embargo", HALF_TYPED);
+    }
+  };
   const settle = (value: () => string) => () => {
-    if (value() !== story.field("embargo")) setField("embargo", value());
+    save(value());
     showStored();
     control.focus();
   };
@@ -59,10 +72,10 @@ export function embargoField(
     const isHalfTyped = !control.validity.valid;
     halfTyped[isHalfTyped ? "add" : "delete"](story);
     field.classList.toggle("unentered", isChanged());
-    trouble.hidden = !isHalfTyped && embargo.kind !== "unreadable";
+    trouble.hidden = !isHalfTyped && !story.isEmbargoUnfinished && embargo.kind !== "unreadable";
     field.classList.toggle("troubled", !trouble.hidden);
     // Drawing it again would take a button from under the click that leaves the field.
-    const drawn = `${isHalfTyped} ${shown}`;
+    const drawn = `${story.isEmbargoUnfinished} ${shown}`;
     if (trouble.hidden || trouble.dataset.drawn === drawn) return;
     trouble.dataset.drawn = drawn;
     const [what, effect] =
@@ -73,13 +86,16 @@ export function embargoField(
           ]
         : [
             "The embargo is unfinished.",
-            " It is not saved, and colleagues still go by the old one.",
+            story.isEmbargoUnfinished
+              ? " Until it is put right, nobody can sign off."
+              : " It is not saved, and colleagues still go by the old one.",
           ];
     const keep = settle(() => story.field("embargo"));
     fill(
       trouble,
       element("p", {}, element("strong", {}, what), effect),
-      embargo.kind === "time" &&
+      !readOnly &&
+        embargo.kind === "time" &&
         button({ class: "button" }, keep, `Keep ${zonedTime(embargo.date)}`),
       !readOnly &&
         button(
@@ -106,11 +122,12 @@ export function embargoField(
   };
   const store = () => {
     followZone();
+    if (!readOnly) mark();
     const isHarmless = () => isEditor() && !isShortened(story.field("embargo"), entered(), 0);
     if (!readOnly && isChanged() && (!isEntering || isHarmless())) {
       // Showing it again would wipe the part that is being typed.
       shown = entered();
-      if (shown !== story.field("embargo")) setField("embargo", shown);
+      save(shown);
       // It may have been refused. And a time that the clocks skip is stored as the one an hour later.
       if (!isEntering && isChanged()) showStored();
     }
@@ -133,7 +150,7 @@ export function embargoField(
   control.addEventListener("blur", enter);
   // This comes before the page asks whether anything is unsaved.
   addEventListener("beforeunload", enter, { capture: true });
-  story.onFields(() => shown !== story.field("embargo") && showStored());
+  story.onFields(() => (shown === story.field("embargo") ? explain() : showStored()));
   showStored();
   return [field, trouble];
 }

@@ -15,8 +15,8 @@ import {
 const sockets = webSockets(WebSocket as unknown as typeof globalThis.WebSocket);
 
 /** Good enough for a laptop that never meets a node. */
-export function unsignedToken(user: string): string {
-  return `x.${Buffer.from(JSON.stringify({ sub: user })).toString("base64url")}.x`;
+export function unsignedToken(user: string, role?: string): string {
+  return `x.${Buffer.from(JSON.stringify({ sub: user, role })).toString("base64url")}.x`;
 }
 
 /** One computer, whose tabs share its storage. */

@@ -19,12 +19,15 @@ import org.quillhouse.text.history.History;
 /// below an editor, it saves a *note* in the story that names the change. A noted change is passed
 /// over if it would shorten an embargo that was then in force.
 ///
-/// Anybody's value that is neither empty nor a time is passed over too, if a time stands. If none
-/// does, that value stands, and stops every sign-off. The browser's `laptop/embargo.ts` has the
-/// same rules.
+/// A value that is neither empty nor a time never replaces a time, and stops every release for as
+/// long as it is the latest. The editor writes one while a date is half typed. The browser's
+/// `laptop/embargo.ts` has the same rules.
 public final class Embargoes {
   public static final String FIELD = "embargo";
   public static final String RULE = "only an editor may shorten or clear an embargo";
+
+  /// Says that somebody has typed half of a date. It is never the field's value.
+  public static final String HALF_TYPED = "half typed";
 
   /// The field whose changes are the notes.
   private static final String NOTES = "embargo-note";
@@ -54,19 +57,33 @@ public final class Embargoes {
   ///
   /// @param changes of all fields, with the winners last
   public static String standingAmong(List<Edit.Field> changes) {
+    return outcomeOf(changes).standing();
+  }
+
+  /// Whether the latest change that counts is neither a time nor empty.
+  public static boolean isUnfinishedAmong(List<Edit.Field> changes) {
+    return outcomeOf(changes).isUnfinished();
+  }
+
+  private record Outcome(String standing, boolean isUnfinished) {}
+
+  private static Outcome outcomeOf(List<Edit.Field> changes) {
     Map<String, Long> noted = notedAmong(changes);
     String standing = "";
+    boolean isUnfinished = false;
     for (Edit.Field change : changes) {
       if (isChange(change)) {
         Long millis = noted.get(StoryState.idOf(change));
         String next = change.value();
-        boolean hidesATime = isTime(standing) && !isTime(next) && !next.isEmpty();
-        if (!hidesATime && (millis == null || !isShortened(standing, next, millis))) {
-          standing = next;
+        if (millis == null || !isShortened(standing, next, millis)) {
+          isUnfinished = !isTime(next) && !next.isEmpty();
+          if (!isUnfinished || !(isTime(standing) || next.equals(HALF_TYPED))) {
+            standing = next;
+          }
         }
       }
     }
-    return standing;
+    return new Outcome(standing, isUnfinished);
   }
 
   /// When each noted change was first offered, by its [StoryState#idOf].

@@ -37,6 +37,7 @@ class EmbargoesTest {
       }
     }
 
-    assertThat(Embargoes.standingAmong(changes)).isEqualTo(row.getString(0));
+    String mark = Embargoes.isUnfinishedAmong(changes) ? "?" : "";
+    assertThat(mark + Embargoes.standingAmong(changes)).isEqualTo(row.getString(0));
   }
 }

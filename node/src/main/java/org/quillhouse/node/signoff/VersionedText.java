@@ -113,6 +113,10 @@ public record VersionedText(String version, SortedMap<String, String> fields) {
     sent.addAll(List.of(DeskFields.DESK, DeskFields.LANGUAGE));
     DeskFields.subjectsIn(fields).forEach(code -> sent.add(DeskFields.SUBJECT + code));
     fields.keySet().retainAll(sent);
+    if (Embargoes.isUnfinishedAmong(story.fieldChanges())) {
+      // No words are sent with an embargo that is not a time.
+      fields.put(Embargoes.FIELD, Embargoes.HALF_TYPED);
+    }
     return fields;
   }
 
