@@ -15,8 +15,14 @@ import org.quillhouse.text.history.History;
 
 /// A PUT. It replaces the text whose tag it has, or an empty one, and no other. No request is made
 /// twice. One that finds its text there still writes its record, which changes the tag, so that no
-/// earlier PUT can land after it.
+/// earlier PUT can land after it. A [QuietText] does that in another way.
 final class Replacement implements ScriptWrite {
+  private enum Aim {
+    CHANGE,
+    REPEAT,
+    WAKE
+  }
+
   private final Section section;
   private final String wanted;
   private final Conditions conditions;
@@ -24,7 +30,7 @@ final class Replacement implements ScriptWrite {
   private final Planner planner;
   private final WriteRecord record;
   private List<Edit> plan = List.of();
-  private boolean isThereAlready;
+  private Aim aim = Aim.CHANGE;
 
   /// @param onlyOwnWords whether it refuses a text in which somebody else has had the last word
   Replacement(
@@ -53,15 +59,21 @@ final class Replacement implements ScriptWrite {
     boolean exists = StoryExistence.exists(TextSnapshot.of(history));
     boolean holds = conditionsHold(text, exists, history);
     boolean namesTheText = !conditions.ifMatch().isEmpty() && !conditions.wantsAny();
-    if (isThereAlready != (holds && exists && text.equals(wanted))) {
+    boolean isQuiet = QuietText.isQuiet(section, history);
+    Aim present =
+        holds && exists && text.equals(wanted)
+            ? Aim.REPEAT
+            : holds && namesTheText && isQuiet ? Aim.WAKE : Aim.CHANGE;
+    if (aim != present) {
       // A request with no tag can be right for two texts, and each needs its own plan.
-      isThereAlready = !isThereAlready;
+      aim = present;
       plan = List.of();
     }
     boolean mayFill = text.isEmpty() && !record.wasMadeBy(planner.user(), history);
-    if (!isThereAlready && record.isLatestBy(planner.user(), history)) {
-      return List.of();
-    } else if (isThereAlready || (holds && (namesTheText || mayFill))) {
+    if (aim == Aim.REPEAT ? isQuiet : record.isLatestBy(planner.user(), history)) {
+      plan = List.of();
+      return plan;
+    } else if (aim == Aim.REPEAT || (holds && (namesTheText || mayFill))) {
       return planFrom(text, story);
     }
     throw holds
@@ -70,15 +82,27 @@ final class Replacement implements ScriptWrite {
         : new HttpProblem(412, "It is not the text that the request expects. Read it again.");
   }
 
+  @Override
+  public void onLanded() {
+    if (aim == Aim.WAKE) {
+      throw new HttpProblem(
+          412, "The same text may have been put again since that tag was read. Read it again.");
+    }
+  }
+
   /// The tag that this write left, so it never vouches for a later one that the caller has not
   /// seen.
   String tagIn(History story) {
-    return TextTag.of(record.text(), section, record.fieldChangesUpTo(planner.user(), story));
+    boolean isUnrecorded = aim == Aim.REPEAT && plan.isEmpty();
+    return TextTag.of(
+        record.text(),
+        section,
+        isUnrecorded ? story.fieldChanges() : record.fieldChangesUpTo(planner.user(), story));
   }
 
   /// Whether its plan changes any words.
   boolean changesText() {
-    return !isThereAlready;
+    return aim == Aim.CHANGE;
   }
 
   /// For `If-None-Match: *` an empty text is none, since a story has both texts once it has either.
@@ -93,14 +117,14 @@ final class Replacement implements ScriptWrite {
   private List<Edit> planFrom(String text, FrozenStory story) {
     if (plan.isEmpty()) {
       if (onlyOwnWords
-          && !isThereAlready
+          && aim != Aim.REPEAT
           && !text.isEmpty()
           && !isUsersOwn(text, story.history())) {
         throw new HttpProblem(409, "Somebody else has changed the text since this user put it.");
       }
-      List<Splice> splices = TextDiff.between(text, wanted);
+      List<Splice> splices = aim == Aim.WAKE ? List.of() : TextDiff.between(text, wanted);
       planner.memory().reserveForComparing(text.length(), splices.size());
-      plan = planner.plan(story, splices, record);
+      plan = planner.plan(story, splices, aim == Aim.WAKE ? WriteRecord.waking(section) : record);
     }
     return plan;
   }

@@ -13,4 +13,7 @@ sealed interface ScriptWrite permits Replacement, Patch, Acceptance {
   ///
   /// @throws HttpProblem if the request may not change this story
   List<Edit> planFor(History story);
+
+  /// @throws HttpProblem if the plan that has landed only prepared for another request
+  default void onLanded() {}
 }

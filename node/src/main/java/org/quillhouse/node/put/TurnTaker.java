@@ -99,6 +99,7 @@ final class TurnTaker {
     if (!hasLanded(author, story)) {
       throw HttpProblem.notNow("It took too long, and another write went first. Send it again.");
     }
+    write.onLanded();
     return new Done(true, story);
   }
 

@@ -29,13 +29,30 @@ record WriteRecord(Section section, String request, String text) {
         .toList();
   }
 
+  /// The record with which a [QuietText] is woken.
+  static WriteRecord waking(Section section) {
+    return new WriteRecord(section, "woken", "");
+  }
+
+  /// Everybody's, with the latest last.
+  static List<WriteRecord> allIn(Section section, History story) {
+    return parse(
+            section, story.fieldChanges().stream().filter(it -> PutField.isRecord(it, section)))
+        .toList();
+  }
+
   static Optional<WriteRecord> latestBy(String user, Section section, History story) {
-    return allBy(user, section, story).reversed().stream()
+    return parse(section, allBy(user, section, story).reversed().stream())
+        .filter(it -> !it.equals(waking(section)))
+        .findFirst();
+  }
+
+  private static Stream<WriteRecord> parse(Section section, Stream<Edit.Field> records) {
+    return records
         .map(it -> it.value().substring(PutField.recordPrefix(section).length()).split(" ", -1))
         // The user's own laptop may have written anything in the field.
         .filter(words -> words.length == 2)
-        .map(words -> new WriteRecord(section, words[0], words[1]))
-        .findFirst();
+        .map(words -> new WriteRecord(section, words[0], words[1]));
   }
 
   /// Whether this very request made `user`'s latest write.

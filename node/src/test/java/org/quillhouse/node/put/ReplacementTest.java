@@ -99,6 +99,46 @@ class ReplacementTest {
   }
 
   @Test
+  void aRobotThatRepeatsItsFileSoonStoresNothingMore() {
+    repeatUntilQuiet();
+    String version = desk.version();
+
+    assertThat(put("robot", "Dead: 12", desk.tag())).isEqualTo(200);
+    Replacement bare = desk.put("other", "Dead: 12");
+    assertThat(desk.statusOf(bare)).isEqualTo(200);
+
+    assertThat(bare.tagIn(desk.read())).isEqualTo(desk.tag());
+    assertThat(desk.turns).hasSize(101);
+    assertThat(desk.version()).isEqualTo(version);
+  }
+
+  @Test
+  void itStillShutsOutEveryCopyOfAnEarlierTry() {
+    repeatUntilQuiet();
+    for (int repeats = 1; repeats < 5; repeats++) {
+      String abandoned = desk.tag();
+      for (int i = 0; i < repeats; i++) {
+        assertThat(put("robot", "Dead: 12", desk.tag())).isEqualTo(200);
+      }
+
+      assertThat(put("robot", "Dead: 13", abandoned)).isEqualTo(412);
+      assertThat(put("robot", "Dead: 13", abandoned)).isEqualTo(412);
+      assertThat(desk.story.text()).isEqualTo("Dead: 12");
+    }
+  }
+
+  @Test
+  void itsNextChangeIsMadeOnceItHasReadTheTagAgain() {
+    desk.story.insert(ANA, 0, "Dead: 12", 0);
+    repeatUntilQuiet();
+
+    assertThat(putOverOwnWords("Dead: 13")).isEqualTo(412);
+    assertThat(putOverOwnWords("Dead: 13")).isEqualTo(200);
+    assertThat(putOverOwnWords("Dead: 14")).isEqualTo(200);
+    assertThat(desk.story.text()).isEqualTo("Dead: 14");
+  }
+
+  @Test
   void oneThatIsRefusedStoresNothingAndSpoilsNoTag() {
     put("robot", "Dead: 12");
     String tag = desk.tag();
@@ -161,5 +201,12 @@ class ReplacementTest {
     var conditions = new Conditions(List.of(desk.tag()), List.of());
     return desk.statusOf(
         new Replacement(Section.BODY, text, conditions, true, desk.plannerFor("robot")));
+  }
+
+  private void repeatUntilQuiet() {
+    put("robot", "Dead: 12");
+    for (int i = 0; i < 300; i++) {
+      assertThat(put("robot", "Dead: 12", desk.tag())).isEqualTo(200);
+    }
   }
 }
