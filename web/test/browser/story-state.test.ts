@@ -14,8 +14,8 @@ const stateIs = (tab: Tab, words: RegExp) =>
   expect.poll(() => stateOn(tab).getByRole("status").textContent()).toMatch(words);
 
 /** This test's story's state in each node's answer to a query, or null where it is not listed. */
-function listed(query: string): Promise<(string | null)[]> {
-  const headers = { Authorization: `Bearer ${tokenOf("rui")}` };
+function listed(query: string, user = "rui"): Promise<(string | null)[]> {
+  const headers = { Authorization: `Bearer ${tokenOf(user)}` };
   return Promise.all(
     cluster.nodes.map(async ({ url }) => {
       const { stories } = await (await fetch(`${url}/api/stories?${query}`, { headers })).json();
@@ -62,6 +62,7 @@ test("a story that was handed in offline reaches the desk, and leaves its list o
   await desk.button("Send to the wire").click();
   await stateIs(dev, /^Draft/);
   await everyNodeLists("state=ready", null);
+  expect(await listed("for-me=true", "dev")).not.toContain("draft");
 });
 
 test("a hand-in stands until somebody has seen it, and reaches a desk in a hidden tab", async () => {

@@ -14,9 +14,7 @@ import org.quillhouse.text.codec.MalformedException;
 ///
 /// Homes date a change a few milliseconds apart, so each has its own order. The next page must
 /// therefore come from the same homes, or a story at the edge could be missed or listed twice.
-///
-/// @param slots for each shard, which of its homes answered
-record ListCursor(ListOrder order, ListOrder.Position after, List<Integer> slots) {
+record ListCursor(ListOrder order, ListOrder.Position after, ListSources sources) {
   private static final int SLOTS_A_BYTE = 4;
 
   String encode() {
@@ -24,6 +22,8 @@ record ListCursor(ListOrder order, ListOrder.Position after, List<Integer> slots
     out.writeString(order.name());
     out.writeLong(after.rank());
     out.writeString(after.id());
+    out.writeLong(sources.dating());
+    List<Integer> slots = sources.slots();
     var packed = new byte[slots.size() / SLOTS_A_BYTE];
     for (int shard = 0; shard < slots.size(); shard++) {
       packed[shard / SLOTS_A_BYTE] |= (byte) (slots.get(shard) << shift(shard));
@@ -38,6 +38,7 @@ record ListCursor(ListOrder order, ListOrder.Position after, List<Integer> slots
       var in = new ByteReader(Base64.getUrlDecoder().decode(given));
       String named = in.readString();
       var after = new ListOrder.Position(in.readLong(), in.readString());
+      long dating = in.readLong();
       byte[] packed = in.readBytes();
       List<Integer> slots =
           IntStream.range(0, packed.length * SLOTS_A_BYTE)
@@ -46,7 +47,7 @@ record ListCursor(ListOrder order, ListOrder.Position after, List<Integer> slots
       if (named.equals(order.name())
           && slots.size() == shards
           && !slots.contains(Placement.HOMES)) {
-        return new ListCursor(order, after, slots);
+        return new ListCursor(order, after, new ListSources(slots, dating));
       }
     } catch (IllegalArgumentException | MalformedException _) {
       // It is refused below.

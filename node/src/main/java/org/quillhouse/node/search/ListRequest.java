@@ -18,8 +18,8 @@ import org.quillhouse.sync.StoryState;
 /// The parameters of `GET /api/stories`.
 ///
 /// @param query asks for one story more than the page has
-/// @param slots the homes to ask, as in [ListCursor]; empty for the first page
-record ListRequest(SearchQuery query, List<Integer> slots) {
+/// @param sources the copies to ask
+record ListRequest(SearchQuery query, ListSources sources) {
   private static final String DEFAULT_LIMIT = "50";
 
   /// @throws HttpProblem 400 for a value that cannot be understood
@@ -57,7 +57,7 @@ record ListRequest(SearchQuery query, List<Integer> slots) {
               cursor.map(ListCursor::after).orElse(null),
               isOn(request, "count"),
               null);
-      return new ListRequest(query, cursor.map(ListCursor::slots).orElse(List.of()));
+      return new ListRequest(query, cursor.map(ListCursor::sources).orElse(ListSources.ANY));
     } catch (NumberFormatException _) {
       throw HttpProblem.badRequest("The limit or the urgency is not a number.");
     } catch (DateTimeParseException | ArithmeticException _) {

@@ -14,12 +14,15 @@ import org.quillhouse.sync.Shards;
 /// @param counts how many match in each shard, if that was asked
 /// @param readers the labels of those who may read a restricted story that belongs on the page,
 ///   each with a digest of those stories
+/// @param datings for each covered shard, a number that changes if its stories may be dated anew
 record PartialResult(
     List<StorySummary> stories,
     List<Integer> covered,
     List<StoryCount.Part> counts,
-    Map<String, Integer> readers) {
-  static final PartialResult NOTHING = new PartialResult(List.of(), List.of(), List.of(), Map.of());
+    Map<String, Integer> readers,
+    Map<Integer, Long> datings) {
+  static final PartialResult NOTHING =
+      new PartialResult(List.of(), List.of(), List.of(), Map.of(), Map.of());
 
   /// What a home is asked.
   record Request(SearchQuery question, List<Integer> shards) {

@@ -27,7 +27,7 @@ final class QueryCoalescer<Q, A> {
     this.freshness = freshness;
   }
 
-  /// `source` must neither block nor throw.
+  /// `source` must not block. If it throws, only this caller gets that.
   CompletableFuture<A> get(Q question, Supplier<CompletableFuture<A>> source) {
     if (answers.size() >= MAX_QUESTIONS && !answers.containsKey(question)) {
       return source.get();

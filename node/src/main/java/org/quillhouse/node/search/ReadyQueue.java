@@ -86,6 +86,6 @@ final class ReadyQueue {
             null,
             true,
             null),
-        List.of());
+        ListSources.ANY);
   }
 }

@@ -49,9 +49,10 @@ final class ScatterGather {
   private final List<StorySummary> doubtful = new ArrayList<>();
   private final Map<String, Integer> readers = new TreeMap<>();
   private final List<Placement> placements;
-  private final List<Integer> earlierSlots;
+  private final ListSources earlier;
   private final List<Integer> slots;
   private final Map<String, StoryCount> counts = new TreeMap<>();
+  private long dating;
   private int awaited;
 
   /// Prepares to ask those of the homes in `placements` that are `inReach`.
@@ -63,7 +64,7 @@ final class ScatterGather {
       BiFunction<Member, PartialResult.Request, CompletableFuture<PartialResult>> asker) {
     query = request.query();
     this.placements = placements;
-    earlierSlots = request.slots();
+    earlier = request.sources();
     slots = new ArrayList<>(Collections.nCopies(placements.size(), 0));
     this.asker = asker;
     sharding = new Shards(placements.size());
@@ -76,9 +77,9 @@ final class ScatterGather {
     for (Placement placement : placements) {
       var homes = new ArrayList<>(nearestFirst);
       homes.removeIf(member -> !placement.hasHome(member.name()));
-      if (!earlierSlots.isEmpty()) {
-        String earlier = placement.names().get(earlierSlots.get(placement.shard()));
-        homes.sort(Comparator.comparing(member -> !member.name().equals(earlier)));
+      if (!earlier.equals(ListSources.ANY)) {
+        String last = placement.names().get(earlier.slots().get(placement.shard()));
+        homes.sort(Comparator.comparing(member -> !member.name().equals(last)));
       }
       wanted.put(placement.shard(), homes);
     }
@@ -91,7 +92,7 @@ final class ScatterGather {
     // A later page is exact only from the homes that gave the last, so those get longer.
     long longest = TIMEOUT_NANOS - SECOND_TRY_NANOS;
     long usual = Math.min(longest, SECOND_TRY_NANOS * (1 + underWay / 4));
-    long nextTry = began + (query.after() == null ? usual : longest);
+    long nextTry = began + (earlier.equals(ListSources.ANY) ? usual : longest);
     askNextHomes(List.copyOf(wanted.keySet()));
     while (!wanted.isEmpty() && awaited > 0 && nextTry - began <= TIMEOUT_NANOS) {
       Reply reply = replies.poll(nextTry - System.nanoTime(), TimeUnit.NANOSECONDS);
@@ -108,13 +109,14 @@ final class ScatterGather {
     doubtful.stream()
         .filter(it -> wanted.containsKey(sharding.of(it.id())))
         .forEach(summaries::add);
-    boolean isFromOtherHomes = query.after() != null && !slots.equals(earlierSlots);
+    var sources = new ListSources(slots, dating);
+    boolean isFromOtherHomes = query.after() != null && !sources.equals(earlier);
     return new SearchResult(
         query.order().first(summaries, query.limit()),
         !wanted.isEmpty() || isFromOtherHomes,
         counts,
         readers,
-        slots);
+        sources);
   }
 
   /// Of each shard, only the first answer that covers it counts.
@@ -130,6 +132,7 @@ final class ScatterGather {
         .forEach(it -> counts.merge(it.desk(), it.stories(), StoryCount::plus));
     for (int shard : covered) {
       wanted.remove(shard);
+      dating += part.datings().getOrDefault(shard, 0L);
 
       slots.set(shard, placements.get(shard).names().indexOf(home.name()));
     }

@@ -11,15 +11,14 @@ import org.quillhouse.node.search.index.StorySummary;
 ///   and up to date
 /// @param counts by desk
 /// @param readers as in [PartialResult]
-/// @param slots for each shard, which of its homes answered
 record SearchResult(
     List<StorySummary> stories,
     boolean partial,
     Map<String, StoryCount> counts,
     Map<String, Integer> readers,
-    List<Integer> slots) {
+    ListSources sources) {
   static final SearchResult NOTHING =
-      new SearchResult(List.of(), true, Map.of(), Map.of(), List.of());
+      new SearchResult(List.of(), true, Map.of(), Map.of(), ListSources.ANY);
 
   /// Changes whenever the counted stories of this desk do, or with no desk those of any.
   int digestOf(String desk) {

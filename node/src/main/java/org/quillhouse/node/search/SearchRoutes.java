@@ -35,6 +35,7 @@ record SearchRoutes(
   private ApiResponse part(ApiRequest request) throws InterruptedException {
     PartialResult.Request asked = request.json(PartialResult.Request.class);
     ClockCheck.await(core, node);
-    return ApiResponse.json(SharedLists.await(localSearch.ask(asked)));
+    return ApiResponse.json(
+        SharedLists.await(localSearch.ask(asked, ListRequest.value(request, "for"))));
   }
 }

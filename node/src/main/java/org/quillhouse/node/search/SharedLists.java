@@ -1,5 +1,7 @@
 package org.quillhouse.node.search;
 
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -47,7 +49,8 @@ final class SharedLists {
   }
 
   /// @param news see [#newsFor]
-  private record Question(ListRequest list, int news) {}
+  /// @param owner see [SearchLane#ownerOf]
+  private record Question(ListRequest list, int news, String owner) {}
 
   private record Reach(List<Member> inReach, List<ShardStatus> shards) {}
 
@@ -106,7 +109,10 @@ final class SharedLists {
 
   private Answer sharedAnswer(ListRequest asked, int news, String user)
       throws InterruptedException {
-    return await(shared.get(new Question(asked, news), () -> begin(asked, user)));
+    return await(
+        shared.get(
+            new Question(asked, news, SearchLane.ownerOf(user, searches)),
+            () -> begin(asked, user)));
   }
 
   Answer answerTo(ListRequest asked, ApiRequest request, int news)
@@ -114,15 +120,12 @@ final class SharedLists {
     ClockCheck.await(core, node);
     // An index answers without any other node.
     NewsOfOrders.await(core, node);
-    // Refused here, or others who ask the same would be given this user's refusal.
     String user = request.user();
-    if (searches.heldBy(user) > 0 && !searches.hasRoom(user, 1)) {
-      throw HttpProblem.notNow("This user has too many searches under way.");
-    }
     Answer answer = sharedAnswer(asked, news, user);
     SearchResult open = answer.open();
     var stories = new ArrayList<>(open.stories());
     boolean partial = open.partial();
+    ListSources sources = open.sources();
     var counts = new TreeMap<>(open.counts());
     Authenticator.Pass pass = Objects.requireNonNull(request.pass());
     boolean mayReadMore =
@@ -130,10 +133,12 @@ final class SharedLists {
             && !Collections.disjoint(open.readers().keySet(), Labels.ofReader(pass));
     if (mayReadMore) {
       Authenticator.Pass reader = Labels.alike(pass, open.readers().keySet());
-      var own = new ListRequest(asked.query().restrictedTo(reader), open.slots());
+      var own =
+          new ListRequest(asked.query().restrictedTo(reader), partial ? ListSources.ANY : sources);
       SearchResult restricted = sharedAnswer(own, news, user).open();
       stories.addAll(restricted.stories());
       partial |= restricted.partial();
+      sources = sources.and(restricted.sources());
       restricted.counts().forEach((desk, count) -> counts.merge(desk, count, StoryCount::plus));
     }
     // Last, since an answer may be shared from before an archiving. The router checks the token.
@@ -143,8 +148,7 @@ final class SharedLists {
     }
     StoryListing listing =
         listingOf(
-            asked,
-            new SearchResult(stories, partial || hadArchived, counts, Map.of(), open.slots()));
+            asked, new SearchResult(stories, partial || hadArchived, counts, Map.of(), sources));
     for (StorySummary row : listing.stories()) {
       if (row.routing().restricted()) {
         audit.recordRead(user, row.id(), "excerpt", true);
@@ -160,7 +164,7 @@ final class SharedLists {
         page,
         result.partial(),
         result.stories().size() > asked.pageSize()
-            ? new ListCursor(order, order.positionOf(page.getLast()), result.slots()).encode()
+            ? new ListCursor(order, order.positionOf(page.getLast()), result.sources()).encode()
             : null,
         asked.query().counts()
             ? result.counts().values().stream().mapToLong(StoryCount::count).sum()
@@ -170,9 +174,10 @@ final class SharedLists {
 
   private CompletableFuture<Answer> begin(ListRequest query, String user) {
     if (!searches.tryTake(user, 1)) {
-      return CompletableFuture.failedFuture(HttpProblem.notNow("This node has too many searches."));
+      throw HttpProblem.notNow("This node, or this user, has too many searches under way.");
     }
-    return CompletableFuture.supplyAsync(() -> scatterGather(query), Thread::startVirtualThread)
+    return CompletableFuture.supplyAsync(
+            () -> scatterGather(query, user), Thread::startVirtualThread)
         .thenApply(result -> {
           StoryListing listing = listingOf(query, result);
           return new Answer(result, listing, ApiResponse.json(listing));
@@ -180,7 +185,7 @@ final class SharedLists {
         .whenComplete((_, _) -> searches.giveBack(user, 1));
   }
 
-  private SearchResult scatterGather(ListRequest query) {
+  private SearchResult scatterGather(ListRequest query, String user) {
     try {
       Reach clusterView = core.ask(this::clusterView);
       List<ShardStatus> shards = clusterView.shards();
@@ -188,7 +193,8 @@ final class SharedLists {
         throw HttpProblem.notNow("This node is starting.");
       }
       var placements = shards.stream().map(ShardStatus::placement).toList();
-      return new ScatterGather(query, self, clusterView.inReach(), placements, this::ask)
+      return new ScatterGather(
+              query, self, clusterView.inReach(), placements, (home, part) -> ask(home, part, user))
           .run(underWay());
     } catch (CoreBusyException | InterruptedException _) {
       throw HttpProblem.notNow("This node is too busy to answer.");
@@ -200,11 +206,16 @@ final class SharedLists {
         node.members().stream().filter(it -> node.isReachable(it.name())).toList(), node.shards());
   }
 
-  private CompletableFuture<PartialResult> ask(Member home, PartialResult.Request request) {
+  private CompletableFuture<PartialResult> ask(
+      Member home, PartialResult.Request request, String user) {
     return home.name().equals(self.name())
-        ? localSearch.ask(request)
+        ? localSearch.ask(request, user)
         : others
-            .post(home, PART_PATH, request, PartialResult.class)
+            .post(
+                home,
+                PART_PATH + "?for=" + URLEncoder.encode(user, StandardCharsets.UTF_8),
+                request,
+                PartialResult.class)
             .thenApply(part -> part.map(this::withoutArchived).orElse(PartialResult.NOTHING));
   }
 
@@ -214,7 +225,7 @@ final class SharedLists {
         part.stories().stream().filter(it -> archived.find(it.id()).isEmpty()).toList();
     return stories.size() == part.stories().size()
         ? part
-        : new PartialResult(stories, List.of(), List.of(), part.readers());
+        : new PartialResult(stories, List.of(), List.of(), part.readers(), Map.of());
   }
 
   static <T> T await(CompletableFuture<T> answer) throws InterruptedException {

@@ -32,7 +32,7 @@ final class PartialResultTest {
                       "fingerprint": "f", "unsentChanges": true,
                       "desk": "sport", "assignee": "ana", "language": "en", "subjects": ["15000000"],
                       "readySinceMillis": 0, "restricted": false, "wire": ["released"]}],
-         "covered": [7],
+         "covered": [7], "datings": {"7": 3},
          "counts": [{"shard": 7, "desk": "sport", "stories": {"count": 1, "digest": 9}}], "readers": {"user ana": 5}}
         """);
   }

@@ -38,11 +38,11 @@ final class ScatterGatherTest {
           false,
           Routing.NONE);
   private static final PartialResult BEHIND =
-      new PartialResult(List.of(VERDICT), List.of(), List.of(), Map.of());
+      new PartialResult(List.of(VERDICT), List.of(), List.of(), Map.of(), Map.of());
 
   @Test
   void aWholeAnswerHasNothingFromAHomeThatIsBehind() throws InterruptedException {
-    var upToDate = new PartialResult(List.of(), SHARDS, List.of(), Map.of());
+    var upToDate = new PartialResult(List.of(), SHARDS, List.of(), Map.of(), Map.of());
 
     assertThat(search(home -> home.equals("a") ? BEHIND : upToDate))
         .returns(List.of(), SearchResult::stories)
@@ -60,7 +60,7 @@ final class ScatterGatherTest {
       throws InterruptedException {
     var homes = HOMES.stream().map(home -> new Placement.Home(home.name(), 1)).toList();
     return new ScatterGather(
-            new ListRequest(new SearchQuery("guilty", "", null, 0, 10), List.of()),
+            new ListRequest(new SearchQuery("guilty", "", null, 0, 10), ListSources.ANY),
             HOMES.getFirst(),
             HOMES,
             SHARDS.stream().map(shard -> new Placement(shard, 1, homes, null)).toList(),

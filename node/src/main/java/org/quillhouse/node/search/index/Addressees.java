@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.quillhouse.node.config.Json;
@@ -18,7 +17,8 @@ import tools.jackson.databind.JsonNode;
 
 /// Works out who a story's open comments and returned copy are for: those who are mentioned in a
 /// thread that is not resolved, those who have been answered there, and those whose hand-in
-/// somebody else has taken back. Edits may come in any order, and more than once.
+/// somebody else has taken back, with no other change of the state since. Edits may come in any
+/// order, and more than once.
 final class Addressees {
   private static final String COMMENT = "{\"comment\":";
 
@@ -28,7 +28,8 @@ final class Addressees {
   /// Of possible names, in all of a story. A mention gives about twenty.
   private static final int MAX_MENTIONS = 200_000;
 
-  private record Comment(String writer, long atMillis, List<List<String>> mentioned) {}
+  /// @param seen how many replies its writer had seen, or -1 if it began the thread
+  private record Comment(String writer, int seen, long atMillis, List<List<String>> mentioned) {}
 
   private static final class Conversation {
     /// By their ids. The first has the thread's.
@@ -53,17 +54,23 @@ final class Addressees {
     }
   }
 
-  /// @param lastState the latest change of the field `state`
-  Set<String> users(Optional<Edit.Field> lastState) {
+  /// @param stateChanges those of the field `state`, with the latest last
+  Set<String> users(List<Edit.Field> stateChanges) {
     var users = new LinkedHashSet<String>();
-    lastState.ifPresent(change ->
-        StoryState.userTakenBackBy(change)
-            .filter(it -> !it.equals(change.author().user()))
-            .ifPresent(users::add));
+    stateChanges.reversed().stream()
+        .takeWhile(it -> StoryState.userTakenBackBy(it).isPresent())
+        .flatMap(change ->
+            StoryState.userTakenBackBy(change)
+                .filter(it -> !it.equals(change.author().user()))
+                .stream())
+        .limit(MAX_USERS)
+        .forEach(users::add);
     for (Conversation thread : threads.values()) {
       if (thread.resolvedWithReplies < thread.comments.size() - 1 && users.size() < MAX_USERS) {
         String last =
-            Collections.max(thread.comments.values(), Comparator.comparingLong(Comment::atMillis))
+            Collections.max(
+                    thread.comments.values(),
+                    Comparator.comparingInt(Comment::seen).thenComparingLong(Comment::atMillis))
                 .writer;
         thread.comments.values().stream()
             .flatMap(it -> Stream.concat(Stream.of(List.of(it.writer)), it.mentioned.stream()))
@@ -92,7 +99,12 @@ final class Addressees {
           mentions < MAX_MENTIONS ? Mentions.in(textOf(json, "text", "")) : List.of();
       mentions += mentioned.stream().mapToInt(List::size).sum();
       thread.comments.put(
-          id, new Comment(annotation.author().user(), json.path("at").longValue(0), mentioned));
+          id,
+          new Comment(
+              annotation.author().user(),
+              json.has("thread") ? json.path("seen").intValue(0) : -1,
+              json.path("at").longValue(0),
+              mentioned));
     }
   }
 

@@ -4,8 +4,10 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.ChangeTime;
@@ -116,6 +118,8 @@ public final class PendingChanges {
   /// For each shard, how many reasons for doubt have not been looked into.
   private final AtomicIntegerArray doubts;
 
+  private final AtomicLongArray datings;
+
   /// The shards in doubt of which the index may lack anything, and not just the latest changes.
   private final Set<Integer> unknown = ConcurrentHashMap.newKeySet();
 
@@ -124,6 +128,7 @@ public final class PendingChanges {
     latestEpochMillis = clock::epochMillis;
     this.shards = shards;
     doubts = new AtomicIntegerArray(shards.count());
+    datings = new AtomicLongArray(shards.count());
     doubtAll();
   }
 
@@ -180,6 +185,7 @@ public final class PendingChanges {
   void onCopied(String story) {
     int shard = shards.of(story);
     copyingUntilMillis = clock.nowMillis() + COPYING_GAP_MILLIS;
+    dateAnew(shard);
     doubt(shard);
     unknown.add(shard);
   }
@@ -191,6 +197,7 @@ public final class PendingChanges {
 
   void onShardDeleted(int shard) {
     stories.keySet().removeIf(story -> shards.of(story) == shard);
+    dateAnew(shard);
     doubt(shard);
   }
 
@@ -251,9 +258,20 @@ public final class PendingChanges {
   void doubtAll() {
     stories.values().removeIf(change -> change.reading() != null);
     for (int shard = 0; shard < shards.count(); shard++) {
+      dateAnew(shard);
       unknown.add(shard);
       doubt(shard);
     }
+  }
+
+  /// A random number, which is drawn again whenever the shard's unchanged stories may get other
+  /// times here: at a start, a refill, a move or a new index.
+  public long datingOf(int shard) {
+    return datings.get(shard);
+  }
+
+  private void dateAnew(int shard) {
+    datings.set(shard, ThreadLocalRandom.current().nextLong());
   }
 
   private void doubt(int shard) {

@@ -114,7 +114,7 @@ public final class StoryIndex implements Closeable {
       List.of("slug", "headline", "byline", "dateline", "note");
 
   private static final Map<String, String> FORMAT =
-      Map.of("words", SearchTerms.VERSION, "kinds", "5");
+      Map.of("words", SearchTerms.VERSION, "kinds", "6");
 
   private static final double BUFFER_MEGABYTES = 8;
 

@@ -128,7 +128,7 @@ final class StoryScan {
         addressees.users(
             story.fieldChanges().stream()
                 .filter(it -> it.name().equals(StoryState.FIELD))
-                .reduce((_, later) -> later)));
+                .toList()));
   }
 
   private long handedInAtMillis(long otherwise) {

@@ -2,9 +2,10 @@ package org.quillhouse.node.search.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Optional;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.text.edit.Author;
@@ -18,17 +19,15 @@ final class AddresseesTest {
   @Test
   void aThreadIsForThoseMentionedOrAnsweredUntilItIsResolved() {
     String thread = comment("ana", "'comment':'start','text':'Ask @ben, not x@cy.example.'");
-    assertThat(addressees.users(Optional.empty()))
-        .contains("ben")
-        .allMatch(it -> it.matches("ben(,.*)?"));
+    assertThat(addressees.users(List.of())).contains("ben").allMatch(it -> it.matches("ben(,.*)?"));
 
     comment("ben", "'comment':'reply','text':'Done','thread':'" + thread + "'");
-    assertThat(addressees.users(Optional.empty())).containsExactly("ana");
+    assertThat(addressees.users(List.of())).containsExactly("ana");
 
     comment("ana", "'comment':'resolve','seen':1,'thread':'" + thread + "'");
     comment("mallory", "'comment':null,'thread':null,'text':null");
     comment("mallory", "'comment':");
-    assertThat(addressees.users(Optional.empty())).isEmpty();
+    assertThat(addressees.users(List.of())).isEmpty();
   }
 
   @Test
@@ -37,7 +36,7 @@ final class AddresseesTest {
         "ana",
         "'comment':'start','text':'@Rui Costa or (@sean.o’brien@example.org)? 请@李明看看。@ben.cole, @émile-zola.'");
 
-    assertThat(addressees.users(Optional.empty()))
+    assertThat(addressees.users(List.of()))
         .contains("Rui Costa", "sean.o’brien@example.org", "李明", "ben.cole", "émile-zola")
         .doesNotContain("ben", "émile", "example.org");
   }
@@ -47,7 +46,7 @@ final class AddresseesTest {
     String thread = comment("ana", "'comment':'start','text':'@Rui'");
     comment("rui", "'comment':'reply','text':'Done','thread':'" + thread + "'");
 
-    assertThat(addressees.users(Optional.empty())).containsExactly("ana");
+    assertThat(addressees.users(List.of())).containsExactly("ana");
   }
 
   @Test
@@ -55,7 +54,7 @@ final class AddresseesTest {
     String thread = comment("ana", "'comment':'start','text':'13','from':0,'to':2");
     comment("ben", "'comment':'accept','seen':0,'thread':'" + thread + "'");
 
-    assertThat(addressees.users(Optional.empty())).isEmpty();
+    assertThat(addressees.users(List.of())).isEmpty();
   }
 
   @Test
@@ -64,11 +63,34 @@ final class AddresseesTest {
     Function<String, Set<String>> by =
         user ->
             addressees.users(
-                Optional.of(
-                    new Edit.Field(new Author(user, 2), 0, null, StoryState.FIELD, takeBack)));
+                List.of(new Edit.Field(new Author(user, 2), 0, null, StoryState.FIELD, takeBack)));
 
     assertThat(by.apply("eve")).containsExactly("ana");
     assertThat(by.apply("ana")).isEmpty();
+  }
+
+  @Test
+  void copyGoesBackToAllWhoHandedItInButToNobodyOnceItIsDealtWith() {
+    List<Edit.Field> changes =
+        Stream.of(
+                StoryState.takeBack(new Id(new Author("ana", 1), 0)),
+                StoryState.takeBack(new Id(new Author("ben", 1), 0)),
+                "draft")
+            .map(it -> new Edit.Field(new Author("eve", 2), ++steps, null, StoryState.FIELD, it))
+            .toList();
+
+    assertThat(addressees.users(changes.subList(0, 2))).containsExactlyInAnyOrder("ana", "ben");
+    assertThat(addressees.users(changes)).isEmpty();
+  }
+
+  @Test
+  void aReplyIsTheLastWordThoughItsLaptopsClockIsSlow() {
+    steps = 1_000;
+    String thread = comment("ana", "'comment':'start','text':'@rui'");
+    steps = 0;
+    comment("rui", "'comment':'reply','seen':0,'text':'Done','thread':'" + thread + "'");
+
+    assertThat(addressees.users(List.of())).containsExactly("ana");
   }
 
   private String comment(String user, String members) {
