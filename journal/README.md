@@ -88,6 +88,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Sharing a node among users](decisions/quotas.md)
 - [Refills and moves copy ranges of keys](decisions/ranges.md)
 - [The read quorum](decisions/read-quorum.md)
+- [A text that is put again and again goes quiet](decisions/repeated-puts.md)
 - [Replication: who decides that an edit is saved, and what a node keeps](decisions/replication.md)
 - [Restarting a rack on a starved machine](decisions/restarting.md)
 - [Restore selection never deletes a wholly new sentence](decisions/restore-beside-new-sentences.md)
@@ -155,12 +156,20 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ### Access
 
+- [A lone node showed a revoked admin its copies](bugs/access/a-lone-node-showed-a-revoked-admin-its-copies.md)
+- [A made-up list locked everybody out](bugs/access/a-made-up-list-locked-everybody-out.md)
 - [A removal's margin was less than a clock's slew](bugs/access/a-removals-margin-was-too-small.md)
 - [A removed user read later words](bugs/access/a-removed-user-read-later-words.md)
 - [A reporter blocked a kill](bugs/access/a-reporter-blocked-a-kill.md)
+- [A restore made a writer the manager](bugs/access/a-restore-made-a-writer-the-manager.md)
+- [An orderly stop lost the audit's latest reads](bugs/access/a-stop-lost-the-latest-reads.md)
+- [An expired token still heard edits](bugs/access/an-expired-token-still-heard-edits.md)
 - [An old list came back](bugs/access/an-old-list-came-back.md)
+- [One reader emptied the audit](bugs/access/one-reader-emptied-the-audit.md)
 - [One request ended a node](bugs/access/one-request-ended-a-node.md)
 - [Signing out on an error page erased nothing](bugs/access/sign-out-on-an-error-page.md)
+- [Stopped clocks kept a list's lease alive](bugs/access/stopped-clocks-kept-a-lease.md)
+- [The audit lacked comments](bugs/access/the-audit-lacked-comments.md)
 - [After a switch of users, the next one became the last](bugs/access/the-next-user-became-the-last.md)
 
 ### Clients
@@ -399,6 +408,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A slow reader kept everybody else from long texts](bugs/quotas/a-slow-reader-kept-others-from-long-texts.md)
 - [A robot's tally had its whole story marked](bugs/quotas/a-tally-marked-the-whole-story.md)
 - [Abandoned PUTs killed a node](bugs/quotas/abandoned-puts-kill-a-node.md)
+- [Access lists passed the daily limit](bugs/quotas/access-lists-passed-the-daily-limit.md)
 - [A stranger's body became the start of another user's request](bugs/quotas/body-taken-for-a-request.md)
 - [Closed connections used up a quota for good](bugs/quotas/closed-connections-leak-a-quota.md)
 - [PUTs that found no room were cut off, and not told "not now"](bugs/quotas/crowded-puts-got-no-answer.md)
@@ -463,9 +473,13 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A busy desk's answers were partial without need](bugs/search/busy-search-was-partial-without-need.md)
 - [A clock that was set back froze a search](bugs/search/clock-set-back-froze-search.md)
 - [A flipped bit in the search index hid a story](bugs/search/flipped-bit-hid-a-story.md)
+- ["For me" listed stories that had been sent](bugs/search/for-me-listed-sent-stories.md)
 - ["For me" misread mentions](bugs/search/for-me-misread-mentions.md)
 - [A story of different words killed all its homes](bugs/search/indexer-ran-out-of-memory.md)
 - [The desk's list showed old headlines, and said that it was whole](bugs/search/list-showed-old-headlines.md)
+- [One searcher emptied the others' searches](bugs/search/one-searcher-emptied-others-searches.md)
+- [One user's refusal was given to others](bugs/search/one-users-refusal-was-shared.md)
+- [Paging dropped stories across a refill or a move](bugs/search/paging-across-a-refill.md)
 - [Search cut a large story short, and said that it was whole](bugs/search/search-cut-large-stories-short.md)
 - [Search said `partial` for 20 s after a blackout](bugs/search/search-is-partial-after-a-blackout.md)
 - [Search lagged by over 3 s, and said that it was whole](bugs/search/search-lagged-and-said-whole.md)
@@ -506,6 +520,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A retry was refused for lack of room, although its first attempt went out](bugs/wire-scripts-and-backups/a-refused-retry-went-out.md)
 - [A repeated PUT got a tag that no text had had](bugs/wire-scripts-and-backups/a-repeated-put-got-a-made-up-tag.md)
 - [A repeated PUT was made twice](bugs/wire-scripts-and-backups/a-repeated-put-was-made-twice.md)
+- [A robot that repeated its file was locked out](bugs/wire-scripts-and-backups/a-repeating-robot-was-locked-out.md)
 - [A restarted deliverer pushed old revisions after newer ones](bugs/wire-scripts-and-backups/a-restarted-deliverer-pushed-old-revisions.md)
 - [A restarted node served no customer while the records' homes were down](bugs/wire-scripts-and-backups/a-restarted-node-had-no-customers.md)
 - [A restore listed a refused update, and renumbered a hold (partly open)](bugs/wire-scripts-and-backups/a-restore-listed-a-refused-update.md)

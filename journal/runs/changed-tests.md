@@ -984,3 +984,7 @@ No assertion or limit changes. These causes come from reading, but for the slow 
 ## The wire
 
 - `AfterRecoverTest.aKillThatComesBack…` and `WireAfterLossTest.wordsThatADiskBringsBack…` expected revision 3. Revisions now jump after a loss, so they expect exactly one above the highest.
+## A node that is alone
+
+`RevocationTest.aNodeThatIsAloneShowsARevokedAdminNothing` was expected to fail, and demanded a 401 that no lone node can know to give. It now demands 503.
+Its honest reader, and `ClusterDirectory.localText` in every test, use a token for one request, so they still read a cut-off node's copy.

@@ -9,6 +9,10 @@ public record ClusterIdentity(long issuer, long firstClusterId) {
   /// Of a node that names no cluster, such as one of an older build.
   public static final ClusterIdentity NONE = new ClusterIdentity(0, 0);
 
+  public boolean isRestored() {
+    return issuer != firstClusterId;
+  }
+
   public boolean isRestoreOf(ClusterIdentity earlier) {
     return firstClusterId == earlier.firstClusterId && issuer != earlier.issuer;
   }

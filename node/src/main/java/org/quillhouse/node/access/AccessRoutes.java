@@ -36,6 +36,7 @@ import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.feature.StoryReads;
+import org.quillhouse.sync.node.feature.WriteQuota;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
@@ -71,6 +72,7 @@ public final class AccessRoutes implements Feature {
   private final AccessLists lists;
   private final ListingBarrier listings;
   private final AuditRoutes.SignOffsOf signOffs;
+  private final WriteQuota quota;
   private final byte[] idKey;
   private final SecureRandom random = new SecureRandom();
   private final ConcurrencyLimit changes = new ConcurrencyLimit(64);
@@ -82,7 +84,9 @@ public final class AccessRoutes implements Feature {
       ListingBarrier listings,
       Stalls stalls,
       AuditRoutes.SignOffsOf signOffs,
+      WriteQuota quota,
       ClusterSecret secret) {
+    this.quota = quota;
     this.signOffs = signOffs;
     idKey = secret.keyFor("access records");
     this.stalls = stalls;
@@ -115,6 +119,9 @@ public final class AccessRoutes implements Feature {
     }
     checkMayChange(request, access, history);
     AccessRecord record = recordFor(wanted, access, request);
+    if (!access.standing().contains(record)) {
+      charge(request.user(), record);
+    }
     lists.add(story, record);
     if (!wanted.isEmpty()) {
       long inForceAtMillis = core.nowMillis() + AccessRecord.IN_FORCE_MILLIS;
@@ -128,6 +135,16 @@ public final class AccessRoutes implements Feature {
         request.under(present).may(UserAction.BROWSE)
             ? present
             : StoryAccess.of(story, List.of(record)));
+  }
+
+  /// It is stored twice: in the story, and beside it.
+  private void charge(String user, AccessRecord record)
+      throws InterruptedException, CoreBusyException {
+    long bytes = 2L * record.asEdit().weight();
+    Optional<String> refusal = core.ask(() -> quota.charge(user, bytes));
+    if (refusal.isPresent()) {
+      throw HttpProblem.notNow("Not now, because " + refusal.get() + ".");
+    }
   }
 
   /// A repeated request finishes the first one's work, and makes no new record. One that names the

@@ -1,13 +1,18 @@
 package org.quillhouse.node.access;
 
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -21,18 +26,21 @@ import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.node.env.OpenRecorder;
 import org.quillhouse.sync.node.feature.StatementLog;
+import org.quillhouse.sync.node.feature.WriteQuota;
 import org.quillhouse.sync.node.replica.HeapBudget;
 
 /// Records who has opened and read each story, in an internal story beside it.
 ///
 /// A restricted story's entry is saved before its text is served. An open story's waits in memory,
 /// and only a few stories' are written each second, so that a rack's laptops can reconnect at no
-/// cost to anybody's keys. Any thread may call it.
+/// cost to anybody's keys. A user who has no more room there waits for the save too, so no entry is
+/// dropped. Any thread may call it.
 public final class AuditLog implements OpenRecorder {
   /// The same user doing the same again within this time makes no new entry.
   private static final Duration REPEAT_TIME = Duration.ofMinutes(10);
 
-  private static final Duration WAIT_TIME = Duration.ofSeconds(30);
+  private static final int STORIES_A_ROUND = 150;
+  private static final int LAST_WRITERS = 16;
   private static final Duration WRITE_GAP = Duration.ofMillis(200);
   private static final int MAX_ENTRIES = 20_000;
   private static final int ENTRY_BYTES = 256;
@@ -46,44 +54,64 @@ public final class AuditLog implements OpenRecorder {
   private final InstantSource clock;
   private final HeapBudget heapBudget;
   private final SequencedMap<Deed, Instant> recent = new LinkedHashMap<>();
-  private final SequencedMap<String, List<AuditEntry>> waiting = new LinkedHashMap<>();
-  private int waitingCount;
+  private final WriteQuota quota;
+  private final UnsavedAudit unsaved;
   private long countedBytes;
-  private long dropped;
 
-  public AuditLog(CoreLoop core, StatementLog log, InstantSource clock, HeapBudget heapBudget) {
+  /// @param data the node's data folder
+  public AuditLog(
+      CoreLoop core,
+      StatementLog log,
+      InstantSource clock,
+      HeapBudget heapBudget,
+      WriteQuota quota,
+      Path data) {
     this.heapBudget = heapBudget;
     this.core = core;
     this.clock = clock;
+    this.quota = quota;
     statements = new CoreStatementStore(core, log);
+    unsaved = new UnsavedAudit(data.resolve("audit.json"), MAX_ENTRIES);
+    unsaved.load();
   }
 
   public void start() {
     Thread.ofVirtual().name("audit").start(this::writeForEver);
   }
 
+  /// Keeps the waiting entries for the next start. There may be none, so it also tries to save
+  /// them, for up to `patience`.
+  public void stop(Duration patience) {
+    unsaved.close();
+    var stories = new ConcurrentLinkedQueue<>(unsaved.stories());
+    ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor();
+    for (int i = 0; i < LAST_WRITERS; i++) {
+      writers.execute(() ->
+          Stream.generate(stories::poll).takeWhile(Objects::nonNull).forEach(this::saveWaiting));
+    }
+    writers.shutdown();
+    succeeds(() -> writers.awaitTermination(patience.toMillis(), TimeUnit.MILLISECONDS));
+  }
+
   @Override
   public void record(String user, String story, boolean isRestricted, Consumer<Boolean> mayGoOn) {
     var deed = new Deed(story, user, "open", "", isRestricted);
-    if (isRestricted && !isRecent(deed)) {
+    if (tryToKeep(deed)) {
+      mayGoOn.accept(true);
+    } else {
       Thread.startVirtualThread(() -> {
         boolean isSaved = succeeds(() -> save(deed));
         core.execute(() -> mayGoOn.accept(isSaved));
       });
-    } else {
-      keep(deed);
-      mayGoOn.accept(true);
     }
   }
 
-  /// Throws a 503 if the story is restricted, and the entry cannot be saved.
+  /// Throws a 503 if the entry can neither wait nor be saved.
   public void recordRead(String user, String story, String what, boolean isRestricted)
       throws InterruptedException, CoreBusyException {
     var deed = new Deed(story, user, "read", what, isRestricted);
-    if (isRestricted && !isRecent(deed)) {
+    if (!tryToKeep(deed)) {
       save(deed);
-    } else {
-      keep(deed);
     }
   }
 
@@ -94,15 +122,16 @@ public final class AuditLog implements OpenRecorder {
   }
 
   /// Those that this node has yet to save.
-  synchronized List<AuditEntry> waiting(String story) {
-    return List.copyOf(waiting.getOrDefault(story, List.of()));
-  }
-
-  synchronized long dropped() {
-    return dropped;
+  List<AuditEntry> waiting(String story) {
+    return unsaved.of(story);
   }
 
   private boolean save(Deed deed) throws InterruptedException, CoreBusyException {
+    Optional<String> refusal =
+        deed.isRestricted ? Optional.empty() : core.ask(() -> quota.charge(deed.user, ENTRY_BYTES));
+    if (refusal.isPresent()) {
+      throw HttpProblem.notNow("Not now, because " + refusal.get() + ".");
+    }
     write(deed.story, List.of(entryFor(deed)));
     remember(deed);
     return true;
@@ -132,23 +161,21 @@ public final class AuditLog implements OpenRecorder {
     recount();
   }
 
-  private void recount() {
-    long bytes = (long) ENTRY_BYTES * (recent.size() + waitingCount);
+  private synchronized void recount() {
+    long bytes = ENTRY_BYTES * (recent.size() + unsaved.count());
     heapBudget.addTransit(bytes - countedBytes);
     countedBytes = bytes;
   }
 
-  private synchronized void keep(Deed deed) {
+  /// Says whether the story may be served with no more ado.
+  private synchronized boolean tryToKeep(Deed deed) {
     if (isRecent(deed)) {
-      return;
-    }
-    if (waitingCount >= MAX_ENTRIES) {
-      dropped++;
-      return;
+      return true;
+    } else if (deed.isRestricted || !unsaved.tryAdd(deed.story, entryFor(deed))) {
+      return false;
     }
     remember(deed);
-    waiting.computeIfAbsent(deed.story, _ -> new ArrayList<>(1)).add(entryFor(deed));
-    waitingCount++;
+    return true;
   }
 
   private AuditEntry entryFor(Deed deed) {
@@ -158,32 +185,25 @@ public final class AuditLog implements OpenRecorder {
 
   private void writeForEver() {
     try {
+      List<String> due = List.of();
       while (true) {
-        Thread.sleep(WAIT_TIME);
-        for (String story : waitingStories()) {
-          List<AuditEntry> entries = waiting(story);
-          if (succeeds(() -> write(story, entries))) {
-            forget(story, entries.size());
-          }
+        for (String story : due) {
+          saveWaiting(story);
           Thread.sleep(WRITE_GAP);
         }
+        Thread.sleep(WRITE_GAP.multipliedBy(STORIES_A_ROUND - due.size()));
+        due = unsaved.stories().stream().limit(STORIES_A_ROUND).toList();
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
     }
   }
 
-  private synchronized List<String> waitingStories() {
-    return List.copyOf(waiting.keySet());
-  }
-
-  private synchronized void forget(String story, int count) {
-    List<AuditEntry> entries = Objects.requireNonNull(waiting.get(story));
-    entries.subList(0, count).clear();
-    waitingCount -= count;
-    recount();
-    if (entries.isEmpty()) {
-      waiting.remove(story);
+  private void saveWaiting(String story) {
+    List<AuditEntry> entries = unsaved.of(story);
+    if (succeeds(() -> write(story, entries))) {
+      unsaved.onSaved(story, entries);
+      recount();
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +16,6 @@ import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.Feature;
-import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
@@ -30,6 +30,7 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
+import tools.jackson.core.JacksonException;
 
 /// Gives a story's audit. Only opens and reads are in the [AuditLog]. Changes and lists come from
 /// the story's history, and sign-offs from its ledger, so none of those can be missing.
@@ -71,14 +72,6 @@ public record AuditRoutes(
                         () -> ApiResponse.json(auditOf(request.user(), request.name("story"))))));
   }
 
-  @Override
-  public void addMeters(MeterSink meters) {
-    meters.add(
-        "audit_dropped_total",
-        "Opens and reads of open stories that found no room in the audit",
-        log::dropped);
-  }
-
   private Audit auditOf(String user, String story) throws InterruptedException, CoreBusyException {
     var entries = new LinkedHashSet<AuditEntry>();
     var silent = new ArrayList<String>();
@@ -103,6 +96,7 @@ public record AuditRoutes(
               .counts()
               .keySet()
               .forEach(author -> addChanges(history, author, entries));
+          addUndatedChanges(history, entries);
           history.signOffs().stream()
               .filter(AccessRecord::isOne)
               .forEach(it -> entries.add(shareIn(AccessRecord.in(it))));
@@ -115,13 +109,44 @@ public record AuditRoutes(
     long lastSeconds = -CHANGE_SECONDS;
     for (int step = 0; step < history.count(author); ) {
       Edit edit = history.firstEditOf(author, step, history.count(author));
-      CausalStamp stamp = edit.stamp();
-      if (stamp != null && Math.abs(stamp.epochSeconds() - lastSeconds) >= CHANGE_SECONDS) {
-        lastSeconds = stamp.epochSeconds();
+      long seconds = secondsOf(edit).orElse(lastSeconds);
+      if (Math.abs(seconds - lastSeconds) >= CHANGE_SECONDS) {
+        lastSeconds = seconds;
         Instant at = Instant.ofEpochSecond(Math.min(lastSeconds, Instant.MAX.getEpochSecond()));
         entries.add(new AuditEntry(at, author.user(), "change", ""));
       }
       step = edit.end();
+    }
+  }
+
+  private static Optional<Long> secondsOf(Edit edit) {
+    CausalStamp stamp = edit.stamp();
+    if (stamp != null) {
+      return Optional.of(stamp.epochSeconds());
+    }
+    try {
+      return edit instanceof Edit.Annotation comment && comment.body().startsWith("{")
+          ? Optional.of(Json.MAPPER.readTree(comment.body()).path("at").longValue(0) / 1000)
+              .filter(it -> it > 0)
+          : Optional.empty();
+    } catch (JacksonException _) {
+      return Optional.empty();
+    }
+  }
+
+  /// A user none of whose steps has a time, such as a spike, is dated by their first other line.
+  private static void addUndatedChanges(History history, Set<AuditEntry> entries) {
+    Map<String, List<AuditEntry>> byUser =
+        entries.stream().collect(Collectors.groupingBy(AuditEntry::user));
+    for (Author author : history.version().counts().keySet()) {
+      List<AuditEntry> theirs = byUser.getOrDefault(author.user(), List.of());
+      // Names in brackets are the cluster's own.
+      if (!author.user().startsWith("(")
+          && theirs.stream().noneMatch(it -> it.action().equals("change"))) {
+        Instant at =
+            theirs.stream().map(AuditEntry::at).min(Instant::compareTo).orElse(Instant.EPOCH);
+        entries.add(new AuditEntry(at, author.user(), "change", "at this time or later"));
+      }
     }
   }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.quillhouse.node.http.ClockCheck;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
@@ -28,15 +29,24 @@ public record AdminWriteQuorum(CoreLoop core, ClusterView node, GossipMap orders
 
   private static final Pattern STATUS = Pattern.compile("/api/(status|cluster(/.*)?)");
 
-  /// Has a route for admins take no request before this node has heard of revocations from another
-  /// rack. Nothing that it then does need reach another node, as a story's read or a sign-off must.
+  /// Has a route for admins, or `?copy=local`, take no request before this node has heard of
+  /// revocations from another rack. Nothing that it then does need reach another node, as a story's
+  /// read or a sign-off must.
   ///
   /// A token for one request is exempt, so that an operator can mend a node that is alone. Whoever
   /// made that has the cluster's secret, which no revocation can stop. So is a look at the state of
   /// the node or the cluster, which has no story in it and is needed most when a node is alone.
   public Route guarding(Route route) {
     boolean isStatus = route.method().equals("GET") && STATUS.matcher(route.pattern()).matches();
-    if (route.action() != UserAction.ADMINISTER || isStatus) {
+    if (route.action() == UserAction.READ) {
+      return route.answeredBy(request -> {
+        if (request.query().containsKey("copy") && !Tokens.isForOneRequest(request.token())) {
+          ClockCheck.await(core, node);
+          NewsOfOrders.await(core, node);
+        }
+        return route.handler().answer(request);
+      });
+    } else if (route.action() != UserAction.ADMINISTER || isStatus) {
       return route;
     }
     Route.Handler guarded =

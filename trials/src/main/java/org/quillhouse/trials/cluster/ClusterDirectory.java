@@ -156,9 +156,12 @@ public class ClusterDirectory implements AutoCloseable {
     return present.headers().firstValue("ETag").map(tag -> put.header("If-Match", tag)).orElse(put);
   }
 
-  /// The node's own copy, read without starting any repair.
+  /// The node's own copy, read without starting any repair. With a token for one request, even a
+  /// node that is cut off gives it.
   public final Answer localText(Node node, String story) {
-    return get(node, "/api/stories/" + story + "/text?copy=local").join();
+    String path = "/api/stories/" + story + "/text?copy=local";
+    return send(request(node, path), issuer.issueFor(URI.create(node.url() + path), "trials"))
+        .join();
   }
 
   /// The story's homes, as the first node that answers knows them.

@@ -23,7 +23,6 @@ import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.UserRole;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -269,12 +268,10 @@ class RevocationTest {
   }
 
   @Test
-  @KnownBug("the node's own copy")
   void aNodeThatIsAloneShowsARevokedAdminNothing() {
     try (LocalCluster cluster = LocalCluster.brief(3).start()) {
       Node away = cluster.node("n3");
       String old = cluster.token("mallory", "admin");
-      String anas = cluster.token("ana", "admin");
       String text = "/api/stories/verdict/text";
       var put = cluster.request(away, text).PUT(BodyPublishers.ofString("Guilty."));
       SignOffFixture.firstAnswer(() -> cluster.send(put.copy(), old).join());
@@ -289,12 +286,10 @@ class RevocationTest {
           .as("what is mended")
           .doesNotContain(200);
       var local = cluster.request(away, text + "?copy=local");
-      assertThat(SignOffFixture.firstAnswer(() -> cluster.send(local.copy(), anas).join()).status())
-          .as("what an admin who is not revoked must get")
+      assertThat(SignOffFixture.firstAnswer(() -> cluster.localText(away, "verdict")).status())
+          .as("what the holder of the cluster's key gets")
           .isIn(200, 404);
-      assertThat(SignOffFixture.firstAnswer(() -> cluster.send(local.copy(), old).join()).status())
-          .as("the node's own copy")
-          .isEqualTo(401);
+      assertThat(cluster.send(local, old).join().status()).as("the node's own copy").isEqualTo(503);
     }
   }
 

@@ -17,6 +17,7 @@ import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -26,6 +27,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -381,5 +383,22 @@ final class UserLimitsTest {
     var config = (ObjectNode) Json.MAPPER.readTree(node.config());
     config.set("limits", Json.MAPPER.valueToTree(limits));
     Files.writeString(node.config(), Json.pretty(config));
+  }
+
+  @Test
+  void accessListsCountAmongADaysWrites() {
+    String token = cluster.token("lister", "reporter");
+    var users = new HashMap<>(Map.of("lister", "manage"));
+    IntStream.range(0, 199).forEach(it -> users.put("x".repeat(120) + it, "read"));
+    String list = Json.MAPPER.writeValueAsString(Map.of("users", users));
+    var lister = new ApiUser(cluster, strict, token);
+    lister.json("PUT", "/stories/listed-0/access", list);
+
+    assertThat(IntStream.range(1, 5))
+        .map(it -> cluster.request(strict, "/api/stories/listed-" + it + "/access"))
+        .map(it -> cluster.send(it.PUT(BodyPublishers.ofString(list)), token).join().body())
+        .last()
+        .asString()
+        .contains("in a day");
   }
 }

@@ -6,7 +6,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.laptop.OpenStory;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 
@@ -51,7 +50,6 @@ class ExpiredTokenTest {
   }
 
   @Test
-  @KnownBug("what she heard after the expiry")
   void aSilentLaptopHearsNothingOnceItsTokenHasExpired() {
     typeBeforeTheExpiry();
     cluster.pass(VALID_MILLIS + 1);

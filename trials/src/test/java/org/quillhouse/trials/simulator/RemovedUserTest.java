@@ -24,6 +24,7 @@ import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.AccessList;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.TextSnapshot;
@@ -133,6 +134,51 @@ class RemovedUserTest {
     StoryAccess access = StoryAccess.in(STORY, History.of(cluster.savedBatches(STORY)));
     assertThat(access.isRestricted()).isTrue();
     assertThat(access.hasStandIns()).isEqualTo(!hasKeys);
+    assertThat(access.levelOf(new Authenticator.Pass(returner, UserRole.EDITOR, 0)))
+        .isEqualTo(AccessLevel.WRITE);
+  }
+
+  @Test
+  void aMadeUpListLocksNobodyOutOfAClusterThatHasLostNothing() {
+    write("ana", "Sources say");
+    Laptop mallory = cluster.laptop("mallory", cluster.servers.getFirst(), true);
+    OpenStory hers = mallory.open(STORY);
+    mallory.machine.offline();
+    hers.replica().apply(StoryAccess.OPEN.next(7, "ana", 0, List.of()).asEdit());
+
+    mallory.machine.online();
+    cluster.pass(5_000);
+
+    assertThat(StoryAccess.in(STORY, History.of(cluster.savedBatches(STORY))).standing()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5})
+  void aMachineWhoseClocksBothStoodStillTakesNoRemovedUsersEdit(int sleeper) {
+    write("ana", "Sources say");
+    assertThat(restrictTo("ana", "ben")).isTrue();
+    Server server = cluster.servers.get(sleeper);
+    OpenStory ben = cluster.laptop("ben", server, true).open(STORY);
+    ben.insert(11, ".");
+    assertThat(cluster.millisUntil(() -> ben.unsaved() == 0)).isLessThan(100);
+    cluster.pass(500);
+    server.process().pause();
+    Runnable heal = cluster.cutOff(server);
+    long sleptAtMillis = cluster.servers.get((sleeper + 1) % 6).process().nowMillis();
+    assertThat(restrictThrough(cluster.servers.get((sleeper + 1) % 6).node, "ana")).isTrue();
+    cluster.pass(AccessRecord.IN_FORCE_MILLIS);
+    ben.insert(0, "§");
+    cluster.pass(20);
+    long sleptMillis = cluster.servers.get((sleeper + 1) % 6).process().nowMillis() - sleptAtMillis;
+
+    server.process().host.clockErrorMillis -= (int) sleptMillis;
+    server.process().wakeUp(sleptMillis);
+    cluster.pass(1_000);
+    heal.run();
+    cluster.pass(20_000);
+
+    assertThat(TextSnapshot.of(History.of(cluster.savedBatches(STORY))).text())
+        .isEqualTo("Sources say.");
   }
 
   @ParameterizedTest
@@ -300,10 +346,13 @@ class RemovedUserTest {
 
   /// Says whether that was saved, and returns in that very millisecond.
   private boolean restrictTo(String... users) {
+    return restrictThrough(cluster.servers.get(cluster.random.nextInt(6)).node, users);
+  }
+
+  private boolean restrictThrough(Node node, String... users) {
     var list =
         new AccessList(
             Stream.of(users).collect(Collectors.toMap(it -> it, _ -> AccessLevel.WRITE)), Map.of());
-    Node node = cluster.servers.get(cluster.random.nextInt(6)).node;
     var answers = new ArrayList<Boolean>();
     node.reads()
         .readAccess(

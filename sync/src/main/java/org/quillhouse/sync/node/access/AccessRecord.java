@@ -51,7 +51,7 @@ public record AccessRecord(
 
   /// Restricts a story to `user`, whose laptop has the record `lost`.
   public static AccessRecord standIn(long id, String user, long epochMillis, long lost) {
-    var list = new AccessList(Map.of(user, AccessLevel.MANAGE), Map.of());
+    var list = new AccessList(Map.of(user, AccessLevel.WRITE), Map.of());
     return new AccessRecord(id, user, epochMillis, List.of(), lost, List.of(list));
   }
 

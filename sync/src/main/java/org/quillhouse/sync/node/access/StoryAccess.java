@@ -19,7 +19,8 @@ import org.quillhouse.text.history.History;
 /// unless it has one of the [PrivateIds].
 ///
 /// The stand-ins for one lost record count as one, which admits all their users and any laptop that
-/// has the lost record. They end when that record is back.
+/// has the lost record. They may write, to return their words, and never manage. The stand-ins end
+/// when that record is back.
 public final class StoryAccess {
   public static final StoryAccess OPEN = new StoryAccess(Optional.empty(), List.of());
 
@@ -114,11 +115,11 @@ public final class StoryAccess {
       return AccessLevel.NONE;
     }
     return standing.stream()
-        .filter(it ->
-            it.standsFor() == 0
-                || !(held.contains(it.standsFor()) || hasStandIn(it.standsFor(), pass.user())))
-        .flatMap(it -> it.lists().stream())
-        .map(it -> it.levelOf(pass))
+        .flatMap(it ->
+            it.standsFor() != 0
+                    && (held.contains(it.standsFor()) || hasStandIn(it.standsFor(), pass.user()))
+                ? Stream.of(AccessLevel.WRITE)
+                : it.lists().stream().map(list -> list.levelOf(pass)))
         .min(Comparator.naturalOrder())
         .orElse(AccessLevel.MANAGE);
   }

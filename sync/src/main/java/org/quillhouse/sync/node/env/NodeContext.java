@@ -48,6 +48,7 @@ public final class NodeContext {
   private final ReceiptSigner signer;
   private final Map<Long, ReceiptSigner> signersByIssuer = new HashMap<>();
   private final Clock realClock;
+  private boolean wasRebuilt;
   private final Clock clock = new StoppingClock();
   private final Freshness freshness;
   private final RandomGenerator random;
@@ -105,6 +106,15 @@ public final class NodeContext {
 
   public Shards shards() {
     return shards;
+  }
+
+  public void onRebuild() {
+    wasRebuilt = true;
+  }
+
+  /// Whether a restore or `cluster recover` may have lost edits that laptops still have.
+  public boolean mayHaveLostEdits() {
+    return wasRebuilt || identity.isRestored();
   }
 
   /// See [NodeSettings#hasAccessLease].

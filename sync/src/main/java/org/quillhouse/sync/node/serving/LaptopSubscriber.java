@@ -255,6 +255,11 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     return (isStandby() && !onlyOffers()) || access.mayTakeEdits();
   }
 
+  /// Whether its story is known to be restricted.
+  public boolean isRestricted() {
+    return access != null && access.isRestricted();
+  }
+
   /// See [SubscriptionAccess#mayTakeEdits].
   boolean mayTakeEdits() {
     return access != null && access.mayTakeEdits();

@@ -80,6 +80,10 @@ final class SubscriptionAccess {
     return true;
   }
 
+  boolean isRestricted() {
+    return isRestricted;
+  }
+
   boolean mayWrite() {
     return level.includes(AccessLevel.WRITE);
   }
@@ -136,9 +140,12 @@ final class SubscriptionAccess {
 
   /// Restricts the story before the laptop can bring back what was written under a lost list. A
   /// reader could close any story by lying about that. But all that a reader brings has receipts,
-  /// and comes in the order in which it was saved, the list first.
+  /// and comes in the order in which it was saved, the list first. Nobody is believed in a cluster
+  /// that has lost nothing.
   private void standInForLostRecords(StoryAccess access) {
-    if (!session.pass().role().includes(UserAction.EDIT.leastRole()) || !mayWrite()) {
+    if (!context.mayHaveLostEdits()
+        || !session.pass().role().includes(UserAction.EDIT.leastRole())
+        || !mayWrite()) {
       return;
     }
     held.stream()
