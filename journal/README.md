@@ -193,6 +193,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [An edit of many pieces was slow, because each described its author's own neighbours](bugs/clients/a-stamp-described-its-authors-own-pieces.md)
 - [A tab that stopped in the middle of a write kept the others from storing (partly open)](bugs/clients/a-stopped-tab-kept-others-from-storing.md)
 - [A browser's transaction was none if it began with a field or an annotation](bugs/clients/a-transaction-that-began-with-a-field-was-split.md)
+- [A watcher heard nothing once it was put back on a list](bugs/clients/a-watcher-heard-nothing-after-its-return.md)
+- [An edit waited for the disk behind a long request](bugs/clients/an-edit-waited-behind-a-long-request.md)
 - [An open story list kept a denied story](bugs/clients/an-open-list-kept-a-denied-story.md)
 - [An unrelated desk at the same address was sent every story](bugs/clients/another-desk-was-sent-every-story.md)
 - [An unrelated desk was sent a story that was open, or had unsaved edits](bugs/clients/another-desk-was-sent-open-stories.md)
@@ -222,6 +224,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Opening a story again removed its watcher](bugs/clients/second-open-removed-the-watcher.md)
 - [A second restore doubled the words of a user who has two laptops](bugs/clients/second-restore-doubled-words.md)
 - [Spare writes were missed offline, or dropped (partly open)](bugs/clients/spare-writes-were-missed-or-dropped.md)
+- [`tail` went silent when its folder failed](bugs/clients/tail-went-silent.md)
 - [The editor keeps taking keys while its storage lags (open)](bugs/clients/the-editor-takes-keys-while-storage-lags.md)
 - [The example page was blank after an install from git](bugs/clients/the-example-failed-after-an-install-from-git.md)
 - [The npm client kept a denied story](bugs/clients/the-npm-client-kept-a-denied-story.md)
@@ -336,12 +339,17 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ### Embargoes
 
+- [A clearing with `If-Match` beat an extension](bugs/embargoes/a-clearing-beat-an-extension.md)
 - [A date that a reporter only passed through became the embargo](bugs/embargoes/a-date-on-the-way-became-the-embargo.md)
 - [One node's fast clock let a reporter clear an embargo](bugs/embargoes/a-fast-clock-let-a-reporter-clear-an-embargo.md)
 - [A held-up PATCH cleared a later embargo](bugs/embargoes/a-held-up-patch-cleared-a-later-embargo.md)
 - [A reporter lifted an embargo that an editor had begun to retype](bugs/embargoes/a-reporter-lifted-a-half-typed-embargo.md)
+- [An abandoned clearing landed after its sender had kept the embargo](bugs/embargoes/an-abandoned-clearing-landed-late.md)
+- [An undo saved a mistyped embargo](bugs/embargoes/an-undo-saved-the-mistake.md)
+- [In Firefox, Enter after one digit did not set the embargo](bugs/embargoes/enter-set-nothing-in-firefox.md)
 - [Half of a date no longer blocked a colleague's sign-off](bugs/embargoes/half-a-date-blocked-only-its-writer.md)
 - [Nodes and pages read an embargo differently](bugs/embargoes/nodes-and-pages-read-an-embargo-differently.md)
+- [Two people in the embargo field got a date that neither had typed](bugs/embargoes/two-dates-were-mixed.md)
 
 ### Five seconds
 

@@ -9,7 +9,8 @@ The npm client wrote the raw field. A take-back must name its hand-in, and a spi
 ## The fix
 
 It calls `Story.setState`, as the page does. What could not take effect gets a `RangeError`.
+The Java client had the same fault. It takes back each hand-in, and refuses a spike, which it has never made.
 
 ## The test
 
-`npm-client.test.ts`, "a program's state takes effect".
+`npm-client.test.ts`, "a program's state takes effect", and `LaptopPoolTest.aDraftTakesBack…`.

@@ -5,6 +5,7 @@ import { millisIn } from "./embargo-time";
 
 /** Says that somebody has typed half of a date. It is never the field's value. */
 export const HALF_TYPED = "half typed";
+const FOLLOWS = "follows ";
 
 /** It is unfinished while the latest change that counts is neither a time nor empty. */
 export function embargoOf(history: History): {
@@ -12,17 +13,25 @@ export function embargoOf(history: History): {
   isUnfinished: boolean;
 } {
   const noted = new Map<string, number>();
+  const conditions = new Map<Field["author"], string>();
   for (const { author, value } of history.changesOf("embargo-note")) {
+    if (value.startsWith(FOLLOWS)) conditions.set(author, value.slice(FOLLOWS.length));
     const [, millis, id] = /^(\d{1,15}) (.*)$/s.exec(value) ?? [];
     if (author.user === "(embargo)" && id !== undefined)
       noted.set(id, Math.min(Number(millis), noted.get(id) ?? Infinity));
   }
   let standing: Field | undefined;
   let isUnfinished = false;
+  /** The last change that counted, and those after it. */
+  let current = new Set<string>();
   for (const change of history.changesOf("embargo")) {
-    const millis = noted.get(`${change.author.nonce}:${change.number}:${change.author.user}`);
+    const id = `${change.author.nonce}:${change.number}:${change.author.user}`;
+    const [millis, follows] = [noted.get(id), conditions.get(change.author)];
+    const isOvertaken = follows !== undefined && !current.has(follows);
+    current.add(id);
     const [present, next] = [standing?.value ?? "", change.value];
-    if (millis !== undefined && isShortened(present, next, millis)) continue;
+    if (isOvertaken || (millis !== undefined && isShortened(present, next, millis))) continue;
+    current = new Set([id]);
     isUnfinished = !isTime(next) && next !== "";
     if (!isUnfinished || !(isTime(present) || next === HALF_TYPED)) standing = change;
   }

@@ -156,6 +156,19 @@ describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () =
     expect(await ben.button("Send to the wire").isDisabled()).toBe(true);
   });
 
+  test("Enter sets an embargo whose day was typed as one digit", async () => {
+    const [ana, ben] = await Promise.all([open(), arrive("ben", 1)]);
+    const theirs = ben.page.locator("input[name=embargo]");
+    await theirs.fill("2099-05-01T12:00");
+    await ana.page.waitForSelector('[name=embargo][data-value^="2099"]');
+
+    await ana.page.focus("[name=embargo]");
+    await ana.type("052");
+    await ana.press("Enter");
+
+    await expect.poll(() => theirs.inputValue()).toBe("2099-05-02T12:00");
+  });
+
   test("words are copied and pasted, an old version is restored, and it goes to the wire", async () => {
     const [ana, ben] = await Promise.all([open(), arrive("ben", 1)]);
     await ana.type("Aye. ");

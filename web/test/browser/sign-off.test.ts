@@ -726,3 +726,55 @@ test("an excerpt that was retyped as several lines is not guessed at", async () 
   expect(await shownWords(ana)).toEqual([""]);
   await ana.page.getByText("The excerpt cannot be found").waitFor();
 });
+
+function patchFields(fields: object, headers: object = {}) {
+  return fetch(`${cluster.node(1).url}/api/stories/${story}/fields`, {
+    method: "PATCH",
+    headers: { Authorization: `Bearer ${tokenOf("ben")}`, ...headers },
+    body: JSON.stringify(fields),
+  });
+}
+
+const savedEmbargo = async () => (await (await patchFields({})).json()).embargo;
+
+test("a colleague's embargo does not mix with the one that is being typed", async () => {
+  const ana = await editorWith("Rates rise.", { timezoneId: "UTC", locale: "en-US" });
+  await ana.page.getByLabel("Embargo").focus();
+  await ana.type("05022099");
+
+  await patchFields({ embargo: "2099-05-01T18:00:00Z" });
+  await ana.page.getByText("ben has made it").waitFor();
+  await ana.type("0900A");
+  await ana.press("Enter");
+
+  await expect.poll(savedEmbargo).toBe("2099-05-02T09:00:00Z");
+});
+
+test("an undo drops a mistyped embargo, and nothing else", async () => {
+  const ana = await editorWith("Rates rise.", { timezoneId: "UTC", locale: "en-US" });
+  const field = ana.page.locator("input[name=embargo]");
+  await patchFields({ embargo: "2099-05-01T06:00:00Z" });
+  await expect.poll(() => field.inputValue()).toBe("2099-05-01T06:00");
+  await field.focus();
+  await ana.type("03");
+
+  await ana.press("Control+z");
+  await ana.press("Enter");
+
+  expect(await field.inputValue()).toBe("2099-05-01T06:00");
+  await ana.says("Saved");
+  await ana.shows("Rates rise.");
+  expect(await savedEmbargo()).toBe("2099-05-01T06:00:00Z");
+});
+
+test("setting the same embargo again with its tag shuts out an abandoned clearing", async () => {
+  await editorWith("Rates rise.");
+  const embargo = "2099-05-01T06:00:00Z";
+  const tagged = { "If-Match": (await patchFields({ embargo })).headers.get("ETag") };
+
+  const again = await patchFields({ embargo }, tagged);
+
+  expect((await patchFields({ embargo: "" }, tagged)).status).toBe(412);
+  await patchFields({ embargo: "" }, { "If-Match": again.headers.get("ETag") });
+  expect(await savedEmbargo()).toBe("");
+});

@@ -40,7 +40,9 @@ test.each(shared("embargo-times.tsv"))("%s is the time %s", (value = "", time = 
 test.each(shared("embargo-changes.tsv"))("%s stands after %s, %s", (standing, ...values) => {
   const story = new Replica();
   for (const [i, value] of values.entries()) {
-    story.setField(Author.of(`user${i}`, NONCE), "embargo", value.replace("*", ""), 0);
+    story.setField(Author.of(`user${i}`, NONCE), "embargo", value.replace(/^[*!]/, ""), 0);
+    if (value.startsWith("!"))
+      story.setField(Author.of(`user${i}`, NONCE), "embargo-note", `follows ${NONCE}:0:user0`, 0);
     const note = `${Date.UTC(2030)} ${NONCE}:0:user${i}`;
     if (value.startsWith("*"))
       story.setField(Author.of("(embargo)", NONCE), "embargo-note", note, 0);

@@ -1,7 +1,8 @@
 import { HALF_TYPED, isShortened, type Story } from "../../laptop";
-import { button, element, fill } from "../element";
+import type { UndoOrder } from "../editor/undo-order";
+import { button, element, fill, say } from "../element";
 import { type Embargo, readEmbargo, spellTime, zonedTime, zoneOf } from "../embargo";
-import { FIELD_LABELS } from "../fields";
+import { FIELD_LABELS, inWords } from "../fields";
 import type { SetField } from "./field-undo";
 
 const MAX_QUOTED = 60;
@@ -27,6 +28,7 @@ export function embargoField(
   setField: SetField,
   readOnly: boolean,
   isEditor: () => boolean,
+  undoOrder: UndoOrder,
 ): HTMLElement[] {
   const control = element("input", {
     type: "datetime-local",
@@ -37,18 +39,22 @@ export function embargoField(
   });
   const zone = document.createTextNode("");
   const trouble = element("div", { class: "warning embargo-trouble", role: "status" });
+  const rival = element("small", { class: "rival", role: "status" });
   const field = element(
     "label",
     { class: "field embargo" },
     element("span", {}, FIELD_LABELS.embargo, zone),
     control,
+    rival,
   );
   let isEntering = false;
-  let shown: string | undefined;
+  /** The story's value that the control started from. */
+  let shown = "";
 
   const entered = () => control.value && spellTime(new Date(control.value));
   const isChanged = () =>
-    control.validity.valid && control.value !== localValue(readEmbargo(story.field("embargo")));
+    control.validity.valid && control.value !== localValue(readEmbargo(shown));
+  const isUnentered = () => isChanged() || !control.validity.valid;
   const save = (value: string) => {
     if (value !== story.field("embargo")) setField("embargo", value);
     else if (story.isEmbargoUnfinished) story.setField("embargo", value);
@@ -106,19 +112,21 @@ export function embargoField(
     );
   };
   const label = () => {
-    shown = control.dataset.value = story.field("embargo");
+    control.dataset.value = shown;
     zone.data = zoneLabel(shown);
     explain();
   };
   const showStored = () => {
     // Setting it to "" would leave the parts of an unfinished date in place.
     control.value = control.min;
-    control.value = localValue(readEmbargo(story.field("embargo")));
+    shown = story.field("embargo");
+    control.value = localValue(readEmbargo(shown));
+    say(rival, "");
     label();
   };
   /** The control has no zone, so it must be drawn again if the laptop's has changed since. */
   const followZone = () => {
-    if (zone.data !== zoneLabel(story.field("embargo"))) showStored();
+    if (zone.data !== zoneLabel(shown)) showStored();
   };
   const store = () => {
     followZone();
@@ -128,14 +136,30 @@ export function embargoField(
       // Showing it again would wipe the part that is being typed.
       shown = entered();
       save(shown);
-      // It may have been refused. And a time that the clocks skip is stored as the one an hour later.
-      if (!isEntering && isChanged()) showStored();
+      say(rival, "");
     }
-    label();
+    // It may have been refused. And a time that the clocks skip is stored as the one an hour later.
+    const isStale = control.validity.valid && (isChanged() || shown !== story.field("embargo"));
+    if (!isEntering && isStale) showStored();
+    else label();
+  };
+  /** The date does not change under the caret, or the next key would make one date of two. */
+  const onFields = () => {
+    const change = story.fieldChange("embargo");
+    if (shown === story.field("embargo")) return explain();
+    if (readOnly || !isEntering || !change) return showStored();
+    say(rival, `${change.set.author.user} has made it “${inWords("embargo", change.value)}”`);
   };
   const enter = () => {
     isEntering = false;
     store();
+  };
+  /** Firefox leaves a lone digit out of the value until its part loses the focus. */
+  const enterInPlace = () => {
+    if (!isEntering) return;
+    control.blur();
+    enter();
+    control.focus();
   };
   const goOnEntering = () => {
     followZone();
@@ -144,13 +168,20 @@ export function embargoField(
 
   control.addEventListener("focus", followZone);
   control.addEventListener("pointerdown", goOnEntering);
-  control.addEventListener("keydown", ({ key }) => (key === "Enter" ? enter() : goOnEntering()));
+  control.addEventListener("keydown", ({ key, ctrlKey, metaKey }) =>
+    key === "Enter" || (key === "s" && (ctrlKey || metaKey)) ? enterInPlace() : goOnEntering(),
+  );
   // The parts of a date send no input event until all are there.
   for (const event of ["input", "keyup"]) control.addEventListener(event, store);
   control.addEventListener("blur", enter);
   // This comes before the page asks whether anything is unsaved.
-  addEventListener("beforeunload", enter, { capture: true });
-  story.onFields(() => (shown === story.field("embargo") ? explain() : showStored()));
+  addEventListener("beforeunload", enterInPlace, { capture: true });
+  story.onFields(onFields);
+  // An undo drops what has not been entered. Any other step would take the focus, and so enter it.
+  const drop = settle(() => story.field("embargo"));
+  undoOrder.include(() =>
+    isUnentered() && control.matches(":focus") ? [{ action: Infinity, take: drop, show() {} }] : [],
+  );
   showStored();
   return [field, trouble];
 }

@@ -1,4 +1,5 @@
 import type { FieldName, Laptop, Section, Story } from "../../laptop";
+import type { UndoOrder } from "../editor/undo-order";
 import { element, say } from "../element";
 import { FIELD_LABELS, URGENCIES } from "../fields";
 import { claimUnseen } from "../review/review-annotations";
@@ -21,6 +22,7 @@ export function storyHeader(
   readOnly: boolean,
   hosts: SectionHosts,
   onRefused: (reason: string) => void,
+  undoOrder: UndoOrder,
 ): HTMLElement {
   const field = (name: Exclude<FieldName, Section>, control: Control) => {
     const rival = element("small", { class: "rival", role: "status" });
@@ -89,7 +91,7 @@ export function storyHeader(
       field("dateline", line("Add a place")),
     ),
     field("urgency", element("select", {}, ...urgencies)),
-    ...embargoField(story, setField, readOnly, () => laptop.isEditor),
+    ...embargoField(story, setField, readOnly, () => laptop.isEditor, undoOrder),
     element(
       "div",
       { class: "field note" },

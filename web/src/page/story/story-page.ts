@@ -47,7 +47,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<SectionVi
   const places = {
     tools: element("div", { class: "tools" }),
     sheet: element("div", { class: "sheet" }, element("p", { class: "opening" }, "Opening…")),
-    header: storyHeader(laptop, story, setIfAllowed, readOnly, hosts, onRefused),
+    header: storyHeader(laptop, story, setIfAllowed, readOnly, hosts, onRefused, undoOrder),
     formatBar: element("div", { class: "format-bar", role: "group", "aria-label": "Formatting" }),
     foot: status.element,
   };

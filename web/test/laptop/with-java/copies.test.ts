@@ -54,7 +54,9 @@ test("stories that are refused keep their edits, and keep no other's from being 
   const refused = Array.from({ length: 18 }, () => `a-${randomUUID()}`);
   const verdict = `b-${randomUUID()}`;
   const offline = await machine.offlineTab();
-  for (const id of [...refused, verdict]) (await offline.open(id)).type("Guilty.");
+  for (const id of refused) (await offline.open(id)).type("x");
+  // Storage lists the story with most unsaved steps last.
+  (await offline.open(verdict)).type("Guilty.");
   await offline.laptop.stop();
   for (let at = 0; at < refused.length; at += 3)
     await Promise.all(refused.slice(at, at + 3).map(restrict));

@@ -4,16 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.laptop.LaptopException;
 import org.quillhouse.sync.laptop.LaptopListener;
 import org.quillhouse.sync.laptop.StoryWatcher;
+import org.quillhouse.sync.laptop.store.FolderIndex;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 
@@ -43,6 +47,41 @@ class LaptopPoolTest {
       assertThat(story.text()).isEqualTo("Guilty");
       assertThat(story.fields()).containsEntry("slug", "TRIAL");
       assertThat(story.unsaved()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void anEditReachesTheDiskThoughTheLaptopsThreadStaysBusy() {
+    try (var pool = new LaptopPool()) {
+      Laptop laptop = pool.start(folder, ANA, NOBODY).join();
+      Story story = laptop.open("verdict").join();
+      File file = folder.resolve(FolderIndex.fileOf("verdict")).toFile();
+      Instant deadline = Instant.now().plusSeconds(20);
+
+      long bytes =
+          laptop.call(() -> {
+            story.type("Guilty");
+            while (file.length() == 0 && Instant.now().isBefore(deadline)) {
+              Thread.onSpinWait();
+            }
+            return file.length();
+          });
+
+      assertThat(bytes).isPositive();
+    }
+  }
+
+  @Test
+  void aDraftTakesBackTheHandInOfAnEarlierRun() {
+    for (StoryState state : List.of(StoryState.READY, StoryState.DRAFT)) {
+      try (var pool = new LaptopPool()) {
+        Story story = pool.start(folder, ANA, NOBODY).join().open("verdict").join();
+
+        story.setField("state", state.toString());
+
+        assertThat(story.fields().get("state")).matches("ready|draft \\w{16}:0:ana");
+        assertThatThrownBy(() -> story.setField("state", "spiked")).hasMessageContaining("spike");
+      }
     }
   }
 

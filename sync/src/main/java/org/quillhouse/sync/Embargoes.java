@@ -2,6 +2,7 @@ package org.quillhouse.sync;
 
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -19,6 +20,9 @@ import org.quillhouse.text.history.History;
 /// below an editor, it saves a *note* in the story that names the change. A noted change is passed
 /// over if it would shorten an embargo that was then in force.
 ///
+/// A change that was made on a condition names the change that it follows, in a note of its own
+/// author. It is passed over if another that counts has come between them.
+///
 /// A value that is neither empty nor a time never replaces a time, and stops every release for as
 /// long as it is the latest. The editor writes one while a date is half typed. The browser's
 /// `laptop/embargo.ts` has the same rules.
@@ -35,7 +39,14 @@ public final class Embargoes {
   public static final String NOTE_USER = "(embargo)";
   private static final Pattern NOTE = Pattern.compile("([0-9]{1,15}) (.*)", Pattern.DOTALL);
 
+  private static final String FOLLOWS = "follows ";
+
   private Embargoes() {}
+
+  /// The field to set beside a change, so that it counts only as the next after `latest`.
+  public static Map<String, String> conditionOn(Edit latest) {
+    return Map.of(NOTES, FOLLOWS + StoryState.idOf(latest));
+  }
 
   /// The note that somebody below an editor has offered `change`.
   public static Edit.Field noteOn(Edit change, long nonce, long epochMillis) {
@@ -71,16 +82,28 @@ public final class Embargoes {
     Map<String, Long> noted = notedAmong(changes);
     String standing = "";
     boolean isUnfinished = false;
+    var conditions = new HashMap<Author, String>();
+    for (Edit.Field note : changes) {
+      if (note.name().equals(NOTES) && note.value().startsWith(FOLLOWS)) {
+        conditions.put(note.author(), note.value().substring(FOLLOWS.length()));
+      }
+    }
+    // The last change that counted, and those after it.
+    var current = new HashSet<String>();
     for (Edit.Field change : changes) {
       if (isChange(change)) {
         Long millis = noted.get(StoryState.idOf(change));
         String next = change.value();
-        if (millis == null || !isShortened(standing, next, millis)) {
+        String follows = conditions.get(change.author());
+        if ((follows == null || current.contains(follows))
+            && (millis == null || !isShortened(standing, next, millis))) {
+          current = new HashSet<>();
           isUnfinished = !isTime(next) && !next.isEmpty();
           if (!isUnfinished || !(isTime(standing) || next.equals(HALF_TYPED))) {
             standing = next;
           }
         }
+        current.add(StoryState.idOf(change));
       }
     }
     return new Outcome(standing, isUnfinished);

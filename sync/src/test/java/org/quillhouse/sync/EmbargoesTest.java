@@ -30,10 +30,14 @@ class EmbargoesTest {
     for (int i = 1; i < row.size(); i++) {
       String value = Objects.requireNonNullElse(row.getString(i), "");
       var change =
-          new Edit.Field(new Author("ana", i), 0, null, Embargoes.FIELD, value.replace("*", ""));
+          new Edit.Field(
+              new Author("ana", i), 0, null, Embargoes.FIELD, value.replaceFirst("^[*!]", ""));
       changes.add(change);
       if (value.startsWith("*")) {
         changes.add(Embargoes.noteOn(change, i, NOTED_MILLIS));
+      } else if (value.startsWith("!")) {
+        Embargoes.conditionOn(changes.getFirst())
+            .forEach((name, it) -> changes.add(new Edit.Field(change.author(), 1, null, name, it)));
       }
     }
 

@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +26,7 @@ final class HostedLaptop implements LaptopListener {
   private final LaptopPool pool;
   private final JsonLineWriter output;
   private final Map<String, Story> stories = new HashMap<>();
-  private final Set<String> watched = new HashSet<>();
+  private final Map<String, ChangePrinter> watched = new HashMap<>();
   private final Map<String, TextDigest> digests = new HashMap<>();
   private volatile @Nullable Laptop laptop;
 
@@ -121,13 +120,16 @@ final class HostedLaptop implements LaptopListener {
 
   private CompletableFuture<ObjectNode> open(JsonRequest request) {
     String id = request.string("story");
-    var printer = new ChangePrinter(output, running().thread(), event("changed").put("story", id));
-    boolean startsWatching = request.flag("watch") && !watched.contains(id);
+    // A denial closes the story and drops its watchers, so each open hands the printer over again.
+    ChangePrinter printer =
+        watched.containsKey(id) || !request.flag("watch")
+            ? watched.get(id)
+            : new ChangePrinter(output, running().thread(), event("changed").put("story", id));
     return running()
-        .open(id, startsWatching ? printer : null)
+        .open(id, printer)
         .thenApply(story -> {
-          if (startsWatching) {
-            watched.add(id);
+          if (printer != null) {
+            watched.put(id, printer);
           }
           stories.put(id, story);
           return request.reply().put("length", story.length());

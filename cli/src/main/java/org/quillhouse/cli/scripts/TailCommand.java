@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import org.quillhouse.laptop.Laptop;
@@ -11,6 +12,7 @@ import org.quillhouse.laptop.LaptopPool;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.laptop.LaptopException;
 import org.quillhouse.sync.laptop.LaptopListener;
 import org.quillhouse.sync.laptop.StoryWatcher;
 import org.quillhouse.text.history.History;
@@ -18,8 +20,8 @@ import org.quillhouse.text.history.Version;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/// Follows a story through any failure, and ends only when its reader or its token does. It prints
-/// on the laptop's thread, so a slow reader holds up its own connection and nothing piles up.
+/// Follows a story through any node's failure, and says why if it cannot go on. It prints on the
+/// laptop's thread, so a slow reader holds up its own connection and nothing piles up.
 @Command(
     name = "tail",
     description =
@@ -34,7 +36,8 @@ public final class TailCommand implements Callable<Integer> {
         new Deadline(target::trouble, options.timeout, "no node could give the story in time");
     Path folder = TempFolder.folder();
     LaptopPool pool = target.newPool();
-    Laptop laptop = deadline.await(pool.start(folder, target.options(), new Refusals()));
+    var troubles = new Troubles();
+    Laptop laptop = deadline.await(pool.start(folder, target.options(), troubles));
     // Asked on the laptop's thread, so that no change can come before the first line.
     Story story =
         deadline.await(
@@ -42,10 +45,15 @@ public final class TailCommand implements Callable<Integer> {
                 .join());
     while (!System.out.checkError()) {
       Thread.sleep(1000);
-      if (story.whyClosed().isPresent()) {
-        throw new SetupException(story.whyClosed().get());
-      } else if (!story.isLive()) {
-        target.failIfSignedOut();
+      try {
+        Optional<String> end = troubles.diskFailure.or(story::whyClosed);
+        if (end.isPresent()) {
+          throw new SetupException(end.get());
+        } else if (!story.isLive()) {
+          target.failIfSignedOut();
+        }
+      } catch (LaptopException denied) {
+        throw new SetupException(String.valueOf(denied.getMessage()));
       }
     }
     return 0;
@@ -60,8 +68,16 @@ public final class TailCommand implements Callable<Integer> {
         });
   }
 
-  /// Otherwise a `tail` that the nodes' new release turns away would look like a quiet story.
-  private static final class Refusals implements LaptopListener {
+  /// Otherwise a `tail` that is turned away, or whose laptop has halted, would look like a quiet
+  /// story.
+  private static final class Troubles implements LaptopListener {
+    private volatile Optional<String> diskFailure = Optional.empty();
+
+    @Override
+    public void onDiskFailure(String reason) {
+      diskFailure = Optional.of("cannot write its copy in the temporary folder: " + reason);
+    }
+
     @Override
     public void onRefused(String story, boolean retryable, String reason) {
       if (retryable) {

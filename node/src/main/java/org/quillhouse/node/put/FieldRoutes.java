@@ -3,6 +3,7 @@ package org.quillhouse.node.put;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.Collections;
+import java.util.Objects;
 import java.util.SortedMap;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.http.ApiRequest;
@@ -53,14 +54,20 @@ final class FieldRoutes {
       History saved = target.read();
       SortedMap<String, String> present = Embargoes.fieldsOf(saved);
       SortedMap<String, String> wanted = changes.against(present);
+      String embargo = present.getOrDefault(Embargoes.FIELD, "");
+      if (changes.body().has(Embargoes.FIELD) && couldShorten(request, saved, embargo)) {
+        // Setting it again ends the tag, which an abandoned request may have too.
+        wanted.putIfAbsent(Embargoes.FIELD, embargo);
+      }
       if (saved.steps() == 0) {
         throw HttpProblem.notFound("There is no such story.");
       } else if (wanted.isEmpty()) {
         return answerWith(saved);
       }
-      String embargo = wanted.get(Embargoes.FIELD);
-      if (embargo != null) {
-        checkMayReplace(present.getOrDefault(Embargoes.FIELD, ""), embargo, request);
+      String next = wanted.get(Embargoes.FIELD);
+      if (next != null && isShortened(embargo, next, request)) {
+        checkMayShorten(request);
+        wanted.putAll(Embargoes.conditionOn(Objects.requireNonNull(saved.field(Embargoes.FIELD))));
       }
       if (Conditions.of(request).failsIfMatch(FieldChanges.tagOf(saved))) {
         throw new HttpProblem(412, "Nothing was changed: the fields have changed since that tag.");
@@ -73,17 +80,30 @@ final class FieldRoutes {
     }
   }
 
-  /// A request with no tag may have been held up for any time, so it cannot make an embargo
-  /// earlier.
-  private void checkMayReplace(String embargo, String next, ApiRequest request)
+  private boolean couldShorten(ApiRequest request, History saved, String embargo) {
+    Conditions conditions = Conditions.of(request);
+    return hasTag(conditions)
+        && !conditions.failsIfMatch(FieldChanges.tagOf(saved))
+        && request.may(UserAction.SIGN_OFF)
+        && Embargoes.isShortened(embargo, "", clock.millis());
+  }
+
+  private static boolean hasTag(Conditions conditions) {
+    return !conditions.ifMatch().isEmpty() && !conditions.wantsAny();
+  }
+
+  private boolean isShortened(String embargo, String next, ApiRequest request)
       throws InterruptedException {
     clock.catchUp(request.raw().arrivedNanos());
-    Conditions conditions = Conditions.of(request);
-    if (!Embargoes.isShortened(embargo, next, clock.millis())) {
-      return;
-    } else if (!request.may(UserAction.SIGN_OFF)) {
+    return Embargoes.isShortened(embargo, next, clock.millis());
+  }
+
+  /// A request with no tag may have been held up for any time, so it cannot make an embargo
+  /// earlier.
+  private static void checkMayShorten(ApiRequest request) {
+    if (!request.may(UserAction.SIGN_OFF)) {
       throw new HttpProblem(403, "Nothing was changed: " + Embargoes.RULE + ".");
-    } else if (conditions.ifMatch().isEmpty() || conditions.wantsAny()) {
+    } else if (!hasTag(Conditions.of(request))) {
       throw new HttpProblem(
           428, "To shorten or clear an embargo, send the ETag of the fields in If-Match.");
     }

@@ -6,9 +6,11 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.EmbargoTime;
 import org.quillhouse.sync.Embargoes;
+import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.format.Formatter;
 import org.quillhouse.text.format.Restyle;
@@ -84,8 +86,29 @@ public final class OpenStory {
             clock.epochMillis())) {
       throw new IllegalArgumentException(Embargoes.RULE);
     }
-    return localStory.edit(
-        author -> List.of(replica.setField(author, name, value, epochSeconds())));
+    List<String> values = name.equals(StoryState.FIELD) ? valuesForState(value) : List.of(value);
+    return localStory.edit(author ->
+        values.stream()
+            .<Edit>map(it -> replica.setField(author, name, it, epochSeconds()))
+            .toList());
+  }
+
+  /// A story is a draft only once every hand-in has been taken back by name.
+  private List<String> valuesForState(String state) {
+    if (state.equals(StoryState.SPIKED.toString())) {
+      throw new IllegalArgumentException("this client cannot spike a story: use the editor");
+    }
+    List<Edit.Field> changes = replica().history().fieldChanges();
+    var reader = new StoryState.Reader();
+    changes.forEach(reader::add);
+    List<String> takeBacks =
+        changes.stream()
+            .filter(reader::stands)
+            .map(it -> StoryState.takeBack(new Id(it.author(), it.number())))
+            .toList();
+    return state.equals(StoryState.DRAFT.toString()) && !takeBacks.isEmpty()
+        ? takeBacks
+        : List.of(state);
   }
 
   public long format(Restyle change) {

@@ -222,6 +222,9 @@ public final class FolderIndex {
     clusters.remove(copy);
     storage.delete(fileOf(copy));
     storage.delete(fileOf(copy) + StoryFile.DRAFT);
+    String torn = fileOf(copy) + FrameFile.UNREADABLE;
+    storage.list(
+        files -> files.stream().filter(it -> it.startsWith(torn)).forEach(storage::delete));
   }
 
   public void markUnsaved(String copy) {

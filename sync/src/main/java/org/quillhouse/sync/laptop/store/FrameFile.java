@@ -13,6 +13,8 @@ import java.util.zip.CRC32C;
 /// another. Zeros follow the last frame. They are written ahead of need, because an fsync that does
 /// not change a file's size need not wait for the file system's journal.
 final class FrameFile {
+  static final String UNREADABLE = ".unreadable-";
+
   private static final int HEADER_BYTES = 8;
   private static final int LEAST_AHEAD_BYTES = 16 << 10;
   private static final int MOST_AHEAD_BYTES = 256 << 10;
@@ -64,7 +66,7 @@ final class FrameFile {
     if (!Arrays.equals(rest, zeros)) {
       // Nearly always a write that a power cut tore. But if it is disk corruption, what follows may
       // be the only copy of somebody's words, so it is kept for them.
-      storage.write(name + ".unreadable-" + Integer.toHexString(checksum(rest)), 0, rest);
+      storage.write(name + UNREADABLE + Integer.toHexString(checksum(rest)), 0, rest);
       storage.write(name, end, zeros);
     }
     return frames;

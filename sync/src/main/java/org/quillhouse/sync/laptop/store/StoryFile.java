@@ -90,7 +90,8 @@ final class StoryFile {
     for (StoryFileEntry entry : entries) {
       StoryFileEntry.write(waiting, entry);
     }
-    if (waiting.size() >= MAX_WAITING_BYTES) {
+    // A later turn could be held up by a long task on this thread.
+    if (withinMillis == 0 || waiting.size() >= MAX_WAITING_BYTES) {
       write();
     } else {
       writeWithin(withinMillis);
