@@ -100,6 +100,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [All nodes send a busy story's batch together](decisions/sending-together.md)
 - [Marking sentences that nobody has read](decisions/sentence-marks.md)
 - [The headline is shared text](decisions/shared-headline.md)
+- [Keeping a cursor short](decisions/short-cursors.md)
 - [Short turns, and a crowd in slices](decisions/short-turns.md)
 - [Signing in, and being shut out](decisions/sign-in.md)
 - [A sign-off that sends only what was meant](decisions/sign-off-dialog.md)
@@ -507,6 +508,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A clock that was set back shut admins out of a node](bugs/wire-scripts-and-backups/a-clock-set-back-shut-admins-out.md)
 - [`restore` and `up` in a copied cluster folder changed the original](bugs/wire-scripts-and-backups/a-copied-folder-changed-the-original.md)
 - [A customer got the correction of an item that it never could have had](bugs/wire-scripts-and-backups/a-customer-got-an-item-it-never-could-have-had.md)
+- [A customer had everything unnoted, and then missed its kills](bugs/wire-scripts-and-backups/a-customer-had-everything-unnoted.md)
 - [A node that was cut off searched for revoked users](bugs/wire-scripts-and-backups/a-cut-off-node-searched-for-revoked-users.md)
 - [A cut-off node went by an old purchase](bugs/wire-scripts-and-backups/a-cut-off-node-went-by-an-old-purchase.md)
 - [With a triple down, a deliverer that took over pushed nothing](bugs/wire-scripts-and-backups/a-deliverer-could-not-take-over-without-a-triple.md)
@@ -515,11 +517,18 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A story's first PUT showed as an empty story](bugs/wire-scripts-and-backups/a-first-put-showed-as-an-empty-story.md)
 - [With many delayed items, the feed withheld kills from healthy shards](bugs/wire-scripts-and-backups/a-full-cursor-withheld-kills.md)
 - [A story with too many sign-offs refused kills](bugs/wire-scripts-and-backups/a-full-story-refused-kills.md)
+- [A held-up request brought back an old purchase](bugs/wire-scripts-and-backups/a-held-up-request-brought-back-a-purchase.md)
 - [A former buyer got a hold, and never its lifting](bugs/wire-scripts-and-backups/a-hold-was-never-lifted-for-a-former-buyer.md)
 - [After a restore, a kill missed a customer who had the item](bugs/wire-scripts-and-backups/a-kill-after-a-restore-missed-a-buyer.md)
+- [It took a request to find that homes had stalled](bugs/wire-scripts-and-backups/a-kill-found-out-about-a-stall.md)
 - [A kill in a heavy story waited behind its readers, and got 503](bugs/wire-scripts-and-backups/a-kill-waited-behind-readers.md)
+- [A story in "English" went to no buyer of en](bugs/wire-scripts-and-backups/a-language-that-was-no-tag.md)
+- [A late buyer got old words, and not their correction](bugs/wire-scripts-and-backups/a-late-buyer-got-words-without-their-correction.md)
+- [An editor was not told that her kill was too late](bugs/wire-scripts-and-backups/a-late-kill-was-not-reported.md)
 - [A kill that was filed late was never pushed](bugs/wire-scripts-and-backups/a-late-kill-was-passed-over.md)
+- [After a restore, an item was "held" while customers used it](bugs/wire-scripts-and-backups/a-live-item-was-called-held.md)
 - [A long headline was cut when it was read](bugs/wire-scripts-and-backups/a-long-headline-was-cut-when-read.md)
+- [An item that was released after the backup could not be killed](bugs/wire-scripts-and-backups/a-lost-item-could-not-be-killed.md)
 - [A paused node took an expired token's edits](bugs/wire-scripts-and-backups/a-paused-node-took-an-expired-tokens-edits.md)
 - [A push dropped its password, tried one address, and ignored Retry-After](bugs/wire-scripts-and-backups/a-push-ignored-parts-of-http.md)
 - [A PUT of new figures moved a colleague's note to another row (partly open)](bugs/wire-scripts-and-backups/a-put-moved-a-note-to-another-row.md)
@@ -539,6 +548,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A node that was only slow refused honest edits](bugs/wire-scripts-and-backups/a-slow-node-refused-honest-edits.md)
 - [A story that was archived twice lost its wire items](bugs/wire-scripts-and-backups/a-successor-lost-its-wire-items.md)
 - [A tab in a slug made NewsML-G2 invalid](bugs/wire-scripts-and-backups/a-tab-made-newsml-invalid.md)
+- [A takeover cost a slow customer a correction](bugs/wire-scripts-and-backups/a-takeover-cost-a-customer-a-correction.md)
 - [A deliverer that woke from a pause pushed old revisions](bugs/wire-scripts-and-backups/a-woken-deliverer-pushed-old-revisions.md)
 - [A machine that woke from a suspension trusted old proofs](bugs/wire-scripts-and-backups/a-woken-machine-trusted-old-proofs.md)
 - [After a wrong `--trust-copy`, a kill came back to its story and never reached customers](bugs/wire-scripts-and-backups/a-wrong-trust-hid-a-kill.md)
@@ -560,8 +570,10 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A backup could leave a gap in the feed](bugs/wire-scripts-and-backups/backup-left-a-gap-in-the-feed.md)
 - [A backup during a fault could take unsaved edits for saved](bugs/wire-scripts-and-backups/backup-took-unsaved-edits.md)
 - [`cat` waited for ever if its node stopped in the middle of the answer](bugs/wire-scripts-and-backups/cat-hung-in-an-answer.md)
+- [`customer set` stored names that matched nothing](bugs/wire-scripts-and-backups/customer-set-misread-its-words.md)
 - [A node with a damaged `orders.json` forgot every revocation, and still vouched](bugs/wire-scripts-and-backups/damaged-orders-were-forgotten.md)
 - [A followed folder could not be restored after an archiving](bugs/wire-scripts-and-backups/followed-folder-with-two-copies.md)
+- [The shipped balancer and units had gaps](bugs/wire-scripts-and-backups/gaps-in-the-shipped-configuration.md)
 - [A few stories full of heavy sign-offs could take a node's whole heap](bugs/wire-scripts-and-backups/heavy-sign-offs-ended-a-node.md)
 - [An item that went out was called "withdrawn before it went out"](bugs/wire-scripts-and-backups/item-that-went-out-called-withdrawn.md)
 - [Junk in a story's history stops every PUT to it (partly open)](bugs/wire-scripts-and-backups/junk-stopped-every-put.md)
@@ -572,6 +584,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [An item that was killed as its embargo ended reached only some customers](bugs/wire-scripts-and-backups/late-kill-reaches-only-some.md)
 - [A late PUT replaced a later one that had changed nothing](bugs/wire-scripts-and-backups/late-put-replaced-an-unchanged-text.md)
 - [A PUT that was held up before its node replaces a later text (partly open)](bugs/wire-scripts-and-backups/late-put-still-replaces.md)
+- [A lost purchase or mark hid kills](bugs/wire-scripts-and-backups/lost-purchases-hid-kills.md)
 - [After a loss, a kill had a lower version than the words that it killed](bugs/wire-scripts-and-backups/lost-revisions-were-used-again.md)
 - [A customer's made-up cursors slowed every key](bugs/wire-scripts-and-backups/made-up-cursors-slowed-every-key.md)
 - [Many heavy sign-offs of one story stopped the whole feed](bugs/wire-scripts-and-backups/many-sign-offs-stopped-the-feed.md)
@@ -590,9 +603,12 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A node that is alone shows a revoked admin its own copies (open)](bugs/wire-scripts-and-backups/revoked-admin-reads-local-copies.md)
 - [A revoked user's edits are saved through a node that has not heard](bugs/wire-scripts-and-backups/revoked-users-edits-saved.md)
 - [Sign-offs, even refused ones, could fill the disks past every quota](bugs/wire-scripts-and-backups/sign-offs-passed-the-daily-limit.md)
+- [Spare lanes made a cursor too long to send](bugs/wire-scripts-and-backups/spare-lanes-made-a-cursor-too-long.md)
 - [A PUT with `If-Match` deleted words that its script had not seen](bugs/wire-scripts-and-backups/tagged-put-deleted-other-words.md)
+- [A cluster's first customer record did not bind nodes beyond a cut](bugs/wire-scripts-and-backups/the-first-record-did-not-cross-a-cut.md)
 - [The repair after `cluster recover` kept the wire closed for eight minutes](bugs/wire-scripts-and-backups/the-repair-kept-the-wire-closed-for-minutes.md)
 - [The turn was neither exclusive nor tied to delivering](bugs/wire-scripts-and-backups/the-turn-was-not-tied-to-delivering.md)
 - [`token` did not give an old folder its id](bugs/wire-scripts-and-backups/token-did-not-write-an-old-folders-id.md)
 - [Copies of votes could outgrow the bound on a story's sign-offs](bugs/wire-scripts-and-backups/votes-outgrew-a-storys-sign-offs.md)
 - [After sign-offs had crossed, the desk showed the wrong state](bugs/wire-scripts-and-backups/wrong-state-after-crossed-sign-offs.md)
+- [A buyer of zh-Hant got no zh-Hant-TW](bugs/wire-scripts-and-backups/zh-hant-left-out-zh-hant-tw.md)

@@ -98,8 +98,9 @@ We did not file the request while the lane is being opened. If the opening faile
 
 - A kill that was filed just *before* its lane's homes died is `delayed` until they are back, for a customer who had not read it yet.
   That happened to three of eight kills that were sent 40 ms before. Filing each kill in two lanes would close it.
-- A lane is never closed. Each adds up to about 400 characters to a cursor on 30 nodes, and more while it has a delayed item.
-- A node's first request after a triple stalls waits 2.5 s, and so does one about every minute after that.
+  We did not: every healthy cluster would then have spare lanes, and its customers would get kills twice.
+- A lane is never closed, but [its part of a cursor is bounded](short-cursors.md).
+- A request in the first 3.5 s after a triple stalls can wait 2.5 s, if those homes still answer heartbeats.
 
 For filters by desk and for pushed delivery, a customer's filter belongs in `FeedPage`, which has the item's whole history.
 So a kill can go to whoever could have had any revision.

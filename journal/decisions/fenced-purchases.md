@@ -24,7 +24,12 @@ If the node dies between the two, the purchase stays open until the command is r
 - One more quorum read for each page that has entries, and for each fetch. The records are parsed again only if they have changed.
 - A change takes two entries.
 
-## What is left
+## The first record
 
-A node that knows of no record at all goes on giving everything while it cannot read them, so that a cluster without records pays nothing.
-So the very first record does not bind nodes beyond a cut until it heals.
+A node that knows of no record gives everything while it cannot read them, so that a cluster without records pays nothing. The very first record must therefore reach such a node some other way.
+
+| Option | Why not |
+| --- | --- |
+| Always read the records | One dead triple would stop all words, in clusters that sell nothing by desk. |
+| Wait for every node | No first record while a rack is down. |
+| **First tell two homes of every shard that there are records** | Chosen. Any read of an item then brings the news. It costs a 503 for the first record while a triple is out. |

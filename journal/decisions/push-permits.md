@@ -8,7 +8,7 @@ Old words followed their correction after a restart (1, 2, 1, 2), after a pause 
 
 ## Options
 
-Only the last was built. The others were rejected by reasoning.
+Only the last two were built. The others were rejected by reasoning.
 
 | Option | Why not |
 | --- | --- |
@@ -16,7 +16,8 @@ Only the last was built. The others were rejected by reasoning.
 | A lease from most nodes | Four nodes lose their majority with one rack, and six with one triple. |
 | Post only an item's latest revision | It needs no writes. But a correction that an update follows during a takeover, or while a customer is down, would never be posted, and every correction is promised. |
 | Save what each customer has had | 200 writes for a flash. |
-| **Claim each revision once, for all customers, on its story's homes** | Chosen. It is available exactly when the words are. |
+| Claim each revision once, for all customers | Built first. A customer that was one revision behind when its deliverer died never got that revision, even a correction. |
+| **Claim it on its story's homes, for all customers who have had the earlier ones** | Chosen. It is available exactly when the words are. It is still one write, unless somebody is behind. |
 
 ## Why it is in order
 
@@ -31,9 +32,14 @@ Revisions from before a restore or a rebuild count as claimed. What remains is [
 ## Costs
 
 - One saved statement of about 75 bytes for each pushed revision, and one more internal story for each story that is pushed. A push waits for that write.
-- The next revision of an item that another run has posted waits 2.5 s, even a kill.
-- A claim is for all customers. So one that was behind when its deliverer died loses a revision whose successor had gone to others.
+- The next revision of an item that another run has posted waits 2.5 s, even a kill. Posting the kill at once, and again afterwards, would let old words land between the two.
+- After a restore or a rebuild, a customer that was behind gets only the last of an item's older revisions, since claims may be lost.
 - Revisions that 0.2.0 posted have no claims. If the feed repeats those, as after a deliverer of 0.2.0 was killed, they can come again from the first.
+
+## Which revisions may be left out
+
+One page left out only killed words, and another "overtaken" ones too. We keep the stronger promise: a takeover posts every revision that a customer lacks, in order, though a later one is waiting.
+It skips one only if the customer has had it. That leaves a revision that the customer keeps refusing. It cannot be both delivered and followed in order by its correction, and the correction matters more.
 
 ## A wrong guess
 

@@ -988,3 +988,6 @@ No assertion or limit changes. These causes come from reading, but for the slow 
 
 `RevocationTest.aNodeThatIsAloneShowsARevokedAdminNothing` was expected to fail, and demanded a 401 that no lone node can know to give. It now demands 503.
 Its honest reader, and `ClusterDirectory.localText` in every test, use a token for one request, so they still read a cut-off node's copy.
+- The independent check demanded `held` of every item with embargoed words after a restore, which was untrue if earlier words were out. It now demands `keptIn`, and the one true state.
+- `DeliveryTest.aRecordIsReplacedOnly…` expected 400 for a desk with a comma or a no-break space. The command now refuses the first, and the second matches (`EntitlementTest`).
+- `DeliverySimulationTest` also demands every revision that is not killed or refused three times.

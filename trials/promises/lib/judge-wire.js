@@ -104,8 +104,9 @@ function judgeLists({ lists, backups }, known, check) {
       const isSame = item && !differ(item.words, entry.answer.words) && !differ(item.fields, entry.answer.fields) && ['uri', 'revision', 'follows', 'kind', 'by'].every(key => item[key] === entry.answer[key]);
       check(promise, isSame, () => `${name(entry)} is ${item ? 'changed in' : 'missing from'} its story's list`);
       if (!item) continue;
-      const state = items.find(each => each.uri === item.uri)?.state;
-      if (covers && known.after(entry).length === 0 && !known.mayHaveEnded(entry, endOfBackup(backups, covers))) check(24, state === 'held', () => `${name(entry)} was under embargo in the backup, and is ${state}, not held`);
+      const { state, keptIn } = items.find(each => each.uri === item.uri) ?? {};
+      const lastOut = listed.findLast(each => each.uri === item.uri && each.revision < item.revision && !each.withdrawn);
+      if (covers && known.after(entry).length === 0 && !known.mayHaveEnded(entry, endOfBackup(backups, covers))) check(24, keptIn && state === (lastOut?.words ? 'released' : 'held'), () => `${name(entry)} was under embargo in the backup, and is ${state}, not held`);
       if (covers) continue;
       check(18, item.conflictsWith.length === 0, () => `${name(entry)} has a rival, though no disks were lost`, 0);
       if (known.after(entry).length === 0) check(18, (state === 'killed') === (entry.kind === 'kill') && (state === 'held') === (entry.kind === 'hold'), () => `${name(entry)} is the latest, and its item is ${state}`, 0);

@@ -1,5 +1,6 @@
 import { isShortened } from "../laptop/embargo";
 import { EMBARGO_TIME_RULE, timeIn } from "../laptop/embargo-time";
+import { LANGUAGE_RULE, mayBeLanguage } from "../laptop/language";
 import { isSection, type Story } from "../laptop/story";
 import type { StoryState } from "../laptop/story-state";
 import { DENIED } from "../laptop/subscription";
@@ -117,6 +118,7 @@ export class ClientStory implements api.Story {
   setField(name: api.Field, value: string): void {
     checkTypes([], [name, value]);
     if (isSection(name)) throw new RangeError(`the ${name} is no field: edit it as a section`);
+    if (name === "language" && !mayBeLanguage(value)) throw new RangeError(LANGUAGE_RULE);
     const story = this.#editable;
     const old = this.field(name);
     if (name === "embargo") this.#checkEmbargo(old, value);

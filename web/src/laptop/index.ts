@@ -57,6 +57,7 @@ export {
 export { type Network, webSockets } from "./connection/network";
 export { HALF_TYPED, isShortened } from "./embargo";
 export { EMBARGO_TIME_RULE, timeIn } from "./embargo-time";
+export { LANGUAGE_RULE, mayBeLanguage } from "./language";
 export { Laptop, type LaptopOptions } from "./laptop";
 export type { Person } from "./presence";
 export { isRemake, Remakes } from "./remakes";

@@ -58,6 +58,23 @@ test("a story that is given a desk and an assignee is in their lists, which keep
   await ben.page.getByText("1 in all").waitFor();
 });
 
+test("a language that is no tag is not set, and its writer is told", async () => {
+  const ana = await arrive("ana");
+  await ana.type("The ferry sank.");
+  const enter = async (language: string) => {
+    await ana.button("Desk: none").click();
+    await ana.page.getByRole("dialog").getByLabel("Language").fill(language);
+    await ana.page.keyboard.press("Escape");
+  };
+
+  await enter("English");
+  await ana.page.getByRole("dialog", { name: "The language is unchanged" }).waitFor();
+  await ana.page.keyboard.press("Escape");
+
+  await enter("en-GB");
+  await ana.button("Desk: none · en-GB").waitFor();
+});
+
 test("going back from a story returns to its place in the list", async () => {
   for (let i = 0; i < 25; i++) {
     const url = `${cluster.node(0).url}/api/stories/${story}-${i}/text`;

@@ -178,6 +178,7 @@ test("a state or an embargo that would not count is refused", async () => {
 
     expect(() => story.setField("state", "spiked")).toThrow("only an editor");
     expect(() => story.setField("state", "done")).toThrow(RangeError);
+    expect(() => story.setField("language", "en_GB")).toThrow("a language is a tag");
     expect(() => story.setField("embargo", "2098-05-01T06:00:00Z")).toThrow("only an editor");
     expect(story.unsaved).toBe(unsaved);
   });

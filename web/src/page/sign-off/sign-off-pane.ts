@@ -135,7 +135,7 @@ export class SignOffPane implements Pane {
   }
 
   #card(item: ItemHistory): HTMLElement {
-    const { state, until, head, signOffs } = item;
+    const { state, until, keptIn, head, signOffs } = item;
     const before = signOffs.findLast((it) => it.revision < head.revision && !it.withdrawn);
     const stillOut = before?.words ? before : undefined;
     return element(
@@ -150,15 +150,14 @@ export class SignOffPane implements Pane {
       element("p", { class: "item-title", dir: "auto" }, ...withInvisibleBadges(titleOf(item))),
       element("p", { class: "remark" }, extentOf(item)),
       until !== null && element("p", { class: "until" }, `Until ${zonedTime(new Date(until))}`),
-      until !== null &&
+      (until !== null || (keptIn && state === "released")) &&
         stillOut &&
         element("p", {}, `Version ${stillOut.revision} is out meanwhile.`),
-      state === "held" &&
-        head.words !== null &&
+      keptIn &&
         element(
           "p",
           { class: "warning" },
-          "The desk has been restored, and may have lost a kill of this version. It stays in until an editor releases it.",
+          "The desk has been restored, and may have lost a kill of this version. It stays in until an editor sends it again.",
         ),
       element("div", { class: "card-actions" }, ...(this.#maySign ? this.#itemActions(item) : [])),
       element(

@@ -51,6 +51,8 @@ export interface Item {
   until: string | null;
   /** The sign-offs that were stopped as their embargo ended, and that clients may have had. */
   tooLate: string[];
+  /** Whether `latest` has words that stay in since a restore. Earlier words may still be out. */
+  keptIn: boolean;
 }
 
 export interface Listing {

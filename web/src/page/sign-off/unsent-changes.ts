@@ -32,7 +32,11 @@ export function watchUnsentChanges(
     pause = mine;
   };
   history.onChange(() => {
-    const last = history.items?.find(({ state }) => state !== "killed")?.lastWords;
+    const item = history.items?.find(({ state }) => state !== "killed");
+    const last =
+      item?.keptIn && item.state === "released"
+        ? item.signOffs.findLast((it) => it.words && !it.withdrawn && it.id !== item.latest)
+        : item?.lastWords;
     const whole = last?.excerpt === null ? last : undefined;
     if (whole?.id === sent?.id) return;
     sent = whole;

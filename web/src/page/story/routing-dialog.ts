@@ -1,6 +1,8 @@
-import type { Story } from "../../laptop";
+import { LANGUAGE_RULE, mayBeLanguage, type Story } from "../../laptop";
+import { ask } from "../confirm-dialog";
 import { openDialog } from "../dialog";
 import { button, element, fill, say } from "../element";
+import { quoted } from "../format";
 import { fetchTopics, type Topic, topicOptions } from "../topics";
 
 const LINES = { desk: "Desk", assignee: "Assignee", language: "Language" } as const;
@@ -26,13 +28,18 @@ function showRouting(story: Story, readOnly: boolean): void {
     const input = element("input", { dir: "auto", placeholder: EXAMPLES[name] });
     let shown = story.field(name);
     input.value = shown;
+    const problem = element("span", { class: "warning", role: "alert", hidden: "" });
     const store = () => {
       const value = input.value.trim().toWellFormed();
-      if (value !== shown.trim()) story.setField(name, value);
+      const isChanged = value !== shown.trim();
+      problem.hidden = !isChanged || name !== "language" || mayBeLanguage(value);
+      say(problem, problem.hidden ? "" : `${quoted(value)} was not set, because ${LANGUAGE_RULE}.`);
+      if (!problem.hidden) return;
+      if (isChanged) story.setField(name, value);
       shown = value;
     };
     input.addEventListener("change", store);
-    return { store, label: element("label", { class: "reason" }, LINES[name], input) };
+    return { store, problem, label: element("label", { class: "reason" }, LINES[name], input) };
   });
   const subjects = element("div", { class: "subjects", role: "group", "aria-label": "Subjects" });
   const choice = element("select", {}, element("option", { value: "" }, "Choose…"));
@@ -50,7 +57,7 @@ function showRouting(story: Story, readOnly: boolean): void {
   const controls = element(
     "fieldset",
     { class: "routing-fields" },
-    ...lines.map(({ label }) => label),
+    ...lines.flatMap(({ label, problem }) => [label, problem]),
     element("label", { class: "reason" }, "Subject", choice),
     button({ class: "button" }, add, "Add the subject"),
     subjects,
@@ -61,7 +68,10 @@ function showRouting(story: Story, readOnly: boolean): void {
     "close",
     () => {
       stop();
-      for (const { store } of lines) store();
+      for (const { store, problem } of lines) {
+        store();
+        if (!problem.hidden) void ask("The language is unchanged", [problem.textContent], "Close");
+      }
     },
   );
   showSubjects();

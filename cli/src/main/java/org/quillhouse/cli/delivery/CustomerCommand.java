@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.cli.common.FolderOption;
+import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.delivery.DeliveryRoutes;
 import org.quillhouse.node.signoff.customer.Customer;
 import picocli.CommandLine.Command;
@@ -70,6 +71,9 @@ public final class CustomerCommand {
 
     @Override
     public void run() {
+      if (desks.stream().anyMatch(it -> it.contains(","))) {
+        throw new SetupException("give each desk by itself, with no commas");
+      }
       var terms =
           new Customer.Terms(
               name,

@@ -19,6 +19,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +58,7 @@ final class DeliverySource {
   private final Tokens tokens;
   private final Map<String, FutureTask<Optional<HttpResponse<byte[]>>>> items =
       new ConcurrentHashMap<>();
-  private final Map<PushPermit.Claim, FutureTask<Optional<Granted>>> permits =
-      new ConcurrentHashMap<>();
+  private final Map<String, FutureTask<Optional<Granted>>> permits = new ConcurrentHashMap<>();
   private volatile int lastToAnswer;
 
   DeliverySource(ClusterFolder folder) {
@@ -134,13 +135,17 @@ final class DeliverySource {
   }
 
   /// Empty if no node grants one.
-  Optional<Granted> permit(PushPermit.Claim claim) throws InterruptedException {
+  Optional<Granted> permit(String customer, Supplier<PushPermit.Claim> claim)
+      throws InterruptedException {
+    PushPermit.Claim first = claim.get();
     return shared(
         permits,
-        claim,
+        first.id() + " " + first.memory(),
+        answer -> answer.stream().noneMatch(it -> it.permit.unclaimed().contains(customer)),
         () -> {
           long askedMillis = Daemons.nowMillis();
-          return send(DeliveryRoutes.PERMITS, claim, Duration.ofMillis(PushPermit.VALID_MILLIS))
+          return send(
+                  DeliveryRoutes.PERMITS, claim.get(), Duration.ofMillis(PushPermit.VALID_MILLIS))
               .map(it -> new Granted(Json.readAnswer(it.body(), PushPermit.class), askedMillis));
         });
   }
@@ -152,6 +157,7 @@ final class DeliverySource {
     return shared(
         items,
         path,
+        _ -> true,
         () -> {
           Optional<HttpResponse<byte[]>> answer = send(path, null, TIMEOUT, 404, 410);
           return answer.isPresent() || !push.kind().hasWords()
@@ -160,21 +166,29 @@ final class DeliverySource {
         });
   }
 
-  private static <K, V> V shared(Map<K, FutureTask<V>> recent, K key, Callable<V> request)
+  /// @param isOfUse must hold for any answer to `request` itself
+  private static <V> V shared(
+      Map<String, FutureTask<V>> recent, String key, Predicate<V> isOfUse, Callable<V> request)
       throws InterruptedException {
-    var own = new FutureTask<>(request);
-    FutureTask<V> earlier = recent.putIfAbsent(key, own);
-    if (earlier == null) {
-      Daemons.start(() -> {
-        own.run();
-        Thread.sleep(SHARE_MILLIS);
-        recent.remove(key);
-      });
-    }
-    try {
-      return Objects.requireNonNullElse(earlier, own).get();
-    } catch (ExecutionException e) {
-      throw new IllegalStateException("could not fetch " + key, e);
+    while (true) {
+      var own = new FutureTask<>(request);
+      FutureTask<V> earlier = recent.putIfAbsent(key, own);
+      if (earlier == null) {
+        Daemons.start(() -> {
+          own.run();
+          Thread.sleep(SHARE_MILLIS);
+          recent.remove(key, own);
+        });
+      }
+      try {
+        V answer = Objects.requireNonNullElse(earlier, own).get();
+        if (earlier == null || isOfUse.test(answer)) {
+          return answer;
+        }
+        recent.remove(key, earlier);
+      } catch (ExecutionException e) {
+        throw new IllegalStateException("could not fetch " + key, e);
+      }
     }
   }
 

@@ -3,6 +3,7 @@ package org.quillhouse.cli.delivery;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
 import org.quillhouse.node.delivery.PushPermit;
 import org.quillhouse.node.signoff.FeedRoutes.Push;
 
@@ -19,6 +20,7 @@ final class PostedItem {
   private final long deliverer;
   private final long memory;
   private final Map<String, Last> lastByCustomer = new HashMap<>();
+  private final Map<String, String> nextIdByCustomer = new HashMap<>();
   private final Map<String, Claimed> waitingByCustomer = new HashMap<>();
 
   PostedItem(long deliverer, long memory) {
@@ -26,8 +28,18 @@ final class PostedItem {
     this.memory = memory;
   }
 
-  PushPermit.Claim claimOf(Push push) {
-    return new PushPermit.Claim(push.story(), push.id(), deliverer, memory);
+  /// @param push is the first revision that `customer` is still owed
+  synchronized PushPermit.Claim claimOf(String customer, Push push) {
+    nextIdByCustomer.put(customer, push.id());
+    var ready = new TreeSet<String>();
+    nextIdByCustomer.forEach((name, id) -> {
+      Last last = lastByCustomer.get(name);
+      if (id.equals(push.id())
+          || (last != null && last.isTaken && last.push.revision() == push.revision() - 1)) {
+        ready.add(name);
+      }
+    });
+    return new PushPermit.Claim(push.story(), push.id(), deliverer, memory, ready);
   }
 
   /// Whether the customer has taken it, or may have taken a later revision.

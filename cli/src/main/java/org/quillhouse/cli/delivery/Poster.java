@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.quillhouse.node.delivery.PushPermit;
 import org.quillhouse.node.signoff.FeedRoutes.Push;
@@ -42,8 +43,9 @@ final class Poster {
     if (item.isPast(customer, push)) {
       return new Outcome.LeftOut();
     }
+    Supplier<PushPermit.Claim> claim = () -> item.claimOf(customer, push);
     DeliverySource.Granted granted =
-        hasTurn.getAsBoolean() ? source.permit(item.claimOf(push)).orElse(null) : null;
+        hasTurn.getAsBoolean() ? source.permit(customer, claim).orElse(null) : null;
     if (granted == null) {
       return NOT_YET;
     } else if (!granted.permit().targets().containsKey(customer)
@@ -70,7 +72,7 @@ final class Poster {
   private Outcome post(
       String customer, PushPermit.Target target, Push push, PostedItem item, byte[] body)
       throws InterruptedException {
-    var lease = new Lease(customer, target, item.claimOf(push));
+    var lease = new Lease(customer, target, item.claimOf(customer, push));
     lease.renew();
     if (!lease.isValid()) {
       return NOT_YET;
@@ -119,7 +121,7 @@ final class Poster {
     void renew() throws InterruptedException {
       boolean isLong = Daemons.nowMillis() - beganMillis > LONG_UPLOAD_MILLIS;
       source
-          .permit(claim)
+          .permit(customer, () -> claim)
           .filter(it -> target.equals(it.permit().targets().get(customer)))
           .filter(it -> !(isLong && it.permit().overtaken().contains(customer)))
           .ifPresent(it -> endMillis = it.askedMillis() + PushPermit.VALID_MILLIS);

@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
@@ -50,7 +49,6 @@ public final class DeliveryRoutes implements Feature {
 
   private static final Duration CLOCK_MARGIN = ClockSkew.DIFFER_BY_AT_MOST.multipliedBy(2);
   private static final int MAX_NAMES = 200;
-  private static final Pattern UNSEEN_EDGE = Pattern.compile("^[\\p{Z}\\p{Cf}]|[\\p{Z}\\p{Cf}]$");
 
   public record Provider(String name) {}
 
@@ -161,8 +159,9 @@ public final class DeliveryRoutes implements Feature {
   private ApiResponse permit(ApiRequest request) throws InterruptedException, CoreBusyException {
     PushPermit.Claim claim = request.json(PushPermit.Claim.class);
     check(
-        Stream.of(claim.story(), claim.id()).allMatch(it -> it != null && Names.isValid(it)),
-        "A claim names a story and a sign-off.");
+        claim.ready() != null
+            && Stream.of(claim.story(), claim.id()).allMatch(it -> it != null && Names.isValid(it)),
+        "A claim names a story, a sign-off and who is ready for it.");
     FeedAfterRebuilds.Current wire = feeds.current();
     return ApiResponse.json(
         new PushPermits(wire.store(), wire.feed())
@@ -193,12 +192,8 @@ public final class DeliveryRoutes implements Feature {
         "A purchase has at most " + MAX_NAMES + " desks, languages and subjects.");
     bought.desks().forEach(DeliveryRoutes::checkName);
     check(
-        Stream.concat(Stream.of(terms.name()), bought.desks().stream())
-            .noneMatch(UNSEEN_EDGE.asPredicate()),
-        "A name or a desk cannot begin or end with a space, or an invisible character.");
-    check(
-        bought.desks().stream().noneMatch(it -> it.contains(",")),
-        "A desk has no comma. Give each desk by itself.");
+        DeskFields.trimmed(terms.name()).equals(terms.name()),
+        "A name cannot begin or end with a space, or an invisible character.");
     check(
         bought.languages().stream().allMatch(DeskFields::isLanguageTag),
         "A language is a tag such as en or pt-BR.");

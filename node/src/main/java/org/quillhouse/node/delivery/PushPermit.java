@@ -8,16 +8,22 @@ import java.util.Set;
 ///
 /// @param targets by the customers' names
 /// @param overtaken those of them that are owed a later revision too
+/// @param unclaimed those who are owed it, and must ask again as [Claim#ready]
 /// @param isFinal whether all other customers are to go without it. Otherwise they must ask again.
 /// @param rivalRevision the highest earlier one that another deliverer has claimed, or 0. That
 ///   one's permit may still be valid.
 public record PushPermit(
-    Map<String, Target> targets, Set<String> overtaken, boolean isFinal, int rivalRevision) {
+    Map<String, Target> targets,
+    Set<String> overtaken,
+    Set<String> unclaimed,
+    boolean isFinal,
+    int rivalRevision) {
   public static final long VALID_MILLIS = 2_000;
 
   /// @param deliverer drawn each time that one takes the turn
   /// @param memory drawn each time that it begins to remember what it has posted of this item
-  public record Claim(String story, String id, long deliverer, long memory) {}
+  /// @param ready the customers who are owed no earlier revision any more
+  public record Claim(String story, String id, long deliverer, long memory, Set<String> ready) {}
 
   public record Target(String url, String format, String secret) {}
 }

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
@@ -195,8 +196,18 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
 
   /// The latest rebuild that may have given up some of this shard's saved edits.
   public Loss lastLossIn(int shard) {
+    return lastLossWhere(shards -> shards.get(shard));
+  }
+
+  /// The same for any shard.
+  public Loss lastLoss() {
+    return lastLossWhere(_ -> true);
+  }
+
+  private Loss lastLossWhere(Predicate<BitSet> isWanted) {
     return quorum.orders().under(SHARDS).entrySet().stream()
-        .filter(it -> BitSet.valueOf(Base64.getDecoder().decode(it.getValue().value())).get(shard))
+        .filter(
+            it -> isWanted.test(BitSet.valueOf(Base64.getDecoder().decode(it.getValue().value()))))
         .map(it ->
             new Loss(it.getValue().epochSeconds(), Instant.parse(it.getKey().split("/", -1)[0])))
         .max(Comparator.comparingLong(Loss::rebuild))

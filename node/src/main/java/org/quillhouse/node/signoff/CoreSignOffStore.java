@@ -100,8 +100,25 @@ record CoreSignOffStore(
 
   @Override
   public List<String> emptyStoryOnEachSetOfHomes() throws InterruptedException, CoreBusyException {
+    return core.ask(this::probeOfEachSet);
+  }
+
+  /// Begins to look for homes that are stalled, for as long as the core runs.
+  void surveyStalls() {
+    var survey =
+        new StallSurvey(
+            core,
+            () -> node.isReady() ? probeOfEachSet() : List.of(),
+            story -> hasTwoHomesInReach(node, story),
+            (story, answer) ->
+                log.read(story, it -> answer.accept(!(it instanceof ReadResult.NotNow))),
+            story -> noteStall(story, node.placementOf(story)));
+    core.execute(survey::repeat);
+  }
+
+  private List<String> probeOfEachSet() {
     var byHomes = new LinkedHashMap<List<String>, String>();
-    for (Placement placement : core.ask(() -> probes.stream().map(node::placementOf).toList())) {
+    for (Placement placement : probes.stream().map(node::placementOf).toList()) {
       byHomes.putIfAbsent(placement.names(), probes.get(placement.shard()));
     }
     return List.copyOf(byHomes.values());
@@ -130,7 +147,7 @@ record CoreSignOffStore(
               log.read(story, watch.unlessLost(story, answer, new ReadResult.NotNow<>())));
       return TextRenderer.contentOf(result).orElse(List.of());
     } catch (HttpProblem problem) {
-      noteStall(story);
+      noteStall(story, core.ask(() -> node.placementOf(story)));
       throw problem;
     }
   }
@@ -142,11 +159,15 @@ record CoreSignOffStore(
 
   /// It probes an empty story in the same shard, so one that is only too large to load delays no
   /// other.
-  private void noteStall(String story) throws InterruptedException, CoreBusyException {
+  private void noteStall(String story, Placement placement) {
     String empty = probes.get(node.sharding().of(story));
+    Set<String> homes = Set.copyOf(placement.names());
     stalled.add(
-        Set.copyOf(core.ask(() -> node.placementOf(story).names())),
-        () -> new CoreStatementStore(core, log).read(empty));
+        homes,
+        () ->
+            homes.equals(homesOf(Set.of(empty)).get(empty))
+                ? new CoreStatementStore(core, log).read(empty)
+                : List.of());
   }
 
   @Override

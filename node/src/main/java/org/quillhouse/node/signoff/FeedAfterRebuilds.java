@@ -74,7 +74,9 @@ public final class FeedAfterRebuilds {
     this.core = core;
     this.node = node;
     this.rebuilds = rebuilds;
-    store = new CoreSignOffStore(core, node, log, news, quota, heapBudget, rebuilds);
+    var own = new CoreSignOffStore(core, node, log, news, quota, heapBudget, rebuilds);
+    own.surveyStalls();
+    store = own;
     listing = new ClusterListing(core, node, others);
     returnedDisk = new ReturnedDisk(listing, rebuilds);
     current = feedAfter(Rebuilds.NONE);

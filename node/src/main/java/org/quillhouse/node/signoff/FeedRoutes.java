@@ -135,7 +135,16 @@ public final class FeedRoutes implements Feature {
     var items = new ArrayList<Push>();
     Map<String, SignOffs> ledgers = ledgersOf(page.items());
     Instant caughtUpAt = Instant.ofEpochSecond(numberIn(request, "caught-up"));
-    for (SignOffSummary item : RevisionOrder.withoutGaps(page.items(), ledgers, caughtUpAt)) {
+    var listed = new ArrayList<>(page.items());
+    for (SignOffSummary item : page.items()) {
+      SignOffs signOffs = Objects.requireNonNull(ledgers.get(item.story()));
+      signOffs
+          .standingAfter(item.id(), clock.instant())
+          .filter(it ->
+              pushed.stream().anyMatch(to -> records.mayHaveChangedSince(to.terms().name(), it)))
+          .forEach(it -> listed.add(signOffs.summaryOf(it)));
+    }
+    for (SignOffSummary item : RevisionOrder.withoutGaps(listed, ledgers, caughtUpAt)) {
       var entitlement =
           Entitlement.to(item.id(), Objects.requireNonNull(ledgers.get(item.story())));
       Set<String> owed =

@@ -61,7 +61,8 @@ record OutsidersView(SignOffs signOffs, String user) {
         last.id(),
         waitsUnseen ? WireItem.State.RELEASED : item.state(),
         waitsUnseen ? null : item.until(),
-        item.tooLate().stream().filter(this::mayFollow).toList());
+        item.tooLate().stream().filter(this::mayFollow).toList(),
+        item.keptIn() && item.latest().equals(last.id()));
   }
 
   private boolean mayBeOut(String id) {

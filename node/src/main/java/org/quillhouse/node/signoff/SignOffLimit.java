@@ -41,12 +41,11 @@ record SignOffLimit(long wordsWeight, long keptWeight) {
       return;
     }
     WireItem.@Nullable State state =
-        request.follows() == null
-            ? null
-            : signOffs
-                .find(request.follows())
-                .map(it -> signOffs.itemOf(it.id(), now).state())
-                .orElse(null);
+        request
+            .followedIdIn(signOffs)
+            .flatMap(signOffs::find)
+            .map(it -> signOffs.itemOf(it.id(), now).state())
+            .orElse(null);
     boolean stopsAnItem =
         state != WireItem.State.KILLED
             && (request.kind() == SignOffKind.KILL

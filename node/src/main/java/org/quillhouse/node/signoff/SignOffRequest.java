@@ -13,11 +13,13 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.BodyLimits;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.node.signoff.item.WireRules;
+import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.EmbargoTime;
 import org.quillhouse.text.edit.Edit;
 import tools.jackson.core.JacksonException;
@@ -85,23 +87,35 @@ record SignOffRequest(
         story, by, signedAt, kind, follows, shortenedWords(), reasonOrEmpty());
   }
 
-  /// The sign-off that it follows, unless it is a first release.
-  Optional<SignOffRecord> followedIn(SignOffs signOffs) {
-    if (follows == null) {
-      return Optional.empty();
+  /// The id of the sign-off that it follows, unless it is a first release. A hold or a kill may
+  /// give its item's `uri`, which stands for the first release.
+  Optional<String> followedIdIn(SignOffs signOffs) {
+    return Optional.ofNullable(follows)
+        .map(it -> kind.hasWords() ? it : signOffs.firstReleaseIn(it).orElse(it));
+  }
+
+  /// The sign-off that it follows. Empty for a first release, or if it names by its `uri` an item
+  /// that `loss` may have taken. A lost sign-off's id would not say which item is meant.
+  Optional<SignOffRecord> followedIn(SignOffs signOffs, Rebuilds.Loss loss) {
+    Optional<String> id = followedIdIn(signOffs);
+    Optional<SignOffRecord> followed = id.flatMap(signOffs::find);
+    boolean mayBeLost = !kind.hasWords() && !loss.equals(Rebuilds.Loss.NEVER);
+    if (id.isPresent() && followed.isEmpty() && (!mayBeLost || id.get().equals(follows))) {
+      throw new HttpProblem(
+          422,
+          "This story has no such sign-off to follow."
+              + (mayBeLost ? " If it has been lost, give its item's uri instead." : ""));
     }
-    return Optional.of(
-        signOffs
-            .find(follows)
-            .orElseThrow(() -> new HttpProblem(422, "This story has no such sign-off to follow.")));
+    return followed;
   }
 
   /// Whether it is a hold or a kill of an item that is killed.
   boolean changesNothingIn(SignOffs signOffs) {
     return !kind.hasWords()
-        && follows != null
-        && signOffs.ids().contains(follows)
-        && signOffs.isKilled(follows);
+        && followedIdIn(signOffs)
+            .filter(signOffs.ids()::contains)
+            .filter(signOffs::isKilled)
+            .isPresent();
   }
 
   /// For words only. A hold or a kill is never too old.
@@ -129,7 +143,8 @@ record SignOffRequest(
       long rebuild) {
     Instant now = rules.now();
     String key = key(signOffs.story(), by);
-    Optional<SignOffRecord> followed = followedIn(signOffs);
+    Optional<SignOffRecord> followed = followedIn(signOffs, rules.loss());
+    Optional<String> followedId = followedIdIn(signOffs);
     var signOff =
         new SignOffRecord(
             SignOffRecord.FORMAT,
@@ -139,9 +154,13 @@ record SignOffRequest(
             by,
             signedAt,
             kind,
-            follows,
-            followed.map(SignOffRecord::origin).orElse(new SignOffRecord.Origin(key, signedAt)),
-            followed.map(it -> rules.revisionAfter(signOffs, it)).orElse(1),
+            followedId.orElse(null),
+            followed
+                .map(SignOffRecord::origin)
+                .orElse(new SignOffRecord.Origin(followedId.orElse(key), signedAt)),
+            followed
+                .map(it -> rules.revisionAfter(signOffs, it))
+                .orElse(follows == null ? 1 : rules.revisionAboveLost()),
             words == null || proof == null ? null : words.shortened().withHtml(proof.html()),
             proof == null ? new TreeMap<>() : proof.fields(),
             reasonOrEmpty(),
@@ -150,6 +169,10 @@ record SignOffRequest(
             rebuild);
     if (proof != null) {
       checkEmbargo(signOff, proof.presentFields(), now);
+      if (!DeskFields.mayBeLanguage(proof.fields().getOrDefault(DeskFields.LANGUAGE, "").strip())) {
+        // No buyer of its language would get it.
+        throw new HttpProblem(422, "It cannot be sent, because " + DeskFields.LANGUAGE_RULE + ".");
+      }
     }
     if (signOff.encode().getBytes(UTF_8).length > MAX_RECORD_BYTES) {
       throw new HttpProblem(422, "The fields and the reason are too long.");

@@ -73,7 +73,7 @@ record Signing(
 
   /// A hold or a kill of a killed item needs no verdict, and is answered with the kill.
   private SignOffSummary killOf(SignOffs signOffs, SignOffRequest request) {
-    String followed = Objects.requireNonNull(request.follows());
+    String followed = request.followedIdIn(signOffs).orElseThrow();
     return signOffs.summaryOf(signOffs.itemOf(followed, clock.instant()).latest());
   }
 
@@ -82,7 +82,7 @@ record Signing(
       throws InterruptedException, CoreBusyException {
     SignOffRequest request = attempt.request;
     EarlierRefusals.check(store, List.of(known.story(), attempt.draft), attempt.user, request);
-    Optional<SignOffRecord> followed = request.followedIn(known);
+    Optional<SignOffRecord> followed = request.followedIn(known, store.lastLossOf(known.story()));
     limit.check(request, attempt.user, known, clock.instant());
     SignedText words = request.words();
     if (words == null) {

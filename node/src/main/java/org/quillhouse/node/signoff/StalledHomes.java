@@ -14,16 +14,13 @@ import org.quillhouse.node.signoff.feed.FeedLanes;
 final class StalledHomes {
   private static final Duration PAUSE = Duration.ofMillis(100);
 
-  /// Then the next request finds out afresh, so no thread outlives the need for it.
-  private static final int MOST_PROBES = 25;
-
   private final Set<Set<String>> stalled = ConcurrentHashMap.newKeySet();
 
   boolean contains(Set<String> homes) {
     return stalled.contains(homes);
   }
 
-  /// @param probe reads a small story from those homes
+  /// @param probe reads a small story from those homes, unless it has left them
   void add(Set<String> homes, ConcurrencyLimit.Work<?> probe) {
     if (stalled.add(homes)) {
       Thread.startVirtualThread(() -> watch(homes, probe));
@@ -32,7 +29,7 @@ final class StalledHomes {
 
   private void watch(Set<String> homes, ConcurrencyLimit.Work<?> probe) {
     try {
-      for (int i = 0; i < MOST_PROBES && FeedLanes.unlessDown(probe).isEmpty(); i++) {
+      while (FeedLanes.unlessDown(probe).isEmpty()) {
         Thread.sleep(PAUSE);
       }
     } catch (InterruptedException _) {

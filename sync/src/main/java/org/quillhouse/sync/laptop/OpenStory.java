@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
+import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.EmbargoTime;
 import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.StoryState;
@@ -77,6 +78,8 @@ public final class OpenStory {
     }
     if (name.equals(Embargoes.FIELD) && !EmbargoTime.mayBeEntered(value)) {
       throw new IllegalArgumentException(EmbargoTime.RULE);
+    } else if (name.equals(DeskFields.LANGUAGE) && !DeskFields.mayBeLanguage(value)) {
+      throw new IllegalArgumentException(DeskFields.LANGUAGE_RULE);
     }
     if (name.equals(Embargoes.FIELD)
         && !localStory.mayBeEditor()

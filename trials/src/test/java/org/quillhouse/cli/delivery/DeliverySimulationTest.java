@@ -2,6 +2,7 @@ package org.quillhouse.cli.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -31,7 +32,8 @@ class DeliverySimulationTest {
   private static final int MOST_TRANSIT_MILLIS = 400;
 
   @Test
-  void noCustomerIsPostedAnOldRevisionAfterANewOneAndEachEndsWithTheLatest() throws Exception {
+  void noCustomerIsPostedAnOldRevisionAfterANewOneAndEachGetsAllThatItDoesNotRefuse()
+      throws Exception {
     for (int seed = 0; seed < 30; seed++) {
       new Run(seed).play();
     }
@@ -46,6 +48,7 @@ class DeliverySimulationTest {
     private final List<Push> feed = new ArrayList<>();
     private final Map<String, SignOffSummary> liveByStory = new HashMap<>();
     private final Map<String, List<Integer>> received = new TreeMap<>();
+    private final Map<String, Integer> refusals = new HashMap<>();
     private final List<Post> posts = new ArrayList<>();
     private long nowMillis;
     private boolean hasFaults = true;
@@ -84,6 +87,16 @@ class DeliverySimulationTest {
               .as("seed %d: %s", seed, item)
               .isSorted()
               .endsWith(revision));
+      for (Push push : feed) {
+        if (!push.kind().hasWords() || !wire.signOffsOf(push.story()).isKilled(push.id())) {
+          CUSTOMERS.stream()
+              .filter(name -> refusals.getOrDefault(name + push.id(), 0) < 3)
+              .forEach(name ->
+                  assertThat(received.get(name + push.uri()))
+                      .as("seed %d: all that %s is owed", seed, name)
+                      .contains(push.revision()));
+        }
+      }
     }
 
     private boolean oneIn(int count) {
@@ -167,6 +180,7 @@ class DeliverySimulationTest {
             if (nowMillis >= validUntilMillis) {
               end(new Outcome.NotYet(0));
             } else if (oneIn(5)) {
+              refusals.merge(name + attempt.push().id(), 1, Integer::sum);
               end(new Outcome.Failed(Outcome.Fault.REFUSED, "", 0));
             } else {
               go(Phase.IN_TRANSIT, random.nextInt(MOST_TRANSIT_MILLIS));
@@ -196,7 +210,9 @@ class DeliverySimulationTest {
         }
         PushPermit permit =
             new PushPermits(node, node.feed)
-                .grant(item.claimOf(attempt.push()), () -> new CustomerRecords(records, true));
+                .grant(
+                    item.claimOf(name, attempt.push()),
+                    () -> new CustomerRecords(records, true, Instant.MIN));
         validUntilMillis = nowMillis + PushPermit.VALID_MILLIS;
         item.tryBegin(name, attempt, permit, nowMillis)
             .ifPresentOrElse(

@@ -2,6 +2,8 @@ package org.quillhouse.node.signoff;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -120,10 +122,92 @@ class EntitlementTest {
     assertThat(times.delayed).isZero();
   }
 
+  @Test
+  void aLanguageMatchesByEachOfItsPrefixes() {
+    FakeWire.Ask ask = wire.release("ferry");
+    ask.fields.put("language", "zh-Hant-TW");
+    SignOffSummary item = wire.sign(ask);
+
+    assertThat(List.of("zh", "zh-Han", "zh-Hant", "zh-Hans", "zh-TW", "zh-Hant-TW"))
+        .filteredOn(it -> gets(buying(new Purchase(List.of(), List.of(it), List.of())), item))
+        .containsExactly("zh", "zh-Hant", "zh-Hant-TW");
+  }
+
+  @Test
+  void wordsWhoseLanguageIsNoTagAreRefused() {
+    FakeWire.Ask ask = wire.release("ferry");
+    ask.fields.put("language", "en_GB");
+
+    assertThat(wire.node().statusOf(ask)).isEqualTo(422);
+  }
+
+  @Test
+  void aDeskMatchesWhateverIsUnseenAtItsEnds() {
+    assertThat(gets(buying(desk("sport\u00a0")), sign(wire.release("final"), "\ufeffSport")))
+        .isTrue();
+  }
+
+  @Test
+  void aLateBuyerThatGetsDelayedWordsGetsTheCorrectionThatItHadPassed() {
+    FakeWire.Customer times = wire.customer();
+    FakeWire.Ask release = wire.release("riot");
+    release.fields.put("desk", "sport");
+    var corrections = new ArrayList<String>();
+    // A first attempt is held up, and files the release again long after a second.
+    wire.node()
+        .beforeWrite(
+            0,
+            () -> {
+              SignOffSummary correction =
+                  sign(wire.next(SignOffKind.CORRECTION, wire.sign(release)), "sport");
+              corrections.add(correction.id());
+              sign(wire.next(SignOffKind.UPDATE, correction), "world");
+              times.readership = readerOf("markets", true);
+              assertThat(times.poll()).isEmpty();
+            })
+        .sign(release);
+
+    Customer buyer =
+        buying(desk("sport"), new Customer.Past(desk("markets"), wire.now.plusSeconds(1)));
+    times.readership = readerOf(buyer, true, Instant.MIN);
+
+    assertThat(times.idsAt(wire.now)).containsExactly(release.id(), corrections.getFirst());
+  }
+
+  @Test
+  void afterTheRecordsAloneAreRebuiltEverybodyGetsALaterKillOfAnOlderItem() {
+    SignOffSummary older = sign(wire.release("crush"), "sport");
+    wire.sign(wire.next(SignOffKind.KILL, sign(wire.release("crush"), "sport")));
+    wire.now = wire.now.plusSeconds(60);
+    FakeWire.Customer times = wire.customer();
+    times.readership = readerOf(buying(desk("world")), true, wire.now);
+
+    wire.sign(wire.next(SignOffKind.KILL, sign(wire.release("crush"), "sport")));
+    SignOffSummary kill = wire.sign(wire.next(SignOffKind.KILL, older));
+
+    assertThat(times.idsAt(wire.now)).containsExactly(kill.id());
+  }
+
+  @Test
+  void anUpdateOfACorrectionThatARestoreKeptInGoesToAllWhoWereOwedThat() {
+    SignOffSummary first = sign(wire.release("riot"), "sport");
+    SignOffSummary correction =
+        sign(wire.next(SignOffKind.CORRECTION, first).until(FakeWire.EMBARGO), "world");
+    wire.restore(wire.snapshot());
+
+    assertThat(
+            gets(buying(desk("sport")), sign(wire.next(SignOffKind.UPDATE, correction), "world")))
+        .isTrue();
+  }
+
   private static Readership readerOf(String desk, boolean isConfirmed) {
+    return readerOf(buying(desk(desk)), isConfirmed, Instant.MIN);
+  }
+
+  private static Readership readerOf(Customer customer, boolean isConfirmed, Instant lostAt) {
     var records =
-        new CustomerRecords(new TreeMap<>(Map.of("times", buying(desk(desk)))), isConfirmed);
-    return () -> (id, signOffs) -> records.shareOf("times", Entitlement.to(id, signOffs));
+        new CustomerRecords(new TreeMap<>(Map.of("times", customer)), isConfirmed, lostAt);
+    return () -> records.ruleFor("times");
   }
 
   private SignOffSummary sign(FakeWire.Ask ask, String desk) {

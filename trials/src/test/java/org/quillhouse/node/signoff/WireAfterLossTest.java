@@ -289,6 +289,46 @@ class WireAfterLossTest {
   }
 
   @Test
+  void anItemThatTheBackupLacksIsKilledByItsUri() {
+    var backup = wire.snapshot();
+    SignOffSummary update = wire.sign(wire.next(UPDATE, wire.sign(wire.release("libel"))));
+    wire.now = NOON.plusSeconds(60);
+    wire.restore(backup);
+
+    assertThat(wire.node().statusOf(wire.next(KILL, update))).as("by a lost id").isEqualTo(422);
+    SignOffSummary kill = wire.sign(wire.ask("libel", "eve", KILL, update.uri(), "Untrue"));
+
+    assertThat(kill.revision()).isGreaterThan(update.revision());
+    assertThat(wire.sign(wire.ask("libel", "eve", KILL, update.uri(), "Again"))).isEqualTo(kill);
+    assertThat(customer.poll())
+        .map(it -> it.kind().word() + it.reason() + " " + it.uri())
+        .containsExactly("kill " + update.uri());
+  }
+
+  @Test
+  void withNoLossAUriNamesOnlyAnItemThatIsThere() {
+    SignOffSummary first = wire.sign(wire.release("libel"));
+    String unknown = first.uri().replace(first.id(), "0".repeat(32));
+
+    assertThat(wire.node().statusOf(wire.ask("libel", "eve", KILL, unknown, ""))).isEqualTo(422);
+    assertThat(wire.sign(wire.ask("libel", "eve", KILL, first.uri(), "")).follows())
+        .isEqualTo(first.id());
+  }
+
+  @Test
+  void anItemThatCustomersMayStillUseIsNotCalledHeld() {
+    SignOffSummary first = wire.sign(wire.release("toll"));
+    SignOffSummary correction = wire.sign(wire.next(CORRECTION, first).until(EMBARGO));
+
+    assertThat(wire.restore(wire.snapshot())).containsExactly(correction.id());
+
+    assertThat(customer.idsAt(EMBARGO)).containsExactly(first.id());
+    assertThat(wire.fetch("toll", correction.id())).isEqualTo(410);
+    assertThat(wire.itemOf(first).state()).isEqualTo(WireItem.State.RELEASED);
+    assertThat(wire.itemOf(first).keptIn()).isTrue();
+  }
+
+  @Test
   void aLaterRepairHoldsNothingThatWasSignedOffAfterTheLoss() {
     wire.sign(wire.release("rates"));
     wire.rebuildFrom(wire.snapshot(), "_");

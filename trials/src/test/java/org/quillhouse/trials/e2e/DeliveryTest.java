@@ -2,6 +2,7 @@ package org.quillhouse.trials.e2e;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -214,9 +215,9 @@ class DeliveryTest {
     assertThat(buy(admin, "sport", first).status()).as("a retry").isEqualTo(200);
     assertThat(buy(admin, "markets", second).status()).isEqualTo(200);
     assertThat(buy(admin, "sport", first).status()).as("a held-up request").isEqualTo(412);
-    for (String misread : List.of("sport,world", "sport\u00a0")) {
-      assertThat(buy(admin, misread, "").status()).isEqualTo(400);
-    }
+    assertThat(buy(admin, "mail\u00a0", "sport", "").status()).isEqualTo(400);
+    assertThatThrownBy(() -> command("customer", "set", "mail", "--desk", "sport,world"))
+        .hasMessageContaining("no commas");
   }
 
   @Test

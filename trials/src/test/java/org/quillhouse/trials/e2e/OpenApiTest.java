@@ -91,7 +91,7 @@ class OpenApiTest {
     call("post /api/delivery/turn", Map.of("deliverer", 1, "ticket", 0, "lagSeconds", 0), 200);
     call(
         "post /api/delivery/permits",
-        Map.of("story", "verdict", "id", "none", "deliverer", 1, "memory", 1),
+        Map.of("story", "verdict", "id", "none", "deliverer", 1, "memory", 1, "ready", List.of()),
         200);
     var place =
         Map.of(

@@ -42,7 +42,8 @@ final class ReleaseTest {
   void itIsOneFolderWithTheLicencesAndWithoutTheTestHarness() throws IOException {
     Path home = release.home();
     assertThat(namesIn(home.resolve(".."))).containsExactly("quillhouse-" + release.version());
-    assertThat(namesIn(home.resolve("deploy"))).contains("quillhouse@.service", "haproxy.cfg");
+    assertThat(namesIn(home.resolve("deploy")))
+        .contains("quillhouse@.service", "quillhouse-deliver.service", "haproxy.cfg");
     assertThat(home.resolve("CHANGELOG.md")).content().contains("## " + release.version());
     assertThat(namesIn(home.resolve("lib"))).noneMatch(name -> name.contains("trials"));
     assertThat(run("--help")).contains("laptops").doesNotContain("simulate");

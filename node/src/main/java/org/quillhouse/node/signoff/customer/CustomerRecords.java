@@ -1,20 +1,49 @@
 package org.quillhouse.node.signoff.customer;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.SortedMap;
 import org.quillhouse.node.signoff.feed.Readership;
+import org.quillhouse.node.signoff.item.SignOffRecord;
+import org.quillhouse.node.signoff.item.SignOffs;
 
 /// The customers' records, as one request found them.
 ///
 /// @param isConfirmed whether they have every change that was acknowledged before they were asked
 ///   for. Otherwise they are the last that this node has stored.
-public record CustomerRecords(SortedMap<String, Customer> byName, boolean isConfirmed) {
+/// @param lostAt when a restore or a rebuild may last have taken changes from them
+public record CustomerRecords(
+    SortedMap<String, Customer> byName, boolean isConfirmed, Instant lostAt) {
+  public Readership.Rule ruleFor(String user) {
+    return new Readership.Rule() {
+      @Override
+      public Readership.Share shareOf(String id, SignOffs signOffs) {
+        return CustomerRecords.this.shareOf(user, Entitlement.to(id, signOffs));
+      }
+
+      @Override
+      public boolean mayHaveChangedSince(SignOffRecord signOff) {
+        return CustomerRecords.this.mayHaveChangedSince(user, signOff);
+      }
+    };
+  }
+
+  /// Whether the user may have had another purchase since this sign-off was taken.
+  public boolean mayHaveChangedSince(String user, SignOffRecord signOff) {
+    Customer customer = byName.get(user);
+    return !isConfirmed
+        || (customer != null
+            && customer.earlier().stream().anyMatch(it -> signOff.takenAt().isBefore(it.until())));
+  }
+
   /// Records that may be old give only holds and kills, and leave nothing out.
   public Readership.Share shareOf(String user, Entitlement entitlement) {
     Customer customer = byName.get(user);
     // A node that has stored no records cannot tell who has none.
     boolean isIncluded =
-        customer == null ? isConfirmed || !byName.isEmpty() : entitlement.includes(customer);
+        customer == null
+            ? isConfirmed || !byName.isEmpty()
+            : entitlement.includes(customer) || entitlement.stopsWordsFromBefore(lostAt);
     if (isConfirmed) {
       return isIncluded ? Readership.Share.GIVEN : Readership.Share.LEFT_OUT;
     }

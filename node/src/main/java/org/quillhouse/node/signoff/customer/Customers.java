@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
@@ -22,14 +21,12 @@ import org.quillhouse.node.ledger.CachedLedger;
 import org.quillhouse.node.ledger.Ledgers;
 import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
-import org.quillhouse.node.orders.AdminWriteQuorum;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.feed.FeedLanes;
 import org.quillhouse.node.signoff.feed.Readership;
 import org.quillhouse.node.signoff.item.SignOffRecord;
-import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.node.topics.MediaTopics;
 import org.quillhouse.sync.DeskFields;
-import org.quillhouse.sync.Names;
 import org.quillhouse.sync.node.access.UserAction;
 
 /// The customers' records, and the agency's name as its items give it. For any thread but the
@@ -55,15 +52,17 @@ public final class Customers {
   private final CachedLedger<Records> ledger;
   private final StatementStore statements;
   private final MediaTopics topics;
-  private final Set<String> noted = ConcurrentHashMap.newKeySet();
+  private final UnrecordedCustomers unrecorded;
+  private final Rebuilds rebuilds;
 
-  public Customers(
-      StatementStore statements, AdminWriteQuorum quorum, MediaTopics topics, Path data) {
+  public Customers(StatementStore statements, Rebuilds rebuilds, MediaTopics topics, Path data) {
+    this.rebuilds = rebuilds;
+    unrecorded = new UnrecordedCustomers(statements, rebuilds.quorum());
     this.statements = statements;
     this.topics = topics;
     ledger =
         new CachedLedger<>(
-            "customers", new Ledgers(statements), quorum, data, Customers::recordsIn);
+            "customers", new Ledgers(statements), rebuilds.quorum(), data, Customers::recordsIn);
   }
 
   /// Has a change read now, while its homes are up. The core may call this.
@@ -83,14 +82,17 @@ public final class Customers {
   /// @param inReach fails at once for homes that are down
   public CustomerRecords current(StatementStore inReach)
       throws InterruptedException, CoreBusyException {
+    boolean areAnnounced = unrecorded.areRecordsAnnounced();
     Optional<Records> read =
-        ledger.isAnnounced()
+        areAnnounced || ledger.isAnnounced()
             ? FeedLanes.unlessDown(() -> ledger.readFrom(inReach))
             : Optional.empty();
     boolean isBehind = ledger.isBehind();
     Records records = read.orElseGet(ledger::lastKnown);
     return new CustomerRecords(
-        records.byName, read.isPresent() || (records.byName.isEmpty() && !isBehind));
+        records.byName,
+        read.isPresent() || (records.byName.isEmpty() && !isBehind && !areAnnounced),
+        rebuilds.lastLoss().at());
   }
 
   /// How many have a URL, as last read.
@@ -104,10 +106,7 @@ public final class Customers {
       return Readership.EVERYBODY;
     }
     String user = request.user();
-    return () -> {
-      CustomerRecords records = currentFor(user, inReach);
-      return (id, signOffs) -> records.shareOf(user, Entitlement.to(id, signOffs));
-    };
+    return () -> currentFor(user, inReach).ruleFor(user);
   }
 
   /// Marks a user who has no record, so that a first one does not keep from them the kills of what
@@ -116,17 +115,14 @@ public final class Customers {
   private CustomerRecords currentFor(String user, StatementStore inReach)
       throws InterruptedException, CoreBusyException {
     CustomerRecords records = current(inReach);
-    if (records.byName().containsKey(user) || !records.isConfirmed() || noted.contains(user)) {
+    if (records.byName().containsKey(user)
+        || !records.isConfirmed()
+        || unrecorded.hasMarked(user)) {
       return records;
     }
-    var _ =
-        FeedLanes.unlessDown(() -> {
-          if (inReach.read(markOf(user)).isEmpty()) {
-            inReach.enter(markOf(user), user);
-          }
-          return noted.add(user);
-        });
-    return current(inReach);
+    return unrecorded.tryMark(user, inReach)
+        ? current(inReach)
+        : new CustomerRecords(records.byName(), false, records.lostAt());
   }
 
   /// Adds the agency's name and the subjects' names to a new sign-off's fields, so that its item
@@ -157,6 +153,9 @@ public final class Customers {
   public Tagged set(
       Customer.Terms terms, boolean hasNewSecret, FeedPlace present, Consumer<String> check)
       throws InterruptedException, CoreBusyException {
+    if (ledger.readFrom(statements).byName.isEmpty()) {
+      unrecorded.announceRecords();
+    }
     var random = new byte[SECRET_BYTES];
     new SecureRandom().nextBytes(random);
     String secret = "whsec_" + Base64.getEncoder().encodeToString(random);
@@ -166,9 +165,9 @@ public final class Customers {
             terms,
             secret,
             null,
-            statements.read(markOf(name)).isEmpty()
-                ? List.of()
-                : List.of(new Customer.Past(Customer.Purchase.EVERYTHING, Customer.Past.OPEN)));
+            unrecorded.hasHadEverything(name)
+                ? List.of(new Customer.Past(Customer.Purchase.EVERYTHING, Customer.Past.OPEN))
+                : List.of());
     return ledger
         .change(it -> {
           Customer was = it.byName.getOrDefault(name, first);
@@ -187,7 +186,7 @@ public final class Customers {
   /// @param end is no earlier than any node's time
   public Customer endEarlierPurchases(String name, InstantSource end)
       throws InterruptedException, CoreBusyException {
-    boolean hasHadEverything = !statements.read(markOf(name)).isEmpty();
+    boolean hasHadEverything = unrecorded.hasHadEverything(name);
     return ledger
         .change(records -> {
           Customer was = records.tagged(name).customer;
@@ -232,10 +231,6 @@ public final class Customers {
         secret,
         terms.push().isEmpty() ? null : Objects.requireNonNullElse(was.pushFrom(), present),
         earlier);
-  }
-
-  private static String markOf(String user) {
-    return Names.INTERNAL + "polled." + SignedText.sha256Of(user);
   }
 
   private static Records recordsIn(List<String> entries) {

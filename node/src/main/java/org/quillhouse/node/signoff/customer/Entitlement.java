@@ -1,5 +1,6 @@
 package org.quillhouse.node.signoff.customer;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import org.quillhouse.node.signoff.item.SignOffRecord;
@@ -24,7 +25,14 @@ public record Entitlement(SignOffRecord signOff, Optional<List<SignOffRecord>> e
         || earlier.map(all -> all.stream().anyMatch(it -> customer.couldHaveHad(it))).orElse(true);
   }
 
-  /// Whether it does, or did by an earlier purchase.
+  /// Whether it is a hold or a kill that came after `time`, of words that came before.
+  boolean stopsWordsFromBefore(Instant time) {
+    return !signOff.kind().hasWords()
+        && !signOff.takenAt().isBefore(time)
+        && earlier.stream().flatMap(List::stream).anyMatch(it -> it.takenAt().isBefore(time));
+  }
+
+  /// Whether it [#includes] the customer, or did by an earlier purchase.
   public boolean hasIncluded(Customer customer) {
     return includes(customer) || (signOff.kind().hasWords() && customer.couldHaveHad(signOff));
   }

@@ -110,11 +110,16 @@ public final class Feed {
     // A node that was cut off may have heard of a lane only in the course of those reads.
     pollNewLanes(cursor, readership, now, polls);
 
+    var results = new TreeMap<Integer, LanePoll.Result>();
+    for (Map.Entry<Integer, Forked<LanePoll.Result>> poll : polls.entrySet()) {
+      results.put(poll.getKey(), poll.getValue().join());
+    }
+    CursorLimit.fit(results);
     var places = new TreeMap<Integer, LaneCursor>();
     var items = new LinkedHashMap<String, SignOffSummary>();
     boolean more = false;
-    for (Map.Entry<Integer, Forked<LanePoll.Result>> poll : polls.entrySet()) {
-      LanePoll.Result result = poll.getValue().join();
+    for (Map.Entry<Integer, LanePoll.Result> poll : results.entrySet()) {
+      LanePoll.Result result = poll.getValue();
       places.put(poll.getKey(), result.cursor());
       result.items().forEach(it -> items.put(it.id(), it));
       more |= result.more();

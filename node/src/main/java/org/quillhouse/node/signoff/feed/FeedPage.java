@@ -133,7 +133,8 @@ final class FeedPage {
     // The embargo schedule will bring again any that are still under embargo.
     for (String id : ids.stream().filter(it -> decided.isListedAt(it, now)).toList()) {
       var listed = new ArrayList<SignOffSummary>();
-      for (String each : withLatest(id, decided)) {
+      boolean isGiven = rule.join().shareOf(id, decided) == Readership.Share.GIVEN;
+      for (String each : isGiven ? withLatest(id, decided, rule.join()) : List.of(id)) {
         switch (rule.join().shareOf(each, decided)) {
           case GIVEN -> listed.add(decided.summaryOf(decided.forCustomers(each)).forCustomers());
           case DELAYED -> found.delayed.add(id);
@@ -145,13 +146,15 @@ final class FeedPage {
     return found;
   }
 
-  /// Lanes have no common order, so a reader may have begun before a sign-off in a spare lane and
-  /// after its hold in another. So a spare lane also lists the last of the item that is out.
-  private List<String> withLatest(String id, SignOffs signOffs) {
+  /// A reader may have passed what follows this sign-off without getting it. It may have bought the
+  /// item only since, or have begun before this in a spare lane and after that in another.
+  private List<String> withLatest(String id, SignOffs signOffs, Readership.Rule rule) {
     Stream<String> later =
-        lane.number() == FeedLane.MAIN ? Stream.empty() : signOffs.outAfter(id).stream();
-    return Stream.concat(Stream.of(id), later.filter(it -> signOffs.isListedAt(it, now)).limit(1))
-        .toList();
+        signOffs
+            .standingAfter(id, now)
+            .filter(it -> lane.number() != FeedLane.MAIN || rule.mayHaveChangedSince(it))
+            .map(SignOffRecord::id);
+    return Stream.concat(Stream.of(id), later).toList();
   }
 
   private SignOffs finish(SignOffs known, LaneCursor.Entry entry)

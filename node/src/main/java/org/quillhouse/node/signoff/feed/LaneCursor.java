@@ -12,6 +12,7 @@ import org.quillhouse.sync.Names;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
 import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.Edit;
 
 /// How far a wire system has read one [FeedLane].
 ///
@@ -28,6 +29,9 @@ record LaneCursor(
     List<Entry> delayed,
     @Nullable Overflow overflow) {
   private static final int FORMAT = 2;
+
+  /// Stands in `counts` for all authors together, in a cursor that is [#shortened].
+  private static final long ALL_AUTHORS = 0;
 
   /// With the counts of a full volume, this keeps a request's line under 4 KB.
   private static final int MAX_DELAYED_BYTES = 1_400;
@@ -69,6 +73,29 @@ record LaneCursor(
         Math.clamp((long) overflow.count + count, 0, Integer.MAX_VALUE / 2));
   }
 
+  /// The same, with only the sum of its counts. If the volume has more entries than that, it is
+  /// read again from its start.
+  LaneCursor shortened() {
+    int sum = counts.values().stream().mapToInt(it -> it).sum();
+    return counts.size() < 2
+        ? this
+        : new LaneCursor(volume, Map.of(ALL_AUTHORS, sum), schedulePlace, delayed, overflow);
+  }
+
+  /// The reverse of [#shortened]. A volume only grows, so if it has as many entries as were read,
+  /// all were.
+  LaneCursor spelledOut(List<Edit.SignOff> entries) {
+    Integer sum = counts.get(ALL_AUTHORS);
+    if (sum == null) {
+      return this;
+    }
+    var each = new TreeMap<Long, Integer>();
+    if (sum == entries.size()) {
+      entries.forEach(it -> each.put(it.author().nonce(), it.end()));
+    }
+    return new LaneCursor(volume, each, schedulePlace, delayed, overflow);
+  }
+
   int owedCount() {
     return delayed.size() + (overflow == null ? 0 : overflow.count);
   }
@@ -86,7 +113,7 @@ record LaneCursor(
 
   /// This place in the log, or `other` where that comes earlier. It is owed nothing.
   LaneCursor noFurtherThan(LaneCursor other) {
-    var both = new TreeMap<>(volume <= other.volume ? counts : other.counts);
+    var both = new TreeMap<>(volume <= other.volume ? counts : Map.<Long, Integer>of());
     if (volume == other.volume) {
       both.replaceAll((author, count) -> Math.min(count, other.counts.getOrDefault(author, 0)));
     }

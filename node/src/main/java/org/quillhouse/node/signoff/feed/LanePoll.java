@@ -31,7 +31,9 @@ record LanePoll(
   /// What an internal story that cannot be read counts for, since nobody knows what it holds.
   static final int UNKNOWN_ITEMS = FeedLog.FULL_ENTRIES;
 
-  record Result(List<SignOffSummary> items, LaneCursor cursor, boolean more, int delayed) {}
+  /// @param from where it began
+  record Result(
+      List<SignOffSummary> items, LaneCursor from, LaneCursor cursor, boolean more, int delayed) {}
 
   /// The next entries of the log, and the place after them.
   ///
@@ -72,7 +74,7 @@ record LanePoll(
       // A shard is back, so some of the overflow may be too.
       var back =
           new LaneCursor(earlier.volume(), Map.of(), earlier.schedulePlace(), page.delayed(), null);
-      return new Result(page.items(), back, true, page.delayed().size() + earlier.count());
+      return new Result(page.items(), cursor, back, true, page.delayed().size() + earlier.count());
     }
     int overflow = page.add(filed.entries) + page.add(noted) + UNKNOWN_ITEMS * filed.passedOver;
     var next =
@@ -85,6 +87,7 @@ record LanePoll(
     int awaited = (read.isEmpty() && filed.passedOver == 0 ? 1 : 0) + (due.isEmpty() ? 1 : 0);
     return new Result(
         page.items(),
+        cursor,
         next,
         filed.more || (due.isPresent() && !reached.equals(present)),
         next.owedCount() + UNKNOWN_ITEMS * awaited);
@@ -102,8 +105,9 @@ record LanePoll(
     }
   }
 
-  private Stretch readOn(LaneCursor cursor) throws InterruptedException, CoreBusyException {
-    FeedLog.Volume volume = lane.log().read(cursor.volume());
+  private Stretch readOn(LaneCursor given) throws InterruptedException, CoreBusyException {
+    FeedLog.Volume volume = lane.log().read(given.volume());
+    LaneCursor cursor = given.spelledOut(volume.entries());
     checkBelongs(cursor, volume);
     Iterator<Edit.SignOff> unread =
         volume.entries().stream().filter(it -> !hasRead(cursor, it)).iterator();

@@ -1,6 +1,7 @@
 package org.quillhouse.node.signoff.feed;
 
 import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffs;
 
 /// Whom a page of the [Feed] is for. Any thread may call it.
@@ -17,6 +18,11 @@ public interface Readership {
 
   interface Rule {
     Share shareOf(String id, SignOffs signOffs);
+
+    /// Whether an earlier page may have left this out, by another rule.
+    default boolean mayHaveChangedSince(SignOffRecord signOff) {
+      return false;
+    }
   }
 
   /// Is called after the page's entries have been read, so a change of the readership that came

@@ -125,6 +125,15 @@ final class ItemHistory {
     return signOff.kind().hasWords() && (fate == Fate.KEPT_IN || fate == Fate.IN_DOUBT);
   }
 
+  /// Whether the last that customers have been sent is words.
+  boolean isUsable() {
+    return all().stream()
+        .filter(it -> fateOf(it) == Fate.OUT)
+        .max(Comparator.comparingInt(Taken::revision))
+        .filter(it -> it.kind().hasWords())
+        .isPresent();
+  }
+
   WireItem stateAt(String story, Instant now) {
     Taken latest = latest().orElseThrow();
     WireItem.State state =
@@ -142,12 +151,13 @@ final class ItemHistory {
         latest.id(),
         state,
         state == WireItem.State.EMBARGOED ? latest.embargo() : null,
-        List.copyOf(late));
+        List.copyOf(late),
+        staysIn(latest));
   }
 
   private WireItem.State stateOfWords(Taken words, Instant now) {
     if (staysIn(words)) {
-      return WireItem.State.HELD;
+      return isUsable() ? WireItem.State.RELEASED : WireItem.State.HELD;
     }
     return words.isEmbargoedAt(now) ? WireItem.State.EMBARGOED : WireItem.State.RELEASED;
   }

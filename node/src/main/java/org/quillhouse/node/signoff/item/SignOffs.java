@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.signoff.item.WireEntry.Ended;
 import org.quillhouse.node.signoff.item.WireEntry.Refused;
@@ -188,6 +189,15 @@ public final class SignOffs {
         .toList();
   }
 
+  /// What a reader of this sign-off needs in order to have its item right: the last listed one
+  /// after it, and the last of those that [#amends].
+  public Stream<SignOffRecord> standingAfter(String id, Instant now) {
+    List<String> later = outAfter(id).stream().filter(it -> isListedAt(it, now)).toList();
+    return Stream.concat(later.stream().limit(1), later.stream().filter(this::amends).limit(1))
+        .distinct()
+        .map(it -> taken(it).signOff());
+  }
+
   /// The revision of `other` if that is an earlier one of this sign-off's item, or else 0.
   public int revisionIfBefore(String id, String other) {
     Taken taken = taken(id);
@@ -198,8 +208,8 @@ public final class SignOffs {
         .orElse(0);
   }
 
-  /// Whether it corrects, holds, kills or lifts a hold, or has withdrawn a sign-off that would
-  /// have.
+  /// Whether it corrects, holds, kills or lifts a hold, or replaces a sign-off that would have, and
+  /// is not out.
   public boolean amends(String id) {
     var toSee = new ArrayDeque<>(List.of(taken(id)));
     while (!toSee.isEmpty()) {
@@ -207,7 +217,10 @@ public final class SignOffs {
       if (next.follows() != null && next.kind() != SignOffKind.UPDATE) {
         return true;
       }
-      next.withdraws().stream().filter(byId::containsKey).map(this::taken).forEach(toSee::add);
+      next.replaces().stream()
+          .filter(it -> fateOf(it).orElse(Fate.OUT) != Fate.OUT)
+          .map(this::taken)
+          .forEach(toSee::add);
     }
     return false;
   }
@@ -217,9 +230,16 @@ public final class SignOffs {
     return history(taken(id).item()).isKilled();
   }
 
-  /// The state of the item of this sign-off, one of these.
+  /// The state of the item of this sign-off: one of these, or a lost first release that one stops.
   public WireItem itemOf(String id, Instant now) {
-    return history(taken(id).item()).stateAt(story, now);
+    return history(byId.containsKey(id) ? taken(id).item() : id).stateAt(story, now);
+  }
+
+  /// The id of the first release that `uri` names, if that can be an item of this story.
+  public Optional<String> firstReleaseIn(String uri) {
+    String id = uri.substring(uri.lastIndexOf(':') + 1);
+    return Optional.of(id)
+        .filter(_ -> id.matches("[0-9a-f]{32}") && uri.equals(Ninjs.uriOf(story, id)));
   }
 
   /// The state of each item, in the order of their first releases.
@@ -236,7 +256,9 @@ public final class SignOffs {
         .max(Comparator.comparing(latest -> latest.signOff().signedAt()))
         .map(latest -> history(latest.item()))
         .flatMap(item ->
-            item.all().stream().filter(it -> it.kind().hasWords()).reduce((_, last) -> last))
+            item.all().stream()
+                .filter(it -> it.kind().hasWords() && !(item.staysIn(it) && item.isUsable()))
+                .reduce((_, last) -> last))
         .map(Taken::signOff)
         .filter(it -> it.excerpt() == null)
         .map(it -> WireFingerprint.of(Objects.requireNonNull(it.words()), it.fields()));

@@ -156,8 +156,9 @@ public record WireRules(Rebuilds.Loss loss, Instant now) {
           "This item has reached revision %d since. Look at that, and follow it."
               .formatted(item.lastRevision()));
     }
-    // Words that were kept in after a loss stand for a hold.
+    // Words that were kept in after a loss stand for a hold, but earlier ones can be updated.
     return Optional.ofNullable(latest)
+        .filter(it -> !(item.staysIn(it) && kind == SignOffKind.UPDATE && item.isUsable()))
         .map(it -> item.staysIn(it) ? SignOffKind.HOLD : it.kind())
         .filter(earlier -> !kind.mayFollow(earlier))
         .flatMap(
@@ -190,6 +191,9 @@ public record WireRules(Rebuilds.Loss loss, Instant now) {
       Fate fate = filed.isEmbargoedAt(filed.takenAt()) ? Fate.WAITING : Fate.OUT;
       return Taken.of(filed, fate, idsOf(ends), idsOf(waiting), idsOf(tooLate));
     }
+    if (item.all().isEmpty() && !item.hasGap()) {
+      return new WireEntry.Gap(filed.origin().id());
+    }
     Optional<WireEntry> gap = gapIn(item);
     if (gap.isPresent()) {
       return gap.get();
@@ -218,11 +222,15 @@ public record WireRules(Rebuilds.Loss loss, Instant now) {
   }
 
   private int nextRevisionIn(ItemHistory item) {
-    long aboveLost =
-        firstIfBeforeLoss(item).isPresent()
-            ? loss.at().getEpochSecond() - REVISION_EPOCH.getEpochSecond()
-            : 0;
-    return Math.toIntExact(Math.max(aboveLost, item.lastRevision() + 1L));
+    return Math.max(
+        firstIfBeforeLoss(item).isPresent() ? revisionAboveLost() : 0,
+        Math.incrementExact(item.lastRevision()));
+  }
+
+  /// Ask only if there has been a loss.
+  public int revisionAboveLost() {
+    return Math.toIntExact(
+        Math.max(0, loss.at().getEpochSecond() - REVISION_EPOCH.getEpochSecond()));
   }
 
   /// A hold or a kill goes out at once, so it names its item only by words that are out.

@@ -205,6 +205,14 @@ final class HostileCallersTest {
   }
 
   @Test
+  void theShippedBalancerEndsATrickledRequestAndStartsWithoutANodesName() throws IOException {
+    String shipped = Files.readString(Path.of("../deploy/haproxy.cfg"));
+
+    assertThat(shipped.substring(0, shipped.indexOf("\nfrontend")))
+        .contains("  timeout http-request ", "  default-server init-addr last,libc,none");
+  }
+
+  @Test
   void aRequestHasAtMostAHundredHeaders() throws IOException {
     assertThat(answersTo("GET /echo/x HTTP/1.1\r\n" + "a:b\r\n".repeat(101) + "\r\n" + LAST))
         .startsWith("HTTP/1.1 431");

@@ -248,6 +248,46 @@ class FeedLanesTest {
   }
 
   @Test
+  void aCursorFitsARequestsLineThoughFortyLanesHaveManyWritersAndDelayedItems() {
+    var all = new HashSet<String>();
+    List<FakeNode> nodes = Stream.generate(wire::node).limit(20).toList();
+    String story = "x".repeat(120);
+    for (int lane = 1; lane <= 40; lane++) {
+      openOnly(lane);
+      String name = story + lane;
+      nodes.forEach(it -> all.add(it.sign(wire.release(name)).id()));
+    }
+    down.clear();
+    wire.isDown = it -> it.startsWith(SignOffs.PREFIX);
+
+    assertThat(customer.poll()).isEmpty();
+    assertThat(customer.delayed).isGreaterThanOrEqualTo(all.size());
+    assertThat(customer.cursor.encode()).hasSizeLessThan(4_000);
+
+    wire.isDown = it -> down.contains(wire.tripleOf.apply(it));
+    assertThat(customer.idsAt(NOON)).hasSameElementsAs(all);
+    assertThat(customer.cursor.encode()).hasSizeLessThan(4_000);
+    assertThat(customer.poll()).as("repeats").isEmpty();
+    assertThat(wire.lanes).hasSize(40);
+
+    openOnly(1);
+    String late = nodes.getFirst().sign(wire.release(story)).id();
+    down.clear();
+    assertThat(customer.idsAt(NOON)).contains(late);
+  }
+
+  /// Of the feed, only this lane can then be written.
+  private void openOnly(int lane) {
+    wire.tripleOf =
+        it ->
+            it.endsWith("lane" + lane) || it.contains("xxx") || it.equals("_probe.0")
+                ? "up"
+                : "others";
+    wire.isDown = it -> down.contains(wire.tripleOf.apply(it));
+    down.add("others");
+  }
+
+  @Test
   void whicheverTriplesComeAndGoACustomerMissesNothingAndIsToldOfAllThatIsLate() {
     for (int seed = 0; seed < 10; seed++) {
       new FeedLanesTest().playOutages(seed);
