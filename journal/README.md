@@ -124,6 +124,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A large edit is whole or not there](decisions/transactions.md)
 - [The browser's replica: a TypeScript twin of the Java](decisions/twin.md)
 - [Undo takes back the last action, wherever it was](decisions/undo-order.md)
+- [Nobody reaches a successor until it is finished](decisions/unfinished-successors.md)
 - [Waking a thread is the cost](decisions/wake-ups.md)
 - [The sign-off compares the story with what came before](decisions/warnings-before-sending.md)
 - [The wire apart from the drafts](decisions/wire-apart.md)
@@ -565,6 +566,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A kill from an earlier build withdrew a release that customers had](bugs/wire-scripts-and-backups/an-old-kill-withdrew-what-had-gone-out.md)
 - [An older backup replaced a newer one](bugs/wire-scripts-and-backups/an-older-backup-replaced-a-newer.md)
 - [An overdue retry sent stale words after a newer correction or a kill](bugs/wire-scripts-and-backups/an-overdue-retry-sent-stale-words.md)
+- [`archive` abandoned a successor in which people had saved words](bugs/wire-scripts-and-backups/archive-abandoned-saved-words.md)
+- [`archive --again` dropped an embargo](bugs/wire-scripts-and-backups/archive-again-dropped-an-embargo.md)
 - [Archiving can open a restricted story](bugs/wire-scripts-and-backups/archiving-opens-a-restricted-story.md)
 - [A backup exited with 0 and lacked every archiving](bugs/wire-scripts-and-backups/backup-lacked-every-archiving.md)
 - [A backup could leave a gap in the feed](bugs/wire-scripts-and-backups/backup-left-a-gap-in-the-feed.md)
@@ -598,10 +601,12 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A PUT of the headline, or one that got 412, changed the text](bugs/wire-scripts-and-backups/refused-put-changed-the-text.md)
 - [The release after a late hold had a lower revision than older words](bugs/wire-scripts-and-backups/release-after-late-hold-ignored.md)
 - [`restore` took the folder of a cluster that had run](bugs/wire-scripts-and-backups/restore-took-a-used-folder.md)
+- [A restricted story's successor began open](bugs/wire-scripts-and-backups/restricted-successor-began-open.md)
 - [Sending a sign-off again broke a new embargo](bugs/wire-scripts-and-backups/retry-broke-a-new-embargo.md)
 - [A revoked admin read and archived stories through a node that was down](bugs/wire-scripts-and-backups/revoked-admin-gave-orders.md)
 - [A node that is alone shows a revoked admin its own copies (open)](bugs/wire-scripts-and-backups/revoked-admin-reads-local-copies.md)
 - [A revoked user's edits are saved through a node that has not heard](bugs/wire-scripts-and-backups/revoked-users-edits-saved.md)
+- [A second archiving opened a line's sign-offs](bugs/wire-scripts-and-backups/second-archiving-opened-sign-offs.md)
 - [Sign-offs, even refused ones, could fill the disks past every quota](bugs/wire-scripts-and-backups/sign-offs-passed-the-daily-limit.md)
 - [Spare lanes made a cursor too long to send](bugs/wire-scripts-and-backups/spare-lanes-made-a-cursor-too-long.md)
 - [A PUT with `If-Match` deleted words that its script had not seen](bugs/wire-scripts-and-backups/tagged-put-deleted-other-words.md)

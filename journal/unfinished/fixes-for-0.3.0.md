@@ -4,5 +4,4 @@ None has passed the suite or been tried by an independent tester. Apply each wit
 
 | Patch | Against | What it aims at | Known state |
 | --- | --- | --- | --- |
-| [operator-fixes.patch](operator-fixes.patch) | 768b2789 | Archiving that loses and opens nothing | Its unit tests pass. Not linted, or run on real nodes. Its new orders may need data folder 6. |
 | [suite-fixes.patch](suite-fixes.patch) | 768b2789 | Fixed seeds for the web, and four other causes of failures by chance | Some of the changed tests were run. It may add 10 to 15 minutes to the suite. |

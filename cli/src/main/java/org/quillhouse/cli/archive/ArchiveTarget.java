@@ -17,8 +17,12 @@ interface ArchiveTarget {
   /// Every archiving, latest first.
   List<Succession> successions();
 
-  /// Archives `story`, by an order that is dated `notBeforeMillis` or later.
-  Succession order(String story, String successor, long notBeforeMillis);
+  /// Archives `story`, by an order that is dated `notBeforeMillis` or later. It fails if another
+  /// story of the line has been opened after `replaces`.
+  Succession order(String story, String successor, String replaces, long notBeforeMillis);
+
+  /// Lets people into a successor.
+  void finish(String successor);
 
   /// Returns once these edits are saved.
   void write(String story, List<Edit> edits) throws InterruptedException, IOException;

@@ -3,15 +3,18 @@ package org.quillhouse.cli.archive;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.quillhouse.cli.backup.ArchivingRecords;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.text.edit.Author;
@@ -19,15 +22,15 @@ import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 
 /// The steps of an archiving: freeze the story, read it, name the successor after that text, give
-/// the order, record it for a later restore, and write the text. Each step can be repeated, so a
-/// command that was cut short is finished by running it again.
+/// the order, record it for a later restore, write the text, and only then let people in. Each step
+/// can be repeated, so a command that was cut short is finished by running it again.
 ///
 /// A freeze runs out, so a command that stops before its order changes nothing. Only the order
 /// closes the story for good. So the story is read again after it, and if the text has changed
-/// meanwhile, the successor is left empty and another takes its place.
+/// meanwhile, the successor is never opened and another takes its place.
 ///
 /// Commands with different texts never write into one story. Of two at once, the later order wins,
-/// which also archives the other's successor.
+/// unless the other's successor is open by then.
 record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
   /// How many of an author's steps are carried on.
   interface KeptSteps {
@@ -41,13 +44,32 @@ record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
       throws InterruptedException, IOException {
     long frozenAt = cluster.freeze(story);
     List<Succession> known = cluster.successions();
-    Optional<Succession> earlier = find(story, known);
-    Optional<String> begun = earlier.filter(_ -> !again).map(Succession::successor);
-    List<String> replaced =
-        begun
-            .map(it -> carriedOnAs(it, known))
-            .orElseGet(() -> List.of(lineFrom(story, known).getLast()));
-    Supplier<SuccessorText> reading = () -> textOf(story, kept, frozenAt, replaced, known);
+    for (Succession it : known) {
+      if (it.unfinished() && it.successor().equals(story)) {
+        throw new SetupException(
+            "%s may lack some of its text; run `archive %s` again first"
+                .formatted(story, it.story()));
+      }
+    }
+    return archive(story, kept, again, frozenAt, known, lastOpenOf(story, known));
+  }
+
+  /// @param lastOpen the line's last open story when the command began. It closes no later one.
+  private String archive(
+      String story,
+      KeptSteps kept,
+      boolean again,
+      long frozenAt,
+      List<Succession> known,
+      String lastOpen)
+      throws InterruptedException, IOException {
+    Optional<Succession> earlier = find(story, known).filter(_ -> !again);
+    Optional<String> begun = earlier.map(Succession::successor);
+    List<String> closed =
+        begun.map(it -> carriedOnAs(it, known)).orElseGet(() -> lineFrom(story, known));
+    String replaces = earlier.map(Succession::replaces).orElse(lastOpen);
+    List<String> replaced = replaces.isEmpty() ? closed : List.of(replaces);
+    Supplier<SuccessorText> reading = () -> textOf(story, kept, frozenAt, closed, replaced, known);
     SuccessorText text = reading.get();
     String successor =
         text.ids(originOf(story, known))
@@ -60,7 +82,7 @@ record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
     boolean isLastText;
     try {
       List<Succession> orders =
-          close(begun.isPresent() ? List.of(story) : lineFrom(story, known), successor, known);
+          close(begun.isPresent() ? List.of(story) : closed, successor, lastOpen, known);
       isLastText = reading.get().equals(text);
       if (isLastText) {
         carryOn(text, successor, orders);
@@ -72,16 +94,45 @@ record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
           cluster.successions().stream().filter(it -> !known.contains(it)).toList());
       throw e;
     }
-    requireNoRival(story, successor, cluster.successions());
-    return isLastText ? successor : archive(story, kept, /* again= */ true);
+    List<Succession> now = cluster.successions();
+    requireNoRival(story, successor, now);
+    return isLastText
+        ? successor
+        : archive(story, kept, /* again= */ true, frozenAt, now, lastOpen);
   }
 
   private SuccessorText textOf(
-      String story, KeptSteps kept, long frozenAt, List<String> replaced, List<Succession> known) {
-    History history = cluster.read(story);
-    List<AccessRecord> access =
-        listsOf(replaced, known, id -> id.equals(story) ? history : cluster.read(id));
-    return SuccessorText.of(story, history, frozenAt, author -> kept.of(history, author), access);
+      String story,
+      KeptSteps kept,
+      long frozenAt,
+      List<String> closed,
+      List<String> replaced,
+      List<Succession> known) {
+    var histories = new HashMap<String, History>();
+    Function<String, History> read = id -> histories.computeIfAbsent(id, cluster::read);
+    History history = read.apply(story);
+    List<String> embargoes =
+        Stream.of(List.of(story), closed, replaced)
+            .flatMap(List::stream)
+            .sorted()
+            .map(id -> Embargoes.standingAmong(read.apply(id).fieldChanges()))
+            .toList();
+    return SuccessorText.of(
+        story,
+        history,
+        frozenAt,
+        author -> kept.of(history, author),
+        listsOf(replaced, known, read),
+        embargoes);
+  }
+
+  private static String lastOpenOf(String story, List<Succession> known) {
+    String latest = lineFrom(story, known).getLast();
+    return known.stream()
+        .filter(it -> it.successor().equals(latest) && it.unfinished())
+        .map(Succession::replaces)
+        .findFirst()
+        .orElse(latest);
   }
 
   /// A successor takes the list of the story that it replaces, whichever story its text is from.
@@ -108,12 +159,16 @@ record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
   }
 
   /// The line's open story is closed first, so that one order moves everybody to the successor.
-  private List<Succession> close(List<String> line, String successor, List<Succession> known) {
+  private List<Succession> close(
+      List<String> line, String successor, String lastOpen, List<Succession> known) {
     var orders = new ArrayList<Succession>();
     for (String id : line.reversed()) {
       orders.add(
           cluster.order(
-              id, successor, find(id, known).map(Succession::replaceableAtMillis).orElse(0L)));
+              id,
+              successor,
+              lastOpen,
+              find(id, known).map(Succession::replaceableAtMillis).orElse(0L)));
     }
     // The line's earlier orders too, whose commands may have stopped before they made a record.
     String origin = originOf(line.getFirst(), known);
@@ -124,9 +179,14 @@ record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
   private void carryOn(SuccessorText text, String successor, List<Succession> orders)
       throws InterruptedException, IOException {
     List<Edit> edits = text.edits();
-    records.save(successor, orders, edits);
+    // A restore completes the successor from the record.
+    records.save(
+        successor,
+        orders.stream().map(it -> it.successor().equals(successor) ? it.asFinished() : it).toList(),
+        edits);
     int written = cluster.read(successor).count(text.author());
     cluster.write(successor, edits.stream().filter(it -> it.end() > written).toList());
+    cluster.finish(successor);
   }
 
   /// A story that begins with this very text is adopted: laptops have returned it after a restore.

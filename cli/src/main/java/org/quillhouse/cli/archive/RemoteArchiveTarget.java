@@ -12,7 +12,7 @@ import org.quillhouse.node.archive.ArchiveRoutes;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.SetupException;
-import org.quillhouse.sync.node.replica.UserShareLimits;
+import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 
@@ -56,8 +56,8 @@ final class RemoteArchiveTarget implements ArchiveTarget {
   }
 
   @Override
-  public Succession order(String story, String successor, long notBeforeMillis) {
-    var order = new ArchiveRoutes.Order(story, successor);
+  public Succession order(String story, String successor, String replaces, long notBeforeMillis) {
+    var order = new ArchiveRoutes.Order(story, successor, replaces);
     ArchiveRoutes.Outcome outcome =
         admin.order(ArchiveRoutes.PATH, order, notBeforeMillis, ArchiveRoutes.Outcome.class);
     unconfirmed.addAll(outcome.unconfirmed());
@@ -65,8 +65,15 @@ final class RemoteArchiveTarget implements ArchiveTarget {
   }
 
   @Override
+  public void finish(String successor) {
+    var finish = new ArchiveRoutes.Finish(successor);
+    unconfirmed.addAll(
+        admin.order(ArchiveRoutes.FINISH, finish, 0, ArchiveRoutes.Finished.class).unconfirmed());
+  }
+
+  @Override
   public void write(String story, List<Edit> edits) throws InterruptedException, IOException {
-    try (var laptop = ScriptLaptop.asAdmin(folder, story, UserShareLimits.ARCHIVE_USER, TIMEOUT)) {
+    try (var laptop = ScriptLaptop.asAdmin(folder, story, AccessPolicy.ARCHIVE_USER, TIMEOUT)) {
       for (Edit edit : edits) {
         laptop.story().take(List.of(edit));
         laptop.awaitSettled();

@@ -12,11 +12,10 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.EmbargoTime;
-import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.access.AccessList;
+import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.sync.node.access.AccessRecord;
-import org.quillhouse.sync.node.replica.UserShareLimits;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
@@ -49,12 +48,14 @@ record SuccessorText(
   private static final int MAX_STEM_LENGTH = 116;
   private static final long FIRST_NUMBER = 1_000_000_000;
 
+  /// @param embargoes those in force in all the stories that the successor closes
   static SuccessorText of(
       String id,
       History history,
       long frozenEpochSeconds,
       ToIntFunction<Author> keptSteps,
-      List<AccessRecord> access) {
+      List<AccessRecord> access,
+      List<String> embargoes) {
     TextSnapshot story = TextSnapshot.of(history);
     var texts = new EnumMap<Section, String>(Section.class);
     for (Section section : Section.values()) {
@@ -67,10 +68,11 @@ record SuccessorText(
         fields.put(change.name(), change.value());
       }
     }
-    // Leaving a user out must not lift an embargo that they set.
-    String embargo = Embargoes.standingAmong(story.fieldChanges());
-    if (endOf(embargo).isAfter(endOf(fields.getOrDefault("embargo", "")))) {
-      fields.put("embargo", embargo);
+    // Neither leaving a user out nor going back to an earlier story may lift an embargo.
+    for (String embargo : embargoes) {
+      if (endOf(embargo).isAfter(endOf(fields.getOrDefault("embargo", "")))) {
+        fields.put("embargo", embargo);
+      }
     }
     return new SuccessorText(
         id,
@@ -111,7 +113,7 @@ record SuccessorText(
         spelled.append(
             " %s %s %s %s".formatted(it.from(), it.to(), it.style(), Shards.hash(it.value()))));
     access.forEach(it -> spelled.append(' ').append(it.id()));
-    return new Author(UserShareLimits.ARCHIVE_USER, Shards.hash(spelled.toString()));
+    return new Author(AccessPolicy.ARCHIVE_USER, Shards.hash(spelled.toString()));
   }
 
   /// The ids that a story with this text may have, such as `budget.4810263170`, best first. They

@@ -85,7 +85,15 @@ final class BackupFollower {
               ? held.moment()
               : new BackupMoment(held.moment().began(), moment.rebuild(), moment.began());
     }
-    writer.finish(outcome.archived().stream().filter(it -> !held.has(it)).toList(), origin, moment);
+    writer.finish(
+        outcome.archived().stream()
+            .filter(it -> !held.has(it))
+            // The successor's text may be in the gap.
+            .map(it -> gap.isPresent() ? it.asUnfinished() : it)
+            .filter(it -> !held.has(it))
+            .toList(),
+        origin,
+        moment);
   }
 
   private void say(String state) {

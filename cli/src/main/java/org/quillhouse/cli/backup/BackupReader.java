@@ -31,6 +31,9 @@ final class BackupReader {
   /// The first format with an origin and a moment.
   private static final int NAMES_ORIGIN = 4;
 
+  /// The first format that says which successors are unfinished.
+  private static final int NAMES_UNFINISHED = 5;
+
   private BackupReader() {}
 
   /// Hands over each story, and closes the stream. Damage may show only at the end.
@@ -43,14 +46,14 @@ final class BackupReader {
                     new GZIPInputStream(source, BackupWriter.BUFFER_BYTES),
                     BackupWriter.BUFFER_BYTES))) {
       int format = formatIn(in);
-      readArchived(in, archived);
+      readArchived(in, format, archived);
       long stories = 0;
       for (int kind; (kind = in.readByte()) != BackupWriter.END; ) {
         stories += kind == BackupWriter.STORY ? 1 : 0;
         each.accept(BackupEntry.read(in, format));
       }
       if (format > BackupEntry.UNDATED) {
-        readArchived(in, archived);
+        readArchived(in, format, archived);
       }
       Summary summary = format >= NAMES_ORIGIN ? readEnd(in, stories) : readOlderEnd(in, stories);
       if (in.read() >= 0) {
@@ -92,10 +95,19 @@ final class BackupReader {
         Optional.empty());
   }
 
-  private static void readArchived(DataInputStream in, Consumer<Succession> archived)
+  private static void readArchived(DataInputStream in, int format, Consumer<Succession> archived)
       throws IOException {
     for (int left = in.readInt(); left > 0; left--) {
-      archived.accept(new Succession(in.readUTF(), in.readUTF(), in.readUTF(), in.readLong()));
+      archived.accept(
+          format >= NAMES_UNFINISHED
+              ? new Succession(
+                  in.readUTF(),
+                  in.readUTF(),
+                  in.readUTF(),
+                  in.readLong(),
+                  in.readUTF(),
+                  in.readBoolean())
+              : new Succession(in.readUTF(), in.readUTF(), in.readUTF(), in.readLong()));
     }
   }
 

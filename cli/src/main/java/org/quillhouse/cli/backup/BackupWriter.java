@@ -16,7 +16,8 @@ import org.quillhouse.sync.Formats;
 ///
 /// - a line with the format, and archived stories (none from format 4);
 /// - each [BackupEntry] after a byte 1, or after a byte 2 if it may follow an earlier copy;
-/// - a byte 0, and the other archived stories (from format 3);
+/// - a byte 0, and the other archived stories (from format 3), each with the story that its
+///   successor replaces and whether that is unfinished (from format 5);
 /// - the first cluster's id, which older backups lack;
 /// - the rest of the [BackupOrigin], and the [BackupMoment] (from format 4).
 ///
@@ -96,6 +97,8 @@ final class BackupWriter implements AutoCloseable {
       out.writeUTF(succession.successor());
       out.writeUTF(succession.origin());
       out.writeLong(succession.epochSeconds());
+      out.writeUTF(succession.replaces());
+      out.writeBoolean(succession.unfinished());
     }
   }
 }

@@ -153,6 +153,10 @@ public final class RestoreCommand implements Runnable {
           "Restored %s onto %d nodes.%n", Plurals.stories(found.stories()), nodes.size());
       found.moment().ifPresent(RestoreCommand::print);
       System.out.print(wire.report());
+      for (String story : archivings.unfinished()) {
+        System.out.printf(
+            "`quillhouse archive %s` had not ended. Run it again, to open the new story.%n", story);
+      }
     } catch (IOException | MalformedException e) {
       throw new SetupException("cannot restore " + path, e);
     } finally {

@@ -22,12 +22,14 @@ import org.quillhouse.text.edit.Author;
 /// of the old cluster. It holds one successor's text at a time. For one thread.
 final class RestoredArchivings {
   private final Map<String, GossipMap.Entry> orders = new HashMap<>();
+  private final List<Succession> successions = new ArrayList<>();
   private final Set<String> stories = new HashSet<>();
   private final Map<String, Path> recordsBySuccessor = new TreeMap<>();
   private final Set<String> completed = new HashSet<>();
 
   void add(Succession succession) {
     succession.asOrder().forEach((key, entry) -> orders.merge(key, entry, GossipMap::later));
+    successions.add(succession);
     stories.addAll(List.of(succession.story(), succession.successor()));
   }
 
@@ -39,6 +41,15 @@ final class RestoredArchivings {
 
   Map<String, GossipMap.Entry> orders() {
     return orders;
+  }
+
+  /// The stories whose `archive` had not ended, and must be run again.
+  List<String> unfinished() {
+    return successions.stream()
+        .filter(it -> it.unfinished() && orders.entrySet().containsAll(it.asOrder().entrySet()))
+        .map(Succession::story)
+        .distinct()
+        .toList();
   }
 
   /// Whether an archiving names this story. Only then can a backup have it twice.

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -21,6 +22,11 @@ import org.quillhouse.cli.backup.ClusterInMemory;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.Embargoes;
+import org.quillhouse.sync.node.access.AccessLevel;
+import org.quillhouse.sync.node.access.AccessList;
+import org.quillhouse.sync.node.access.AccessRecord;
+import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
@@ -35,6 +41,7 @@ import org.quillhouse.text.history.History;
 /// typed, in that order.
 final class ArchivingOracleTest {
   private static final String ORIGIN = "budget";
+  private static final String EMBARGO = "2031-05-02T06:00:00Z";
 
   private final Path dir;
   private final Map<String, List<String>> wordsBefore = new HashMap<>();
@@ -65,6 +72,7 @@ final class ArchivingOracleTest {
   void aLineHasOneOpenStoryAndItsWordsKeepTheirPlaces(int seed) throws Exception {
     random = new Random(seed);
     type();
+    restrict();
     backUp();
     for (int step = 0; step < 14; step++) {
       switch (random.nextInt(7)) {
@@ -134,12 +142,82 @@ final class ArchivingOracleTest {
     assertThat(open()).isEqualTo(next);
   }
 
+  @Test
+  void goingBackToAnEarlierStoryKeepsTheListAndEmbargoOfTheLatest() throws Exception {
+    type();
+    archive(() -> {}, false);
+    restrict();
+
+    String next = archive(this::checkGuards, true);
+
+    checkGuards();
+    assertThat(archive(this::checkGuards, false)).as("run again").isEqualTo(next).isEqualTo(open());
+  }
+
+  @Test
+  void aCommandThatWasPausedAtAnyStepClosesNoSuccessorThatAnotherHasOpened() throws Exception {
+    for (int pausedAt = 0; pausedAt < 12; pausedAt++) {
+      cluster = new ClusterInMemory(dir);
+      wordsBefore.clear();
+      type();
+      var stepsLeft = new AtomicInteger(pausedAt);
+
+      tryToArchive(() -> {
+        if (stepsLeft.getAndDecrement() == 0) {
+          typeAMinuteLater();
+          tryToArchive(() -> {});
+          typeAMinuteLater();
+        }
+      });
+
+      assertThat(wordsOf(open())).containsExactlyInAnyOrderElementsOf(wordsBefore.keySet());
+    }
+  }
+
+  private String archive(Runnable meanwhile, boolean again)
+      throws IOException, InterruptedException {
+    return new Archiver(new Target(meanwhile), cluster.records())
+        .archive(ORIGIN, History::count, again);
+  }
+
+  private void tryToArchive(Runnable meanwhile) {
+    try {
+      archive(meanwhile, false);
+    } catch (SetupException _) {
+      // The other command has won.
+    } catch (IOException | InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  /// Gives the open story a list and an embargo.
+  private void restrict() {
+    var list = new AccessList(Map.of("ana", AccessLevel.MANAGE), Map.of());
+    cluster
+        .story(open())
+        .apply(new AccessRecord(7, "ana", 0, List.of(), 0, List.of(list)).asEdit());
+    cluster
+        .story(open())
+        .apply(
+            replicaOf(open()).setField(new Author("eve", 1), "embargo", EMBARGO, ++epochSeconds));
+  }
+
+  /// Whatever story people can reach has both.
+  private void checkGuards() {
+    if (!cluster.archived().isUnfinished(open())) {
+      History story = cluster.story(open());
+      assertThat(StoryAccess.in(open(), story).isRestricted()).as("restricted").isTrue();
+      assertThat(Embargoes.fieldsOf(story)).containsEntry("embargo", EMBARGO);
+    }
+  }
+
   private void typeAMinuteLater() {
     epochSeconds += 60;
     type();
   }
 
   private void check() {
+    checkGuards();
     ArchivedStories archived = cluster.archived();
     for (String id : cluster.ids()) {
       List<String> words = wordsOf(id);
@@ -181,9 +259,8 @@ final class ArchivingOracleTest {
     return replicaOf(id).text().lines().toList();
   }
 
-  /// Nobody types into a successor before its text is there.
   private void type() {
-    if (takesEdits(open()) && (wordsBefore.isEmpty() || !wordsOf(open()).isEmpty())) {
+    if (takesEdits(open()) && !cluster.archived().isUnfinished(open())) {
       Replica replica = replicaOf(open());
       String word = Long.toString(++epochSeconds);
       wordsBefore.put(word, wordsOf(open()));
@@ -222,6 +299,7 @@ final class ArchivingOracleTest {
   }
 
   private void disturb() {
+    checkGuards();
     int choice = random.nextInt(10);
     if (choice < 3) {
       type();
@@ -253,7 +331,7 @@ final class ArchivingOracleTest {
 
   private void returnEdits() {
     onLaptops.forEach((id, edits) -> {
-      if (takesEdits(id)) {
+      if (takesEdits(id) && !cluster.archived().isUnfinished(id)) {
         edits.forEach(cluster.story(id)::apply);
       }
     });
@@ -288,12 +366,24 @@ final class ArchivingOracleTest {
     }
 
     @Override
-    public Succession order(String story, String successor, long notBeforeMillis) {
+    public Succession order(String story, String successor, String replaces, long notBeforeMillis) {
       meanwhile.run();
-      var order =
-          new Succession(story, successor, cluster.archived().originOf(story), ++epochSeconds);
+      if (!List.of(replaces, successor).contains(cluster.archived().lastOpenOf(story))) {
+        throw new SetupException("a later story is open");
+      }
+      Succession order = cluster.archived().ordering(story, successor, ++epochSeconds);
       cluster.order(order.asOrder());
       return order;
+    }
+
+    @Override
+    public void finish(String successor) {
+      meanwhile.run();
+      ArchivedStories archived = cluster.archived();
+      if (archived.isUnfinished(successor) && archived.find(successor).isPresent()) {
+        throw new SetupException("the story is archived");
+      }
+      cluster.order(archived.finishing(successor));
     }
 
     @Override

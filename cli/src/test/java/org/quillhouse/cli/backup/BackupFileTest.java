@@ -35,7 +35,7 @@ final class BackupFileTest {
       file.writer()
           .add(new BackupEntry("dated", List.of(), Optional.of(new ChangeTime(5, 6)), 4, true));
       file.finish(
-          List.of(new Succession("new", "next", "first", 8)),
+          List.of(new Succession("new", "next", "first", 8, "last", true)),
           new BackupOrigin(7, 9, FOLDER),
           MOMENT);
     }
@@ -52,10 +52,26 @@ final class BackupFileTest {
                   + "\1\0\5story\0\0\0\1\0\0\0\5batch\0\0\0\0\0\0\0\0\0\0"
                   + "\1\0\5dated\0\0\0\0\1\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\0\0\0\0\0\0\0\4\1"
                   + "\0"
-                  + "\0\0\0\1\0\3new\0\4next\0\5first\0\0\0\0\0\0\0\10"
+                  + "\0\0\0\1\0\3new\0\4next\0\5first\0\0\0\0\0\0\0\10\0\4last\1"
                   + "\0\0\0\0\0\0\0\7\0\0\0\0\0\0\0\11\0\4/old"
                   + "\0\0\0\0\0\0\0\3\0\0\0\0\0\0\0\2\0\0\0\0\0\0\0\3");
     }
+  }
+
+  @Test
+  void theArchivingsOfFormatFourAreFinished() throws IOException {
+    try (var out = new GZIPOutputStream(Files.newOutputStream(path))) {
+      String older =
+          "quillhouse backup 4\n\0\0\0\0\0"
+              + "\0\0\0\1\0\3new\0\4next\0\5first\0\0\0\0\0\0\0\10"
+              + "\0\0\0\0\0\0\0\7\0\0\0\0\0\0\0\11\0\4/old"
+              + "\0\0\0\0\0\0\0\3\0\0\0\0\0\0\0\2\0\0\0\0\0\0\0\3";
+      out.write(older.getBytes(ISO_8859_1));
+    }
+    var archived = new ArrayList<Succession>();
+
+    assertThat(BackupFile.read(path, archived::add, _ -> {}).moment()).contains(MOMENT);
+    assertThat(archived).containsExactly(new Succession("new", "next", "first", 8, "", false));
   }
 
   @Test

@@ -43,7 +43,10 @@ class AdminClientTest {
     folder.write(new ClusterFile(List.of(new ClusterFile.Entry("n1", "r1", url, "", "")), null));
     try (var admin = new AdminClient(folder)) {
       admin.order(
-          ArchiveRoutes.PATH, new ArchiveRoutes.Order("a", "a.2"), 0, ArchiveRoutes.Outcome.class);
+          ArchiveRoutes.PATH,
+          new ArchiveRoutes.Order("a", "a.2", "a"),
+          0,
+          ArchiveRoutes.Outcome.class);
     } finally {
       node.stop(0);
     }

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Stream;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.disk.RocksDisk;
@@ -69,11 +68,10 @@ public final class AccessLists {
   }
 
   /// A line of archived stories shares its sign-offs, so its latest list governs them under every
-  /// id. A successor shows them from before it has any list of its own.
+  /// id.
   public StoryAccess ofLine(String story, ArchivedStories archived)
       throws InterruptedException, CoreBusyException {
-    var ids =
-        Stream.of(archived.latestOf(story), story, archived.originOf(story)).distinct().iterator();
+    var ids = archived.lineOf(story).iterator();
     StoryAccess access = copied(ids.next());
     while (access.standing().isEmpty() && ids.hasNext()) {
       access = copied(ids.next());

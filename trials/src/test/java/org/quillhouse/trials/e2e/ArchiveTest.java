@@ -1,9 +1,11 @@
 package org.quillhouse.trials.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
 
 import java.net.URI;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -124,7 +126,7 @@ class ArchiveTest {
         var admin = new AdminClient(new ClusterFolder(cluster.dir()))) {
       desk.write("budget", "Taxes rise.", Map.of());
       // As if `archive` had been stopped after its order.
-      var order = new ArchiveRoutes.Order("budget", "budget.5181");
+      var order = new ArchiveRoutes.Order("budget", "budget.5181", "budget");
       admin.order(ArchiveRoutes.PATH, order, 0, ArchiveRoutes.Outcome.class);
       String second = run(cluster, "archive budget --again").orThrow().strip();
 
@@ -132,6 +134,44 @@ class ArchiveTest {
 
       assertThat(desk.get(cluster.node("n1"), "/api/stories/" + third + "/text").body())
           .isEqualTo("Taxes rise.");
+    }
+  }
+
+  @Test
+  void anUnfinishedSuccessorTakesNobodyAndItsLineKeepsItsListAndItsItems() {
+    try (var cluster = LocalCluster.brief(3).initOptions("--shards", "16").start();
+        var desk = new SignOffFixture(cluster, dir);
+        var admin = new AdminClient(new ClusterFolder(cluster.dir()))) {
+      Node n1 = cluster.node("n1");
+      Story story = desk.write("budget", "Taxes rise.", Map.of());
+      String release = desk.sign(n1, "budget", SignOffFixture.release(story));
+      String second = run(cluster, "archive budget").orThrow().strip();
+      var list = BodyPublishers.ofString("{\"users\":{\"eve\":\"manage\"}}");
+      var restricting = cluster.request(n1, "/api/stories/" + second + "/access").PUT(list);
+      assertThat(
+              SignOffFixture.firstAnswer(() -> cluster.send(restricting, desk.editorToken).join())
+                  .status())
+          .isEqualTo(200);
+      String outsider = cluster.token("otto", "editor");
+
+      // As if `archive` had been stopped after its order.
+      var order = new ArchiveRoutes.Order(second, "budget.5181", second);
+      admin.order(ArchiveRoutes.PATH, order, 0, ArchiveRoutes.Outcome.class);
+
+      assertThat(desk.get(n1, "/api/stories/budget/sign-offs", outsider).status()).isEqualTo(404);
+      var draft = cluster.request(n1, "/api/stories/budget.5181/text");
+      assertThat(cluster.send(draft, desk.editorToken).join().status()).isEqualTo(503);
+      draft.PUT(BodyPublishers.ofString("Too soon."));
+      assertThat(cluster.send(draft, desk.editorToken).join().status()).isEqualTo(503);
+      desk.sign(n1, "budget.5181", SignOffFixture.request("kill").put("follows", release));
+      var late = new ArchiveRoutes.Order("budget", "budget.5181", "budget");
+      assertThatThrownBy(() ->
+              admin.order(
+                  ArchiveRoutes.PATH,
+                  late,
+                  Instant.now().plusSeconds(2).toEpochMilli(),
+                  ArchiveRoutes.Outcome.class))
+          .hasMessageContaining("another successor");
     }
   }
 

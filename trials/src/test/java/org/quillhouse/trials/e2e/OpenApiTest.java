@@ -99,6 +99,7 @@ class OpenApiTest {
     call("post /api/delivery/restored-place", place, 200);
     call("post /api/revocations", Map.of("user", "mallory"), 200);
     call("post /api/archive/freeze", Map.of("story", "unused"), 200);
+    call("post /api/archive/finish", Map.of("successor", "unused"), 409);
     call("post /api/archive", Map.of("story", "verdict", "successor", "verdict"), 400);
     call("post /api/cluster/roster", call("get /api/cluster/roster", "", 200), 200);
     call("post /api/cluster/reserve-roster", call("get /api/cluster/roster", "", 200), 200);

@@ -136,7 +136,7 @@ class RepeatedArchiveTest {
       Node survivor = cluster.node("n3");
       eventually(() -> assertThat(cluster.localText(survivor, "budget").status()).isEqualTo(200));
       // The survivor has the order and not the new story, as if it had been down for the writing.
-      var order = new ArchiveRoutes.Order("budget", "budget.5181");
+      var order = new ArchiveRoutes.Order("budget", "budget.5181", "budget");
       admin.order(ArchiveRoutes.PATH, order, 0, ArchiveRoutes.Outcome.class);
       eventually(() ->
           assertThat(cluster.get(survivor, ArchiveRoutes.PATH).join().body()).contains("budget"));

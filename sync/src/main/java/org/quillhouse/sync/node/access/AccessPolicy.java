@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node.access;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.env.Authenticator;
@@ -17,6 +18,13 @@ public record AccessPolicy(Archivings archivings) {
 
     /// Whether `archive` has stopped the story's edits. It may have no successor yet.
     boolean isFrozen(String story);
+
+    /// Whether this is a successor that `archive` has not yet completed.
+    boolean isUnfinished(String story);
+
+    /// The stories of this line that have been open, latest first. The first that has an access
+    /// list governs them all.
+    List<String> lineOf(String story);
   }
 
   public sealed interface Decision {}
@@ -27,13 +35,17 @@ public record AccessPolicy(Archivings archivings) {
 
   public record Archived(String successor) implements Decision {}
 
-  /// Not now: the story is about to be archived.
+  /// Not now: the story is about to be archived, or is an unfinished successor.
   public record Frozen() implements Decision {}
 
   /// The story is restricted to others. The user must not learn that there is one.
   public record Hidden() implements Decision {}
 
   public record NeedsAccess(AccessLevel level) implements Decision {}
+
+  /// Writes the text that `archive` carries on. Many users may have written it, so it is not held
+  /// to one user's share.
+  public static final String ARCHIVE_USER = "(archive)";
 
   private static final Decision ALLOWED = new Allowed();
 
@@ -73,15 +85,28 @@ public record AccessPolicy(Archivings archivings) {
   }
 
   private Decision byArchiving(Authenticator.Pass user, UserAction action, String story) {
+    Decision ofDraft = isUnfinishedFor(user, story) ? new Frozen() : ALLOWED;
     return switch (action) {
       // A line's sign-offs outlive its stories. An annotation is an EDIT as well.
       case READ_WIRE, BROWSE, LOCATE, ANNOTATE_AS_EDITOR, SIGN_OFF, READ_OFF_THE_WIRE, ADMINISTER ->
           ALLOWED;
-      case READ -> user.role().includes(UserRole.ADMIN) ? ALLOWED : unlessArchived(story, ALLOWED);
-      case FIND, SIGN_WORDS -> unlessArchived(story, ALLOWED);
+      case READ -> user.role().includes(UserRole.ADMIN) ? ofDraft : unlessArchived(story, ofDraft);
+      case FIND, SIGN_WORDS -> unlessArchived(story, ofDraft);
       case EDIT, RETURN_EDITS, SHARE ->
-          unlessArchived(story, archivings.isFrozen(story) ? new Frozen() : ALLOWED);
+          unlessArchived(story, archivings.isFrozen(story) ? new Frozen() : ofDraft);
     };
+  }
+
+  /// Whether the user must wait for `archive` to complete this successor.
+  public boolean isUnfinishedFor(Authenticator.Pass user, String story) {
+    return archivings.isUnfinished(story)
+        && archivings.successorOf(story) == null
+        && !isArchiver(user);
+  }
+
+  /// Whether this is the `archive` command, which writes a successor's list and text.
+  public static boolean isArchiver(Authenticator.Pass user) {
+    return user.user().equals(ARCHIVE_USER) && user.role() == UserRole.ADMIN;
   }
 
   private Decision unlessArchived(String story, Decision otherwise) {

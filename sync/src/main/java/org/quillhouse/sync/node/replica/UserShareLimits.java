@@ -5,6 +5,7 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.PutField;
+import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.sync.quota.Quotas;
 import org.quillhouse.text.edit.Edit;
@@ -17,10 +18,6 @@ import org.quillhouse.text.edit.Edit;
 /// It judges what a laptop or a guest offers, before that is applied. What another home has taken,
 /// and what is saved, is never judged. So replicas that count a little differently still converge.
 public final class UserShareLimits {
-  /// Writes the text that `archive` carries on. Many users may have written it, so it is not held
-  /// to one user's share.
-  public static final String ARCHIVE_USER = "(archive)";
-
   /// Why some edits may not be taken.
   ///
   /// @param retryable whether they may fit once this user's unsaved edits are saved
@@ -65,7 +62,7 @@ public final class UserShareLimits {
     if (last.end() <= known || last instanceof Edit.SignOff) {
       return null;
     }
-    if (byEditor && last.author().user().equals(ARCHIVE_USER)) {
+    if (byEditor && last.author().user().equals(AccessPolicy.ARCHIVE_USER)) {
       return null;
     }
     // Other users' scripts wait for this step. An author that has been paid for has only one.
