@@ -167,6 +167,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [An orderly stop lost the audit's latest reads](bugs/access/a-stop-lost-the-latest-reads.md)
 - [An expired token still heard edits](bugs/access/an-expired-token-still-heard-edits.md)
 - [An old list came back](bugs/access/an-old-list-came-back.md)
+- [`revoke` and `archive` succeeded while two homes were unaware](bugs/access/an-order-succeeded-with-a-quorum-unaware.md)
 - [One reader emptied the audit](bugs/access/one-reader-emptied-the-audit.md)
 - [One request ended a node](bugs/access/one-request-ended-a-node.md)
 - [Signing out on an error page erased nothing](bugs/access/sign-out-on-an-error-page.md)
@@ -573,6 +574,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A backup could leave a gap in the feed](bugs/wire-scripts-and-backups/backup-left-a-gap-in-the-feed.md)
 - [A backup during a fault could take unsaved edits for saved](bugs/wire-scripts-and-backups/backup-took-unsaved-edits.md)
 - [`cat` waited for ever if its node stopped in the middle of the answer](bugs/wire-scripts-and-backups/cat-hung-in-an-answer.md)
+- [Commands gave up on long answers, and went on downloading them](bugs/wire-scripts-and-backups/commands-gave-up-on-long-answers.md)
+- [Commands knew only the nodes that they started with](bugs/wire-scripts-and-backups/commands-knew-only-their-first-nodes.md)
 - [`customer set` stored names that matched nothing](bugs/wire-scripts-and-backups/customer-set-misread-its-words.md)
 - [A node with a damaged `orders.json` forgot every revocation, and still vouched](bugs/wire-scripts-and-backups/damaged-orders-were-forgotten.md)
 - [A followed folder could not be restored after an archiving](bugs/wire-scripts-and-backups/followed-folder-with-two-copies.md)

@@ -2,17 +2,15 @@ package org.quillhouse.cli;
 
 import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import org.quillhouse.node.config.ClusterFolder;
-import org.quillhouse.node.http.NodeClient;
+import org.quillhouse.node.http.HttpCaller;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.UserRole;
 
@@ -94,7 +92,7 @@ final class ExampleStories {
             .issue(USER, UserRole.REPORTER, Duration.ofHours(1));
     String stories = folder.clusterFile().nodes().getFirst().url() + "/api/stories/";
     String ca = folder.clusterFile().ca();
-    try (var client = NodeClient.builder(ca == null ? null : Path.of(ca)).build()) {
+    try (var client = new HttpCaller(ca == null ? null : Path.of(ca))) {
       for (Example example : EXAMPLES) {
         String url = stories + example.id();
         if (!put(client, token, url + "/headline", example.headline())
@@ -107,7 +105,7 @@ final class ExampleStories {
     Files.delete(due);
   }
 
-  private static boolean put(HttpClient client, String token, String url, String text)
+  private static boolean put(HttpCaller client, String token, String url, String text)
       throws InterruptedException {
     var request =
         HttpRequest.newBuilder(URI.create(url))
@@ -117,12 +115,7 @@ final class ExampleStories {
             .PUT(BodyPublishers.ofString(text))
             .build();
     for (int tried = 0; tried < TRIES; tried++) {
-      int status;
-      try {
-        status = client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode();
-      } catch (IOException _) {
-        return false;
-      }
+      int status = client.call(request).status();
       if (status != 503) {
         return status == 200 || status == 412;
       }

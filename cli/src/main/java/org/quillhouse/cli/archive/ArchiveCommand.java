@@ -11,6 +11,7 @@ import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.orders.AdminWriteQuorum;
 import org.quillhouse.sync.Names;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Section;
@@ -90,6 +91,11 @@ public final class ArchiveCommand implements Callable<Integer> {
       }
       System.err.println(story + " is archived, for admins only. It carries on as:");
       System.out.println(successor);
+      if (!cluster.isEverywhere()) {
+        throw new SetupException(
+            AdminWriteQuorum.notEverywhere(cluster.unconfirmed())
+                + (again ? " Leave out --again then." : ""));
+      }
       if (!cluster.unconfirmed().isEmpty()) {
         System.err.println(
             "Will hear of it when they are back: " + String.join(", ", cluster.unconfirmed()));

@@ -206,9 +206,13 @@ record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
             .map(Succession::successor)
             .orElse(successor);
     if (!ordered.equals(successor)) {
+      boolean isOpen =
+          known.stream().noneMatch(it -> it.successor().equals(ordered) && it.unfinished());
       throw new SetupException(
-          "another command has begun to carry %s on as %s; read that, and if it is wrong or empty, see --again"
-              .formatted(story, ordered));
+          "another command has begun to carry %s on as %s; ".formatted(story, ordered)
+              + (isOpen
+                  ? "read that, and if it is wrong or empty, see --again"
+                  : "that has another text and is not open, so if the command has stopped, use --again"));
     }
   }
 

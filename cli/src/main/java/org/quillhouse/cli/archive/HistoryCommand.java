@@ -35,7 +35,7 @@ public final class HistoryCommand implements Runnable {
     }
     History history;
     try (var admin = new AdminClient(dir.folder())) {
-      history = new HistoryReader(admin, dir.folder().clusterFile()).read(story);
+      history = new HistoryReader(admin).read(story);
     }
     if (history.version().isEmpty()) {
       throw new SetupException("there is no story " + story);

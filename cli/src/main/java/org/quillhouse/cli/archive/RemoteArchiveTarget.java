@@ -13,16 +13,19 @@ import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.node.access.AccessPolicy;
+import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 
 /// The cluster of an operator's folder, reached over the network. For one thread.
 final class RemoteArchiveTarget implements ArchiveTarget {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
+  private static final int MAX_UNSAVED_WEIGHT = 16 << 10;
 
   private final ClusterFolder folder;
   private final AdminClient admin;
   private final Set<String> unconfirmed = new LinkedHashSet<>();
+  private boolean isEverywhere = true;
 
   RemoteArchiveTarget(ClusterFolder folder, AdminClient admin) {
     this.folder = folder;
@@ -34,9 +37,14 @@ final class RemoteArchiveTarget implements ArchiveTarget {
     return unconfirmed;
   }
 
+  /// Whether two homes of every shard have confirmed each order to archive.
+  boolean isEverywhere() {
+    return isEverywhere;
+  }
+
   @Override
   public History read(String story) {
-    return new HistoryReader(admin, folder.clusterFile()).read(story);
+    return new HistoryReader(admin).read(story);
   }
 
   @Override
@@ -61,6 +69,7 @@ final class RemoteArchiveTarget implements ArchiveTarget {
     ArchiveRoutes.Outcome outcome =
         admin.order(ArchiveRoutes.PATH, order, notBeforeMillis, ArchiveRoutes.Outcome.class);
     unconfirmed.addAll(outcome.unconfirmed());
+    isEverywhere &= outcome.everywhere();
     return outcome.succession();
   }
 
@@ -74,10 +83,17 @@ final class RemoteArchiveTarget implements ArchiveTarget {
   @Override
   public void write(String story, List<Edit> edits) throws InterruptedException, IOException {
     try (var laptop = ScriptLaptop.asAdmin(folder, story, AccessPolicy.ARCHIVE_USER, TIMEOUT)) {
+      long unsavedWeight = 0;
       for (Edit edit : edits) {
         laptop.story().take(List.of(edit));
-        laptop.awaitSettled();
+        unsavedWeight += edit.weight();
+        // A node opens the story anew when its list changes.
+        if (unsavedWeight >= MAX_UNSAVED_WEIGHT || AccessRecord.isOne(edit)) {
+          laptop.awaitSettled();
+          unsavedWeight = 0;
+        }
       }
+      laptop.awaitSettled();
     }
   }
 }

@@ -51,7 +51,7 @@ public final class BackupCommand implements Callable<Integer> {
         follow(folder, admin);
         return 0;
       }
-      var run = new BackupRun(new ShardSources(admin, folder.clusterFile()), timeout);
+      var run = new BackupRun(new ShardSources(admin), timeout);
       long stories = run.writeTo(path, BackupOrigin.of(folder));
       RestoreTrail.clear(path, BackupOrigin.of(folder));
       ReceiptKeysFile.write(ReceiptKeysFile.beside(path), folder.secret().receiptKeys());

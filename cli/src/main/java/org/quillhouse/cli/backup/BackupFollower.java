@@ -39,7 +39,7 @@ final class BackupFollower {
           path
               + " is the backup of another cluster, perhaps from before a restore; use a new folder");
     }
-    whole = new ShardSources(admin, cluster.clusterFile());
+    whole = new ShardSources(admin);
     changes = new ChangeSources(admin, whole, () -> folder.held().orElseThrow());
   }
 

@@ -25,7 +25,6 @@ import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes;
 import org.quillhouse.node.backup.BackupRoutes.Listing;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
-import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Member;
@@ -57,15 +56,17 @@ final class ShardSources implements BackupSource {
   private final Map<Integer, NodeStatus.Shard> shards = new ConcurrentHashMap<>();
   private final Map<String, Instant> failures = new ConcurrentHashMap<>();
 
-  ShardSources(AdminClient admin, ClusterFile cluster) {
+  ShardSources(AdminClient admin) {
     this.admin = admin;
-    this.reader = new HistoryReader(admin, cluster);
-    cluster.nodes().forEach(node -> urls.put(node.name(), node.url()));
+    this.reader = new HistoryReader(admin);
+    admin.members().forEach(node -> urls.put(node.name(), node.url()));
   }
 
   @Override
   public void locate() {
-    var answers = urls.values().stream().collect(Collectors.toMap(url -> url, admin::view));
+    admin.members().forEach(node -> urls.put(node.name(), node.url()));
+    var answers =
+        urls.values().stream().distinct().collect(Collectors.toMap(url -> url, admin::view));
     answers.forEach(
         (url, answer) -> answer.join().ifPresentOrElse(this::learn, () -> countFailure(url)));
   }

@@ -20,7 +20,6 @@ import org.quillhouse.node.api.NodeStatus;
 import org.quillhouse.node.archive.ArchiveRoutes;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes;
-import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.Shards;
@@ -30,7 +29,7 @@ import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 
 /// Brings a story's whole history into this process, which may have more memory than a node.
-public record HistoryReader(AdminClient admin, ClusterFile cluster) {
+public record HistoryReader(AdminClient admin) {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   /// All that was saved before the call. It is empty if there is no such story.
@@ -137,7 +136,7 @@ public record HistoryReader(AdminClient admin, ClusterFile cluster) {
   private List<String> homesInSync(String story) {
     record Home(String url, NodeStatus.Shard shard) {}
     var asked =
-        cluster.nodes().stream()
+        admin.members().stream()
             .map(node ->
                 admin
                     .view(node.url())

@@ -1,13 +1,12 @@
 package org.quillhouse.cli.scripts;
 
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.Optional;
 import org.quillhouse.cli.scripts.StoryTarget.Answer;
-import org.quillhouse.node.http.NodeClient;
+import org.quillhouse.node.http.HttpAnswer;
+import org.quillhouse.node.http.HttpCaller;
 
 /// Sends one PUT to one server after another, until it is answered or the command's time is up.
 final class RepeatedPut {
@@ -73,14 +72,9 @@ final class RepeatedPut {
             .header(tag.isPresent() ? "If-Match" : "If-None-Match", tag.orElse("*"))
             .PUT(BodyPublishers.ofByteArray(file))
             .build();
-    HttpClient http = NodeClient.builder(target.ca()).build();
-    try {
-      return deadline.await(
-          http.sendAsync(request, BodyHandlers.ofString())
-              .handle(
-                  (it, _) -> Optional.ofNullable(it).map(_ -> Answer.of(server, it, it.body()))));
-    } finally {
-      http.shutdownNow();
+    try (var http = new HttpCaller(target.ca())) {
+      HttpAnswer answer = deadline.await(http.send(request));
+      return answer.status() == 0 ? Optional.empty() : Optional.of(Answer.of(server, answer));
     }
   }
 }

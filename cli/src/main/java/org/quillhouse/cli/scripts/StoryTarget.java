@@ -1,30 +1,15 @@
 package org.quillhouse.cli.scripts;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
-import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.net.ConnectException;
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.net.http.HttpTimeoutException;
-import java.nio.channels.UnresolvedAddressException;
 import java.nio.file.Path;
-import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
-import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.laptop.LaptopOptions;
 import org.quillhouse.laptop.LaptopPool;
@@ -33,7 +18,8 @@ import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.Pem;
 import org.quillhouse.node.config.SetupException;
-import org.quillhouse.node.http.NodeClient;
+import org.quillhouse.node.http.HttpAnswer;
+import org.quillhouse.node.http.HttpCaller;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.UserRole;
 
@@ -43,8 +29,8 @@ record StoryTarget(String story, LaptopOptions options, @Nullable Path ca) {
 
   /// A story's text or other document, as a node gave it.
   record Answer(String server, int status, Optional<String> tag, String body) {
-    static Answer of(String server, HttpResponse<?> response, String body) {
-      return new Answer(server, response.statusCode(), response.headers().firstValue("ETag"), body);
+    static Answer of(String server, HttpAnswer answer) {
+      return new Answer(server, answer.status(), answer.header("ETag"), answer.text());
     }
 
     /// A balancer's own refusal is not JSON.
@@ -109,59 +95,25 @@ record StoryTarget(String story, LaptopOptions options, @Nullable Path ca) {
   private Optional<Answer> ask(String method, String what, Consumer<String> troubles)
       throws InterruptedException {
     int misconfigured = 0;
-    HttpClient http = NodeClient.builder(ca).build();
-    try {
+    try (var http = new HttpCaller(ca)) {
       for (String server : options.servers()) {
-        HttpRequest request =
-            request(server, what)
-                .timeout(TIMEOUT)
-                .method(method, HttpRequest.BodyPublishers.noBody())
-                .build();
-        try {
-          Answer answer = fetch(http, server, request);
-          if (answer.status() < 500) {
-            return Optional.of(answer);
-          }
-          troubles.accept(server + " answered " + answer.status());
-        } catch (IOException e) {
-          // Any other node will do, but waiting will not mend a certificate or a URL.
-          String mistake = mistakeIn(server, e);
-          if (mistake != null && ++misconfigured == options.servers().size()) {
-            throw new SetupException(mistake, e);
-          }
-          troubles.accept(mistake != null ? mistake : server + " " + describe(e));
+        HttpAnswer answer =
+            http.call(
+                request(server, what)
+                    .timeout(TIMEOUT)
+                    .method(method, HttpRequest.BodyPublishers.noBody())
+                    .build());
+        if (answer.status() != 0 && answer.status() < 500) {
+          return Optional.of(Answer.of(server, answer));
         }
+        // Any other node will do, but waiting will not mend a certificate or a URL.
+        if (answer.mistake().isPresent() && ++misconfigured == options.servers().size()) {
+          throw new SetupException(answer.trouble(), answer.failure().orElseThrow());
+        }
+        troubles.accept(answer.trouble());
       }
-    } finally {
-      // Closing it would wait for an answer that has stalled.
-      http.shutdownNow();
     }
     return Optional.empty();
-  }
-
-  /// A request's own timeout covers only the headers. A long text on a slow line may take any time,
-  /// so long as some of it keeps coming.
-  private static Answer fetch(HttpClient http, String server, HttpRequest request)
-      throws IOException, InterruptedException {
-    var body = new ByteArrayOutputStream();
-    var answer =
-        http.sendAsync(
-            request,
-            HttpResponse.BodyHandlers.ofByteArrayConsumer(
-                part -> part.ifPresent(body::writeBytes)));
-    while (true) {
-      int before = body.size();
-      try {
-        return Answer.of(
-            server, answer.get(TIMEOUT.toMillis(), MILLISECONDS), body.toString(UTF_8));
-      } catch (TimeoutException _) {
-        if (body.size() == before) {
-          throw new HttpTimeoutException("nothing has come for " + TIMEOUT.toSeconds() + " s");
-        }
-      } catch (ExecutionException e) {
-        throw e.getCause() instanceof IOException cause ? cause : new IOException(e);
-      }
-    }
   }
 
   /// A laptop waits for a new token when its own is turned down. A script has none to give it.
@@ -184,32 +136,5 @@ record StoryTarget(String story, LaptopOptions options, @Nullable Path ca) {
     if (answer.isPresent() && answer.get().status() == 401) {
       throw answer.get().asFailure();
     }
-  }
-
-  private static @Nullable String mistakeIn(String server, IOException failure) {
-    if (anyCause(failure, CertificateException.class::isInstance)) {
-      return "cannot trust " + server + "; see --ca";
-    }
-    return anyCause(
-            failure,
-            it ->
-                it instanceof SSLException && String.valueOf(it.getMessage()).contains("plaintext"))
-        ? server + " does not speak TLS; try http://"
-        : null;
-  }
-
-  private static String describe(IOException failure) {
-    if (anyCause(failure, UnresolvedAddressException.class::isInstance)) {
-      return "is not a known host";
-    }
-    return switch (failure) {
-      case HttpTimeoutException _ -> "did not answer";
-      case ConnectException _ -> "refused the connection";
-      default -> "closed the connection; check that its http:// or https:// is right";
-    };
-  }
-
-  private static boolean anyCause(@Nullable Throwable failure, Predicate<Throwable> test) {
-    return failure != null && (test.test(failure) || anyCause(failure.getCause(), test));
   }
 }

@@ -1,6 +1,7 @@
 package org.quillhouse.cli.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -170,6 +171,37 @@ final class ArchivingOracleTest {
         }
       });
 
+      assertThat(wordsOf(open())).containsExactlyInAnyOrderElementsOf(wordsBefore.keySet());
+    }
+  }
+
+  @Test
+  void oneThatIsKilledAtAnyStepWhilePeopleTypeLosesAndOpensNothing() throws Exception {
+    var stepsLeft = new AtomicInteger(-1);
+    for (int killedAt = 0; stepsLeft.get() < 0; killedAt++) {
+      cluster = new ClusterInMemory(dir);
+      wordsBefore.clear();
+      type();
+      restrict();
+      stepsLeft.set(killedAt);
+
+      tryToArchive(() -> {
+        typeAMinuteLater();
+        checkGuards();
+        if (stepsLeft.getAndDecrement() <= 0) {
+          throw new SetupException("killed");
+        }
+      });
+      tryToArchive(this::checkGuards);
+      if (cluster.archived().isUnfinished(open())) {
+        assertThatThrownBy(() -> archive(this::checkGuards, false))
+            .hasMessageEndingWith("use --again");
+        archive(this::checkGuards, true);
+      }
+
+      check();
+      assertThat(cluster.archived().isUnfinished(open())).isFalse();
+      assertThat(open()).isNotEqualTo(ORIGIN);
       assertThat(wordsOf(open())).containsExactlyInAnyOrderElementsOf(wordsBefore.keySet());
     }
   }

@@ -29,7 +29,8 @@ class AdminClientTest {
   @Test
   void aNodeThatSaysNotNowHasNotRefused(@TempDir Path dir) {
     assertThatThrownBy(() -> order(dir, 503, "This node is starting."))
-        .hasMessage("nodes in two racks did not confirm it; run it again");
+        .hasMessageMatching(
+            "nodes in two racks did not confirm it; run it again: \\S+ answered 503 \\(This node is starting.\\)");
   }
 
   private static void order(Path dir, int status, String detail) throws IOException {

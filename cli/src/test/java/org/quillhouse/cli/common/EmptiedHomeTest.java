@@ -7,8 +7,8 @@ import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -22,9 +22,7 @@ import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.Json;
-import org.quillhouse.node.config.SnapshotRestores;
 import org.quillhouse.sync.FormatRange;
-import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
@@ -47,21 +45,25 @@ class EmptiedHomeTest {
   @Test
   void aBackupDoesNotTakeItsDiskAsProofThatWordsWereUnsaved(@TempDir Path dir) throws IOException {
     try (var admin = adminIn(dir)) {
-      assertThat(readerOf(admin).savedOnDisks(STORY).map(EmptiedHomeTest::textOf)).isEmpty();
+      assertThat(new HistoryReader(admin).savedOnDisks(STORY).map(EmptiedHomeTest::textOf))
+          .isEmpty();
     }
   }
 
   @Test
   void anArchivingReadsTheOtherTwoDisks(@TempDir Path dir) throws IOException {
     try (var admin = adminIn(dir)) {
-      assertThat(textOf(readerOf(admin).read(STORY))).isEqualTo("Not guilty");
+      assertThat(textOf(new HistoryReader(admin).read(STORY))).isEqualTo("Not guilty");
     }
   }
 
   /// The second word was saved by the first and the third home.
-  private HistoryReader readerOf(AdminClient admin) throws IOException {
+  private AdminClient adminIn(Path dir) throws IOException {
     var homes = List.of(home(true, "Not guilty"), home(false, "Not"), home(false, "Not guilty"));
-    return new HistoryReader(admin, new ClusterFile(homes, null));
+    Files.writeString(dir.resolve("cluster.key"), "0".repeat(64));
+    var folder = new ClusterFolder(dir);
+    folder.write(new ClusterFile(homes, null));
+    return new AdminClient(folder);
   }
 
   private ClusterFile.Entry home(boolean losesIt, String text) throws IOException {
@@ -79,7 +81,7 @@ class EmptiedHomeTest {
     server.start();
     servers.add(server);
     return new ClusterFile.Entry(
-        "n", "r", "http://127.0.0.1:" + server.getAddress().getPort(), "", "");
+        "n" + servers.size(), "r", "http://127.0.0.1:" + server.getAddress().getPort(), "", "");
   }
 
   private static byte[] status(boolean isInSync) {
@@ -110,16 +112,6 @@ class EmptiedHomeTest {
       call.sendResponseHeaders(200, body.length);
       call.getResponseBody().write(body);
     }
-  }
-
-  private static AdminClient adminIn(Path dir) {
-    var folder = new ClusterFolder(dir);
-    List<Member> founders =
-        IntStream.range(0, 3)
-            .mapToObj(i -> new Member("n" + i, "r" + i, "http://127.0.0.1:" + (7400 + 10 * i)))
-            .toList();
-    folder.found(founders, Shards.DEFAULT, Duration.ofMinutes(5), SnapshotRestores.NEVER, _ -> {});
-    return new AdminClient(folder);
   }
 
   private static byte[] typed(String text) {

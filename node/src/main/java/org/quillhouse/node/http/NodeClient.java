@@ -3,14 +3,11 @@ package org.quillhouse.node.http;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.NodeConfig;
@@ -27,7 +24,7 @@ public final class NodeClient {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   private final NodeConfig config;
-  private @Nullable HttpClient http;
+  private @Nullable HttpCaller http;
   private @Nullable Tokens tokens;
 
   public NodeClient(NodeConfig config) {
@@ -70,23 +67,12 @@ public final class NodeClient {
   }
 
   private <T> CompletableFuture<Optional<T>> send(HttpRequest.Builder request, Class<T> type) {
-    return http()
-        .sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray())
-        .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-        .thenApply(response ->
-            Optional.of(response)
-                .filter(answer -> answer.statusCode() == 200)
-                .map(answer -> Json.readAnswer(answer.body(), type)))
-        .exceptionally(_ -> Optional.empty());
+    return http().send(request.build()).thenApply(it -> it.as(type));
   }
 
-  private synchronized HttpClient http() {
+  private synchronized HttpCaller http() {
     if (http == null) {
-      http =
-          builder(config.tls() == null ? null : config.tls().ca())
-              .executor(Executors.newVirtualThreadPerTaskExecutor())
-              .connectTimeout(TIMEOUT)
-              .build();
+      http = new HttpCaller(config.tls() == null ? null : config.tls().ca());
     }
     return http;
   }

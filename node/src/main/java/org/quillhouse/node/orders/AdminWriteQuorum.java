@@ -1,12 +1,15 @@
 package org.quillhouse.node.orders;
 
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.quillhouse.node.http.ClockCheck;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
@@ -14,13 +17,18 @@ import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.access.UserAction;
+import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.feature.ClusterView;
 
 /// Writes a revocation or an archiving to the [GossipMap]. Like an edit, it is confirmed once it is
 /// on disks in two racks.
 public record AdminWriteQuorum(CoreLoop core, ClusterView node, GossipMap orders) {
+  /// Begins the answer to an order that is on disks in two racks, and yet has not succeeded.
+  public static final String IN_FORCE = "The order stays in force";
+
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   /// The extra second is for the nodes in reach to write the order down and pass it on.
@@ -74,6 +82,29 @@ public record AdminWriteQuorum(CoreLoop core, ClusterView node, GossipMap orders
       Thread.sleep(UNAWARE_TIME.minusNanos(System.nanoTime() - beganNanos));
     }
     return unconfirmed;
+  }
+
+  /// The shards in which two homes may still be working on, unaware of an order. A shard's last
+  /// former home counts too, since the move may be unfinished.
+  ///
+  /// @param unconfirmed from [#save]
+  public Set<Integer> shardsLeftTo(List<String> unconfirmed)
+      throws InterruptedException, CoreBusyException {
+    return core.ask(node::shards).stream()
+        .map(ShardStatus::placement)
+        .filter(it ->
+            Stream.of(it.names(), it.namesBefore())
+                .anyMatch(homes -> homes.stream().filter(unconfirmed::contains).count() >= 2))
+        .map(Placement::shard)
+        .collect(Collectors.toSet());
+  }
+
+  /// What to tell an admin if [#shardsLeftTo] has any.
+  public static String notEverywhere(Collection<String> unconfirmed) {
+    return IN_FORCE
+        + ", but two homes of a shard may be working on without it. Repeat it once more of these nodes are back or retired: "
+        + String.join(", ", unconfirmed)
+        + ".";
   }
 
   /// Like [#save], but returns without waiting for nodes that are cut off to notice it.

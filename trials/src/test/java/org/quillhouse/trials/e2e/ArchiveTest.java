@@ -152,7 +152,7 @@ class ArchiveTest {
               SignOffFixture.firstAnswer(() -> cluster.send(restricting, desk.editorToken).join())
                   .status())
           .isEqualTo(200);
-      String outsider = cluster.token("otto", "editor");
+      String outsider = cluster.token("otto", "reporter");
 
       // As if `archive` had been stopped after its order.
       var order = new ArchiveRoutes.Order(second, "budget.5181", second);

@@ -51,9 +51,12 @@ class RevocationTest {
       users.appendAndSave("mallory", story, "Before. ");
       cluster.kill(away);
 
-      String said = Launcher.run("revoke", "mallory", "--dir", cluster.dir().toString()).orThrow();
+      Launcher.Result revoked =
+          Launcher.run("revoke", "mallory", "--dir", cluster.dir().toString());
 
-      assertThat(said).contains("when they are back: n1, n2, n6");
+      // For all that the others know, n1 and n2 are cut off together, and still saving.
+      assertThat(revoked.status()).isOne();
+      assertThat(revoked.stderr()).contains("stays in force", "n1, n2, n6");
       eventually(() -> assertThat(cluster.metric(elsewhere, "quillhouse_laptops")).isEqualTo(1));
       users.append("mallory", story, "After. ");
       users.appendAndSave("ana", story, "Ana goes on.");
@@ -71,6 +74,32 @@ class RevocationTest {
       cluster.kill(running);
       cluster.start(away);
       assertThat(firstAnswer(cluster, away, story, old)).as("a node on its own").isEqualTo(401);
+    }
+  }
+
+  @Test
+  void anOrderSucceedsOnlyOnceTwoHomesOfEveryShardHaveIt() throws InterruptedException {
+    try (LocalCluster cluster = LocalCluster.brief(6).init();
+        var users = new LaptopUsers(cluster, scratch.resolve("laptops"))) {
+      List<Node> running = cluster.nodes().subList(2, 6);
+      running.forEach(cluster::start);
+      running.forEach(cluster::awaitReady);
+      String story = storyHomedOn(cluster, running);
+      users.startLaptop("ana", cluster.node("n5"), story);
+      users.appendAndSave("ana", story, "Banned.");
+      String desk = cluster.dir().toString();
+
+      Launcher.Result first = Launcher.run("archive", story, "--dir", desk);
+
+      assertThat(first.status()).isOne();
+      assertThat(first.stderr()).contains("stays in force", "n1, n2");
+      assertThat(LaptopUsers.savedText(cluster, cluster.node("n5"), first.stdout().strip()))
+          .isEqualTo("Banned.");
+      cluster.start(cluster.node("n2"));
+      cluster.awaitReady(cluster.node("n2"));
+      assertThat(Launcher.run("archive", story, "--dir", desk).orThrow()).isEqualTo(first.stdout());
+      assertThat(Launcher.run("revoke", "ana", "--dir", desk).orThrow())
+          .contains("when they are back: n1");
     }
   }
 
