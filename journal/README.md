@@ -178,6 +178,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 ### Clients
 
 - [Inserting a Buffer stopped all saving](bugs/clients/a-buffer-stopped-all-saving.md)
+- [A catch-up started over each time its line broke](bugs/clients/a-catch-up-started-over.md)
 - [A colleague's false copy made a laptop delete other words](bugs/clients/a-false-copy-deleted-other-words.md)
 - [A colleague's false note moved words that were made again](bugs/clients/a-false-note-moved-words.md)
 - [A story that had been fetched was not on the laptop](bugs/clients/a-fetched-story-was-not-stored.md)
@@ -423,11 +424,13 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A stranger's body became the start of another user's request](bugs/quotas/body-taken-for-a-request.md)
 - [Closed connections used up a quota for good](bugs/quotas/closed-connections-leak-a-quota.md)
 - [PUTs that found no room were cut off, and not told "not now"](bugs/quotas/crowded-puts-got-no-answer.md)
+- [A reporter's changes of the embargo filled a story](bugs/quotas/embargo-notes-filled-a-story.md)
 - [A forged vote made a user's PUTs to a story loop](bugs/quotas/forged-turn-stops-puts.md)
 - [Forty readers ended a node with a small heap](bugs/quotas/forty-readers-ended-a-small-node.md)
 - [A guest refused an editor's stories on an idle desk](bugs/quotas/guest-refused-stories-on-an-idle-desk.md)
 - [A reader filled the homes' memory through guests](bugs/quotas/guests-fill-the-homes.md)
 - [A flood through the balancer closed honest new connections](bugs/quotas/honest-new-connection-closed.md)
+- [Large edits starved each other](bugs/quotas/large-edits-starved-each-other.md)
 - [Reads with `?copy=local` kept uncounted copies of a story](bugs/quotas/local-copies-were-not-counted.md)
 - [The ninjs of millions of control characters ended a node](bugs/quotas/ninjs-of-control-characters-ended-a-node.md)
 - [Pipelined requests of tiny headers killed a node](bugs/quotas/pipelined-headers-kill-a-node.md)

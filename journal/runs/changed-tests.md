@@ -992,3 +992,8 @@ Its honest reader, and `ClusterDirectory.localText` in every test, use a token f
 - `DeliveryTest.aRecordIsReplacedOnly…` expected 400 for a desk with a comma or a no-break space. The command now refuses the first, and the second matches (`EntitlementTest`).
 - `DeliverySimulationTest` also demands every revision that is not killed or refused three times.
 | `RevocationTest.aRevokedUserIsShutOutEverywhere…` expects `revoke` to exit with 1 | Two homes of half its shards never start. It still demands that the order works on all the others. |
+
+## A full node's uploads
+
+`PartialUploadsTest.aFullNodeTakesRoomFromWhoeverHasMost` demanded the rule that [starved a crowd](../bugs/quotas/large-edits-starved-each-other.md).
+It has the same uploads and assertions, but the two that never end have now been silent for 5 s. That is **looser** by those 5 s.

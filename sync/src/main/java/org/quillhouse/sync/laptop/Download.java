@@ -35,7 +35,7 @@ final class Download {
   private static final int LONGEST_WAIT_MILLIS = 4_000;
 
   /// A first download is not put in order until its end, so it can be merged often. A connection
-  /// that breaks then loses little of it.
+  /// that breaks then loses little of it. So is any catch-up that follows one which broke.
   private static final int FIRST_DOWNLOAD_MILLIS = 200;
 
   /// A merge is kept back for so many times as long as it took, within the next two bounds.
@@ -156,6 +156,9 @@ final class Download {
   }
 
   void abandon() {
+    if (isCaughtUp || hasWaiting()) {
+      localStory.setCatchUpBroke(!isCaughtUp);
+    }
     waiting.clear();
     merging = null;
     merged = null;
@@ -202,7 +205,8 @@ final class Download {
       return showAtMillis - clock.nowMillis();
     }
     long first = waiting.getFirst().sinceMillis();
-    int longestMillis = isRead() ? LONGEST_WAIT_MILLIS : FIRST_DOWNLOAD_MILLIS;
+    boolean isFragile = !isCaughtUp && localStory.hasCatchUpBroken();
+    int longestMillis = isRead() && !isFragile ? LONGEST_WAIT_MILLIS : FIRST_DOWNLOAD_MILLIS;
     long quietMillis = QUIET_MILLIS + (pageAtMillis - first) / 4;
     return Math.min(pageAtMillis + quietMillis, first + longestMillis) - clock.nowMillis();
   }

@@ -73,6 +73,7 @@ final class LocalStory {
   private final Set<MovingCaret> carets = Collections.newSetFromMap(new WeakHashMap<>(2));
 
   private @Nullable Subscription subscription;
+  private boolean hasCatchUpBroken;
   private @Nullable StoryWatcher watcher;
   private byte @Nullable [] presenceBytes;
   private boolean loaded;
@@ -252,6 +253,15 @@ final class LocalStory {
       subscription.end(tellNode);
       subscription = null;
     }
+  }
+
+  /// Whether the last catch-up that got anything ended before that was applied.
+  boolean hasCatchUpBroken() {
+    return hasCatchUpBroken;
+  }
+
+  void setCatchUpBroke(boolean broke) {
+    hasCatchUpBroken = broke;
   }
 
   void offerAgain() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.laptop.LaptopFixture.Call;
 import org.quillhouse.sync.laptop.store.AddressBook;
@@ -287,6 +288,33 @@ class LaptopKeepsEditsTest {
     assertThat(opened).isEmpty();
     assertThat(fixture.calls.getFirst().heard)
         .contains(new Request.Open(1, "budget", bens.history().version()));
+  }
+
+  @Test
+  void aCatchUpGetsOnThoughItsLineBreaksEachSecond() {
+    LaptopMachine laptop = fixture.start(true);
+    OpenStory story = fixture.open(laptop, "budget");
+    story.insert(0, "a");
+    var bens = new Replica();
+    var chunks = new ArrayList<byte[]>();
+    while (chunks.size() < 20) {
+      chunks.add(
+          Batch.pack(
+              Stream.<Edit>generate(() -> bens.insert(BEN, 0, "b", 0)).limit(2_000).toList()));
+    }
+
+    for (int call = 0; call < 2; call++) {
+      laptop.online();
+      Call node = fixture.calls.getLast();
+      node.welcome();
+      for (byte[] chunk : chunks) {
+        node.say(new Reply.Chunk(1, 100, false, chunk, List.of()));
+        fixture.pass(50);
+      }
+      laptop.offline();
+    }
+
+    assertThat(story.replica().length()).isGreaterThan(20_000);
   }
 
   @Test

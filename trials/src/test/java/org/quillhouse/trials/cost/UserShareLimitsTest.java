@@ -59,6 +59,22 @@ class UserShareLimitsTest {
   }
 
   @Test
+  void theNotesOnAReportersEmbargoesCountTowardsHerShare() {
+    var cluster = new InProcessCluster(3, SMALL_STORIES);
+    Node home = cluster.homesOf(STORY).getFirst();
+    ScriptedLaptop mallory = open(cluster, home, "mallory");
+    var stamp = new CausalStamp(0, List.of());
+
+    for (int step = 0; step < 450 && mallory.lastingRefusals().isEmpty(); step++) {
+      mallory.save(offer(new Edit.Field(MALLORY, step, stamp, "embargo", "2099-05-01T06:00:00Z")));
+    }
+
+    assertThat(mallory.lastingRefusals()).containsExactly(Limit.AUTHORS_PER_STORY.refusal());
+    assertThat(open(cluster, home, "ben").save(offer(typed(new Author("ben", 1), 0, "NOT "))))
+        .isTrue();
+  }
+
+  @Test
   void fieldsAnnotationsAndStampsCountTowardsAShare() {
     for (int kind = 0; kind < 3; kind++) {
       var cluster = new InProcessCluster(3, SMALL_STORIES);

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.sync.quota.Limit;
@@ -89,6 +90,14 @@ public final class UserShareLimits {
       return new Excess(Limit.AUTHORS_PER_STORY, true);
     }
     return null;
+  }
+
+  /// Whether a node may write `more` notes on a reporter's changes of the embargo. Each has an
+  /// author of its own, which counts as the reporter's. So does any that is still unsaved.
+  public boolean hasRoomForNotes(String reporter, long saved, int more) {
+    long added = more + replica.usage().of(Embargoes.NOTE_USER).newAuthors();
+    long own = replica.usage().of(reporter).savedAuthors() + saved;
+    return roomLeft(maxAuthors, false, own, replica.usage().total().savedAuthors()) >= added;
   }
 
   /// How much more a user may have who has `own` of `all`. It may be negative.

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
@@ -25,9 +26,9 @@ import org.quillhouse.text.history.PartialTransaction;
 ///
 /// A laptop's upload outlives its subscription. A later subscription takes it up by offering the
 /// same first edit and fingerprint, so parts of two different transactions are never joined by
-/// accident. Uploads are bounded for each user and for the node, and when the node is full it is
-/// the user with the most who loses one. That loses nothing: the sender has it. For the node's
-/// thread.
+/// accident. Uploads are bounded for each user and for the node. A full node gives up one that has
+/// gone silent, or else the newest, so the oldest always ends. That loses nothing: the sender has
+/// it. For the node's thread.
 public final class PartialUploads {
   /// A little more than the largest transaction that a laptop makes. Nothing larger is ever saved.
   static final long MAX_USER_BYTES = 48L << 20;
@@ -37,6 +38,7 @@ public final class PartialUploads {
 
   private static final int OBJECTS_BYTES = 1 << 10;
   private static final int KEPT_MILLIS = 10 * 60_000;
+  private static final int SILENT_MILLIS = 5_000;
 
   /// A subscription on which parts are offered.
   interface Sender {
@@ -88,6 +90,7 @@ public final class PartialUploads {
   private final long maxBytes;
   private final Map<Owner, Account> accounts = new LinkedHashMap<>();
   private final Map<Sender, Map<Author, Upload>> bySender = new HashMap<>();
+  private final SequencedSet<Upload> oldestFirst = new LinkedHashSet<>();
   private long bytes;
 
   public PartialUploads(Clock clock, Meters meters, Checksum checksum, HeapBudget heapBudget) {
@@ -120,6 +123,7 @@ public final class PartialUploads {
     Account account = accounts.computeIfAbsent(ownerOf(key), _ -> new Account());
     Upload upload = account.uploads.computeIfAbsent(key, _ -> new Upload(key, checksum));
     upload.senders.add(sender);
+    oldestFirst.add(upload);
     bySender.computeIfAbsent(sender, _ -> new LinkedHashMap<>()).put(first.author(), upload);
     return upload;
   }
@@ -153,10 +157,11 @@ public final class PartialUploads {
       }
     }
     while (bytes > maxBytes && (accounts.size() > 1 || upload.key.node() == null)) {
-      makeRoom(Collections.max(accounts.values(), comparingLong(each -> each.bytes)));
+      discard(firstToGo(), true, "this node is taking other large edits first");
     }
-    if (upload.bytes > 0 && !heapBudget.hasRoomForPaste(upload.bytes, upload.key.node() != null)) {
-      discard(upload, true, "this node is short of memory");
+    while (upload.bytes > 0
+        && !heapBudget.hasRoomForPaste(upload.bytes, upload.key.node() != null)) {
+      discard(firstToGo(), true, "this node is short of memory");
     }
     return upload.bytes > 0;
   }
@@ -169,6 +174,7 @@ public final class PartialUploads {
       return;
     }
     resize(account, upload, 0);
+    oldestFirst.remove(upload);
     if (account.uploads.isEmpty()) {
       accounts.remove(owner);
     }
@@ -187,6 +193,16 @@ public final class PartialUploads {
         .filter(upload -> upload.fedMillis < staleMillis)
         .toList()
         .forEach(upload -> discard(upload, true, "the rest of a large edit did not come"));
+  }
+
+  /// What a node passes on has had its turn there, so it goes last.
+  private Upload firstToGo() {
+    long silentMillis = clock.nowMillis() - SILENT_MILLIS;
+    return oldestFirst.stream()
+        .filter(it -> it.senders.isEmpty() || it.fedMillis <= silentMillis)
+        .findFirst()
+        .or(() -> oldestFirst.reversed().stream().filter(it -> it.key.node() == null).findFirst())
+        .orElseGet(oldestFirst::getLast);
   }
 
   /// Gives up an upload that nobody is sending, or else the smallest, so that the largest can end.

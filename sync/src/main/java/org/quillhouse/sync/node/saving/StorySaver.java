@@ -119,6 +119,10 @@ public final class StorySaver {
     admission.offer(sender, page, sendersChecksum);
   }
 
+  public UserShareLimits spaceLimits() {
+    return spaceLimits;
+  }
+
   /// Takes an edit that this node has made itself, and offers it to the homes.
   public void addOwn(Edit edit) {
     story.residency().use();

@@ -5,10 +5,12 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.cluster.ClusterTime;
 import org.quillhouse.sync.node.env.NodeContext;
+import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.text.edit.Edit;
 
 /// Holds back the offers of one subscription, whose user is no editor, until each change of the
@@ -54,15 +56,30 @@ final class EmbargoNotes {
   void before(List<Edit> edits, Runnable take) {
     if (areNeededFor(edits)) {
       Map<String, Long> noted = Embargoes.notedAmong(story.replica().saved().fieldChanges());
-      edits.stream()
-          .filter(it -> Embargoes.isChange(it) && !noted.containsKey(StoryState.idOf(it)))
-          .filter(it -> it.end() > story.replica().count(it.author()))
-          .forEach(undated::add);
+      List<Edit> changes =
+          edits.stream()
+              .filter(it -> Embargoes.isChange(it) && !noted.containsKey(StoryState.idOf(it)))
+              .filter(it -> it.end() > story.replica().count(it.author()))
+              .toList();
+      if (!changes.isEmpty() && !hasRoomFor(changes, noted.keySet())) {
+        laptop.refuseForGood(Limit.AUTHORS_PER_STORY);
+        return;
+      }
+      undated.addAll(changes);
     }
     waiting.add(take);
     if (waiting.size() == 1) {
       check(CHECK_MILLIS);
     }
+  }
+
+  private boolean hasRoomFor(List<Edit> changes, Set<String> notedIds) {
+    String user = changes.getFirst().author().user();
+    long saved = notedIds.stream().filter(id -> id.endsWith(":" + user)).count();
+    return story
+        .saver()
+        .spaceLimits()
+        .hasRoomForNotes(user, saved, undated.size() + changes.size());
   }
 
   private void noteIfTimeIsKnown() {

@@ -535,6 +535,10 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     refuse(true, quotas.refuse(limit, caller()));
   }
 
+  void refuseForGood(Limit limit) {
+    refuse(false, quotas.refuse(limit, caller()));
+  }
+
   @Override
   public void decline(Limit limit) {
     decline(quotas.refuse(limit, caller()));

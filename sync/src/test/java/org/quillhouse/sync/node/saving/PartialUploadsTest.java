@@ -120,15 +120,34 @@ class PartialUploadsTest implements Clock {
   }
 
   @Test
-  void aFullNodeTakesRoomFromWhoeverHasMost() {
+  void aFullNodeTakesRoomFromAnUploadThatHasGoneSilent() {
     Laptop eve = new Laptop("eve", 1, "x").send(40);
     Laptop mallory = new Laptop("mallory", 1, "x").send(23);
+    nowMillis += 5_000;
 
     Laptop ana = new Laptop("ana", 1, "x").send(16);
 
     assertThat(eve.refusals).containsExactly(true);
     assertThat(mallory.refusals).isEmpty();
     assertThat(ana.refusals).isEmpty();
+  }
+
+  @Test
+  void theFirstOfACrowdEndWhileTheRestTryAgain() {
+    var crowd = new ArrayList<Laptop>();
+    for (int i = 0; i < 40; i++) {
+      crowd.add(new Laptop("reporter-" + i, 1, "x"));
+    }
+    List<Laptop> first = List.copyOf(crowd.subList(0, 7));
+
+    for (int part = 0; part < 8; part++) {
+      crowd.replaceAll(
+          it -> it.refusals.isEmpty() ? it : new Laptop(it.first.author().user(), 1, "x"));
+      crowd.forEach(it -> it.send(1));
+    }
+
+    assertThat(first).allMatch(it -> it.refusals.isEmpty());
+    assertThat(meters.get(Meter.UPLOADS_BYTES)).isLessThanOrEqualTo(64 << 20);
   }
 
   @Test
