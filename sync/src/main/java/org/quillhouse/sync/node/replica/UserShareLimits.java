@@ -95,7 +95,7 @@ public final class UserShareLimits {
   /// Whether a node may write `more` notes on a reporter's changes of the embargo. Each has an
   /// author of its own, which counts as the reporter's. So does any that is still unsaved.
   public boolean hasRoomForNotes(String reporter, long saved, int more) {
-    long added = more + replica.usage().of(Embargoes.NOTE_USER).newAuthors();
+    long added = (long) more + replica.usage().of(Embargoes.NOTE_USER).newAuthors();
     long own = replica.usage().of(reporter).savedAuthors() + saved;
     return roomLeft(maxAuthors, false, own, replica.usage().total().savedAuthors()) >= added;
   }
