@@ -7,6 +7,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ## Decisions
 
+- [A click in the text moves no text](decisions/a-click-moves-no-text.md)
 - [What a key costs between the homes](decisions/a-key-between-homes.md)
 - [A restore is a merge](decisions/a-restore-is-a-merge.md)
 - [Answering while a node catches up](decisions/answering-while-catching-up.md)
@@ -264,27 +265,42 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ### Editor
 
+- [A caret went to a row that was added above it](bugs/editor/a-caret-went-to-a-row-added-above.md)
+- [A cell can join a row that is added at the same time](bugs/editor/a-cell-joins-a-row-that-is-added-at-once.md)
 - [An edit that had missed seventeen people's changes marked only sixteen](bugs/editor/a-claim-named-only-16-authors.md)
 - [A click accepted a suggestion that had only just come](bugs/editor/a-click-accepted-a-suggestion-that-had-just-come.md)
+- [A comment lost its moved sentence once an end had been replaced](bugs/editor/a-comment-lost-its-moved-sentence.md)
 - [A copy from History took the struck-out words too](bugs/editor/a-copy-from-history-took-struck-out-words.md)
 - [A crash during a sign-out left the user's stories in the browser](bugs/editor/a-crash-left-a-signed-out-users-stories.md)
 - [A crash of the browser undid a sign-out, or a sign-in](bugs/editor/a-crash-undid-a-sign-out.md)
+- [A double click on commented words selected another word](bugs/editor/a-double-click-on-a-comment-chose-another-word.md)
+- [A failed redraw could leave the old text on screen](bugs/editor/a-failed-redraw-left-the-old-text.md)
+- [A figure wrapped in its cell](bugs/editor/a-figure-wrapped-in-its-cell.md)
 - [A cloned Java laptop's merged sentence was not marked](bugs/editor/a-java-clones-sentence-was-not-marked.md)
+- [A key whose row had been moved away had no card](bugs/editor/a-key-after-a-move-had-no-card.md)
 - [A kill that was left in doubt for five minutes could not be sent from its dialog](bugs/editor/a-kill-in-doubt-was-refused-for-ever.md)
 - [A passage that was retyped long after its cut lost a correction without a mark](bugs/editor/a-late-retyping-had-no-mark.md)
+- [One of a link's two addresses was dropped with no card](bugs/editor/a-links-second-address-had-no-card.md)
+- [A misspelt own name locked everybody out](bugs/editor/a-misspelt-own-name-locked-a-story.md)
 - [After a change of time zone, passing through the embargo's field moved the embargo](bugs/editor/a-new-time-zone-moved-the-embargo.md)
+- [A paste joined a shifted figure, or an icon's name](bugs/editor/a-paste-joined-a-shifted-figure.md)
 - [A paste with a link joined two lines' figures](bugs/editor/a-paste-with-a-link-joined-figures.md)
+- [A pasted cell split its row](bugs/editor/a-pasted-cell-split-its-row.md)
+- [A private story's hand-in reached nobody](bugs/editor/a-private-hand-in-reached-nobody.md)
 - [A PUT among many typists hid a clash](bugs/editor/a-put-in-a-crowd-hid-a-clash.md)
 - [Restoring a paragraph deleted the first word of the next](bugs/editor/a-restored-paragraph-took-the-next-ones-word.md)
+- [A restored sentence took the next one's new first word](bugs/editor/a-restored-sentence-took-a-replaced-word.md)
 - [After 256 contested cuts, a retyped sentence lost its mark when it was moved](bugs/editor/a-retyped-sentence-lost-its-mark-in-a-move.md)
 - [A PUT that reworded several sentences had the wrong one marked](bugs/editor/a-reworded-put-marked-the-wrong-sentence.md)
 - [A script's replacement of a fresh headline was refused, or replaced the wrong words](bugs/editor/a-scripts-fill-was-refused.md)
 - [Sentences that were typed over a word or two lost a correction without a mark](bugs/editor/a-short-cut-hid-a-lost-correction.md)
+- [A sign-off did not list a comment that came meanwhile](bugs/editor/a-sign-off-missed-a-late-comment.md)
 - [A suggestion that was being typed undid a correction](bugs/editor/a-suggestion-undid-a-correction.md)
 - [A suggestion's first second was not saved](bugs/editor/a-suggestions-first-second-was-not-saved.md)
 - [A tab with unsent edits stayed signed in for good](bugs/editor/a-tab-outlived-a-sign-out.md)
 - [A wipe went unreported if the page was moving to another node](bugs/editor/a-wipe-went-unreported-during-a-failover.md)
 - [A word that was put back, or typed, where a colleague had cut others had no mark](bugs/editor/a-word-among-cut-words-had-no-mark.md)
+- [A word processor's comment stripped pasted styles](bugs/editor/a-word-comment-stripped-pasted-styles.md)
 - [A claimed acceptance could be a letter off](bugs/editor/an-acceptance-could-be-a-letter-off.md)
 - [An accepted suggestion met a change and opened no card](bugs/editor/an-accepted-suggestion-opened-no-card.md)
 - [A key just after opening the big story waited three seconds](bugs/editor/an-early-key-waited-for-every-stamp.md)
@@ -292,6 +308,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [On Android, Enter gave two line breaks after a stall](bugs/editor/android-enter-gave-two-lines.md)
 - [Android's keyboard wrote over a colleague's words](bugs/editor/android-keyboard-overwrote-words.md)
 - [On Android, Backspace or Enter was lost when a colleague typed at that moment](bugs/editor/android-lost-keys-beside-a-colleague.md)
+- [Backspace joined two cells, and Enter split a row](bugs/editor/backspace-joined-two-cells.md)
 - [Backspace took the neighbour of a letter that a colleague had just deleted](bugs/editor/backspace-took-a-neighbour.md)
 - [One Backspace took two spaces at the start of a line](bugs/editor/backspace-took-two-spaces.md)
 - [The browser benchmark could wait for ever, and say nothing](bugs/editor/browser-benchmark-could-wait-for-ever.md)
@@ -307,9 +324,14 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [In Firefox, a character beyond U+FFFF could not be typed by key](bugs/editor/firefox-could-not-type-an-emoji.md)
 - [A Firefox test clicked a button as it moved](bugs/editor/firefox-test-missed-a-moving-button.md)
 - [A first visit during a rolling upgrade gave a blank page](bugs/editor/first-visit-in-an-upgrade-was-blank.md)
+- [Four messages were untrue or missing](bugs/editor/four-untrue-or-missing-messages.md)
+- [Home and End stopped at a number in Arabic](bugs/editor/home-and-end-stopped-at-a-number.md)
 - [Choosing among emoji in an input method saved a wrong one too](bugs/editor/input-method-saved-two-emoji.md)
 - [A Java laptop that went on with its own run hid a clash](bugs/editor/java-run-hid-a-clash.md)
+- [Keep turned 10⁶ into 106](bugs/editor/keep-flattened-a-raised-figure.md)
+- [Keys missed an empty cell](bugs/editor/keys-missed-an-empty-cell.md)
 - [Words typed after the accepted wording were lost](bugs/editor/later-words-of-an-accepted-suggestion-were-lost.md)
+- [This laptop's rows ignored the filters](bugs/editor/local-rows-ignored-the-filters.md)
 - [A merged sentence had no mark if one of the two edits lay just outside it](bugs/editor/merged-sentences-without-a-mark.md)
 - [A move that left the headline empty lost a colleague's correction, with no mark](bugs/editor/move-that-emptied-a-text-had-no-mark.md)
 - [A sentence that was moved to the headline lost a colleague's correction, with no mark](bugs/editor/move-to-the-headline-had-no-mark.md)
@@ -321,6 +343,9 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Removing invisible characters from a headline could block the sign-off](bugs/editor/removing-invisible-characters-blocked-a-sign-off.md)
 - [Removing invisible characters joined two lines' figures](bugs/editor/removing-invisibles-joined-lines.md)
 - [Replace all changed characters that nobody had asked for](bugs/editor/replace-all-changed-other-characters.md)
+- [Replace all lost a second word's capital](bugs/editor/replace-all-lost-a-second-capital.md)
+- [Replace all took 10⁶ for 106](bugs/editor/replace-all-took-a-raised-figure.md)
+- [Replace dropped a link on part of a match](bugs/editor/replace-dropped-a-link.md)
 - [A restore brought back what was deleted after History was opened](bugs/editor/restore-brought-back-a-later-delete.md)
 - [A restore deleted what was written after History was opened](bugs/editor/restore-deleted-unseen-words.md)
 - [A correction in the middle of a retyped passage marked the wrong sentence](bugs/editor/retyped-passage-is-marked-at-its-end.md)
@@ -338,6 +363,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Other ways of moving a sentence still let an undo bring back its old wording](bugs/editor/undo-of-a-copy-brought-back-old-wording.md)
 - [Undoing a move took back a colleague's correction](bugs/editor/undo-of-a-move-reverted-a-correction.md)
 - [A move that was redone, or had another paste in it, is not known for a move](bugs/editor/undo-of-a-redone-move-brought-back-old-wording.md)
+- [Undone bold stayed on what a colleague had typed at its end](bugs/editor/undone-bold-stayed-on-later-words.md)
 - [A rolling upgrade left a browser with a blank page](bugs/editor/upgrade-left-a-blank-page.md)
 - [Words that arrived just before a selection was begun were deleted with it](bugs/editor/words-just-before-a-selection-were-deleted.md)
 

@@ -7,6 +7,7 @@ export type {
   Change,
   Deed,
   Edit,
+  Field,
   FieldChange,
   FormattedText,
   Horizon,

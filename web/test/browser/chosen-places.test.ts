@@ -1,7 +1,8 @@
 import { afterEach, expect, test } from "vitest";
+import { knownBug } from "../known-bug";
 import { arrive, forgive, savedText } from "./support/fixtures";
 import type { Tab } from "./support/tab";
-import { replace } from "./support/two-writers";
+import { apartWith, replace, twoWith, warnings } from "./support/two-writers";
 
 // Chromium reports the styles in pasted HTML, though that is only parsed.
 afterEach(() => forgive(/inline style/));
@@ -21,6 +22,12 @@ async function withTable() {
   const ana = await arrive("ana");
   await ana.paste(copied(ROWS));
   return ana;
+}
+
+async function twoWithTable() {
+  const ana = await withTable();
+  await hasRows(ROWS);
+  return [ana, await arrive("ben", 1)] as const;
 }
 
 async function hasRows(rows: string): Promise<void> {
@@ -104,20 +111,27 @@ test("a double click on commented words selects them, though the panel is shut",
   await ana.type("Sure?\n");
   await ana.button("Close the panel").click();
 
-  await ana.editor.locator(".commented").dblclick();
+  const words = ana.editor.locator(".commented");
+  const place = await words.boundingBox();
+  await words.click();
+  await ana.page.getByRole("article").waitFor();
+  expect(await words.boundingBox()).toEqual(place);
+  await ana.page.mouse.down({ clickCount: 2 });
+  await ana.page.mouse.up({ clickCount: 2 });
   await ana.type("14");
 
   await expect.poll(savedText).toBe("Police said 14 people died on Monday in the north.");
 });
 
-test("Replace all keeps each word's link, and a raised figure raised", async () => {
+test("Replace keeps each word's link, and a raised figure raised", async () => {
   const ana = await arrive("ana");
   await ana.paste({ "text/html": 'Mary <a href="https://a.example/">Jonson</a> 106' });
   await ana.select("6");
   await ana.button("Superscript").click();
   await ana.find("Mary Jonson 106", "Marie Johnson 107");
+  await ana.page.getByRole("textbox", { name: "Find" }).press("Enter");
 
-  await ana.button("Replace all").click();
+  await ana.button("Replace").click();
 
   await styled(ana, ".style-link, sup").toEqual(["Johnson", "7"]);
 });
@@ -165,4 +179,137 @@ test("pasted words keep their style up to a word processor's comment", async () 
   });
 
   await styled(ana, "strong").toEqual(["resigned"]);
+});
+
+test("a cell that is pasted as plain text, or into an empty first cell, leaves its row whole", async () => {
+  const ana = await withTable();
+  await ana.select("12000");
+  await ana.paste("125\r\n");
+  await ana.caretAfter("310");
+  await ana.press("Home");
+  await ana.paste(copied("East", "\r\n"));
+
+  await hasRows("North|110|125|130\nSouth|210||230\nEast|310|320|330");
+});
+
+test("a caret at a row's start stays in that row when a colleague adds one above", async () => {
+  const [ana, ben] = await twoWithTable();
+  for (const tab of [ana, ben]) {
+    await tab.caretAfter("South");
+    await tab.press("Home");
+  }
+  await ana.paste(copied("West|1|2|3", "\r\n"));
+  await expect.poll(() => ben.text()).toContain("West");
+
+  await ben.type("Far ");
+
+  await hasRows(ROWS.replace("South", "West|1|2|3\nFar South"));
+});
+
+test("a key opens a card if the caret's row has been moved away, however long before", async () => {
+  const [ana, ben] = await twoWithTable();
+  await ben.caretAfter("12000");
+  for (const key of [
+    "ControlOrMeta+Home",
+    "Shift+ArrowDown",
+    "ControlOrMeta+x",
+    "ArrowDown",
+    "Home",
+    "ControlOrMeta+v",
+  ])
+    await ana.press(key);
+  await expect.poll(() => ben.text()).toMatch(/^South.*\nNorth/);
+  // Any change of the last 3 s counts as unseen.
+  await ben.page.waitForTimeout(3_200);
+
+  await ben.type("5");
+
+  for (const tab of [ana, ben]) await expect.poll(() => tab.cardCount()).toBe(1);
+});
+
+knownBug(
+  "a cell that is added offline stays in its row when a colleague adds the next row",
+  /in another row/,
+  async () => {
+    const [ana, ben] = await twoWithTable();
+    ben.proxy.cut();
+    // Each does both, so that the tie goes wrong once, whoever wins it.
+    for (const [tab, cellAfter, rowAfter] of [
+      [ana, "130", "230"],
+      [ben, "230", "130"],
+    ] as const) {
+      await tab.caretAfter(cellAfter);
+      for (const key of ["Tab", "7"]) await tab.press(key);
+      await tab.caretAfter(rowAfter);
+      await tab.type("\nWest");
+    }
+    ben.proxy.mend();
+    await expect.poll(savedText).toMatch(/West.*West/s);
+    await expect.poll(() => ana.cardCount()).toBeGreaterThan(0);
+
+    expect(await savedText(), "in another row").not.toContain("West\t7");
+  },
+);
+
+test("Replace all leaves a match with a raised figure, and keeps each word's capital", async () => {
+  const ana = await arrive("ana");
+  await ana.paste("Flight Ab 106 or flight ab 106");
+  await ana.press("Shift+ArrowLeft");
+  await ana.button("Superscript").click();
+  await ana.find("flight ab 106", "flight cd 107");
+
+  await ana.button("Replace all").click();
+
+  await ana.shows("Flight Cd 107 or flight ab 106");
+  await ana.page.getByText("Replaced 1 match. Left 1 written differently").waitFor();
+});
+
+test("undoing bold also takes it off what a colleague typed at its end, and off nothing else", async () => {
+  const [ana, ben] = await twoWith("He said no today.");
+  await ana.select("no");
+  await ana.press("ControlOrMeta+b");
+  await styled(ben, "strong").toEqual(["no"]);
+  await ben.caretAfter("no");
+  await ben.type("thing\n");
+  await ben.paste({ "text/html": "<b>Later</b>" });
+  await styled(ana, "strong").toEqual(["nothing", "Later"]);
+
+  await ana.press("ControlOrMeta+z");
+
+  await styled(ben, "strong").toEqual(["Later"]);
+  await ana.button("Redo").click();
+  await styled(ben, "strong").toEqual(["nothing", "Later"]);
+});
+
+test("two addresses for one link open a card, which offers the one that was lost", async () => {
+  const link = (address: string) => async (tab: Tab) => {
+    await tab.select("report");
+    await tab.press("ControlOrMeta+k");
+    await tab.type(`${address}\n`);
+    await tab.editor.locator(".style-link").waitFor();
+  };
+  const [ana, ben] = await apartWith(
+    "Read the report.",
+    link("https://a.example/"),
+    link("https://b.example/"),
+  );
+  for (const tab of [ana, ben]) await expect.poll(() => tab.cardCount()).toBe(1);
+  await ben.press("End");
+  expect(await warnings(ben)).toHaveLength(1);
+  const address = () => ana.editor.locator(".style-link").getAttribute("title");
+  const lost =
+    (await address()) === "https://a.example/" ? "https://b.example/" : "https://a.example/";
+  await ben
+    .button(/^Review/)
+    .first()
+    .click();
+  await ben.button("Suggest").click();
+  await ben.button("Use this instead").click();
+  await ben.page.getByText("Switch Suggest off first.").waitFor();
+  await ben.button("Suggest").click();
+
+  await ben.button("Use this instead").click();
+
+  await expect.poll(address).toBe(lost);
+  await expect.poll(() => ana.cardCount()).toBe(0);
 });

@@ -249,3 +249,41 @@ test("a comment is about the words that are selected now, and not earlier ones",
     .poll(() => cardsOf(ana).locator(".quote, .eyebrow").allTextContents())
     .toEqual(["The whole story", "The whole story", "12 people"]);
 });
+
+test.each(["resign", "said"])(
+  "a comment follows its sentence after its word %s was replaced",
+  async (word) => {
+    const ana = await arrive("ana");
+    await ana.paste(DRAFT);
+    await comment(ana, "said he would resign", "Sure?");
+    await ana.select(word);
+    await ana.type("quit");
+    await ana.select("The minister said he would resign.".replace(word, "quit"));
+
+    for (const key of ["x", "Home", "v"]) await ana.press(`ControlOrMeta+${key}`);
+
+    await expect.poll(() => ana.text()).toMatch(/^The minister/);
+    await expect
+      .poll(async () => (await ana.editor.locator(".commented").allTextContents()).join(""))
+      .toContain("he would");
+  },
+);
+
+test("a sign-off that was opened offline lists a comment that came meanwhile, and stops for it once", async () => {
+  const [ana, dev] = await twoWithTheDraft();
+  await ana.says("Saved");
+  await ana.button(/^Wire/).click();
+  await ana.button("Sign off…").click({ trial: true });
+  ana.proxy.cut();
+  await comment(dev, "12", "Do not send.");
+  await dev.says("Saved");
+  await ana.button("Sign off…").click();
+  ana.proxy.mend();
+
+  await ana.page.getByRole("dialog").getByText("Do not send.").waitFor();
+  await ana.says("Saved");
+  await ana.button("Send to the wire").click();
+  await ana.page.getByText(/has come since you opened this.*Nothing was sent/).waitFor();
+  await ana.button("Send to the wire").press("Enter");
+  await ana.page.getByRole("dialog").waitFor({ state: "detached" });
+});

@@ -1,5 +1,7 @@
 import fc from "fast-check";
 import { expect, test } from "vitest";
+import { type Id, ON, spellId } from "../../src/laptop";
+import { Machine } from "../laptop/support/machine";
 import { arrive, cluster, savedText, story, tokenOf } from "./support/fixtures";
 import { type Tab, UP_TO_DATE } from "./support/tab";
 import { replace } from "./support/two-writers";
@@ -291,6 +293,33 @@ test("an input method's suggestion is shown as accepted at once", async () => {
   await dev.shows(DRAFT.replace("police say", "警察"));
 });
 
+test("suggestions as release 0.2 stored them are shown whole, can be revised, and are accepted with their styles", async () => {
+  const script = await new Machine(tokenOf("dev"), cluster.node(1).url).tab();
+  const old = await script.laptop.open(story);
+  old.insert(0, "It cost 106 dollars, he said");
+  old.mark({ from: 10, to: 11, style: "superscript", value: ON });
+  const id = (at: number) => spellId(old.caretAt(at + 1).left as Id);
+  for (const [first, last, rest] of [
+    [7, 11, '"text":"7","quote":" 106 ","from":3,"to":4'],
+    [23, 27, '"text":" today","quote":" said","from":5,"to":5'],
+    [0, 7, '"text":"","quote":"It cost ","from":0,"to":3'],
+  ] as const)
+    old.annotate(
+      `{"comment":"start","at":1,"first":"${id(first)}","last":"${id(last)}",${rest}}`,
+      false,
+    );
+  await expect.poll(() => old.isAcknowledged).toBe(true);
+  const dev = await arrive("dev");
+  await expect.poll(() => dev.editor.locator("ins").allTextContents()).toEqual(["7", " today"]);
+  await dev.button("Suggest").click();
+  await dev.press("End");
+  await dev.type(".");
+
+  await acceptAll(dev);
+
+  expect(await savedHtml()).toBe("<p>cost 10<sup>7</sup> dollars, he said today.</p>");
+});
+
 const KEYS = ["x", "7", "Space", "Enter", "Backspace", "Delete", "ArrowLeft", "ArrowRight"];
 const [drawnKeys = []] = fc.sample(
   fc.array(fc.constantFrom(...KEYS), { minLength: 30, maxLength: 30 }),
@@ -303,11 +332,18 @@ test.each([
   ["random keys", "long ro", drawnKeys],
 ])("%s come out the same, typed or suggested and accepted", async (_, after, keys) => {
   const words = "and so on, and so forth, and so on";
-  const write = (tab: Tab) =>
-    tab.paste({
+  await expectSameEitherWay(
+    {
       "text/plain": `Oake\nBirch\n${words} long road ${words} is shut\nLatest`,
       "text/html": `<ol><li>Oake</li><li>Birch</li></ol><p>${words} long <b>road</b> ${words} is shut</p><h2>Latest</h2>`,
-    });
+    },
+    after,
+    keys,
+  );
+});
+
+async function expectSameEitherWay(copied: Record<string, string>, after: string, keys: string[]) {
+  const write = (tab: Tab) => tab.paste(copied);
   const { dev } = await desk(write);
   const direct = await dev.machine.visit(`${cluster.node(1).url}/stories/${story}-direct`);
   await direct.says(UP_TO_DATE);
@@ -322,4 +358,41 @@ test.each([
   await expect.poll(() => savedText(`${story}-direct`)).toBe(await direct.text());
   expect(await savedText(), keys.join()).toBe(await direct.text());
   expect(await savedHtml(), keys.join()).toBe(await savedHtml(`${story}-direct`));
+}
+
+const [tableKeys = []] = fc.sample(
+  fc.array(fc.constantFrom("7", "Tab", "Enter", "Backspace", "Delete", "ArrowLeft", "ArrowRight"), {
+    minLength: 12,
+    maxLength: 12,
+  }),
+  1,
+);
+
+test.each([
+  [
+    "Backspace at a new figure",
+    "110",
+    ["ArrowRight", "7", "Backspace", "Delete", "Backspace", "5"],
+  ],
+  [
+    "Delete and Enter after a new figure",
+    "110",
+    ["7", "Delete", "8", "Enter", "W", "Tab", "1", "Tab", "2"],
+  ],
+  [
+    "a new row",
+    "230",
+    ["Enter", "W", "Tab", "1", "ArrowLeft", "Backspace", "e", "Tab", "2", "Enter", "X"],
+  ],
+  ["random keys", "220", tableKeys],
+])("in a table, %s comes out the same, typed or suggested", async (_, after, keys) => {
+  const rows = "North|110|120|130\nSouth|210|220|230\nEast|310|320|330";
+  await expectSameEitherWay(
+    {
+      "text/plain": rows.replaceAll("|", "\t"),
+      "text/html": `<table><tr><td>${rows.replaceAll("|", "<td>").replaceAll("\n", "<tr><td>")}</table>`,
+    },
+    after,
+    keys,
+  );
 });

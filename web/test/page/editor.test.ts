@@ -1,7 +1,9 @@
-import { EditorState, Text, Transaction } from "@codemirror/state";
+import { EditorState, StateField, Text, Transaction } from "@codemirror/state";
+import type { EditorView } from "@codemirror/view";
 import fc from "fast-check";
-import { expect, test } from "vitest";
-import { composed } from "../../src/page/editor/story-binding";
+import { expect, onTestFinished, test, vi } from "vitest";
+import type { Story } from "../../src/laptop";
+import { composed, StoryBinding } from "../../src/page/editor/story-binding";
 import { dividerIfDue, myHistory, redoMine, undoMine } from "../../src/page/editor/undo";
 import { wordCount } from "../../src/page/editor/word-count";
 
@@ -94,4 +96,30 @@ test("after a great deal of others' typing, one undo takes back my last edit and
 
   redoMine({ state, dispatch });
   expect(state.doc.toString() === before).toBe(true);
+});
+
+test("an editor for which no state can be made is hidden, and says so", async () => {
+  vi.stubGlobal("reportError", () => {});
+  onTestFinished(() => void vi.unstubAllGlobals());
+  const fail = () => {
+    throw new Error("A staged failure");
+  };
+  const story = { text: () => "14", caretAt: () => ({}), positionOf: () => 0 } as unknown as Story;
+  const view = {
+    state: EditorState.create({ doc: "1" }),
+    dispatch: fail,
+    contentDOM: { style: {} },
+  } as unknown as EditorView;
+  const onRefused = vi.fn();
+  const binding = new StoryBinding(
+    story,
+    onRefused,
+    StateField.define({ create: fail, update: fail }),
+  );
+
+  binding.receive([{ at: 1, deleted: 0, inserted: "4" }], view);
+  await Promise.resolve();
+
+  expect(view.contentDOM.style.visibility).toBe("hidden");
+  expect(onRefused).toHaveBeenCalledWith("The story could not be drawn. Reload the page.");
 });

@@ -77,6 +77,10 @@ test.each([
   ["Police", "police", "Police", "police"],
   ["phone", "iPhone", "Phone", "iPhone"],
   ["a", "one", "A", "One"],
+  ["mary jonson", "mary johnson", "Mary Jonson", "Mary Johnson"],
+  ["mary jonson", "mary de johnson", "Mary JONSON", "Mary de JOHNSON"],
+  ["o'brien-smith", "o'brian-smith", "O'Brien-Smith", "O'Brian-Smith"],
+  ["police", "the police", "Police", "The police"],
 ])("replacing %s by %s turns %s into %s", (words, replacement, found, wanted) => {
   expect(new Query(words).replacementOf(found, replacement)).toBe(wanted);
 });

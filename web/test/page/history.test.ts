@@ -274,3 +274,40 @@ test("an edit of several bursts is one revision, where it was made and where it 
     ]);
   }
 });
+
+test.each([" ", "\n"])(
+  "a lost sentence returns between its changed neighbours, whichever %j went with it",
+  (gap) => {
+    const sides = [
+      [0, 1],
+      [1, 0],
+    ] as const;
+    for (const [cutBefore] of sides)
+      for (const [before, after] of [...sides, [0, 0] as const])
+        for (const [cut, text] of [
+          [0, "Now "],
+          [1, "The"],
+        ] as const) {
+          const replica = new Replica();
+          const [ana, ben] = AUTHORS as [Author, Author];
+          replica.insert(ana, 0, ["One died.", "Two fled.", "A mayor spoke."].join(gap), 0);
+          replica.delete(ben, 10 - cutBefore, 20 - cutBefore, 60);
+          if (cut > 0) replica.delete(ben, 10, 11, 120);
+          replica.insert(ben, 10, text, 120);
+          const [story, now] = [storyOf(replica), replica.text()];
+
+          const restored = restoration(
+            story,
+            EVERYTHING,
+            new Timeline(story).runsAt(0),
+            10 - before,
+            19 + after,
+          );
+
+          expect([changed(now, restored), restored.splitsRewrite]).toEqual([
+            now.replace(`died.${gap}`, `died.${gap}Two fled.${gap}`),
+            false,
+          ]);
+        }
+  },
+);

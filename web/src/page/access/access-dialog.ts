@@ -1,18 +1,17 @@
 import type { Laptop, Story } from "../../laptop";
-import { askCluster } from "../api";
 import { ask } from "../confirm-dialog";
 import { keepOpen, openDialog } from "../dialog";
 import { button, element, fill, say } from "../element";
+import { quoted } from "../format";
 import { copies, noteCopy } from "../offline/copies";
 import { type Member, memberOf } from "../story/member";
 import { throttle } from "../throttle";
+import { type List, request } from "./access-list";
 import { isPrivateId } from "./private-ids";
 
 const LEVELS = { read: "May read", write: "May write", manage: "May manage" };
 const KINDS = { users: "Person", groups: "Group" };
 type Kind = keyof typeof KINDS;
-type List = Record<Kind, Record<string, string>>;
-type Access = List & { restricted: boolean; yours: string; tag: string };
 
 /**
  * Says whether the story is restricted, and opens the dialog that changes that. A user who may only read
@@ -100,10 +99,24 @@ async function showAccess(laptop: Laptop, story: Story): Promise<void> {
   if (rows.disabled) return;
   if (access.restricted) actions.append(button({ class: "button" }, openToAll, "Open to all…"));
   actions.append(element("button", { class: "button primary" }, "Restrict to these"));
-  form.addEventListener("submit", (event) => {
+  form.addEventListener("submit", async (event) => {
     event.preventDefault();
-    change("PUT", { users: levelsIn(form, "users"), groups: levelsIn(form, "groups") });
+    const next = { users: levelsIn(form, "users"), groups: levelsIn(form, "groups") };
+    const effect = `You are signed in as ${quoted(laptop.user)}, and names must match exactly, capitals too. Unless a group of yours may manage it, you cannot undo this.`;
+    if (
+      stillManages(laptop.user, list, next) ||
+      (await ask("Give up managing this story?", [effect], "Check the names", "Restrict it anyway"))
+    )
+      change("PUT", next);
   });
+}
+
+/** The page does not know the user's groups, so it counts on them only if all that managed still do. */
+function stillManages(user: string, old: List, next: List): boolean {
+  const groups = Object.keys(old.groups).filter((name) => old.groups[name] === "manage");
+  const byGroup =
+    old.users[user] !== "manage" && groups.every((name) => next.groups[name] === "manage");
+  return next.users[user] === "manage" || byGroup;
 }
 
 function rowFor(kind: Kind, name: string, level: string): HTMLElement {
@@ -141,19 +154,4 @@ function levelsIn(form: HTMLFormElement, kind: Kind): Record<string, string> {
       kinds[row] === kind ? [[name.trim(), levels[row] ?? ""]] : [],
     ),
   );
-}
-
-async function request(story: Story, method: string, list?: List, tag?: string): Promise<Access> {
-  const headers: HeadersInit = tag ? { "If-Match": tag } : {};
-  const body = list ? JSON.stringify(list) : null;
-  const answer = await askCluster(`/api/stories/${story.id}/access`, {
-    method,
-    body,
-    headers,
-  }).catch(() => {
-    throw new Error("The desk did not answer. This needs a connection.");
-  });
-  const json = await answer.json();
-  if (!answer.ok) throw new Error(json.detail);
-  return { ...json, tag: answer.headers.get("ETag") };
 }

@@ -26,8 +26,6 @@ const REFRESH_MILLIS = 250;
 /** Annotations are read for 4 ms and then not for 8 ms, so that they barely delay a key. */
 const WORK_MILLIS = 4;
 const DELAY_MILLIS = 8;
-/** A page cannot ask for the system's setting, which is usually 500 ms or less. */
-const DOUBLE_CLICK_MILLIS = 600;
 
 type Caret = Pick<SelectionRange, "head" | "empty">;
 
@@ -139,20 +137,13 @@ export class CommentsPane implements Pane {
         },
       };
     });
-    let opening: ReturnType<typeof setTimeout> | undefined;
     const click = ({ target, detail, clientX: x, clientY: y }: MouseEvent, view: EditorView) => {
       const isOnThread = target instanceof Element && target.closest(".commented, .suggested");
       // After a tap, the editor has yet to hear where the caret went.
       if (!isOnThread || !view.state.selection.main.empty || detail > 1) return;
-      const place = this.#story.caretAt(view.posAtCoords({ x, y }, false));
-      const show = () => this.#onWordsClicked(this.#story.positionOf(place) ?? 0);
-      // Opening the panel moves the text, which must stay put for a second click.
-      if (this.#panel.element.hidden && hasRoomForPanel())
-        opening = setTimeout(show, DOUBLE_CLICK_MILLIS);
-      else show();
+      this.#onWordsClicked(view.posAtCoords({ x, y }, false), x);
     };
-    const mousedown = () => clearTimeout(opening);
-    return [commentHighlights, plugin, EditorView.domEventObservers({ click, mousedown })];
+    return [commentHighlights, plugin, EditorView.domEventObservers({ click })];
   }
 
   refresh(): void {
@@ -195,9 +186,9 @@ export class CommentsPane implements Pane {
   }
 
   /** On a narrow screen the pane and a keyboard would cover the text, so it is only offered. */
-  #onWordsClicked(head: number): void {
+  #onWordsClicked(head: number, x: number): void {
     this.#which = "open";
-    if (hasRoomForPanel()) this.#panel.show(this);
+    if (hasRoomForPanel()) this.#panel.float(this, x);
     this.#followCaret({ head, empty: true });
     const thread = this.#current;
     if (!thread || this.element.isConnected) return;

@@ -1,4 +1,4 @@
-import type { Id, ReadonlyReplica } from "../../laptop";
+import type { ReadonlyReplica, Step } from "../../laptop";
 import type { AnchoredRange } from "../anchored-range";
 
 /** So much of what was cut on each side must have been pasted with the words. */
@@ -15,21 +15,18 @@ export function pastedCopyOf(
   words: AnchoredRange,
 ): AnchoredRange | undefined {
   const { history } = replica;
-  const [first, last] = [deletionOf(replica, words.first), deletionOf(replica, words.last)];
-  const cut = first && history.transactionOf(first.author, first.number);
-  if (!cut || last?.author !== cut.author || last.number < first.number || last.number >= cut.to)
-    return undefined;
-  if (cut.to - cut.from > STEPS_SEARCHED) return undefined;
-  const { author } = cut;
+  const cut = lastCutOf(replica, words);
+  if (!cut || cut.to - cut.from > STEPS_SEARCHED) return undefined;
+  const { author, first, last } = cut;
   const deletedBy = (from: number, to: number) =>
     history
       .editsOf(author, Math.max(cut.from, from), Math.min(cut.to, to))
       .flatMap((edit) => (edit.kind === "delete" ? edit.target : []))
       .map((target) => history.logs.of(target.author).characters.text(target.from, target.to))
       .join("");
-  const before = deletedBy(first.number - CONTEXT_LENGTH, first.number).trimStart();
-  const own = deletedBy(first.number, last.number + 1);
-  const all = before + own + deletedBy(last.number + 1, last.number + CONTEXT_LENGTH).trimEnd();
+  const before = deletedBy(first - CONTEXT_LENGTH, first).trimStart();
+  const own = deletedBy(first, last + 1);
+  const all = before + own + deletedBy(last + 1, last + CONTEXT_LENGTH).trimEnd();
   for (const edit of history.editsOf(author, cut.from, cut.to + STEPS_SEARCHED)) {
     if (edit.kind !== "insert") continue;
     const at = edit.text.indexOf(all);
@@ -44,13 +41,31 @@ export function pastedCopyOf(
   return undefined;
 }
 
-/** The first step that deleted a character. */
-function deletionOf(replica: ReadonlyReplica, character: Id): Id | undefined {
-  let found: Id | undefined;
-  replica.walk(character, "next", { isPast: () => false }, (stretch) => {
-    const [, deletion] = stretch.stepsOn(character.number - stretch.typed.step);
-    found = deletion && { author: deletion.author, number: deletion.step };
-    return false;
+/**
+ * The edit that deleted what was left of some words, with its `first` and `last` steps among them. Their
+ * ends may have been replaced before that.
+ */
+function lastCutOf(replica: ReadonlyReplica, { first, last }: AnchoredRange) {
+  const deletions: Step[] = [];
+  replica.walk(first, "next", { isPast: () => false }, (stretch) => {
+    const [start, end] = [first, last].map(({ author, number }) => {
+      const offset = number - stretch.typed.step;
+      return author === stretch.typed.author && 0 <= offset && offset < stretch.size
+        ? offset
+        : undefined;
+    });
+    for (const offset of [start ?? 0, end ?? stretch.size - 1])
+      deletions.push(...stretch.stepsOn(offset).slice(1, 2));
+    return end === undefined && deletions.length < 2 * STEPS_SEARCHED;
   });
-  return found;
+  const [latest] = deletions.toSorted((a, b) => b.burst - a.burst || b.step - a.step);
+  const cut = latest && replica.history.transactionOf(latest.author, latest.step);
+  if (!cut) return undefined;
+  const own = deletions.filter(
+    ({ author, step }) => author === cut.author && cut.from <= step && step < cut.to,
+  );
+  const [from = 0, to = 0] = [own[0]?.step, own.at(-1)?.step];
+  // One letter of several says nothing about where the rest went.
+  const isEnough = from < to || (from === to && own.length === deletions.length);
+  return isEnough ? { ...cut, first: from, last: to } : undefined;
 }

@@ -180,10 +180,14 @@ export class Find {
     const insert = this.#panel.replacement.value;
     const unlike: string[] = [];
     let [replaced, barred] = [0, 0];
-    const refusal = editTogether(this.#story, this.#views(), ({ state }) => {
+    const refusal = editTogether(this.#story, this.#views(), ({ state }, section) => {
+      const isRaised = ({ from, to }: Match) =>
+        section === "body" &&
+        this.#story.formatting.inlineSpans(from, to).some(({ style }) => style === "superscript");
       const changes = [...query.matches(state.doc)].flatMap((match) => {
         const found = state.sliceDoc(match.from, match.to);
-        if (query.looksLike(found)) return { ...match, insert: query.replacementOf(found, insert) };
+        if (query.looksLike(found) && !isRaised(match))
+          return { ...match, insert: query.replacementOf(found, insert) };
         unlike.push(found);
         return [];
       });

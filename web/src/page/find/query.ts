@@ -9,6 +9,9 @@ const STARTS_IN_WORD = /^\u00ad*[\p{L}\p{N}_]/u;
 /** How far beside a match to look for its accents, and for the rest of its word. */
 const CONTEXT_LENGTH = 16;
 
+/** Between words, and then between the parts of one, as in "O’Brien-Smith". */
+const WORD_BREAKS = [/(?<=\s)(?=\S)/u, /(?<=\p{P})(?=\p{L})/u];
+
 export interface Match {
   from: number;
   to: number;
@@ -61,15 +64,7 @@ export class Query {
 
   /** What replaces a match. It gets any capitals that the match has and the query lacks. */
   replacementOf(found: string, replacement: string): string {
-    const hasCapital = (text: string) => text !== text.toLowerCase();
-    const isAllCapitals = (text: string) => /\p{Lu}.*\p{Lu}/u.test(text) && !/\p{Ll}/u.test(text);
-    if (isAllCapitals(found) && !isAllCapitals(this.words)) return replacement.toUpperCase();
-    // One that has a capital of its own, such as "iPhone", is meant as it is.
-    const isCapitalised =
-      hasCapital(found.charAt(0)) &&
-      !hasCapital(this.words.charAt(0)) &&
-      !/^\S*\p{Lu}/u.test(replacement);
-    return isCapitalised ? replacement.replace(/^./u, (first) => first.toUpperCase()) : replacement;
+    return withCapitals(replacement, found, this.words, WORD_BREAKS);
   }
 
   /** An accent or an invisible character that is asked for by itself is looked for as it is. */
@@ -106,6 +101,40 @@ export class Query {
     // Both halves of the ligature "ﬀ" match "f".
     return found.filter(({ from }, index) => from >= (found[index - 1]?.to ?? 0));
   }
+}
+
+/**
+ * Gives each word of a replacement the capitals that were `found` and not `asked` for in the word that it
+ * stands for. If their numbers differ, only the first and the last stand for any.
+ */
+function withCapitals(
+  replacement: string,
+  found: string,
+  asked: string,
+  [wordBreak, ...finer]: RegExp[],
+): string {
+  const isAllCapitals = (text: string) => /\p{Lu}.*\p{Lu}/u.test(text) && !/\p{Ll}/u.test(text);
+  if (isAllCapitals(found) && !isAllCapitals(asked)) return replacement.toUpperCase();
+  if (!wordBreak) {
+    const isCapital = (letter: string) => letter !== letter.toLowerCase();
+    // One that has a capital of its own, such as "iPhone", is meant as it is.
+    const gains =
+      isCapital(found.charAt(0)) && !isCapital(asked.charAt(0)) && !/\p{Lu}/u.test(replacement);
+    return gains ? replacement.replace(/^./u, (first) => first.toUpperCase()) : replacement;
+  }
+  const [news = [], olds = [], typed = []] = [replacement, found, asked].map((it) =>
+    it.split(wordBreak),
+  );
+  if (news.length !== olds.length && finer.length === 0)
+    return withCapitals(replacement, found, asked, []);
+  return news
+    .map((word, index) => {
+      const isInPlace = index === 0 || news.length === olds.length;
+      if (!isInPlace && (index < news.length - 1 || olds.length === 1)) return word;
+      const at = isInPlace ? index : -1;
+      return withCapitals(word, olds.at(at) ?? "", typed.at(at) ?? "", finer);
+    })
+    .join("");
 }
 
 function splitsWord(doc: Text, at: number): boolean {

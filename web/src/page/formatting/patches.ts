@@ -24,18 +24,29 @@ export interface Patch extends Range {
   readonly layer: Layer;
   readonly was: Look;
   readonly is: Look;
+  /** Where it ends with what has since been added at its end. */
+  readonly reach?: number;
 }
 
 /** Its positions are in the text before its transaction, which is how the undo history maps them. */
 export const patch = StateEffect.define<Patch>({
   map(value, changes) {
     const [from, to] = [changes.mapPos(value.from, 1), changes.mapPos(value.to, -1)];
-    return from < to ? { ...value, from, to } : undefined;
+    const reach = changes.mapPos(value.reach ?? value.to, 1);
+    return from < reach ? { ...value, from, to: Math.max(from, to), reach } : undefined;
   },
 });
 
-export function patchesIn({ effects }: Transaction): Patch[] {
-  return effects.flatMap((effect) => (effect.is(patch) ? effect.value : []));
+/** Bold and italic grow over what is typed at their end, up to a line break, and so does their undoing. */
+export function patchesIn({ effects, startState: { doc } }: Transaction): Patch[] {
+  return effects.flatMap((effect) => {
+    if (!effect.is(patch)) return [];
+    const { reach = effect.value.to, ...own } = effect.value;
+    const line = doc.lineAt(own.to);
+    const grows = (own.layer === "bold" || own.layer === "italic") && line.from < own.to;
+    const to = grows ? Math.min(reach, line.to) : own.to;
+    return own.from < to ? { ...own, to } : [];
+  });
 }
 
 function lookOf({ style, value }: Span): string {

@@ -55,16 +55,19 @@ export function besideNewSentences(
  * Narrows the replacement at a passage's end so that it leaves the next sentence whole. New words that
  * open that sentence stand where the passage did, but were not written in its place.
  *
+ * @param followedBy the text after the passage in the version, by which it ended a sentence or did not
  * @param isNew says whether a range has nothing of the version that is restored
  */
 export function beforeNextSentence(
   text: string,
   replacement: Replacement,
+  followedBy: string,
   isNew: (range: Range) => boolean,
 ): Replacement {
   const { from, to } = replacement;
   const next = sentencesAround(text, replacement).find((it) => it.from < to && to < it.to);
-  if (!next || runsOn(replacement, text)) return replacement;
+  if (!next || isOneSentence(replacement.insert, followedBy.slice(0, CONTEXT_LENGTH)))
+    return replacement;
   if (next.from < from && !isNew({ from: next.from, to: from })) return replacement;
   return { ...replacement, from: Math.min(from, next.from), to: next.from };
 }

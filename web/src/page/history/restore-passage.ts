@@ -76,7 +76,7 @@ export function restoration(
   if (tail?.to === to && tail.insert !== "") {
     Object.assign(
       tail,
-      beforeNextSentence(text, tail, (range) => isNew(story, runs, range)),
+      beforeNextSentence(text, tail, textFrom(runs, end), (range) => isNew(story, runs, range)),
     );
     [from, to] = [Math.min(from, tail.from), tail.to];
   }
@@ -186,6 +186,16 @@ function placeOf(story: Source, { author, step }: Character): { from: number; to
 function isDeleted(story: Source, character: Character): boolean {
   const { from, to } = placeOf(story, character);
   return from === to;
+}
+
+/** The version's own text after a position in `runs`. */
+function textFrom(runs: readonly Run[], start: number): string {
+  let at = 0;
+  const parts = runs.map(({ text, change }) => {
+    at += text.length;
+    return change === "cut" || at <= start ? "" : text.slice(start - at);
+  });
+  return parts.join("");
 }
 
 function passageBetween(runs: readonly Run[], start: number, end: number): Passage {

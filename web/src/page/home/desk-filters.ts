@@ -41,6 +41,13 @@ export class DeskFilters {
       matchMedia("(width > 40rem)").matches || Object.keys(this.values).length > 0;
   }
 
+  /** The labels of those that leave stories out. */
+  get narrowing(): string[] {
+    return (Object.keys(this.values) as Name[]).flatMap((name) =>
+      name === "order" ? [] : LABELS[name],
+    );
+  }
+
   /** Those that are set. */
   get values(): Partial<Record<Name, string>> {
     const all = [...this.#controls].map(([name, { value }]) => [name, value.trim().toWellFormed()]);
@@ -52,8 +59,9 @@ function controlFor(name: Name, value: string): HTMLInputElement | HTMLSelectEle
   const option = (value: string, label: string) => element("option", { value }, label);
   if (name === "order")
     return element("select", {}, option("", "Latest first"), option("waiting", "Longest waiting"));
-  if (name !== "subject")
-    return element("input", { type: name === "since" || name === "before" ? "date" : "text" });
+  if (name === "since" || name === "before")
+    return element("input", { type: "date", max: "9999-12-31" });
+  if (name !== "subject") return element("input", { type: "text", autocapitalize: "none" });
   const select = element(
     "select",
     {},

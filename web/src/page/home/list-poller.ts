@@ -30,6 +30,11 @@ export interface Listing {
   count: number | null;
 }
 
+/** A node has said that the query itself is wrong. */
+export class BadQuery extends Error {}
+
+export type Answer = Listing | BadQuery | "unreachable";
+
 export interface ListQuery {
   words: string;
   mine: boolean;
@@ -54,13 +59,13 @@ const TIMEOUT_MILLIS = 5_000;
 
 /** Polls the cluster with one query for the list of stories. */
 export class ListPoller {
-  readonly #listener: (listing: Listing | "unreachable") => void;
+  readonly #listener: (answer: Answer) => void;
 
   #query: ListQuery | undefined;
   #round = new AbortController();
   #wake = () => {};
 
-  constructor(listener: (listing: Listing | "unreachable") => void) {
+  constructor(listener: (answer: Answer) => void) {
     this.#listener = listener;
     document.addEventListener("visibilitychange", () => this.follow(this.#query));
     addEventListener("online", () => this.follow(this.#query));
@@ -88,9 +93,12 @@ export class ListPoller {
     while (!ended.aborted) {
       const due = Promise.withResolvers<void>();
       this.#wake = due.resolve;
-      const listing = await askForList(query, ended).catch(() => "unreachable" as const);
+      const listing = await askForList(query, ended).catch((failure) =>
+        failure instanceof BadQuery ? failure : ("unreachable" as const),
+      );
       if (ended.aborted) return;
       this.#listener(listing);
+      if (listing instanceof BadQuery) return;
       failures = listing === "unreachable" || listing.partial ? failures + 1 : 0;
       const periodMillis =
         failures > 0
@@ -127,6 +135,7 @@ export async function askForList(query: ListQuery, ended: AbortSignal): Promise<
   const answer = await askCluster(`/api/stories?${parameters}`, {
     signal: AbortSignal.any([ended, AbortSignal.timeout(TIMEOUT_MILLIS)]),
   });
+  if (answer.status === 400) throw new BadQuery((await answer.json()).detail);
   if (!answer.ok) throw new Error(`The node said ${answer.status}`);
   return answer.json();
 }

@@ -1,7 +1,7 @@
 import { button, say } from "../element";
 import { askForList, type ListQuery } from "./list-poller";
 
-/** A search leaves spiked stories out. If it finds nothing else, this offers those that match. */
+/** A search leaves spiked stories out. This offers those that match. */
 export class SpikedMatches {
   readonly #button: HTMLElement;
   #unasked: ListQuery | undefined;

@@ -1,11 +1,12 @@
 import type { Laptop, StoryState, StorySummary } from "../../laptop";
 import { button, element, fill, say } from "../element";
+import { listed, sentence } from "../format";
 import { icon } from "../icons";
 import { ruledOutIn, termsOf, wantedIn } from "../search-terms";
 import { throttle } from "../throttle";
 
 import { DeskFilters } from "./desk-filters";
-import { type Listing, ListPoller } from "./list-poller";
+import { type Answer, BadQuery, type Listing, ListPoller } from "./list-poller";
 import { ReadyQueue } from "./ready-queue";
 import { SpikedMatches } from "./spiked-matches";
 import { type Row, StoryList } from "./story-list";
@@ -88,7 +89,7 @@ export class StoryFinder {
   #state: StoryState | "";
   #words = "";
   #limit = PAGE;
-  #listing: Listing | "unreachable" | undefined;
+  #listing: Answer | undefined;
   #local: StorySummary[] = [];
 
   /** @param onUnlisted hears of stories that the cluster's last answer had, and this one lacks */
@@ -226,15 +227,30 @@ export class StoryFinder {
   #draw(): void {
     const listing = this.#view === "laptop" ? "laptop" : this.#listing;
     if (listing === undefined) return;
+    if (listing instanceof BadQuery) {
+      say(this.#caveat, `The desk cannot use these filters. ${sentence(listing.message)}`);
+      this.#list.show([], "");
+      fill(this.#foot);
+      return;
+    }
     const rows = typeof listing === "string" ? this.#localRows() : this.#listedRows(listing);
-    say(this.#caveat, caveatFor(listing, this.#laptop.rejection !== undefined));
+    const unused = typeof listing === "string" ? this.#filtersOfDesk(["mine", "for-me"]) : [];
+    const unfiltered =
+      unused.length > 0
+        ? `They are not filtered by ${listed(unused)}: only the desk can do that.`
+        : "";
+    const caveat =
+      listing === "laptop" && unfiltered
+        ? ON_LAPTOP
+        : caveatFor(listing, this.#laptop.rejection !== undefined);
+    say(this.#caveat, `${caveat} ${unfiltered}`.trim());
     this.#list.show(rows, wantedIn(this.#words));
     if (rows.length === 0) {
       fill(this.#foot, this.#nothing(typeof listing === "string"), this.#spiked.offer());
     } else if (typeof listing === "string") {
       fill(this.#foot);
     } else {
-      this.#drawFoot(listing);
+      this.#drawFoot(listing, rows);
     }
     if (this.#returnToY && rows.length > 0) {
       this.element.parentElement?.scrollTo(0, this.#returnToY);
@@ -242,22 +258,30 @@ export class StoryFinder {
     }
   }
 
-  #drawFoot({ cursor, count: total }: Listing): void {
+  #drawFoot({ cursor, count: total, stories }: Listing, rows: Row[]): void {
     this.#nextCursor = cursor ?? "";
     this.#more.hidden = !cursor || this.#limit >= MAX_ROWS;
     this.#next.hidden = !cursor || this.#limit < MAX_ROWS;
     this.#first.hidden = !this.#cursor;
-    say(this.#total, total ? `${total.toLocaleString()} in all` : "");
+    const where = rows.length > stories.length ? "at the desk" : "in all";
+    say(this.#total, total ? `${total.toLocaleString()} ${where}` : "");
+    const spiked = this.#spiked.offer();
     // Filling it again would take the focus from a button.
     if (!this.#total.isConnected)
-      fill(this.#foot, this.#total, this.#first, this.#more, this.#next);
+      fill(this.#foot, this.#total, this.#first, this.#more, this.#next, spiked);
   }
 
-  /** The cluster's rows, after any stories with unsaved edits that the cluster did not list. */
+  /** The labels of the filters in use for which this laptop's own list lacks the facts. */
+  #filtersOfDesk(views: View[]): string[] {
+    return [...(views.includes(this.#view) ? [VIEWS[this.#view]] : []), ...this.#filters.narrowing];
+  }
+
+  /** The cluster's rows, after any others that have unsaved edits and are known to pass the filters. */
   #listedRows({ stories }: Listing): Row[] {
     const unsaved = new Map(this.#local.map((story) => [story.id, story.unsaved]));
-    const listed = new Set(stories.map(({ id }) => id));
-    const onlyHere = this.#localRows().filter((row) => row.unsaved > 0 && !listed.has(row.id));
+    const ids = new Set(stories.map(({ id }) => id));
+    const passing = this.#filtersOfDesk(["for-me"]).length > 0 ? [] : this.#localRows();
+    const onlyHere = passing.filter((row) => row.unsaved > 0 && !ids.has(row.id));
     return [
       ...onlyHere,
       ...stories.map((card) => ({ ...card, unsaved: unsaved.get(card.id) ?? 0 })),
@@ -296,6 +320,15 @@ export class StoryFinder {
               : this.#view
         ];
     const words = [element("h2", {}, title), element("p", {}, hint)];
+    const { writer, assignee } = this.#filters.values;
+    if (!local && (writer || assignee))
+      words.push(
+        element(
+          "p",
+          {},
+          "A user’s name must be exact, with the same capitals as they sign in with.",
+        ),
+      );
     return element("div", { class: "nothing-yet" }, ...words);
   }
 }
@@ -329,10 +362,12 @@ const NOTHING = {
   localSearch: ["No story matches", "On this laptop, only headlines and openings are searched."],
 } as const;
 
+const ON_LAPTOP = "These are the stories on this laptop.";
+
 function caveatFor(listing: Listing | "unreachable" | "laptop", isSignedOut: boolean): string {
   if (listing === "laptop") return "";
   if (listing === "unreachable") {
-    return `${isSignedOut ? "You are signed out" : "The desk cannot be reached"}. These are the stories on this laptop.`;
+    return `${isSignedOut ? "You are signed out" : "The desk cannot be reached"}. ${ON_LAPTOP}`;
   }
   return listing.partial
     ? "Some stories may be missing: part of the cluster is out of reach, or catching up."

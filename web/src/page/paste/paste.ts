@@ -1,6 +1,6 @@
 import type { Extension } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
-import type { FormattedText } from "../../laptop";
+import type { FormattedText, Story } from "../../laptop";
 import { ownCopyIn } from "../formatting/formatted-copy";
 import { filtered, insertion } from "./insertion";
 import { spellOut } from "./spell-out";
@@ -19,7 +19,8 @@ export interface PasteListener {
  * Turns what is pasted or dropped into text that states the same facts, or refuses it and
  * changes nothing.
  */
-export function truthfulPaste({ onRefused, onDoubt }: PasteListener, isBody: boolean): Extension {
+export function truthfulPaste({ onRefused, onDoubt }: PasteListener, story: Story): Extension {
+  const isBody = story.sectionName === "body";
   const textOf = (data: DataTransfer): FormattedText => {
     const own = isBody && ownCopyIn(data);
     if (own) return own;
@@ -44,17 +45,17 @@ export function truthfulPaste({ onRefused, onDoubt }: PasteListener, isBody: boo
         const whole = filtered(textOf(clipboardData), state);
         const { from, to } = state.selection.main;
         const row = state.doc.lineAt(to);
-        const isInRow =
-          row.from < to &&
-          row.text.includes("\t") &&
+        const isRow =
+          (isBody && story.formatting.paragraphStyle(row.from, row.to) === "row") ||
           /<table/i.test(clipboardData.getData("text/html"));
+        const goesAbove = row.from === to && /[\t\n]./s.test(whole.text);
+        const isInRow = isRow && row.text.includes("\t") && !goesAbove && row.from <= from;
         // A spreadsheet ends even a single cell with a line break.
         const text = isInRow ? whole.text.replace(/\n$/, "") : whole.text;
         const pasted = { ...whole, text };
         // Some programs put a space or a line break beside a picture.
         if ((clipboardData.files.length > 0 ? text.trim() : text) === "") onRefused(NO_TEXT);
-        else if (isInRow && row.from <= from && to < row.to && text.includes("\n"))
-          onRefused(SPLITS_ROW);
+        else if (isInRow && to < row.to && text.includes("\n")) onRefused(SPLITS_ROW);
         else
           view.dispatch(insertion(state, state.selection.main, pasted, false), {
             userEvent: "input.paste",

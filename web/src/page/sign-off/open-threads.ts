@@ -1,18 +1,50 @@
 import type { Story } from "../../laptop";
 import { type Thread, Threads } from "../comments/threads";
-import { element } from "../element";
+import { element, fill } from "../element";
 import { count, listed, quoted } from "../format";
 import { shortened } from "../review/tracked-passage";
+import { throttle } from "../throttle";
 import { warning } from "./warning";
 
 const MAX_LISTED = 50;
 const QUOTED_LENGTH = 100;
+const REFRESH_MILLIS = 250;
 
-/** Lists the suggestions and comments that nobody has settled. One may say "do not send". */
-export function openThreads(story: Story): HTMLElement | undefined {
-  const threads = new Threads(story);
-  threads.read(Infinity);
-  const open = threads.inTurn("open");
+/** Lists the suggestions and comments that nobody has settled, as they come. One may say "do not send". */
+export class OpenThreads {
+  readonly element = element("div");
+  readonly close: () => void;
+  readonly #threads: Threads;
+  #known: string[];
+
+  constructor(story: Story) {
+    this.#threads = new Threads(story);
+    this.close = story.onArrival(
+      throttle(REFRESH_MILLIS, () => this.#threads.isRead || this.#refresh()),
+    );
+    this.#known = this.#refresh();
+  }
+
+  /** Whether any has come, or been answered, since this was made or last asked. */
+  takeNews(): boolean {
+    const known = new Set(this.#known);
+    this.#known = this.#refresh();
+    return this.#known.some((key) => !known.has(key));
+  }
+
+  /** A suggestion is made anew at each key, so all of one user's count as one. */
+  #refresh(): string[] {
+    this.#threads.read(Infinity);
+    const open = this.#threads.inTurn("open");
+    fill(this.element, listOf(open));
+    this.element.hidden = open.length === 0;
+    return open.map(({ comment, replaces, replyCount }) =>
+      replaces && replyCount === 0 ? comment.user : `${comment.key} ${replyCount}`,
+    );
+  }
+}
+
+function listOf(open: readonly Thread[]): HTMLElement | undefined {
   if (open.length === 0) return undefined;
   const suggestions = open.filter(({ replaces }) => replaces).length;
   const counts = [

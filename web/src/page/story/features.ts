@@ -1,6 +1,7 @@
 import { Prec } from "@codemirror/state";
 import { accessButton } from "../access/access-dialog";
 import { closeIfDenied } from "../access/denied-story";
+import { warnOfLimitedReach } from "../access/limited-reach";
 import { CommentsPane } from "../comments/comments-pane";
 import { authorship, colourByAuthor, colouredByAuthor } from "../editor/authorship";
 import { remoteCarets } from "../editor/remote-carets";
@@ -21,6 +22,7 @@ import { caretAboveNotices } from "./caret-above-notices";
 import { download } from "./download";
 import type { Feature } from "./feature";
 import { Following } from "./following";
+import { reportOverruledEmbargo } from "./overruled-embargo";
 import { copyLinkButton, followPassageLink } from "./passage-link";
 import { PeoplePane } from "./people-pane";
 import { printWhole } from "./print";
@@ -37,6 +39,7 @@ const warnings: Feature = ({ laptop, story, member, notices }) => {
     onMounted() {
       warnUntilFetched(story, notices);
       warnIfNew(story, !member.mayWrite, notices);
+      if (!laptop.isEditor) reportOverruledEmbargo(member.user, story, notices);
     },
   };
 };
@@ -51,6 +54,7 @@ const deskAndAccess: Feature = ({ laptop, story, member, notices, places, onRefu
       : "You may only read this story. Ask somebody who manages it.";
   return {
     onMounted(views) {
+      warnOfLimitedReach(member.user, story, notices);
       for (const { contentDOM } of member.mayWrite ? [] : Object.values(views))
         contentDOM.addEventListener("beforeinput", () => onRefused(whyNot));
     },
@@ -97,8 +101,11 @@ const colleagues: Feature = ({ story, member, notices, panel }) => ({
   },
 });
 
-const reviewAndWire: Feature = ({ laptop, story, member, notices, panel, places, setField }) => {
-  const review = new Review(member, story, places.header, notices, panel);
+const reviewAndWire: Feature = (page) => {
+  const { laptop, story, member, notices, panel, places, setField, undoOrder } = page;
+  const review = new Review(member, story, places.header, notices, panel, () =>
+    undoOrder.refusesChange(),
+  );
   return {
     extensionFor: (text) => review.extensionFor(text.sectionName),
     onMounted(views) {

@@ -12,6 +12,11 @@ export interface Pane {
   onHidden?(): void;
 }
 
+/** They are held for a click. */
+const POINTING_KEYS = ["Shift", "Control", "Alt", "Meta"];
+/** Further than a hand moves between the clicks of a double click. */
+const SLIP_PIXELS = 16;
+
 /** The panel beside the text, which shows one pane at a time. */
 export class SidePanel {
   readonly element = element("aside", { class: "side-panel", tabindex: "-1", hidden: "" });
@@ -22,6 +27,9 @@ export class SidePanel {
     this.element.addEventListener("keydown", ({ key }) => {
       if (key === "Escape") this.#close();
     });
+    // In either case the user has stopped pointing at the text.
+    this.element.addEventListener("pointerenter", () => this.#dock());
+    addEventListener("keydown", ({ key }) => POINTING_KEYS.includes(key) || this.#dock(), true);
   }
 
   add(pane: Pane): void {
@@ -52,7 +60,30 @@ export class SidePanel {
     this.element.focus();
   }
 
+  /**
+   * Shows a pane for a click in the text, which must stay put for a second click. So a panel that was shut
+   * lies over the text at first, and stays shut if it would lie under the pointer, which is at `x`.
+   */
+  float(pane: Pane, x: number): void {
+    const { classList, hidden } = this.element;
+    if (hidden) {
+      classList.add("floating");
+      this.element.hidden = false;
+      this.element.hidden = this.element.getBoundingClientRect().left - SLIP_PIXELS <= x;
+    }
+    if (!this.element.hidden) this.#fill(pane);
+  }
+
   show(pane: Pane): void {
+    this.#dock();
+    this.#fill(pane);
+  }
+
+  #dock(): void {
+    this.element.classList.remove("floating");
+  }
+
+  #fill(pane: Pane): void {
     if (this.#open === pane) return;
     this.#open?.opener.setAttribute("aria-expanded", "false");
     const before = this.#open;

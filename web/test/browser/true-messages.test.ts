@@ -1,0 +1,162 @@
+import { expect, test } from "vitest";
+import { arrive, cluster, forgive, Machine, savedText, story, tokenOf } from "./support/fixtures";
+import type { Tab } from "./support/tab";
+
+const rowOf = ({ page }: Tab) => page.locator(`.stories a[href*="${story}"]`);
+const sees = ({ page }: Tab, words: string | RegExp) => page.getByText(words).waitFor();
+
+async function visit(user: string, path: string): Promise<Tab> {
+  return (await Machine.start()).visit(`${cluster.node(0).url}${path}#token=${tokenOf(user)}`);
+}
+
+async function withStory(user = "ana", text = "A tip.") {
+  const tab = await arrive(user);
+  await tab.paste(text);
+  await expect.poll(savedText).toBe(text);
+  await tab.says("Saved");
+  return tab;
+}
+
+async function assign(tab: Tab, user: string): Promise<void> {
+  await tab.button(/^Desk:/).click();
+  await tab.page.getByLabel("Assignee").fill(user);
+  await tab.button("Close").click();
+}
+
+test("a list that misspells its maker's name is questioned, and an outsider is not told to write", async () => {
+  const ana = await withStory();
+  await ana.button("All staff").click();
+  const name = ana.page.getByLabel("Name", { exact: true });
+  await name.fill("Ana");
+  await ana.button("Restrict to these").click();
+  await ana.button("Check the names").click();
+  await name.fill("ana");
+  await name.press("Enter");
+  await ana.button("Restricted").waitFor();
+
+  const ben = await visit("ben", `/stories/${story}`);
+
+  await sees(ben, "You have no access to this story.");
+  await ben.button("Skip to the text").waitFor({ state: "attached" });
+  expect(await ben.page.getByText("You can write in it").count()).toBe(0);
+  forgive(/status of 404/);
+});
+
+test("whoever hands in a private story, assigns it or names an outsider in it is told whom that reaches", async () => {
+  const ana = await visit("ana", "/");
+  await ana.button("Private story").click();
+  await ana.button("Restricted").waitFor();
+  await ana.type("A tip.");
+
+  await ana.button("Ready for the desk").click();
+  await sees(ana, "Your hand-in reaches only you.");
+  await assign(ana, "ben");
+  await sees(ana, "Your assignment reaches only you.");
+  await ana.press("ControlOrMeta+Alt+m");
+  await ana.type("@ben look\n");
+  await sees(ana, "Your comment reaches only you.");
+});
+
+test("a reporter is told that the embargo which they set offline does not count", async () => {
+  const [ana, dev] = [await withStory(), await arrive("dev")];
+  dev.proxy.cut();
+  for (const [tab, time] of [
+    [ana, "2099-05-02T09:00"],
+    [dev, "2099-05-01T09:00"],
+  ] as const) {
+    await tab.page.locator("[name=embargo]").fill(time);
+    await tab.press("Enter");
+  }
+  await ana.says("Saved");
+
+  dev.proxy.mend();
+
+  await sees(dev, "Your change to the embargo does not count.");
+});
+
+test("a laptop's own list says which filters it cannot apply", async () => {
+  const ana = await withStory();
+  await ana.readyForOffline();
+  ana.proxy.cut();
+
+  await ana.page.goto(`${cluster.node(0).url}/?view=for-me&desk=sport`);
+
+  await sees(ana, "They are not filtered by For me and Desk");
+});
+
+test("a story with unsaved edits is not listed under another desk", async () => {
+  const ana = await withStory();
+  await ana.page.routeWebSocket(/./, (socket) => socket.close());
+  await ana.page.reload();
+  await ana.editor.press("x");
+  await ana.says(/on this laptop/);
+  await ana.page.goto(`${cluster.node(0).url}/?view=laptop`);
+  await rowOf(ana).getByText("1 edit not saved yet").waitFor();
+
+  await ana.button("All").click();
+  await ana.page.getByLabel("Desk", { exact: true }).fill("croquet");
+
+  await sees(ana, "No story passes these filters.");
+});
+
+test("the list says why a filter finds nothing, or cannot be used", async () => {
+  const ben = await visit("ben", "/?writer=Ben");
+  await sees(ben, "A user’s name must be exact");
+
+  await ben.page.goto(`${cluster.node(0).url}/?since=20271-01-01`);
+
+  await sees(ben, "The desk cannot use these filters.");
+  forgive(/status of 400/);
+});
+
+test("a search that finds live stories also offers the spiked ones", async () => {
+  const word = `w${story.replaceAll("-", "")}`;
+  const ana = await withStory("ana", word);
+  await ana.button("Spike").click();
+  const [url, headers] = [
+    `${cluster.node(0).url}/api/stories`,
+    { Authorization: `Bearer ${tokenOf("ana")}` },
+  ];
+  const put = () => fetch(`${url}/${story}-live/text`, { method: "PUT", headers, body: word });
+  await expect.poll(async () => (await put()).status).toBe(200);
+  for (const state of ["spiked", "draft"]) {
+    const list = async () => (await fetch(`${url}?q=${word}&state=${state}`, { headers })).json();
+    await expect.poll(async () => (await list()).stories, { timeout: 40_000 }).toHaveLength(1);
+  }
+
+  const ben = await visit("ben", `/?q=${word}`);
+
+  await rowOf(ben).waitFor();
+  await ben.button("Show 1 spiked").waitFor();
+});
+
+test("a copy gets its date only once it is stored", async () => {
+  await withStory();
+  const ben = await visit("ben", "/");
+  const keep = ben.page.locator(`.keep[data-story="${story}"]`);
+  await keep.waitFor({ state: "attached" });
+  // Notes what storage held in the very turn in which the date was written.
+  await ben.page.evaluate((id) => {
+    let isStored = false;
+    const [{ add }, { setItem }] = [IDBObjectStore.prototype, Storage.prototype];
+    IDBObjectStore.prototype.add = function (value, key) {
+      if (value.header?.id === id)
+        this.transaction.addEventListener(
+          "complete",
+          () => {
+            isStored = true;
+          },
+          true,
+        );
+      return add.call(this, value, key);
+    };
+    Storage.prototype.setItem = function (name, value) {
+      if (value.includes("checkedMillis")) document.body.dataset.wasStored ??= String(isStored);
+      setItem.call(this, name, value);
+    };
+  }, story);
+
+  await keep.click();
+
+  expect(await ben.page.locator("[data-was-stored]").getAttribute("data-was-stored")).toBe("true");
+});
