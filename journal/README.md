@@ -355,6 +355,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Typing over a selection deleted a colleague's words](bugs/editor/selection-took-a-colleagues-words.md)
 - [Small faults of input, and of closed stories in the npm client](bugs/editor/small-faults-of-input-and-closed-stories.md)
 - [With Suggest on, some actions changed the story and others went wrong](bugs/editor/suggest-let-some-actions-through.md)
+- [Suggested keys joined two cells](bugs/editor/suggested-keys-joined-two-cells.md)
 - [Suggestions lost their formatting](bugs/editor/suggestions-lost-their-formatting.md)
 - [An edit above the screen garbled it, and keys then changed other characters](bugs/editor/the-screen-differed-from-the-story.md)
 - [The top bar's buttons moved under the pointer](bugs/editor/top-bar-buttons-moved.md)

@@ -328,6 +328,7 @@ const [drawnKeys = []] = fc.sample(
 
 test.each([
   ["a new item", "Oake", ["Enter", "E", "l", "m"]],
+  ["the end of a list", "Birch", ["Enter", "Enter", "E", "n", "d"]],
   ["joined paragraphs", "is shut", ["End", "Delete"]],
   ["random keys", "long ro", drawnKeys],
 ])("%s come out the same, typed or suggested and accepted", async (_, after, keys) => {
@@ -395,4 +396,16 @@ test.each([
     after,
     keys,
   );
+});
+
+test("Backspace before a suggested figure at an item's start does not join it to the item above", async () => {
+  const { dev } = await desk((tab) =>
+    tab.paste({ "text/html": "<ul><li>12</li><li>30</li></ul>" }),
+  );
+  for (const key of ["Home", "7", "Home", "Backspace"]) await dev.press(key);
+  await dev.page.getByText("Only words of the body can be suggested.").waitFor();
+
+  await acceptAll(dev);
+
+  expect(await savedText()).toBe("12\n730");
 });

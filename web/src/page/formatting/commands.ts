@@ -68,34 +68,8 @@ export function paragraphKeys(story: Story): KeyBinding[] {
       setLook(story, view, main, "paragraph", undefined)
     );
   };
-  const nextCell = (view: EditorView) => {
-    const { state } = view;
-    if (state.readOnly || selectedLooks(story, state).paragraph !== "row") return false;
-    const line = state.doc.lineAt(state.selection.main.to);
-    const tab = line.text.indexOf("\t", state.selection.main.to - line.from);
-    if (tab >= 0)
-      view.dispatch({ selection: { anchor: line.from + tab + 1 }, userEvent: "select" });
-    else
-      view.dispatch({
-        changes: { from: line.to, insert: "\t" },
-        selection: { anchor: line.to + 1 },
-        userEvent: "input",
-      });
-    return true;
-  };
-  const previousCell = (view: EditorView) => {
-    const { state } = view;
-    if (state.readOnly || selectedLooks(story, state).paragraph !== "row") return false;
-    const { from } = state.selection.main;
-    const line = state.doc.lineAt(from);
-    // With no tab before the caret, this is the end of the row above.
-    const anchor = Math.max(0, line.from + line.text.slice(0, from - line.from).lastIndexOf("\t"));
-    view.dispatch({ selection: { anchor }, userEvent: "select", scrollIntoView: true });
-    return true;
-  };
   return [
     { key: "Backspace", run: makePlain(false) },
     { key: "Enter", run: makePlain(true) },
-    { key: "Tab", run: nextCell, shift: previousCell },
   ];
 }

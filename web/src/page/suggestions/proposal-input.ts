@@ -14,6 +14,7 @@ import {
 import { type Command, Direction, EditorView, keymap } from "@codemirror/view";
 import type { Range } from "../anchored-range";
 import { copyOf, putOnClipboard } from "../formatting/formatted-copy";
+import { tableKeys } from "../formatting/table-keys";
 import { draft } from "./draft";
 import { offsetAt } from "./drawn-change";
 import type { Proposal } from "./proposal";
@@ -24,12 +25,15 @@ import { selecting, wantedRange } from "./proposal-view";
  * takes for a decoration. Away from those, each does as usual.
  *
  * @param proposalIn gives undefined while Suggest is off
- * @param remove deletes a wanted range
+ * @param replace edits a wanted range
+ * @param unstyle takes the style off the paragraph that starts at a wanted position, or refuses
  */
 export function proposalInput(
   proposalIn: (state: EditorState) => Proposal | undefined,
-  remove: (range: Range) => void,
+  replace: (range: Range, text: string, userEvent: string) => void,
+  unstyle: (at: number) => void,
 ): Extension {
+  const remove = (range: Range) => replace(range, "", "delete");
   const selected = ({ state }: EditorView) => {
     const proposal = proposalIn(state);
     const range = proposal && wantedRange(proposal, state);
@@ -109,9 +113,36 @@ export function proposalInput(
     return true;
   };
 
+  const inTable = tableKeys(
+    (view) => {
+      const here = selected(view);
+      if (!here) return undefined;
+      const { doc } = here.proposal;
+      const { from, to } = doc.lineAt(here.to);
+      return here.proposal.paragraphStyle(from, to) === "row" ? { ...here, doc } : undefined;
+    },
+    (view, { at, insert }) => {
+      if (insert) replace({ from: at, to: at }, insert, "input");
+      else view.dispatch(selecting(proposalIn(view.state) as Proposal, at));
+    },
+  );
+
+  const makePlain = (mustBeEmpty: boolean) => (view: EditorView) => {
+    const here = selected(view);
+    if (!here || here.from < here.to) return false;
+    const { from, to } = here.proposal.doc.lineAt(here.to);
+    if (from < here.to || (mustBeEmpty && from < to) || !here.proposal.paragraphStyle(from, to))
+      return false;
+    unstyle(from);
+    return true;
+  };
+
   const backspace = deleting(deleteCharBackwardStrict);
   return Prec.high([
     keymap.of([
+      ...inTable,
+      { key: "Backspace", run: makePlain(false) },
+      { key: "Enter", run: makePlain(true) },
       { key: "Backspace", run: backspace, shift: backspace },
       { key: "Delete", run: deleting(deleteCharForward) },
       { key: "Mod-Backspace", mac: "Alt-Backspace", run: deleting(deleteGroupBackward) },

@@ -127,6 +127,21 @@ export class Proposal implements Styles {
     return this.#story.formatting.paragraphStyle(line.from, line.to);
   }
 
+  /** The proposal with the style taken off the paragraph that starts `at` this position, if it suggests both. */
+  unstyled(at: number): Proposal | undefined {
+    const own = this.#placed.find(({ from, to }) => from < at && at <= to);
+    const line = this.doc.lineAt(at);
+    if (!own || line.from !== at) return undefined;
+    const [{ change }, index] = [own, line.number - this.doc.lineAt(own.from).number];
+    if (!change.paragraphs?.[index]) return undefined;
+    const plain = { ...change, paragraphs: change.paragraphs.with(index, null) };
+    return new Proposal(
+      this.#story,
+      this.#body,
+      this.changes.map((each) => (each === change ? plain : each)),
+    );
+  }
+
   /** An editor's state with this text, on which commands can be tried. */
   state(anchor: number, head = anchor): EditorState {
     const extensions = EditorState.lineSeparator.of("\n");

@@ -102,7 +102,8 @@ export class Suggesting {
       EditorView.updateListener.of((update) => this.#onUpdate(update)),
       proposalInput(
         (state) => (this.#isOn ? this.#proposalIn(state) : undefined),
-        (range) => this.#replace(range, "", "delete"),
+        (range, text, userEvent) => this.#replace(range, text, userEvent),
+        (at) => this.#unstyle(at),
       ),
       ViewPlugin.define((view) => this.#listenTo(view)),
     ];
@@ -196,6 +197,15 @@ export class Suggesting {
     const specs = this.#proposing(state, this.#proposalIn(state), [{ from, to, text }], userEvent);
     view.dispatch(...specs);
     return specs.length > 0;
+  }
+
+  #unstyle(at: number): void {
+    const view = this.#options.editor();
+    const old = this.#proposalIn(view.state);
+    const next = old.unstyled(at);
+    if (next)
+      view.dispatch(selecting(next, at), { effects: propose.of({ old, next, isKey: true }) });
+    else this.#refuse(NOT_WORDS);
   }
 
   /** Makes all the edits or none. The caret is left after the first that inserts anything. */

@@ -1,0 +1,62 @@
+import type { Line, Text } from "@codemirror/state";
+import type { EditorView, KeyBinding } from "@codemirror/view";
+import type { Range } from "../anchored-range";
+
+/** The caret goes `at` this position, and then types any `insert`. */
+export interface RowMove {
+  readonly at: number;
+  readonly insert?: string;
+}
+
+type Rule = (row: Line, selection: Range) => RowMove | undefined;
+
+/**
+ * The keys that keep each figure in its own cell and row, whether it is typed or suggested.
+ *
+ * @param selectionInRow gives the user's text and selection, if that is in a table
+ */
+export function tableKeys(
+  selectionInRow: (view: EditorView) => (Range & { doc: Text }) | undefined,
+  move: (view: EditorView, move: RowMove) => void,
+): KeyBinding[] {
+  const by = (rule: Rule) => (view: EditorView) => {
+    const selection = view.state.readOnly ? undefined : selectionInRow(view);
+    const wanted = selection && rule(selection.doc.lineAt(selection.to), selection);
+    if (wanted) move(view, wanted);
+    return !!wanted;
+  };
+  return [
+    { key: "Backspace", run: by(passTab(-1)), shift: by(passTab(-1)) },
+    { key: "Mod-Backspace", mac: "Alt-Backspace", run: by(passTab(-1)) },
+    { key: "Delete", run: by(passTab(1)) },
+    { key: "Mod-Delete", mac: "Alt-Delete", run: by(passTab(1)) },
+    { key: "Enter", run: by(addRow), shift: by(addRow) },
+    { key: "Tab", run: by(nextCell), shift: by(previousCell) },
+  ];
+}
+
+function endOf(row: Line): number {
+  return row.to - Number(row.text.endsWith("\r"));
+}
+
+/** Only a tab at the row's end is deleted. The caret passes any other. */
+function passTab(way: -1 | 1): Rule {
+  return (row, { from, to }) => {
+    const tab = Math.min(to, to + way);
+    const passes = from === to && row.text[tab - row.from] === "\t" && tab + 1 < endOf(row);
+    return passes ? { at: to + way } : undefined;
+  };
+}
+
+const addRow: Rule = (row, { from, to }) =>
+  from === to && row.from < to && to < endOf(row) ? { at: endOf(row), insert: "\n" } : undefined;
+
+const nextCell: Rule = (row, { to }) => {
+  const tab = row.text.indexOf("\t", to - row.from);
+  return tab >= 0 ? { at: row.from + tab + 1 } : { at: endOf(row), insert: "\t" };
+};
+
+/** With no tab before the caret, this is the end of the row above. */
+const previousCell: Rule = (row, { from }) => ({
+  at: Math.max(0, row.from + row.text.substring(0, from - row.from).lastIndexOf("\t")),
+});
