@@ -1,6 +1,7 @@
 import { expect, test } from "vitest";
 import { arrive, cluster, Machine, story, tokenOf } from "./support/fixtures";
 import type { Tab } from "./support/tab";
+import { openSignOff } from "./support/two-writers";
 
 async function atTheDesk(user: string): Promise<Tab> {
   return (await Machine.start()).visit(`${cluster.node(2).url}/#token=${tokenOf(user)}`);
@@ -126,4 +127,26 @@ test("with no cluster the desk says so, shows this laptop's stories, and recover
   await rowOf(ana).getByText("Kept here.").waitFor();
   ana.proxy.mend();
   await ana.page.getByText("The desk cannot be reached").waitFor({ state: "detached" });
+});
+
+test("a story that is sent back is for its writer, and one that is signed off is not", async () => {
+  const [dev, ben] = await Promise.all([arrive("dev"), arrive("ben")]);
+  await dev.paste("Two nil.");
+  await dev.button("Ready for the desk").click();
+  await ben.button("Back to draft").click();
+  const desk = await atTheDesk("dev");
+  await desk.button("For me").click();
+  await rowOf(desk).waitFor({ timeout: 40_000 });
+
+  await dev.button("Ready for the desk").click();
+  await ben.button("Back to draft").waitFor();
+  await openSignOff(ben);
+  await ben.button("Send to the wire").click();
+  await dev.button("Ready for the desk").waitFor();
+  await dev.paste(" Ends.");
+
+  await desk.button("All").click();
+  await rowOf(desk).getByText("Ends.").waitFor();
+  await desk.button("For me").click();
+  await rowOf(desk).waitFor({ state: "detached" });
 });

@@ -68,7 +68,7 @@ export class StoryFinder {
   readonly #listPoller = new ListPoller((listing) => {
     this.#listing = listing;
     this.#draw();
-    if (typeof listing === "string") return;
+    if (typeof listing === "string" || listing instanceof BadQuery) return;
     const listed = listing.stories.map(({ id }) => id);
     const gone = this.#listedIds.filter((id) => !listed.includes(id));
     this.#listedIds = listed;
