@@ -25,6 +25,7 @@ export class Typist {
       transact: (make: () => void) => replica.transact(author, seconds, make),
       excessOf: () => undefined,
       here() {},
+      slice: (from: number, to: number) => replica.text(from, to),
       caretAt: (position: number) => replica.caretAt(position),
       positionOf: (caret: Caret) => replica.positionOf(caret),
       stretches: (from: number, to: number) => replica.stretches(from, to),
