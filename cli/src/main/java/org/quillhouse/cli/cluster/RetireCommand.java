@@ -1,5 +1,6 @@
 package org.quillhouse.cli.cluster;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
@@ -41,9 +42,16 @@ final class RetireCommand implements Callable<Integer> {
       ClusterSnapshot snapshot = nodes.snapshot();
       Member member = find(snapshot.roster(), folder.clusterFile());
       Roster retiring = handOver(member, snapshot);
-      while (!nodes.propose(retiring, snapshot)) {
+      while (true) {
+        Optional<Member> behind = awaitedZooKeeperHost(member, snapshot, nodes);
+        if (behind.isEmpty() && nodes.propose(retiring, snapshot)) {
+          break;
+        }
         progress.sayAndPause(
-            "The cluster has changed meanwhile, or a node's log says that it cannot write. Looking again");
+            behind
+                .map(host -> "Waiting for %s's member of ZooKeeper to serve".formatted(host.name()))
+                .orElse(
+                    "The cluster has changed meanwhile, or a node's log says that it cannot write. Looking again"));
         snapshot = nodes.snapshot();
         retiring = handOver(member, snapshot);
       }
@@ -115,6 +123,38 @@ final class RetireCommand implements Callable<Integer> {
     return roster.zooKeeperHosts().contains(member)
         ? retiring.withZooKeeperHost(successor)
         : retiring;
+  }
+
+  /// Another host of ZooKeeper that runs, and must serve before `member` stops its own member. The
+  /// heir begins empty, so the quorum rests on the other two. A member that is dead already takes
+  /// nothing away.
+  private static Optional<Member> awaitedZooKeeperHost(
+      Member member, ClusterSnapshot snapshot, RunningNodes nodes) {
+    var others = new ArrayList<>(snapshot.roster().zooKeeperHosts());
+    if (!others.remove(member)) {
+      return Optional.empty();
+    }
+    List<Member> out =
+        others.stream()
+            .filter(it -> !snapshot.answers(it.name()) || !nodes.servesZooKeeper(it))
+            .toList();
+    // If another host serves, it has a quorum, and a silent `member` may be part of that.
+    if (!snapshot.answers(member.name()) && out.equals(others)) {
+      return Optional.empty();
+    }
+    if (others.size() < 2) {
+      throw new SetupException(
+          "ZooKeeper would stop without %s; first add or start a node in the rack that it has left"
+              .formatted(member.name()));
+    }
+    for (Member host : out) {
+      if (!snapshot.answers(host.name())) {
+        throw new SetupException(
+            "ZooKeeper would stop without %s, since its host %s does not answer; start or retire that one first"
+                .formatted(member.name(), host.name()));
+      }
+    }
+    return out.stream().findFirst();
   }
 
   /// Otherwise a command on the other side of a cut might be retiring the successor.

@@ -24,6 +24,7 @@ import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.sync.FormatRange;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.cluster.WitnessStatus;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
@@ -87,7 +88,8 @@ class EmptiedHomeTest {
   private static byte[] status(boolean isInSync) {
     List<NodeStatus.Shard> shards =
         IntStream.range(0, Shards.DEFAULT.count())
-            .mapToObj(i -> new NodeStatus.Shard(i, 1, List.of(), isInSync, false, isInSync, true))
+            .mapToObj(
+                i -> new NodeStatus.Shard(i, 1, List.of(), isInSync, false, isInSync, false, true))
             .toList();
     var membership = new MembershipStatus(true, List.of(), true, "");
     return Json.MAPPER.writeValueAsBytes(
@@ -102,6 +104,7 @@ class EmptiedHomeTest {
             List.of(),
             List.of(),
             membership,
+            WitnessStatus.READY,
             "",
             shards,
             List.of()));

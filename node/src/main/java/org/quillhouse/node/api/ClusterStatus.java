@@ -7,22 +7,27 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.node.cluster.WitnessStatus;
 
 /// The [NodeStatus] of all nodes, combined for `quillhouse status` and the cluster page. A shard
 /// has a *copy* on each home that answers and is in sync (R11) under the newest placement that any
-/// node knows. Only homes that all reach each other are counted, since no others can form a quorum.
+/// node knows. While another home is in sync, it must also have caught up after any pause or cut.
+/// Only homes that all reach each other are counted, since no others can form a quorum.
 ///
 /// @param healingObstacles why some node would not be replaced if it died now, in sentences
+/// @param withoutWitnesses the nodes for which too few others run to be their witnesses (R18)
 public record ClusterStatus(
     List<NodeLine> nodes,
     List<RackLine> racks,
     int shards,
     List<ShortShard> shortShards,
-    List<String> healingObstacles) {
+    List<String> healingObstacles,
+    List<String> withoutWitnesses) {
   /// One node. `build` and `protocols` are empty if it is down.
   ///
   /// @param incompatibleWith the running nodes with which it has no protocol in common
@@ -68,7 +73,12 @@ public record ClusterStatus(
     List<NodeLine> nodes =
         members.stream().map(member -> lineOf(member, views, newest.values())).toList();
     return new ClusterStatus(
-        nodes, racksOf(nodes), newest.size(), shortShards, HealingObstacles.in(views));
+        nodes,
+        racksOf(nodes),
+        newest.size(),
+        shortShards,
+        HealingObstacles.in(views),
+        NodeStatus.namesWith(WitnessStatus.IMPOSSIBLE, views.values()));
   }
 
   /// Whether every shard has three copies, all nodes can talk, and whichever of them died next
@@ -117,6 +127,14 @@ public record ClusterStatus(
     }
     if (hasZooKeeperMismatch()) {
       lines.add("Some nodes CANNOT READ ZOOKEEPER'S DATA, so no shard can move to them.");
+    }
+    if (!withoutWitnesses.isEmpty()) {
+      lines.add(
+          "Witnesses take two running nodes in each rack, so some shards have none on "
+              + String.join(", ", withoutWitnesses)
+              + ".");
+      lines.add(
+          "A power cut that costs a machine would leave those waiting for it, or for an operator.");
     }
     if (!healingObstacles.isEmpty()) {
       lines.add("A node that died now MIGHT NOT BE REPLACED:");
@@ -274,12 +292,20 @@ public record ClusterStatus(
 
   private static boolean hasCopy(
       Map<String, NodeStatus> views, String node, NodeStatus.Shard newest) {
-    NodeStatus view = views.get(node);
-    if (view == null || newest.shard() >= view.shards().size()) {
-      return false;
-    }
-    NodeStatus.Shard own = view.shards().get(newest.shard());
-    return own.number() == newest.number() && own.vouches();
+    return inSyncPart(views, node, newest)
+        .filter(own ->
+            !own.mayLag()
+                || newest.homes().stream()
+                    .allMatch(it -> it.equals(node) || inSyncPart(views, it, newest).isEmpty()))
+        .isPresent();
+  }
+
+  private static Optional<NodeStatus.Shard> inSyncPart(
+      Map<String, NodeStatus> views, String node, NodeStatus.Shard newest) {
+    return Optional.ofNullable(views.get(node))
+        .filter(view -> newest.shard() < view.shards().size())
+        .map(view -> view.shards().get(newest.shard()))
+        .filter(own -> own.number() == newest.number() && own.vouches());
   }
 
   private static int widest(List<String> cells, String heading) {

@@ -4,13 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeSet;
+import org.quillhouse.sync.node.cluster.WitnessStatus;
 
 /// Finds what would keep the cluster from replacing whichever node died next.
 ///
 /// That node may host ZooKeeper, so all three members must be serving. Any running node may be the
-/// one to take its shards, so all must be in Helix. The rule asks what works, and not why anything
-/// failed, so it covers causes that nobody has thought of. A rack with only one node is the
-/// operator's choice, and no obstacle.
+/// one to take its shards, so all must be in Helix. It may die in a power cut, after which its
+/// fellow homes need their witnesses (R18). The rule asks what works, and not why anything failed,
+/// so it covers causes that nobody has thought of. A rack with only one node is the operator's
+/// choice, and no obstacle.
 final class HealingObstacles {
   private static final int ZOOKEEPER_HOSTS = 3;
 
@@ -42,6 +44,13 @@ final class HealingObstacles {
             .toList();
     if (!outside.isEmpty()) {
       obstacles.add("Not joined through ZooKeeper: " + String.join(", ", outside) + ".");
+    }
+    List<String> unwitnessed = NodeStatus.namesWith(WitnessStatus.PENDING, views.values());
+    if (!unwitnessed.isEmpty()) {
+      obstacles.add(
+          "Waiting for witnesses, without which a power cut could stop their shards: "
+              + String.join(", ", unwitnessed)
+              + ".");
     }
     return obstacles;
   }

@@ -1,6 +1,7 @@
 package org.quillhouse.node.api;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Build;
@@ -8,6 +9,7 @@ import org.quillhouse.sync.FormatRange;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.cluster.WitnessStatus;
 import org.quillhouse.sync.node.env.Meter;
 
 /// The cluster as one node sees it: the answer to `GET /api/status`.
@@ -29,6 +31,7 @@ public record NodeStatus(
     List<String> unreachable,
     List<String> incompatible,
     MembershipStatus membership,
+    WitnessStatus witnesses,
     String damage,
     List<Shard> shards,
     List<Bucket> saves) {
@@ -38,6 +41,7 @@ public record NodeStatus(
   /// @param fit whether this node is a home with a complete replica
   /// @param copied whether it waits for both other homes, since its data folder may be old (R16)
   /// @param vouches whether it is in sync, and so votes and reports (R11)
+  /// @param mayLag whether it may nonetheless lack what was saved during a pause or a cut
   public record Shard(
       int shard,
       int number,
@@ -45,6 +49,7 @@ public record NodeStatus(
       boolean fit,
       boolean copied,
       boolean vouches,
+      boolean mayLag,
       boolean stored) {}
 
   /// How many saves since the node started took longer than the bucket before, and up to this.
@@ -59,6 +64,14 @@ public record NodeStatus(
 
   boolean isInTouchWith(NodeStatus other) {
     return !unreachable.contains(other.node) && !other.unreachable.contains(node);
+  }
+
+  static List<String> namesWith(WitnessStatus witnesses, Collection<NodeStatus> views) {
+    return views.stream()
+        .filter(it -> it.witnesses == witnesses)
+        .map(NodeStatus::node)
+        .sorted()
+        .toList();
   }
 
   /// Called on the core's thread.
@@ -79,6 +92,7 @@ public record NodeStatus(
             .toList(),
         members.stream().map(Member::name).filter(node::isIncompatible).toList(),
         membership,
+        node.witnessStatus(),
         damageOf(node, storeDamage),
         node.shards().stream()
             .map(status ->
@@ -89,6 +103,7 @@ public record NodeStatus(
                     status.fit(),
                     status.copied(),
                     status.vouches(),
+                    node.mayLag(status.placement().shard()),
                     status.stored()))
             .toList(),
         saves);
@@ -110,7 +125,7 @@ public record NodeStatus(
     List<String> witnesses = node.lostWitnesses();
     if (!witnesses.isEmpty()) {
       faults.add(
-          "has lost both witnesses, so its saves need all three homes: start "
+          "has lost both witnesses of a pair, so its saves need all three homes: start "
               + String.join(" or ", witnesses));
     }
     return String.join("; ", faults);

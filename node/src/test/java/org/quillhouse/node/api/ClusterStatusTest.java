@@ -8,6 +8,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.node.cluster.WitnessStatus;
 
 final class ClusterStatusTest {
   private static final List<String> HOMES = List.of("a", "b", "c");
@@ -54,6 +55,30 @@ final class ClusterStatusTest {
     assertThat(status.table()).contains("ZooKeeper runs only in a and b");
   }
 
+  @Test
+  void aHomeThatHasNotCaughtUpSinceAPauseIsNoCopy() {
+    ClusterStatus status = withC(WitnessStatus.READY, true);
+
+    assertThat(status.isHealthy()).isFalse();
+    assertThat(status.table()).contains("1 lack c");
+  }
+
+  @Test
+  void witnessesThatCouldBeChosenAndAreNotFailTheStatus() {
+    ClusterStatus status = withC(WitnessStatus.PENDING, false);
+
+    assertThat(status.isHealthy()).isFalse();
+    assertThat(status.table()).contains("Waiting for witnesses");
+  }
+
+  @Test
+  void witnessesThatCannotBeChosenAreOnlyMentioned() {
+    ClusterStatus status = withC(WitnessStatus.IMPOSSIBLE, false);
+
+    assertThat(status.isHealthy()).isTrue();
+    assertThat(status.table()).contains("some shards have none on c.");
+  }
+
   private static void assertFails(MembershipStatus ofC, String because) {
     ClusterStatus status =
         ClusterStatus.of(
@@ -67,7 +92,17 @@ final class ClusterStatusTest {
   }
 
   private static NodeStatus inSync(String name, MembershipStatus membership) {
-    var shard = new NodeStatus.Shard(0, 1, HOMES, true, false, true, true);
+    return inSync(name, membership, WitnessStatus.READY, false);
+  }
+
+  private static ClusterStatus withC(WitnessStatus witnesses, boolean mayLag) {
+    NodeStatus c = inSync("c", new MembershipStatus(true, HOMES, true, ""), witnesses, mayLag);
+    return ClusterStatus.of(MEMBERS, Map.of("a", inSync("a", ""), "b", inSync("b", ""), "c", c));
+  }
+
+  private static NodeStatus inSync(
+      String name, MembershipStatus membership, WitnessStatus witnesses, boolean mayLag) {
+    var shard = new NodeStatus.Shard(0, 1, HOMES, true, false, true, mayLag, true);
     return new NodeStatus(
         name,
         "0.1.0",
@@ -79,6 +114,7 @@ final class ClusterStatusTest {
         List.of(),
         List.of(),
         membership,
+        witnesses,
         "",
         List.of(shard),
         List.of());

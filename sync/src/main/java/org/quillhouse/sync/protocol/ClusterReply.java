@@ -67,12 +67,13 @@ public sealed interface ClusterReply extends Reply.ToNode {
   /// @param completeness of this node's own replica, which says how far the record can be trusted
   /// @param undoesUnusedMove whether the newest home has taken its slot back from a newcomer that
   ///   was still `JOINED` here
+  /// @param isCleared whether this node has rebooted, and its witnesses have cleared it (R18)
   record Registered(
       int shard,
       long placement,
       NewcomerStage stage,
       Completeness completeness,
-      boolean undoesUnusedMove)
+      boolean undoesUnusedMove, boolean isCleared)
       implements ClusterReply {}
 
   /// This complete home has on its disk all that the asker has of the shard.

@@ -123,12 +123,18 @@ record Scenario(Set<Feature> features) {
     UNWITNESSED_STARTS,
     /// A node acts under a placement before that is witnessed (R18).
     UNWITNESSED_MOVES,
+    /// A newcomer acts as a complete home before that is witnessed (R18).
+    UNWITNESSED_COMPLETION,
+    /// A newcomer copies from two rebooted homes that have not been cleared (R18).
+    UNCLEARED_SOURCES,
     /// The homes witness a placement without the home that it replaces (R18).
     FORGET_THE_REPLACED,
     /// One other home can stand in for the witnesses (R18).
     ONE_FELLOW_WITNESSES,
     /// Either witness can clear a node (R18).
     ONE_WITNESS_CLEARS,
+    /// A write is witnessed once any one of several pairs has noted it (R18).
+    ONE_PAIR_WITNESSES,
     /// A witness answers before its fsync (R18).
     NOTED_IN_MEMORY,
     /// A witness that has lost its disk clears a node (R18).

@@ -20,8 +20,8 @@ import org.quillhouse.trials.model.Scenario.Feature;
 /// Nobody is ever obliged to remember, so heartbeats are left out. Only the subject's witnesses are
 /// modelled, since any other node's could only say yes.
 final class WitnessRules {
-  /// The lists that the subject can have, as sets of three witnesses.
-  static final int[] LISTS = {0b011, 0b110, 0};
+  /// The lists that the subject can have. Each pair is a set of three witnesses.
+  private static final int[][] LISTS = {{0b011}, {0b110}, {}, {0b011, 0b110}};
 
   private static final int NOBODY = -1;
 
@@ -125,9 +125,23 @@ final class WitnessRules {
     RebootState now = state.reboots;
     return now.snapshot != Snapshot.TAKEN
         || node != state.nodes[subject]
-        || now.disk.placement == node.placement
+        || (now.disk.placement == node.placement && !hasStoppedBeingANewcomer(now.disk, node))
         || scenario.has(Feature.UNWITNESSED_MOVES)
         || isWitnessed(state, fellowsAndReplaced(state));
+  }
+
+  private boolean hasStoppedBeingANewcomer(ModelNode snapshot, ModelNode node) {
+    return snapshot.votesProvisionally() && !node.votesProvisionally() && !scenario.has(Feature.UNWITNESSED_COMPLETION);
+  }
+
+  /// Whether a newcomer may count `source` as one that has lost nothing. Like any node that has just
+  /// started, that claims nothing until it has met another home (R15).
+  boolean isClearedSource(ModelState state, int source) {
+    int ahead = source == subject && state.reboots.snapshot == Snapshot.RESTORED ? state.reboots.nodesAhead : 0;
+    boolean hasMetAnother =
+        ((setOf(A) | setOf(B)) & ~setOf(source) & ~ahead) != 0
+            || (source != C && (ahead & (setOf(C) | setOf(D))) == 0);
+    return scenario.has(Feature.UNCLEARED_SOURCES) || (hasMetAnother && isCleared(state, source));
   }
 
   /// A disk that may be old claims nothing until it is cleared, or both other homes have greeted
@@ -154,7 +168,8 @@ final class WitnessRules {
   }
 
   boolean isCleared(ModelState state, int node) {
-    if (!scenario.has(Feature.WITNESSES) || !state.nodes[node].isUnverified()) {
+    boolean isNewcomerInDoubt = node == D && (state.joining == ModelState.Joining.IN_DOUBT || state.joining == ModelState.Joining.NEVER_COMPLETE);
+    if (!scenario.has(Feature.WITNESSES) || !(state.nodes[node].isUnverified() || isNewcomerInDoubt)) {
       return false;
     } else if (node != subject) {
       return true;
@@ -164,16 +179,20 @@ final class WitnessRules {
         (now.snapshot == Snapshot.RESTORED ? now.witnessesAhead : 0)
             | (scenario.has(Feature.BLANK_WITNESS_CLEARS) ? 0 : now.blankWitnesses);
     int needed = scenario.has(Feature.ONE_WITNESS_CLEARS) ? 1 : 2;
-    return Integer.bitCount(LISTS[now.list] & ~against) >= needed;
+    for (int pair : LISTS[now.list]) {
+      if (Integer.bitCount(pair & ~against) >= needed) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /// The code asks of every cleared home that it has seen its source complete. The model shows that
   /// this is needed only if another disk has run in between.
   boolean mayBeTheOnlySource(ModelState state, int home, int source) {
     boolean isStranger =
-        source == D && state.isOriginalBack && home == state.victim && !state.reboots.originalSawD;
-    return state.isHome(source)
-        && state.nodes[source].complete
+        source == D && state.isOriginalBack && home == state.victim && !state.reboots.originalSawD && !contains(state.metByOriginal, C);
+    return state.isHome(source) && state.nodes[home].complete && state.nodes[source].complete
         && (!isStranger || scenario.has(Feature.ANY_ONLY_SOURCE));
   }
 
@@ -203,8 +222,12 @@ final class WitnessRules {
         || (scenario.has(Feature.ONE_FELLOW_WITNESSES) ? noted != 0 : noted == fellows);
   }
 
-  private static boolean isWitnessedBy(RebootState now, int list) {
-    return LISTS[list] == 0 || (LISTS[list] & now.witnessesAhead) != 0;
+  private boolean isWitnessedBy(RebootState now, int list) {
+    int noted = 0;
+    for (int pair : LISTS[list]) {
+      noted += (pair & now.witnessesAhead) != 0 ? 1 : 0;
+    }
+    return noted == LISTS[list].length || (noted > 0 && scenario.has(Feature.ONE_PAIR_WITNESSES));
   }
 
   private int fellows(ModelState state) {
@@ -241,7 +264,7 @@ final class WitnessRules {
       for (int each = 0; each < LISTS.length; each++) {
         int list = each;
         steps.automatic(
-            LISTS[list] == 0 ? "%s goes without witnesses" : "%s takes other witnesses",
+            LISTS[list].length == 0 ? "%s goes without witnesses" : "%s takes other witnesses",
             subject,
             next -> next.reboots.list = list);
       }

@@ -297,13 +297,13 @@ final class FinalChecks {
     }
   }
 
-  /// Every machine of a healthy cluster reboots, and one home of a story stays down. If there are
-  /// nodes that can be their witnesses, the other two homes must answer after five seconds (R18).
+  /// Every machine of a healthy cluster reboots, and one home of a story stays down. If each rack
+  /// has two nodes, the other two homes must answer after five seconds (R18).
   void aPowerCutMayCostOneMachine() {
     String story = random.pick(world.shape.stories());
     var homes = new ArrayList<>(cluster.placementOf(story).names());
     SimServer dead = cluster.server(homes.remove(random.nextInt(homes.size())));
-    if (!homes.stream().allMatch(this::hasStrangersInBothOtherRacks)) {
+    if (!SimCluster.RACKS.stream().allMatch(this::hasTwoNodes)) {
       return;
     }
     world.coverage.count("checked: a power cut may cost one machine");
@@ -318,20 +318,8 @@ final class FinalChecks {
     shardsSettle();
   }
 
-  /// Whether each other rack has a node that shares no shard with `node`.
-  private boolean hasStrangersInBothOtherRacks(String node) {
-    List<String> fellows =
-        cluster.server(node).node().orElseThrow().shards().stream()
-            .map(ShardStatus::placement)
-            .filter(placement -> placement.hasHome(node))
-            .flatMap(placement -> placement.names().stream())
-            .toList();
-    return cluster.servers().stream()
-            .filter(it -> it.name().equals(node) || !fellows.contains(it.name()))
-            .map(it -> it.member.rack())
-            .distinct()
-            .count()
-        == SimCluster.RACKS.size();
+  private boolean hasTwoNodes(String rack) {
+    return cluster.servers().stream().filter(it -> it.member.rack().equals(rack)).count() >= 2;
   }
 
   /// With two of a story's disks wiped, reads are refused until an operator runs `cluster recover`.

@@ -13,6 +13,7 @@ import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.cluster.FormerHomes;
 import org.quillhouse.sync.node.cluster.ShardStatus;
+import org.quillhouse.sync.node.cluster.WitnessList;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.NodeMetadata;
 import org.quillhouse.sync.protocol.NewcomerStage;
@@ -141,8 +142,11 @@ final class Operator {
     var helped = new BitSet();
     var toStart = new LinkedHashSet<SimServer>();
     for (SimServer server : cluster.servers()) {
-      for (List<String> names : server.facts().witnessLists()) {
-        if (names.isEmpty() || !names.stream().map(cluster::server).allMatch(SimServer::isGone)) {
+      for (List<String> names :
+          server.facts().witnessLists().stream()
+              .flatMap(it -> WitnessList.of(it).pairs().stream())
+              .toList()) {
+        if (!names.stream().map(cluster::server).allMatch(SimServer::isGone)) {
           continue;
         }
         for (int shard = 0; shard < cluster.shards.count(); shard++) {
@@ -217,10 +221,11 @@ final class Operator {
   }
 
   private boolean hasWitnesses(SimServer server) {
-    return !server.witnesses().isEmpty()
-        && server.witnesses().stream()
-            .map(cluster::server)
-            .allMatch(it -> views.containsKey(it) && it.facts().isWitnessOf(server.name()));
+    return WitnessList.of(server.witnesses()).pairs().stream()
+        .anyMatch(pair ->
+            pair.stream()
+                .map(cluster::server)
+                .allMatch(it -> views.containsKey(it) && it.facts().isWitnessOf(server.name())));
   }
 
   /// For `cluster recover`.

@@ -85,6 +85,20 @@ final class TwoRetirementsTest {
     assertThat(command.join().stderr()).contains("only 2 of 4 nodes answer");
   }
 
+  @Test
+  void aHostOfZooKeeperIsNotRetiredWhileAnotherIsDead() {
+    cluster.kill(cluster.node("n3"));
+
+    var command =
+        CompletableFuture.supplyAsync(
+            () -> operate("cluster", "retire", "n1"), Thread.ofPlatform().daemon()::start);
+
+    ProcessWaits.until(
+        "the command to decide", () -> command.isDone() || rosterOf("n2").staying().size() < 4);
+    assertThat(rosterOf("n2").zooKeeperHosts()).extracting(Member::name).contains("n1");
+    assertThat(command.join().stderr()).contains("ZooKeeper would stop", "n3 does not answer");
+  }
+
   /// As when a command was paused for longer than its reservation.
   @Test
   void ifBothGotThroughTheRacksNextNodeTakesOverZooKeeper() {

@@ -33,6 +33,7 @@ import static org.quillhouse.trials.model.Scenario.Feature.NO_PLEDGES;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_REGISTERING;
 import static org.quillhouse.trials.model.Scenario.Feature.NO_SEAL;
 import static org.quillhouse.trials.model.Scenario.Feature.ONE_FELLOW_WITNESSES;
+import static org.quillhouse.trials.model.Scenario.Feature.ONE_PAIR_WITNESSES;
 import static org.quillhouse.trials.model.Scenario.Feature.ONE_VOTE;
 import static org.quillhouse.trials.model.Scenario.Feature.ONE_WITNESS_CLEARS;
 import static org.quillhouse.trials.model.Scenario.Feature.PUT_BACK;
@@ -100,6 +101,7 @@ class ProtocolModelTest {
         arguments(Scenario.of(WITNESSES, SNAPSHOT_A, UNWITNESSED_PLEDGES), ONE_COPY),
         arguments(Scenario.of(WITNESSES, SNAPSHOT_A, ONE_FELLOW_WITNESSES), ONE_COPY),
         arguments(Scenario.of(WITNESSES, SNAPSHOT_A, ONE_WITNESS_CLEARS), ONE_COPY),
+        arguments(Scenario.of(WITNESSES, SNAPSHOT_A, NEW_WITNESSES, ONE_PAIR_WITNESSES), ONE_COPY),
         arguments(Scenario.of(WITNESSES, SNAPSHOT_A, NEW_WITNESSES, NOTED_IN_MEMORY), ONE_COPY),
         arguments(
             Scenario.of(WITNESSES, SNAPSHOT_A, NEW_WITNESSES, BLANK_WITNESS_CLEARS), ONE_COPY),

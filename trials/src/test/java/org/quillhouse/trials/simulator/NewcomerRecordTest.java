@@ -1,5 +1,6 @@
 package org.quillhouse.trials.simulator;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.simulator.ScriptedCluster.NOT_NOW;
 import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
@@ -163,8 +164,8 @@ class NewcomerRecordTest {
   @Test
   void aSnapshotOfANewcomerThatWasCompleteSinceIsNoNewcomer() {
     scene.partition(List.of(scene.spareBeside(a), scene.spareBeside(b)));
-    scene.join(d, c);
-    DurableState snapshot = d.durableState().copy();
+scene.pass(1_000);
+scene.join(d, c); DurableState snapshot = d.durableState().copy();
     scene.cut(c, d);
     assertThat(scene.awaitInSync(d, 5_000)).isTrue();
     scene.world.cluster.servers().forEach(server -> server.crash(true));
@@ -251,12 +252,15 @@ class NewcomerRecordTest {
 
   /// Leaves all four down, and no longer keeps `d` from finishing.
   private void saveOnlyOnBAndD() {
-    scene.partition(List.of(b, d));
+    // This one node is a witness of both. It dies with them, so that nobody remembers more.
+    List<SimServer> witness = b.witnesses().isEmpty() ? List.of() : List.of(scene.spareBeside(a));
+    scene.partition(Stream.concat(Stream.of(b, d), witness.stream()).toList());
     Author author = scene.offer(d, "guilty");
     scene.pass(2_000);
     assertThat(scene.isSaved(author)).isTrue();
     scene.hangUp();
-    for (SimServer home : List.of(a, b, c, d)) {
+    witness.forEach(server -> server.crash(true));
+for (SimServer home : List.of(a, b, c, d)) {
       home.crash(true);
       removeNeighbour(home.durableState());
     }

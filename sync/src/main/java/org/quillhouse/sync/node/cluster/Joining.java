@@ -32,11 +32,18 @@ final class Joining {
   private JoinRequest request = JoinRequest.NONE;
   private Votes votes;
 
+  /// Whether the request is in doubt, and the node has kept its witnesses ever since (R18).
+  private boolean mayBeCleared;
+
+  /// How many ends of a request have yet to be witnessed.
+  private int unwitnessedEnds;
+
   Joining(Shard shard, Registration registration, NodeMetadata metadata, GroupCommit commit) {
     this.shard = shard;
     this.index = shard.index();
     this.registration = registration;
     this.commit = commit;
+mayBeCleared = metadata.mayJoiningBeCleared(index);
     if (metadata.proposed(index) != 0) {
       request =
           new JoinRequest(
@@ -51,6 +58,10 @@ final class Joining {
 
   JoinRequest request() {
     return request;
+  }
+
+  boolean mayBeCleared() {
+    return mayBeCleared;
   }
 
   boolean mayHaveVoted() {
@@ -77,7 +88,32 @@ final class Joining {
       request = JoinRequest.NONE;
       setCertainty(Certainty.SURE);
       commit.add(new Disk.Delete(DiskLayout.fact(Fact.JOINING, index)));
+      unwitnessedEnds++;
+      afterLeavingNewcomerState(() -> {
+        unwitnessedEnds--;
+        shard.checkStories();
+      });
     }
+  }
+
+  /// Runs `task` once what has been added is durable. For the newest home it must also be witnessed, so
+  /// that a cleared disk which is a newcomer's has never been more than that (R18).
+  void afterLeavingNewcomerState(Runnable task) {
+    if (mustRegister()) {
+      commit.countNext();
+      commit.after(() -> shard.whenWitnessed(task));
+    } else {
+      commit.after(task);
+    }
+  }
+
+  /// The disk may be a snapshot.
+  void doubt() {
+    if (request.isSure()) {
+      mayBeCleared = true;
+      writeFlag(Fact.JOINING_MAY_BE_CLEARED, true);
+    }
+    setCertainty(Certainty.IN_DOUBT);
   }
 
   void setCertainty(Certainty next) {
@@ -91,7 +127,14 @@ final class Joining {
     writeFlag(Fact.NEVER_VOTED, votes == Votes.NONE);
   }
 
-  void tick() {
+  void tick(Peers peers) {
+    // A request that no peer knows to be granted must not keep the node from changing its witnesses.
+    if (mayBeCleared && (request.isSure() || (!shard.joinedEmpty() && peers.haveConnectedOrTimedOut()))) {
+      writeFlag(Fact.JOINING_MAY_BE_CLEARED, false);
+      commit.after(() -> mayBeCleared = false);
+    } else if (mayBeCleared && mustRegister() && !shard.isWriting()) {
+      reviewRequest();
+    }
     if (mustRegister()) {
       registration.ask();
     }
@@ -135,7 +178,7 @@ final class Joining {
         }
       });
     }
-    return isRegistered && votes == Votes.POSSIBLE;
+    return isRegistered && votes == Votes.POSSIBLE && unwitnessedEnds == 0;
   }
 
   /// Returns whether enough old homes have recorded `stage`. Only its sources' records count. Any
@@ -161,7 +204,7 @@ final class Joining {
       shard.forgetProofs();
     } else if (request.certainty() == Certainty.IN_DOUBT
         && shard.joinedEmpty()
-        && registration.showsNeverComplete()) {
+        && (registration.showsNeverComplete() || shard.rule().isKnownToBeCleared().test(shard.homes().self()))) {
       request = request.with(Certainty.NEVER_COMPLETE);
       shard.forgetProofs();
     }

@@ -49,6 +49,11 @@ final class Registration {
     return answer != null && !answer.stage().isBefore(stage);
   }
 
+  boolean isCleared(String home) {
+    ClusterReply.Registered answer = answers.get(home);
+    return answer != null && answer.isCleared();
+  }
+
   /// Asks each old home whose last answer may be out of date. The caller repeats it.
   void ask() {
     if (clock.nowMillis() < askAtMillis || !shard.isSettled()) {
@@ -62,7 +67,7 @@ final class Registration {
           last != null
               && !last.stage().isBefore(wanted)
               && (last.completeness() == Completeness.COMPLETE
-                  || (last.stage() == NewcomerStage.COMPLETE && !last.undoesUnusedMove()));
+                  || (last.stage() == NewcomerStage.COMPLETE && !last.undoesUnusedMove() && (last.isCleared() || !shard.joinedEmpty())));
       if (!isFinal && cluster.peers().isOther(home)) {
         cluster
             .peer(home)

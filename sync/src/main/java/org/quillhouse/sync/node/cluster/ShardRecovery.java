@@ -89,7 +89,7 @@ public final class ShardRecovery {
     if (isRestored || !joining.request().wasEmpty() || state.isComplete()) {
       joining.forgetRequest();
     } else {
-      joining.setCertainty(Certainty.IN_DOUBT);
+      joining.doubt();
     }
     if (isRestored) {
       shard.newcomerRecord.forget();

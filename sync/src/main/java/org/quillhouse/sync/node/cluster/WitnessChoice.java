@@ -9,44 +9,50 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.quillhouse.sync.Member;
 
-/// Chooses a node's [Witnesses]: two nodes, in two racks other than its own. The choice affects
-/// only which failures need no operator, and never an answer.
+/// Chooses a node's [Witnesses]: for each set of homes that it belongs to, a pair from outside that
+/// set, in two racks other than its own. The choice affects only which failures need no operator,
+/// and never an answer.
 ///
-/// Two racks are needed so that a witness outlives any one rack. The node's own will not do, since
-/// a whole rack may be restored from snapshots. A node that shares few shards with it is best,
-/// since a witness is needed just when a fellow home is dead.
-final class WitnessChoice {
-  private static final int COUNT = 2;
+/// A pair is needed just when a fellow home is dead, so it must include none. Two racks are needed
+/// so that a witness outlives any one rack. The node's own will not do, since a whole rack may be
+/// restored from snapshots. Each pledge waits for every pair, so sets share a pair where they can.
+///
+/// @param members in the same order on every node, and including `self`
+record WitnessChoice(Member self, List<Member> members, Predicate<String> isUp) {
+  /// Adds to `list` a pair for each set of fellow homes that has none, and can have one.
+  WitnessList extend(WitnessList list, List<List<String>> sets) {
+    WitnessList extended = list;
+    for (List<String> fellows : sets) {
+      if (extended.outside(fellows).isEmpty()) {
+        extended = withPairFor(fellows, extended, sets);
+      }
+    }
+    return extended;
+  }
 
-  private WitnessChoice() {}
-
-  /// Returns two names in order, or none.
-  ///
-  /// @param members in the same order on every node, and including `self`
-  /// @param fellowHomes the other homes of each shard that `self` is a home of
-  static List<String> of(
-      Member self, List<Member> members, List<List<String>> fellowHomes, Predicate<String> isUp) {
+  private WitnessList withPairFor(List<String> fellows, WitnessList list, List<List<String>> sets) {
     Map<String, Integer> shared = new HashMap<>();
-    fellowHomes.forEach(homes -> homes.forEach(home -> shared.merge(home, 1, Integer::sum)));
+    sets.stream()
+        .filter(homes -> list.outside(homes).isEmpty())
+        .forEach(homes -> homes.forEach(home -> shared.merge(home, 1, Integer::sum)));
     Map<String, Integer> place = placesInRacks(members);
     int own = place.getOrDefault(self.name(), 0);
     var racks = new HashSet<>(List.of(self.rack()));
     List<String> chosen =
         members.stream()
             .filter(member -> !member.equals(self) && isUp.test(member.name()))
-            // A node that shares every shard could never stand in for a home.
-            .filter(member -> shared.getOrDefault(member.name(), 0) < fellowHomes.size())
+            .filter(member -> !fellows.contains(member.name()))
             .sorted(
                 comparingInt((Member it) -> shared.getOrDefault(it.name(), 0))
                     // Each node begins after its own place, so that all share the work.
                     .thenComparingInt(it ->
                         Math.floorMod(place.getOrDefault(it.name(), 0) - own - 1, members.size())))
             .filter(member -> racks.add(member.rack()))
-            .limit(COUNT)
+            .limit(WitnessList.PAIR)
             .map(Member::name)
             .sorted()
             .toList();
-    return chosen.size() == COUNT ? chosen : List.of();
+    return chosen.size() == WitnessList.PAIR ? list.with(chosen) : list;
   }
 
   private static Map<String, Integer> placesInRacks(List<Member> members) {

@@ -3,11 +3,15 @@ package org.quillhouse.sync.node.cluster;
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.GroupCommit;
@@ -16,13 +20,14 @@ import org.quillhouse.sync.protocol.ClusterReply;
 import org.quillhouse.sync.protocol.ClusterRequest;
 import org.quillhouse.sync.protocol.DiskProgress;
 
-/// This node's *witnesses* (R18): two nodes that fsync how far its disk has got before anybody
+/// This node's *witnesses* (R18): pairs of nodes that fsync how far its disk has got before anybody
 /// relies on its pledges. After a reboot they can therefore show that it has lost none, which
 /// otherwise only both other homes can. [PeerMemory] is the witness's side. For the node's thread.
 ///
-/// A write is *witnessed* once one witness, or all the fellow homes that it concerns, have noted
-/// it. A node is *cleared* once every witness has seen its disk and found nothing missing. It then
-/// catches up with one fellow home, and so has met somebody who noted each witnessed write.
+/// A write is *witnessed* once one node of each pair, or all the fellow homes that it concerns,
+/// have noted it. A node is *cleared* once both of a pair have seen its disk and found nothing
+/// missing. It then catches up with one fellow home, and so has met somebody who noted each
+/// witnessed write.
 ///
 /// The list of witnesses is on this disk, so a snapshot has an old one. A new list therefore counts
 /// alone only when the old list has witnessed it. With an empty list nothing waits, and the node is
@@ -30,7 +35,11 @@ import org.quillhouse.sync.protocol.DiskProgress;
 public final class Witnesses {
   private static final System.Logger LOG = System.getLogger(Witnesses.class.getName());
 
-  /// A witness that has been silent for this long is replaced, or else the list is emptied.
+  /// A witness that has been silent for this long is replaced if another node will do. Until then,
+  /// the loss of its partner's rack would leave no witness of the pair.
+  private static final int REPLACE_MILLIS = 1_000;
+
+  /// If none will do, its pair is dropped after this.
   private static final int GIVE_UP_MILLIS = 5_000;
 
   /// After this, the next tick asks the fellow homes too.
@@ -58,7 +67,7 @@ public final class Witnesses {
   private final Map<List<String>, Queue<Wait>> waits = new LinkedHashMap<>();
 
   /// The present list is the last. Any before it have yet to witness the change.
-  private final List<List<String>> lists = new ArrayList<>(List.of(List.of()));
+  private final List<WitnessList> lists = new ArrayList<>(List.of(WitnessList.EMPTY));
 
   /// How far the disk had got when it had the present list.
   private DiskProgress changedAt = DiskProgress.NONE;
@@ -81,7 +90,7 @@ public final class Witnesses {
     this.isOn = isOn;
     if (!metadata.witnessLists().isEmpty()) {
       lists.clear();
-      lists.addAll(metadata.witnessLists());
+      metadata.witnessLists().forEach(names -> lists.add(WitnessList.of(names)));
       changedAt = commit.begunProgress();
     }
     if (!isOn || metadata.copiedFolder()) {
@@ -89,19 +98,31 @@ public final class Witnesses {
     }
   }
 
-  List<String> names() {
+  WitnessList present() {
     return lists.getLast();
   }
 
-  /// How many are connected, and would be able to clear this node.
+  /// How many of a pair are connected and able to clear this node, for the set of homes that is
+  /// worst off.
   public long countReady() {
-    return names().stream().filter(this::vouches).count();
+    return setsOfFellows().stream().mapToLong(this::countReadyOutside).min().orElse(0);
   }
 
-  /// Its witnesses if none of them answers, and otherwise nobody. The list cannot change then, so
-  /// each of this node's pledges needs both fellow homes.
+  public WitnessStatus status() {
+    List<List<String>> lacking =
+        setsOfFellows().stream().filter(it -> countReadyOutside(it) < WitnessList.PAIR).toList();
+    if (!isOn || lacking.isEmpty()) {
+      return WitnessStatus.READY;
+    }
+    return choiceAmong(this::isAnswering).extend(WitnessList.EMPTY, lacking).isEmpty()
+        ? WitnessStatus.IMPOSSIBLE
+        : WitnessStatus.PENDING;
+  }
+
+  /// A pair of which neither answers, or else nobody. The list cannot change then, so each of this
+  /// node's pledges needs both fellow homes.
   public List<String> lost() {
-    return lists.stream().filter(this::isLost).findFirst().orElse(List.of());
+    return lists.stream().flatMap(this::lostPairs).findFirst().orElse(List.of());
   }
 
   /// Whether this disk is known to have every write that has been witnessed.
@@ -137,7 +158,7 @@ public final class Witnesses {
     Notes theirs = notesOf(node);
     theirs.noted = answer.progress();
     theirs.hasWholeRecord = answer.hasWholeRecord();
-    if (!haveCleared() && !names().isEmpty() && names().stream().allMatch(this::vouches)) {
+    if (!haveCleared() && present().pairs().stream().anyMatch(this::clears)) {
       clearedIncarnation = commit.incarnation();
       clearedAtMillis = context.clock().nowMillis();
     }
@@ -151,13 +172,22 @@ public final class Witnesses {
 
   /// This disk may have gone back in a way that a count of its writes need not show.
   void dismiss() {
-    if (!names().isEmpty()) {
-      change(List.of());
+    if (!present().isEmpty()) {
+      change(WitnessList.EMPTY);
+    }
+  }
+
+  /// A shard now has these other homes. Their pair goes to the disk with the placement, since a
+  /// power cut may come before the next review.
+  void onNewFellows(List<String> fellows) {
+    WitnessList extended = choiceAmong(this::isAnswering).extend(present(), List.of(fellows));
+    if (isOn && !extended.equals(present()) && isVerified()) {
+      change(extended);
     }
   }
 
   void tick() {
-    names().forEach(this::introduce);
+    present().names().forEach(this::introduce);
     finishChange();
     List.copyOf(waits.keySet()).forEach(this::ask);
     runWitnessed();
@@ -174,34 +204,57 @@ public final class Witnesses {
     if (!isOn || lists.size() > 1 || !isVerified()) {
       return;
     }
-    if (isLost(names())) {
+    if (hasLostPair(present())) {
       // No change could count. If the switches have lost power first, this list will soon be
       // needed.
       return;
     }
-    List<String> best =
-        WitnessChoice.of(
-            context.self(),
-            cluster.peers().members(),
-            cluster.shards().own().stream().map(Shard::otherHomes).toList(),
-            node ->
-                names().contains(node)
-                    ? cluster.peer(node).silentMillis() < GIVE_UP_MILLIS
-                    : cluster.peer(node).isAnswering());
-    if (!best.equals(names())) {
+    List<List<String>> sets = setsOfFellows();
+    WitnessList prompt = choiceGivingUpAfter(REPLACE_MILLIS).extend(WitnessList.EMPTY, sets);
+    WitnessList best = choiceGivingUpAfter(GIVE_UP_MILLIS).extend(prompt, sets);
+    if (!best.equals(present()) && !hasLostPair(best)) {
       change(best);
     }
   }
 
-  private void change(List<String> next) {
-    LOG.log(Level.INFO, "The witnesses of this node are now {0}, and were {1}", next, names());
+  private WitnessChoice choiceGivingUpAfter(int silentMillis) {
+    return choiceAmong(node -> present().contains(node) ? cluster.peer(node).silentMillis() < silentMillis : isAnswering(node));
+  }
+
+  private WitnessChoice choiceAmong(Predicate<String> isUp) {
+    return new WitnessChoice(context.self(), cluster.peers().members(), isUp);
+  }
+
+  /// The other homes of this node's shards, in an order that does not depend on which shards. A
+/// shard counts until it has been handed over, since the newcomer may need this node as a source.
+  private List<List<String>> setsOfFellows() {
+    return cluster.shards().all().stream().filter(it -> it.isHome() || (it.homes().wasLastReplaced() && it.isStored()))
+        .map(Shard::otherHomes)
+        .distinct()
+        .map(homes -> homes.stream().sorted().toList())
+        .distinct()
+        .sorted(Comparator.comparing(homes -> String.join(" ", homes)))
+        .toList();
+  }
+
+  private void change(WitnessList next) {
+    LOG.log(
+        Level.INFO,
+        "The witnesses of this node are now {0}, and were {1}",
+        next.names(),
+        present().names());
     lists.add(next);
-    commit.addCounted(DiskLayout.witnessLists(lists));
+    commit.addCounted(toDisk());
+    next.names().forEach(this::introduce);
     changesBeingWritten++;
     commit.after(() -> {
       changesBeingWritten--;
       changedAt = commit.progress();
     });
+  }
+
+  private Disk.Put toDisk() {
+    return DiskLayout.witnessLists(lists.stream().map(WitnessList::names).toList());
   }
 
   private void warnIfStalled() {
@@ -210,22 +263,22 @@ public final class Witnesses {
       LOG.log(
           Level.WARNING,
           "Saves wait for this node''s witnesses, {0}. Start one, even on an empty disk, or retire both",
-          lists.getFirst());
+          lost());
     }
     hasWarned = isStalled;
   }
 
   /// No fellow home can stand in here, since the list is for shards that this node has yet to join.
   private void finishChange() {
-    List<List<String>> old = lists.subList(0, lists.size() - 1);
+    List<WitnessList> old = lists.subList(0, lists.size() - 1);
     if (old.isEmpty() || changesBeingWritten > 0) {
       return;
     }
     if (old.stream().allMatch(list -> isWitnessedBy(list, changedAt))) {
       old.clear();
-      commit.add(DiskLayout.witnessLists(lists));
+      commit.add(toDisk());
     } else {
-      old.forEach(list -> list.forEach(this::sendNoteIfBehind));
+      old.forEach(list -> list.names().forEach(this::sendNoteIfBehind));
     }
   }
 
@@ -242,22 +295,46 @@ public final class Witnesses {
 
   boolean isWitnessed(DiskProgress progress, List<String> fellows) {
     // With a rack down the list is empty, and each keystroke asks.
-    return (lists.size() == 1 && names().isEmpty())
+    return (lists.size() == 1 && present().isEmpty())
         || lists.stream().allMatch(list -> isWitnessedBy(list, progress))
         || fellows.stream().allMatch(home -> hasNoted(home, progress));
   }
 
-  private boolean isWitnessedBy(List<String> list, DiskProgress progress) {
-    return list.stream().anyMatch(witness -> hasNoted(witness, progress)) || !canClear(list);
+  private boolean isWitnessedBy(WitnessList list, DiskProgress progress) {
+    return list.pairs().stream().allMatch(pair -> isNotedBy(pair, progress));
   }
 
-  /// A list whose nodes have all been retired clears nobody, just as an empty one.
-  private boolean canClear(List<String> list) {
-    return list.stream().anyMatch(cluster.peers()::isMember);
+  private boolean isNotedBy(List<String> pair, DiskProgress progress) {
+    return pair.stream().anyMatch(witness -> hasNoted(witness, progress)) || !canClear(pair);
   }
 
-  private boolean isLost(List<String> list) {
-    return canClear(list) && list.stream().noneMatch(it -> cluster.peer(it).isAnswering());
+  /// A pair whose nodes have both been retired clears nobody.
+  private boolean canClear(List<String> pair) {
+    return pair.stream().anyMatch(cluster.peers()::isMember);
+  }
+
+  private long countReadyOutside(List<String> fellows) {
+    return present().outside(fellows).stream()
+        .mapToLong(pair -> pair.stream().filter(this::vouches).count())
+        .max()
+        .orElse(0);
+  }
+
+  private boolean clears(List<String> pair) {
+    return pair.stream().allMatch(this::vouches);
+  }
+
+  private boolean hasLostPair(WitnessList list) {
+    return lostPairs(list).findAny().isPresent();
+  }
+
+  private Stream<List<String>> lostPairs(WitnessList list) {
+    return list.pairs().stream()
+        .filter(pair -> canClear(pair) && pair.stream().noneMatch(this::isAnswering));
+  }
+
+  private boolean isAnswering(String node) {
+    return cluster.peer(node).isAnswering();
   }
 
   private boolean hasNoted(String node, DiskProgress progress) {
@@ -271,9 +348,8 @@ public final class Witnesses {
   }
 
   private void ask(List<String> fellows) {
-    lists.forEach(list -> list.forEach(this::sendNoteIfBehind));
-    if (waitedMillis(fellows) >= LATE_MILLIS
-        || lists.stream().flatMap(List::stream).noneMatch(it -> cluster.peer(it).isAnswering())) {
+    lists.forEach(list -> list.names().forEach(this::sendNoteIfBehind));
+    if (waitedMillis(fellows) >= LATE_MILLIS || !lost().isEmpty()) {
       fellows.forEach(this::sendNoteIfBehind);
     }
   }
@@ -305,7 +381,7 @@ public final class Witnesses {
   }
 
   private boolean isVerified() {
-    return cluster.shards().all().stream().noneMatch(shard -> shard.state().mayBeOld());
+    return cluster.shards().all().stream().noneMatch(Shard::awaitsClearing);
   }
 
   private long waitedMillis(List<String> fellows) {

@@ -55,7 +55,8 @@ public final class DiskLayout {
     WITNESSES,
     WITNESS_OF,
     COVERED,
-    SEEN_WHOLE
+SEEN_WHOLE,
+JOINING_MAY_BE_CLEARED
   }
 
   /// How far a shard's completion record can be trusted (R16). The order is part of the format.

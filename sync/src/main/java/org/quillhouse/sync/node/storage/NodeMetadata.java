@@ -36,6 +36,7 @@ public final class NodeMetadata {
   private final Set<Integer> proposedEmpty = new HashSet<>();
   private final Set<Integer> neverVoted = new HashSet<>();
   private final Set<Integer> joiningInDoubt = new HashSet<>();
+private final Set<Integer> joiningMayBeCleared = new HashSet<>();
   private final Map<Integer, NewcomerStage> newcomerStages = new HashMap<>();
   private List<List<String>> witnessLists = List.of();
   private final Set<String> witnessOf = new HashSet<>();
@@ -127,6 +128,11 @@ public final class NodeMetadata {
     return joiningInDoubt.contains(shard);
   }
 
+  /// Whether the node has kept its witnesses since that doubt began (R18).
+  public boolean mayJoiningBeCleared(int shard) {
+    return joiningMayBeCleared.contains(shard);
+  }
+
   /// What this node, as one of the shard's old homes, has recorded of its newest (R13).
   public NewcomerStage newcomerStage(int shard) {
     return newcomerStages.getOrDefault(shard, NewcomerStage.COMPLETE);
@@ -171,7 +177,8 @@ public final class NodeMetadata {
       }
       case NEVER_VOTED -> neverVoted.add(Integer.valueOf(name));
       case JOINING_IN_DOUBT -> joiningInDoubt.add(Integer.valueOf(name));
-      case NEWCOMER_STAGE ->
+      case JOINING_MAY_BE_CLEARED -> joiningMayBeCleared.add(Integer.valueOf(name));
+case NEWCOMER_STAGE ->
           newcomerStages.put(Integer.valueOf(name), NewcomerStage.values()[in.readInt()]);
       case WITNESSES ->
           witnessLists =

@@ -75,7 +75,7 @@ class DataFolderFormatTest {
       case WITNESSES -> DiskLayout.witnessLists(List.of(List.of("n2", "n3"), List.of()));
       case WITNESS_OF -> DiskLayout.put(DiskLayout.fact(fact, "n2"), _ -> {});
       case SEEN_WHOLE -> DiskLayout.seenWhole(SHARD, 3);
-      case NEVER_VOTED, JOINING_IN_DOUBT, COVERED ->
+      case NEVER_VOTED, JOINING_IN_DOUBT, JOINING_MAY_BE_CLEARED, COVERED ->
           DiskLayout.put(DiskLayout.fact(fact, SHARD), _ -> {});
       case PEER_CLOCKS ->
           DiskLayout.peerClocks("n2", new ClockPair(300, new ClockReading(7, -1, 1L << 40)));
