@@ -201,3 +201,15 @@ At af76c0e1, five minutes on 32 cores ran over 20,000 seeds from 70,000,000, and
 Seeds 70006684, 70008988 and 70012217 fail the same check of two racks. We did not read their traces.
 **Seed 70018035 is of a new kind.** With a cloned laptop, a wiped disk and one-way cuts among its faults, a node delivers the clone's steps 10 and 11, and the oracle has not seen step 9 published.
 The receiver may have had that step as its own, in which case the oracle is wrong. There was no time to find out.
+
+## Seven seeds, explained
+
+All replay at b594d31b, but for 91000859, which needs 42f9f8a8.
+
+| Seeds | What the trace shows | What changed |
+| --- | --- | --- |
+| 91010794, 91013593 | [A late word on an earlier start](../bugs/replication/a-late-word-on-an-earlier-start.md) | The product |
+| 70018035 | Two homes had pledged step 9, and all three had it on disk. Only a standby knew that, and its stream may begin anywhere. The oracle learns a clone's steps only from what is sent. | The oracle takes the earlier steps from that node, and checks them as if they had been sent. |
+| 91000531, 91000859, 91001672, 91002183 | A node dies for good, and the check cuts off another rack before a home has replaced it as a witness. The other two homes then get nothing witnessed. | The check does what the runbook says, and then demands the answer. |
+
+The last is a stated limit of promise 14, and [no rule can lift it](../../docs/design.md#outside-the-promises). The final check already called the operator for it, and these runs count against the same cap.

@@ -999,3 +999,5 @@ Its honest reader, and `ClusterDirectory.localText` in every test, use a token f
 It has the same uploads and assertions, but the two that never end have now been silent for 5 s. That is **looser** by those 5 s.
 `NewcomerRecordTest` and `StaleReportsTest` staged saves by two homes that were each other's witnesses, which [was the bug](../bugs/disks/one-loss-took-a-home-and-its-witness.md).
 Those scenes now leave one witness in reach, and one waits a second after a cut. Their assertions are unchanged.
+`OldDisksTest.aFormerHomeThatRebooted…` now kills a witness too, since its scene no longer needed the operator.
+[Two of the simulator's checks changed](../decisions/simulator.md#seven-seeds-explained). The test that pinned seed 70018035 is gone, since that seed is now another run.

@@ -134,10 +134,7 @@ public final class Backups {
   }
 
   public void readSaved(Wish wish, Consumer<ReadResult<Copy>> asker) {
-    if (context.isReady()) {
-      // It may have failed its digest in `readAgreed`, and still load.
-      stories.verify(wish.story());
-    }
+
     reads.saved(
         wish.story(),
         story -> {

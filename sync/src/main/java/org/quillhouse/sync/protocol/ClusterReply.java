@@ -73,7 +73,8 @@ public sealed interface ClusterReply extends Reply.ToNode {
       long placement,
       NewcomerStage stage,
       Completeness completeness,
-      boolean undoesUnusedMove, boolean isCleared)
+      boolean undoesUnusedMove,
+      boolean isCleared)
       implements ClusterReply {}
 
   /// This complete home has on its disk all that the asker has of the shard.

@@ -106,7 +106,7 @@ final class ClusterReplyCodec {
         out.writeVarint(registered.stage().ordinal());
         out.writeVarint(registered.completeness().ordinal());
         out.writeBoolean(registered.undoesUnusedMove());
-out.writeBoolean(registered.isCleared());
+        out.writeBoolean(registered.isCleared());
       }
       case Noted(DiskProgress progress, boolean hasWholeRecord) -> {
         out.writeByte(NOTED);
@@ -153,7 +153,9 @@ out.writeBoolean(registered.isCleared());
               readShard(in),
               in.readLong(),
               readEnum(in, NewcomerStage.values()),
-              readEnum(in, Completeness.values()), in.readBoolean(), in.readBoolean());
+              readEnum(in, Completeness.values()),
+              in.readBoolean(),
+              in.readBoolean());
       case NOTED -> new Noted(ValueCodecs.readProgress(in), in.readBoolean());
       case COVERED -> new Covered(readShard(in), in.readInt());
       case HOLDS -> new Holds(readShard(in), in.readLong());

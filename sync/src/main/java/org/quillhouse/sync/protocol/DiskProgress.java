@@ -6,7 +6,7 @@ import java.util.Comparator;
 /// (R11).
 ///
 /// @param incarnation rises with each start of the node
-/// @param writes the durable writes of stories in that incarnation
+/// @param writes rises with each durable write of stories in that incarnation, by a hash of it
 public record DiskProgress(long incarnation, long writes) implements Comparable<DiskProgress> {
   public static final DiskProgress NONE = new DiskProgress(0, 0);
 

@@ -2,7 +2,6 @@ package org.quillhouse.trials.cost;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -242,9 +241,8 @@ final class InProcessCluster implements Clock, NodeListener {
     }
 
     @Override
-    public <T> void read(byte[] prefix, Function<Iterator<Entry>, T> decode, Consumer<T> then) {
-      List<Entry> found = entries.read(prefix);
-      schedule(0, () -> then.accept(decode.apply(found.iterator())));
+    public <T> void read(Function<View, T> work, Consumer<T> then) {
+      readInBulk(work, then);
     }
 
     @Override

@@ -440,7 +440,8 @@ final class ProtocolModel {
             || state.nodes[home].copied
             || state.nodes[home].covered
             || (home == D && state.joining == Joining.IN_DOUBT))
-        && countIntactSources(state, home, _ -> true) < (state.nodes[home].complete && witnesses.isCleared(state, home) ? 1 : 2);
+        && countIntactSources(state, home, _ -> true)
+            < (state.nodes[home].complete && witnesses.isCleared(state, home) ? 1 : 2);
   }
 
   private int countIntactSources(ModelState state, int home, IntPredicate test) {
@@ -748,7 +749,8 @@ final class ProtocolModel {
     // A clean newcomer's own quarantine shows that its sources have differed.
     return countIntactSources(state, home, it -> state.nodes[it].content != content) > 0
         || isCleanNewcomer(state, home)
-        || (self.complete && witnesses.isCleared(state, home)) || scenario.has(SKIP_QUARANTINED);
+        || (self.complete && witnesses.isCleared(state, home))
+        || scenario.has(SKIP_QUARANTINED);
   }
 
   /// Whether a message from `node` follows the news that the node which lost its disk has
@@ -767,7 +769,8 @@ final class ProtocolModel {
     if (reliesOnOldDisks(state, home) && Integer.bitCount(sources) < 3) {
       for (int peer = A; peer <= C; peer++) {
         boolean isInDoubt =
-            (state.nodes[peer].copied && !witnesses.isClearedSource(state, peer)) || (peer == C && state.joining != Joining.SURE && !witnesses.isCleared(state, D));
+            (state.nodes[peer].copied && !witnesses.isClearedSource(state, peer))
+                || (peer == C && state.joining != Joining.SURE && !witnesses.isCleared(state, D));
         sources &= isInDoubt ? ~setOf(peer) : ~0;
       }
     }
@@ -888,7 +891,8 @@ final class ProtocolModel {
     }
     IntPredicate showsNeverComplete =
         it -> state.nodes[it].complete && state.records[it] != MAY_BE_COMPLETE;
-    if (state.joining == Joining.IN_DOUBT && (countRecords(state, 1, showsNeverComplete) >= 2 || witnesses.isCleared(state, D))) {
+    if (state.joining == Joining.IN_DOUBT
+        && (countRecords(state, 1, showsNeverComplete) >= 2 || witnesses.isCleared(state, D))) {
       steps.automatic(
           "%s hears that it has never been complete",
           D, next -> joinAgain(next, Joining.NEVER_COMPLETE));

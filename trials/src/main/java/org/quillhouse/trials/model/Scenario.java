@@ -137,6 +137,9 @@ record Scenario(Set<Feature> features) {
     ONE_PAIR_WITNESSES,
     /// A witness answers before its fsync (R18).
     NOTED_IN_MEMORY,
+    /// Peers compare only counts of writes, which a machine that was reverted with its memory can
+    /// pass (R11).
+    COUNTED_WRITES,
     /// A witness that has lost its disk clears a node (R18).
     BLANK_WITNESS_CLEARS,
     /// A new list of witnesses counts before the old one has witnessed it (R18).

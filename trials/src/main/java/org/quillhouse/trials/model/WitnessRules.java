@@ -66,6 +66,16 @@ final class WitnessRules {
           note(state, steps);
         }
         steps.external("%s reboots from its SNAPSHOT", subject, this::restoreSnapshot);
+        if (scenario.has(Feature.COUNTED_WRITES)) {
+          steps.external(
+              "%s is REVERTED, writes on and reboots",
+              subject,
+              next -> {
+                restoreSnapshot(next);
+                next.reboots.witnessesAhead = 0;
+                next.reboots.nodesAhead = 0;
+              });
+        }
       }
       case RESTORED -> steps.automatic("%s is found to be old", subject, this::findOld);
       case OVER -> {}
@@ -131,13 +141,18 @@ final class WitnessRules {
   }
 
   private boolean hasStoppedBeingANewcomer(ModelNode snapshot, ModelNode node) {
-    return snapshot.votesProvisionally() && !node.votesProvisionally() && !scenario.has(Feature.UNWITNESSED_COMPLETION);
+    return snapshot.votesProvisionally()
+        && !node.votesProvisionally()
+        && !scenario.has(Feature.UNWITNESSED_COMPLETION);
   }
 
-  /// Whether a newcomer may count `source` as one that has lost nothing. Like any node that has just
-  /// started, that claims nothing until it has met another home (R15).
+  /// Whether a newcomer may count `source` as one that has lost nothing. Like any node that has
+  /// just started, that claims nothing until it has met another home (R15).
   boolean isClearedSource(ModelState state, int source) {
-    int ahead = source == subject && state.reboots.snapshot == Snapshot.RESTORED ? state.reboots.nodesAhead : 0;
+    int ahead =
+        source == subject && state.reboots.snapshot == Snapshot.RESTORED
+            ? state.reboots.nodesAhead
+            : 0;
     boolean hasMetAnother =
         ((setOf(A) | setOf(B)) & ~setOf(source) & ~ahead) != 0
             || (source != C && (ahead & (setOf(C) | setOf(D))) == 0);
@@ -168,8 +183,12 @@ final class WitnessRules {
   }
 
   boolean isCleared(ModelState state, int node) {
-    boolean isNewcomerInDoubt = node == D && (state.joining == ModelState.Joining.IN_DOUBT || state.joining == ModelState.Joining.NEVER_COMPLETE);
-    if (!scenario.has(Feature.WITNESSES) || !(state.nodes[node].isUnverified() || isNewcomerInDoubt)) {
+    boolean isNewcomerInDoubt =
+        node == D
+            && (state.joining == ModelState.Joining.IN_DOUBT
+                || state.joining == ModelState.Joining.NEVER_COMPLETE);
+    if (!scenario.has(Feature.WITNESSES)
+        || !(state.nodes[node].isUnverified() || isNewcomerInDoubt)) {
       return false;
     } else if (node != subject) {
       return true;
@@ -191,8 +210,14 @@ final class WitnessRules {
   /// this is needed only if another disk has run in between.
   boolean mayBeTheOnlySource(ModelState state, int home, int source) {
     boolean isStranger =
-        source == D && state.isOriginalBack && home == state.victim && !state.reboots.originalSawD && !contains(state.metByOriginal, C);
-    return state.isHome(source) && state.nodes[home].complete && state.nodes[source].complete
+        source == D
+            && state.isOriginalBack
+            && home == state.victim
+            && !state.reboots.originalSawD
+            && !contains(state.metByOriginal, C);
+    return state.isHome(source)
+        && state.nodes[home].complete
+        && state.nodes[source].complete
         && (!isStranger || scenario.has(Feature.ANY_ONLY_SOURCE));
   }
 

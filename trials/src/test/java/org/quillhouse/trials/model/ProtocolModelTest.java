@@ -11,6 +11,7 @@ import static org.quillhouse.trials.model.Scenario.Feature.BLANK_WITNESS_CLEARS;
 import static org.quillhouse.trials.model.Scenario.Feature.CHANGE_WHILE_UNVERIFIED;
 import static org.quillhouse.trials.model.Scenario.Feature.CLONE;
 import static org.quillhouse.trials.model.Scenario.Feature.COPY_FROM_ONE;
+import static org.quillhouse.trials.model.Scenario.Feature.COUNTED_WRITES;
 import static org.quillhouse.trials.model.Scenario.Feature.COUNT_NEWCOMER;
 import static org.quillhouse.trials.model.Scenario.Feature.COVER;
 import static org.quillhouse.trials.model.Scenario.Feature.COVER_ONE_WAY;
@@ -101,6 +102,7 @@ class ProtocolModelTest {
         arguments(Scenario.of(WITNESSES, SNAPSHOT_A, UNWITNESSED_PLEDGES), ONE_COPY),
         arguments(Scenario.of(WITNESSES, SNAPSHOT_A, ONE_FELLOW_WITNESSES), ONE_COPY),
         arguments(Scenario.of(WITNESSES, SNAPSHOT_A, ONE_WITNESS_CLEARS), ONE_COPY),
+        arguments(Scenario.of(WITNESSES, SNAPSHOT_A, COUNTED_WRITES), ONE_COPY),
         arguments(Scenario.of(WITNESSES, SNAPSHOT_A, NEW_WITNESSES, ONE_PAIR_WITNESSES), ONE_COPY),
         arguments(Scenario.of(WITNESSES, SNAPSHOT_A, NEW_WITNESSES, NOTED_IN_MEMORY), ONE_COPY),
         arguments(

@@ -1,6 +1,5 @@
 package org.quillhouse.trials.simulator;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.simulator.ScriptedCluster.NOT_NOW;
 import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
@@ -9,6 +8,7 @@ import static org.quillhouse.trials.simulator.ScriptedWorld.SHARDS;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -164,8 +164,9 @@ class NewcomerRecordTest {
   @Test
   void aSnapshotOfANewcomerThatWasCompleteSinceIsNoNewcomer() {
     scene.partition(List.of(scene.spareBeside(a), scene.spareBeside(b)));
-scene.pass(1_000);
-scene.join(d, c); DurableState snapshot = d.durableState().copy();
+    scene.pass(1_000);
+    scene.join(d, c);
+    DurableState snapshot = d.durableState().copy();
     scene.cut(c, d);
     assertThat(scene.awaitInSync(d, 5_000)).isTrue();
     scene.world.cluster.servers().forEach(server -> server.crash(true));
@@ -260,7 +261,7 @@ scene.join(d, c); DurableState snapshot = d.durableState().copy();
     assertThat(scene.isSaved(author)).isTrue();
     scene.hangUp();
     witness.forEach(server -> server.crash(true));
-for (SimServer home : List.of(a, b, c, d)) {
+    for (SimServer home : List.of(a, b, c, d)) {
       home.crash(true);
       removeNeighbour(home.durableState());
     }

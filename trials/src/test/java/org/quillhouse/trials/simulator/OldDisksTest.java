@@ -294,11 +294,12 @@ class OldDisksTest {
     assertThat(scene.read(a)).isEqualTo("guilty");
   }
 
-  /// If `a` cannot be vouched for, the newcomer's second source has to be the former home.
+  /// With the rack of `a` gone nobody is cleared, and the newcomer's second source has to be the
+  /// former home.
   @Test
   void aFormerHomeThatRebootedIsNamedAsWaitingForTheOperator() {
     SimServer newcomer = stopANewcomer();
-    a.crash(true);
+    List.of(a, scene.spareBeside(a)).forEach(server -> server.crash(true));
     List.of(b, c).forEach(this::restartAfterReboot);
     newcomer.start();
     scene.pass(5_000);

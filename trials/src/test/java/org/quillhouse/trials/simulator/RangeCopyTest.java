@@ -100,6 +100,50 @@ class RangeCopyTest {
   }
 
   @Test
+  void soItDoesThoughItIsAwayForLongWhenTheDamageIsFound() {
+    var scene = new Scene(1);
+    Server damaged = scene.cluster.servers.getFirst();
+    Server sound = scene.cluster.servers.get(1);
+    String story = STORIES.get(7);
+    damaged.disk.apply(entriesOf(story, "Not guilty.").subList(0, 1));
+    sound.process().pause();
+
+    Server emptied = scene.wipe();
+    scene.cluster.millisUntil(() -> damaged.node.meter(Meter.STORIES_UNREADABLE) == 1);
+    scene.cluster.pass(10_000);
+    sound.process().resume();
+    scene.cluster.pass(10_000);
+
+    assertThat(damaged.node.meter(Meter.STORIES_UNREADABLE)).isZero();
+    scene.awaitInSync();
+    assertThat(textOn(emptied, story)).isEqualTo(textOf(story, 1_500));
+    scene.assertDisksMatch();
+  }
+
+  @Test
+  void norIsDamageThatStillDecodesGivenToAReader() {
+    var scene = new Scene(1);
+    Server damaged = scene.cluster.servers.getFirst();
+    String story = STORIES.get(7);
+    damaged.disk.apply(entriesOf(story, textOf("another", 1_500)).subList(0, 1));
+    var texts = new ArrayList<String>();
+
+    for (int tries = 0; tries < 3; tries++) {
+      damaged.node.read(
+          story,
+          result -> {
+            if (result instanceof ReadResult.Found(var batches)) {
+              texts.add(Replica.load(batches).text());
+            }
+          });
+      scene.cluster.pass(3_000);
+    }
+
+    assertThat(texts).containsOnly(textOf(story, 1_500));
+    assertThat(textOn(damaged, story)).isEqualTo(textOf(story, 1_500));
+  }
+
+  @Test
   void norIsItGivenToABackup() {
     var scene = new Scene(1);
     Server damaged = scene.cluster.servers.getFirst();

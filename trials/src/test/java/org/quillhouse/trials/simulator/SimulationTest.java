@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.Trials;
 import org.quillhouse.trials.simulator.world.FaultKind;
 
@@ -24,17 +23,6 @@ class SimulationTest {
   @BeforeAll
   static void silenceLogs() {
     Simulation.silenceLogs();
-  }
-
-  /// Any change to the protocol's messages or timers makes this seed another run.
-  @Test
-  @KnownBug("a gap before")
-  void aClonesStepsArePublishedWithoutAGap() throws InterruptedException {
-    var seedRunner = new SeedRunner(seed -> Simulation.run(seed, null), 1, _ -> {});
-
-    seedRunner.run(70_018_035, 1, 1);
-
-    assertThat(seedRunner.failures()).map(Simulation.Outcome::report).isEmpty();
   }
 
   @Test

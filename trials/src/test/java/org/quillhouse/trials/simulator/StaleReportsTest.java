@@ -205,7 +205,8 @@ class StaleReportsTest {
     assertThat(scene.awaitInSync(a, 5_000)).isTrue();
     scene.partition();
     scene.cut(a, d);
-    assertThat(scene.awaitInSync(d, 5_000)).isTrue(); scene.partition(List.of(a, b, scene.spareBeside(a), scene.spareBeside(b)));
+    assertThat(scene.awaitInSync(d, 5_000)).isTrue();
+    scene.partition(List.of(a, b, scene.spareBeside(a), scene.spareBeside(b)));
     Author author = scene.offer(a, "not guilty");
     scene.pass(2_000);
     assertThat(scene.isSaved(author)).isTrue();

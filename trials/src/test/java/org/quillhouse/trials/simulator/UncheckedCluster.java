@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -352,9 +351,9 @@ final class UncheckedCluster {
     }
 
     @Override
-    public <T> void read(byte[] prefix, Function<Iterator<Entry>, T> decode, Consumer<T> then) {
+    public <T> void read(Function<View, T> work, Consumer<T> then) {
       diskReads++;
-      process.schedule(diskMillis, () -> then.accept(decode.apply(disk.read(prefix).iterator())));
+      process.schedule(diskMillis, () -> then.accept(work.apply(disk)));
     }
 
     @Override

@@ -1,6 +1,5 @@
 package org.quillhouse.trials.simulator;
 
-import org.quillhouse.sync.node.env.Meter;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.simulator.ScriptedCluster.NOT_NOW;
 import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
@@ -11,6 +10,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
@@ -71,7 +71,9 @@ class UnevenLayoutTest {
               .orElseThrow();
       ScriptedWorld.join(scene.world, next, standIn, scene.c);
       long until = nodeOf(standIn).meter(Meter.DISK_WRITES_TOTAL) + writes;
-      scene.passUntil(() -> nodeOf(standIn).meter(Meter.DISK_WRITES_TOTAL) >= until || !nodeOf(scene.c).shards().get(ScriptedWorld.SHARDS.of(next)).stored());
+      scene.passUntil(() ->
+          nodeOf(standIn).meter(Meter.DISK_WRITES_TOTAL) >= until
+              || !nodeOf(scene.c).shards().get(ScriptedWorld.SHARDS.of(next)).stored());
 
       assertEveryShardOutlivesAPowerCut(scene, lost);
     }

@@ -140,6 +140,30 @@ class WitnessesTest {
     assertThat(nodeOf(a).meter(Meter.OLD_DISKS_TOTAL)).isPositive();
   }
 
+  /// A run with the same seed is the same machine with the same memory. There `a` is cut off, and
+  /// goes on writing until it has made more writes than its witnesses have noted here.
+  @Test
+  void aWitnessFindsOutAMachineThatWasRevertedWithItsMemoryAndThenRebooted() {
+    var reverted = new ScriptedCluster(6, 1);
+    reverted.partition(List.of(reverted.a));
+    reverted.offer(reverted.b, "guilty");
+    for (int key = 0; key < 50; key++) {
+      reverted.offer(reverted.a, "exempt");
+      reverted.pass(10);
+    }
+    DurableState disk = reverted.a.durableState().copy();
+
+    saveUnseenByBesideBAndStop();
+
+    scene.restartWith(a, disk.markedAsRebooted());
+    scene.pass(10_000);
+    assertThat(scene.read(b)).isEqualTo(NOT_NOW);
+
+    c.start();
+    scene.pass(5_000);
+    assertThat(scene.read(b)).contains("guilty");
+  }
+
   @Test
   void oneWitnessClearsNobody() {
     saveUnseenByBesideBAndStop();

@@ -2,7 +2,6 @@ package org.quillhouse.node.search.index;
 
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -57,8 +56,8 @@ public final class WatchedDisk implements Disk, DiskLayout.Observer {
   }
 
   @Override
-  public <T> void read(byte[] prefix, Function<Iterator<Entry>, T> decode, Consumer<T> then) {
-    disk.read(prefix, decode, then);
+  public <T> void read(Function<View, T> work, Consumer<T> then) {
+    disk.read(work, then);
   }
 
   @Override

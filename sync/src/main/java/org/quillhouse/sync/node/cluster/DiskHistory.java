@@ -69,10 +69,11 @@ public final class DiskHistory {
       return remembered.compareTo(told) <= 0;
     }
     return remembered.compareTo(history.getFirst()) <= 0
-        || history.stream()
-            .anyMatch(past ->
-                past.incarnation() == remembered.incarnation()
-                    && past.writes() >= remembered.writes());
+        || (!commit.trail().hasSteppedOver(remembered)
+            && history.stream()
+                .anyMatch(past ->
+                    past.incarnation() == remembered.incarnation()
+                        && past.writes() >= remembered.writes()));
   }
 
   /// From now on, includes whatever is remembered of the incarnation `lost` or an earlier one.

@@ -43,7 +43,7 @@ final class Joining {
     this.index = shard.index();
     this.registration = registration;
     this.commit = commit;
-mayBeCleared = metadata.mayJoiningBeCleared(index);
+    mayBeCleared = metadata.mayJoiningBeCleared(index);
     if (metadata.proposed(index) != 0) {
       request =
           new JoinRequest(
@@ -96,8 +96,8 @@ mayBeCleared = metadata.mayJoiningBeCleared(index);
     }
   }
 
-  /// Runs `task` once what has been added is durable. For the newest home it must also be witnessed, so
-  /// that a cleared disk which is a newcomer's has never been more than that (R18).
+  /// Runs `task` once what has been added is durable. For the newest home it must also be
+  /// witnessed, so that a cleared disk which is a newcomer's has never been more than that (R18).
   void afterLeavingNewcomerState(Runnable task) {
     if (mustRegister()) {
       commit.countNext();
@@ -128,8 +128,10 @@ mayBeCleared = metadata.mayJoiningBeCleared(index);
   }
 
   void tick(Peers peers) {
-    // A request that no peer knows to be granted must not keep the node from changing its witnesses.
-    if (mayBeCleared && (request.isSure() || (!shard.joinedEmpty() && peers.haveConnectedOrTimedOut()))) {
+    // A request that no peer knows to be granted must not keep the node from changing its
+    // witnesses.
+    if (mayBeCleared
+        && (request.isSure() || (!shard.joinedEmpty() && peers.haveConnectedOrTimedOut()))) {
       writeFlag(Fact.JOINING_MAY_BE_CLEARED, false);
       commit.after(() -> mayBeCleared = false);
     } else if (mayBeCleared && mustRegister() && !shard.isWriting()) {
@@ -204,7 +206,8 @@ mayBeCleared = metadata.mayJoiningBeCleared(index);
       shard.forgetProofs();
     } else if (request.certainty() == Certainty.IN_DOUBT
         && shard.joinedEmpty()
-        && (registration.showsNeverComplete() || shard.rule().isKnownToBeCleared().test(shard.homes().self()))) {
+        && (registration.showsNeverComplete()
+            || shard.rule().isKnownToBeCleared().test(shard.homes().self()))) {
       request = request.with(Certainty.NEVER_COMPLETE);
       shard.forgetProofs();
     }

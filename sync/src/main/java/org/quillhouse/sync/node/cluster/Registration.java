@@ -67,7 +67,9 @@ final class Registration {
           last != null
               && !last.stage().isBefore(wanted)
               && (last.completeness() == Completeness.COMPLETE
-                  || (last.stage() == NewcomerStage.COMPLETE && !last.undoesUnusedMove() && (last.isCleared() || !shard.joinedEmpty())));
+                  || (last.stage() == NewcomerStage.COMPLETE
+                      && !last.undoesUnusedMove()
+                      && (last.isCleared() || !shard.joinedEmpty())));
       if (!isFinal && cluster.peers().isOther(home)) {
         cluster
             .peer(home)

@@ -1,11 +1,11 @@
 package org.quillhouse.sync.node.cluster;
 
-import java.util.function.Predicate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.protocol.Completeness;
 
@@ -16,7 +16,8 @@ import org.quillhouse.sync.protocol.Completeness;
 /// @param seenWhole the number of the last placement under which it saw three complete homes
 /// @param namedFormerHomes the [FormerHomes] that the operator last named, which count only while
 ///   the replica is recovering
-/// @param isKnownToBeCleared for a newcomer: whether an old home, or the newcomer itself, has rebooted and been cleared
+/// @param isKnownToBeCleared for a newcomer: whether an old home, or the newcomer itself, has
+///   rebooted and been cleared
 record SourceRule(
     Homes homes,
     ReplicaState state,
@@ -24,8 +25,8 @@ record SourceRule(
     boolean hasCoverRecord,
     int seenWhole,
     List<String> namedFormerHomes,
-Predicate<String> isKnownToBeCleared,
-Evidence evidence) {
+    Predicate<String> isKnownToBeCleared,
+    Evidence evidence) {
 
   /// How long a cleared home tries for a third or former home, whose story may never load.
   private static final int OTHER_SOURCES_MILLIS = 1_000;
@@ -106,9 +107,13 @@ Evidence evidence) {
               .allMatch(home -> caughtUpWith.containsKey(home) || evidence.isSilent(home));
     }
     if (isCleanNewcomer() && counted.size() < Placement.HOMES) {
-      // With all three, it does not matter which one of the four disks may be a snapshot. Nor does it
+      // With all three, it does not matter which one of the four disks may be a snapshot. Nor does
+      // it
       // for one that is cleared, since what plain votes have saved is on all the old homes.
-      counted.entrySet().removeIf(it -> it.getValue() == Completeness.UNVERIFIED && !isKnownToBeCleared.test(it.getKey()));
+      counted
+          .entrySet()
+          .removeIf(it ->
+              it.getValue() == Completeness.UNVERIFIED && !isKnownToBeCleared.test(it.getKey()));
       if (!request.isSure() && !isKnownToBeCleared.test(homes.self())) {
         counted.keySet().retainAll(homes.others());
       }
@@ -264,12 +269,14 @@ Evidence evidence) {
   }
 
   /// Another disk may have run in this one's place, unknown to this one's witnesses. It could not
-  /// have done so without a home that this disk had already seen complete. If the newest home is not
-/// one, the home that it replaced may be.
+  /// have done so without a home that this disk had already seen complete. If the newest home is
+  /// not one, the home that it replaced may be.
   private boolean mayBeTheOnlySource(Map.Entry<String, Completeness> source) {
     Placement placement = homes.placement();
     int known = Math.max(seenWhole, placement.since(homes.self()));
-    boolean hasMetFormerHome = placement.newest().since() == known + 1 && formerHome().filter(evidence::hasGreeted).isPresent();
+    boolean hasMetFormerHome =
+        placement.newest().since() == known + 1
+            && formerHome().filter(evidence::hasGreeted).isPresent();
     return source.getValue() != Completeness.RESTORED
         && placement.since(source.getKey()) <= (hasMetFormerHome ? known + 1 : known);
   }

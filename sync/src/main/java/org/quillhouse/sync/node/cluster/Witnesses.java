@@ -183,6 +183,7 @@ public final class Witnesses {
     WitnessList extended = choiceAmong(this::isAnswering).extend(present(), List.of(fellows));
     if (isOn && !extended.equals(present()) && isVerified()) {
       change(extended);
+      extended.names().forEach(this::introduce);
     }
   }
 
@@ -218,7 +219,10 @@ public final class Witnesses {
   }
 
   private WitnessChoice choiceGivingUpAfter(int silentMillis) {
-    return choiceAmong(node -> present().contains(node) ? cluster.peer(node).silentMillis() < silentMillis : isAnswering(node));
+    return choiceAmong(node ->
+        present().contains(node)
+            ? cluster.peer(node).silentMillis() < silentMillis
+            : isAnswering(node));
   }
 
   private WitnessChoice choiceAmong(Predicate<String> isUp) {
@@ -226,9 +230,10 @@ public final class Witnesses {
   }
 
   /// The other homes of this node's shards, in an order that does not depend on which shards. A
-/// shard counts until it has been handed over, since the newcomer may need this node as a source.
+  /// shard counts until it has been handed over, since the newcomer may need this node as a source.
   private List<List<String>> setsOfFellows() {
-    return cluster.shards().all().stream().filter(it -> it.isHome() || (it.homes().wasLastReplaced() && it.isStored()))
+    return cluster.shards().all().stream()
+        .filter(it -> it.isHome() || (it.homes().wasLastReplaced() && it.isStored()))
         .map(Shard::otherHomes)
         .distinct()
         .map(homes -> homes.stream().sorted().toList())
@@ -245,7 +250,7 @@ public final class Witnesses {
         present().names());
     lists.add(next);
     commit.addCounted(toDisk());
-    next.names().forEach(this::introduce);
+
     changesBeingWritten++;
     commit.after(() -> {
       changesBeingWritten--;

@@ -27,6 +27,8 @@ public interface Disk {
     /// The entries with keys from `from` up to, but excluding, `to`.
     <T> T read(byte[] from, byte[] to, Function<Iterator<Entry>, T> decode);
 
+    <T> T read(byte[] prefix, Function<Iterator<Entry>, T> decode);
+
     Optional<byte[]> get(byte[] key);
   }
 
@@ -37,7 +39,12 @@ public interface Disk {
   /// Hands the entries whose keys start with `prefix` to `decode`, off the node's thread, and its
   /// result to `then`. They are as they stood at one moment between the call and the answer, and
   /// all durable.
-  <T> void read(byte[] prefix, Function<Iterator<Entry>, T> decode, Consumer<T> then);
+  default <T> void read(byte[] prefix, Function<Iterator<Entry>, T> decode, Consumer<T> then) {
+    read(view -> view.read(prefix, decode), then);
+  }
+
+  /// The same for work that looks in several places.
+  <T> void read(Function<View, T> work, Consumer<T> then);
 
   /// Like [#read], for work that no keystroke waits for. It does not hold up other reads, and waits
   /// while the disk is behind with what it was given to write.

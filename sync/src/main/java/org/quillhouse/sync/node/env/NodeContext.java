@@ -243,6 +243,10 @@ public final class NodeContext {
     disk.read(prefix, decode, pending(then));
   }
 
+  public <T> void read(Function<Disk.View, T> work, Consumer<T> then) {
+    disk.read(work, pending(then));
+  }
+
   /// See [Disk#readInBulk].
   public <T> void readInBulk(Function<Disk.View, T> work, Consumer<T> then) {
     disk.readInBulk(work, pending(then));

@@ -165,7 +165,9 @@ public final class RangeCopier {
             () -> onFailed(pass, source));
   }
 
-  /// A range with damage in it is fetched once more.
+  /// A range with damage in it is fetched once more. A home that is being filled needs a second
+  /// source anyway, so it waits for that one's range. If the story came by itself it would have a
+  /// log here, and the round with the damaged source could never end (R5).
   private void write(Pass pass, Peer source, ClusterReply.Range range) {
     writer.write(
         pass.shard,
@@ -173,7 +175,7 @@ public final class RangeCopier {
         source,
         range.stories(),
         isSound -> {
-          if (isSound || (pass.suspicion != null && pass.suspicion.after().equals(pass.last))) {
+          if (isSound || isLastTry(pass, source)) {
             onWritten(pass, range.last());
           } else {
             pass.suspicion =
@@ -181,6 +183,13 @@ public final class RangeCopier {
             onFailed(pass, source);
           }
         });
+  }
+
+  private static boolean isLastTry(Pass pass, Peer source) {
+    Suspicion earlier = pass.suspicion;
+    return earlier != null
+        && earlier.after().equals(pass.last)
+        && (earlier.source() != source || pass.shard.isComplete() || pass.shard.isRecovering());
   }
 
   /// A node that is short of CPU for its keys waits between ranges.

@@ -55,8 +55,9 @@ public final class DiskLayout {
     WITNESSES,
     WITNESS_OF,
     COVERED,
-SEEN_WHOLE,
-JOINING_MAY_BE_CLEARED
+    SEEN_WHOLE,
+    JOINING_MAY_BE_CLEARED,
+    PROGRESS_TRAIL
   }
 
   /// How far a shard's completion record can be trusted (R16). The order is part of the format.
@@ -153,6 +154,10 @@ JOINING_MAY_BE_CLEARED
   /// Records that all three homes were complete under the placement `number` (R18).
   public static Disk.Put seenWhole(int shard, int number) {
     return put(fact(Fact.SEEN_WHOLE, shard), out -> out.writeVarint(number));
+  }
+
+  static Disk.Put progressTrail(int place, DiskProgress progress) {
+    return put(fact(Fact.PROGRESS_TRAIL, place), out -> ValueCodecs.writeProgress(out, progress));
   }
 
   public static Disk.Put peerClocks(String peer, ClockPair pair) {

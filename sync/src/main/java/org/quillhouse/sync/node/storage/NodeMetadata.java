@@ -22,6 +22,7 @@ import org.quillhouse.text.codec.ByteReader;
 public final class NodeMetadata {
   private DiskProgress progress = DiskProgress.NONE;
   private List<DiskProgress> earlierIncarnations = List.of();
+  private final Map<DiskProgress, Integer> progressTrail = new HashMap<>();
   private boolean lostDisk;
   private boolean copiedFolder;
   private boolean unverifiedFolder;
@@ -36,7 +37,7 @@ public final class NodeMetadata {
   private final Set<Integer> proposedEmpty = new HashSet<>();
   private final Set<Integer> neverVoted = new HashSet<>();
   private final Set<Integer> joiningInDoubt = new HashSet<>();
-private final Set<Integer> joiningMayBeCleared = new HashSet<>();
+  private final Set<Integer> joiningMayBeCleared = new HashSet<>();
   private final Map<Integer, NewcomerStage> newcomerStages = new HashMap<>();
   private List<List<String>> witnessLists = List.of();
   private final Set<String> witnessOf = new HashSet<>();
@@ -53,6 +54,10 @@ private final Set<Integer> joiningMayBeCleared = new HashSet<>();
 
   public DiskProgress progress() {
     return progress;
+  }
+
+  Map<DiskProgress, Integer> progressTrail() {
+    return progressTrail;
   }
 
   public List<DiskProgress> earlierIncarnations() {
@@ -163,6 +168,7 @@ private final Set<Integer> joiningMayBeCleared = new HashSet<>();
     String name = DiskLayout.nameOf(entry.key());
     switch (DiskLayout.factOf(entry.key())) {
       case PROGRESS -> progress = ValueCodecs.readProgress(in);
+      case PROGRESS_TRAIL -> progressTrail.put(ValueCodecs.readProgress(in), Integer.valueOf(name));
       case EARLIER_INCARNATIONS ->
           earlierIncarnations = ValueCodecs.readList(in, ValueCodecs::readProgress);
       case LOST_DISK -> lostDisk = true;
@@ -178,7 +184,7 @@ private final Set<Integer> joiningMayBeCleared = new HashSet<>();
       case NEVER_VOTED -> neverVoted.add(Integer.valueOf(name));
       case JOINING_IN_DOUBT -> joiningInDoubt.add(Integer.valueOf(name));
       case JOINING_MAY_BE_CLEARED -> joiningMayBeCleared.add(Integer.valueOf(name));
-case NEWCOMER_STAGE ->
+      case NEWCOMER_STAGE ->
           newcomerStages.put(Integer.valueOf(name), NewcomerStage.values()[in.readInt()]);
       case WITNESSES ->
           witnessLists =

@@ -78,18 +78,6 @@ public final class PackedStories {
     }
   }
 
-  /// Whether the story is quiet, and fails [#matchesDigest]. Nobody may write it meanwhile.
-  public static boolean isDamaged(Disk.View disk, Shards shards, String story, Checksum checksum) {
-    return disk.read(
-        DiskLayout.storyPrefix(story),
-        DiskLayout.keyAfter(story),
-        entries -> {
-          var cursor = new StoryCursor(entries, _ -> digestOf(disk, shards, story));
-          return cursor.hasNext()
-              && cursor.next().filter(it -> !matchesDigest(it, checksum)).isPresent();
-        });
-  }
-
   /// The digest of a story that has these pages and this tail.
   ///
   /// @param each is shown every edit
@@ -115,7 +103,8 @@ public final class PackedStories {
     return changes;
   }
 
-  private static long digestOf(Disk.View disk, Shards shards, String story) {
+  /// The digest that was written with the story, or 0 if there is none.
+  public static long digestOf(Disk.View disk, Shards shards, String story) {
     byte[] key = DiskLayout.digestKey(shards, story);
     return disk.get(key).map(value -> DiskLayout.digestOf(new Disk.Entry(key, value))).orElse(0L);
   }

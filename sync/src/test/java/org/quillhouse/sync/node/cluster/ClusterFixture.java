@@ -322,6 +322,11 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
   }
 
   @Override
+  public <T> void read(Function<View, T> work, Consumer<T> then) {
+    readInBulk(work, then);
+  }
+
+  @Override
   public <T> void readInBulk(Function<View, T> work, Consumer<T> then) {
     throw new UnsupportedOperationException();
   }

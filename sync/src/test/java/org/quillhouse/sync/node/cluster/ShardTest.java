@@ -101,6 +101,17 @@ class ShardTest {
   }
 
   @Test
+  void aLateWordOnAnEarlierStartDoesNotStopARefill() {
+    startEmptyAndConnect();
+
+    node.b.reply(new ClusterReply.Started("a", 50));
+    node.b.matches(Completeness.COMPLETE);
+    node.c.matches(Completeness.COMPLETE);
+
+    assertThat(node.shard().isInSync()).isTrue();
+  }
+
+  @Test
   void aRefillIsCoveredOnlyOnceBothOtherHomesHaveAnsweredAndThatIsDurable() {
     node.start();
     for (ClusterFixture.ScriptedPeer home : List.of(node.b, node.c)) {

@@ -74,6 +74,7 @@ class DataFolderFormatTest {
       case NEWCOMER_STAGE -> DiskLayout.newcomerStage(SHARD, NewcomerStage.VOTING);
       case WITNESSES -> DiskLayout.witnessLists(List.of(List.of("n2", "n3"), List.of()));
       case WITNESS_OF -> DiskLayout.put(DiskLayout.fact(fact, "n2"), _ -> {});
+      case PROGRESS_TRAIL -> DiskLayout.progressTrail(258, PROGRESS);
       case SEEN_WHOLE -> DiskLayout.seenWhole(SHARD, 3);
       case NEVER_VOTED, JOINING_IN_DOUBT, JOINING_MAY_BE_CLEARED, COVERED ->
           DiskLayout.put(DiskLayout.fact(fact, SHARD), _ -> {});

@@ -1,6 +1,5 @@
 package org.quillhouse.trials.simulator.actors;
 
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -62,8 +61,8 @@ final class SimDisk implements Disk {
   }
 
   @Override
-  public <T> void read(byte[] prefix, Function<Iterator<Entry>, T> decode, Consumer<T> then) {
-    readInBulk(_ -> decode.apply(durableState.read(prefix).iterator()), then);
+  public <T> void read(Function<View, T> work, Consumer<T> then) {
+    readInBulk(work, then);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.quillhouse.trials.simulator.actors;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,6 +16,7 @@ import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.cluster.WitnessList;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeListener;
@@ -127,6 +129,13 @@ public final class SimServer {
   public List<String> witnesses() {
     List<List<String>> lists = facts().witnessLists();
     return lists.isEmpty() ? List.of() : lists.getLast();
+  }
+
+  /// Every pair that its writes wait for, which includes those that have yet to witness a change.
+  public List<List<String>> witnessPairs() {
+    return facts().witnessLists().stream()
+        .flatMap(it -> WitnessList.of(it).pairs().stream())
+        .toList();
   }
 
   /// The node, if it is ready and not paused.
@@ -386,8 +395,23 @@ public final class SimServer {
       if (!socket.remote().isLaptop) {
         return node().acceptNode(socket);
       }
-      socket.observe(new MessageTap(world.oracle, world.coverage, name(), node()::members));
+      socket.observe(
+          new MessageTap(world.oracle, world.coverage, name(), node()::members, this::copyOf));
       return node().acceptLaptop(socket);
+    }
+
+    private List<byte[]> copyOf(String story) {
+      var copy = new ArrayList<byte[]>();
+      node()
+          .reads()
+          .readLocal(
+              story,
+              result -> {
+                if (result instanceof ReadResult.Found(var batches)) {
+                  copy.addAll(batches);
+                }
+              });
+      return copy;
     }
 
     @Override

@@ -90,6 +90,11 @@ public final class DurableState implements Disk.View {
   }
 
   @Override
+  public <T> T read(byte[] prefix, Function<Iterator<Disk.Entry>, T> decode) {
+    return decode.apply(read(prefix).iterator());
+  }
+
+  @Override
   public Optional<byte[]> get(byte[] key) {
     return Optional.ofNullable(entries.get(key));
   }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.protocol.Protocol;
@@ -48,11 +49,19 @@ public final class MessageTap implements SimSocket.Observer {
   private final Oracle oracle;
   private final String node;
   private final Supplier<List<Member>> members;
+  private final Function<String, List<byte[]>> copies;
   private final Map<Integer, Subscription> subscriptions = new HashMap<>();
   private String user = "";
   private List<Member> toldMembers = List.of();
 
-  public MessageTap(Oracle oracle, Coverage coverage, String node, Supplier<List<Member>> members) {
+  /// @param copies gives the batches of a story that the node has in memory
+  public MessageTap(
+      Oracle oracle,
+      Coverage coverage,
+      String node,
+      Supplier<List<Member>> members,
+      Function<String, List<byte[]>> copies) {
+    this.copies = copies;
     this.coverage = coverage;
     this.oracle = oracle;
     this.node = node;
@@ -109,6 +118,17 @@ public final class MessageTap implements SimSocket.Observer {
     oracle.onPublished(subscription.story, acknowledged, node);
   }
 
+  /// A watch's stream may have gaps, so an equivocator's earlier steps may not have been sent to
+  /// anybody. The node has then called its own copy of them saved too, and is held to that.
+  private void publishAfterEarlierSteps(String story, Edit edit) {
+    if (ReferenceText.mayEquivocate(edit.author())
+        && edit.number() > oracle.reference(story).count(edit.author())) {
+      oracle.onPublished(
+          story, DiskContents.of(copies.apply(story)).steps(edit.author(), edit.number()), node);
+    }
+    oracle.onPublished(story, List.of(edit), node);
+  }
+
   private void onReply(Subscription subscription, Reply.OnSubscription reply) {
     switch (reply) {
       case Reply.Saved saved -> {
@@ -137,8 +157,8 @@ public final class MessageTap implements SimSocket.Observer {
       }
       case Reply.Edits edits when subscription.isWatch -> {
         coverage.count("sent: edits from a standby");
-        oracle.onPublished(
-            subscription.story, Batch.decode(edits.batch(), Protocol.MAX_BATCH_WEIGHT), node);
+        Batch.decode(edits.batch(), Protocol.MAX_BATCH_WEIGHT)
+            .forEach(edit -> publishAfterEarlierSteps(subscription.story, edit));
       }
       case Reply.Edits edits ->
           oracle.onPublished(

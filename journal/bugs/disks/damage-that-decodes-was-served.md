@@ -1,0 +1,17 @@
+# Damage that still decoded was served
+
+Every load now compares a story's edits with its stored digest. Only ranges and backups did.
+
+**Found by** an audit of this journal, which listed the gap under [ranges](../../decisions/ranges.md#what-is-left).
+
+**How it showed.** We replaced a stored tail with other words, in the simulator. That home answered reads with them. Counts of steps agreed, so the read quorum saw nothing, and anti-entropy compares only the stored digests.
+RocksDB has checksums of its own, so this takes a fault before the write, in memory or in our code.
+
+**The fix.** A load already adds up the digest, so the check costs one look-up. Stories are copied singly from memory, so that is covered too. The separate check before a backup is gone.
+
+**A second fault.** If the sound source was away for over 2 s when a refill met the damage, the refill went past it. The story then came singly, and the shard waited for ever: the new home for the damaged one, and that for two complete homes.
+A home that is being filled now waits for the other source's range.
+
+**Not covered.** `inspect`, `?copy=local`, the search index, and `archive` of a story too large to load read the disk as it stands.
+
+**The tests.** `RangeCopyTest.norIsDamageThatStillDecodesGivenToAReader` and `soItDoesThoughItIsAwayForLong…`.
