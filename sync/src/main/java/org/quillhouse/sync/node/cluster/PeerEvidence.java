@@ -24,7 +24,9 @@ record PeerEvidence(Cluster cluster) implements SourceRule.Evidence {
 
   @Override
   public boolean showsFirstDisk() {
-    return !cluster.shards().hasLostDisk() && cluster.peers().haveConnectedOrTimedOut();
+    return !cluster.shards().hasLostDisk()
+        && cluster.peers().haveConnectedOrTimedOut()
+        && cluster.peers().runningMillis() >= RetiredFounders.AWAITED_MILLIS;
   }
 
   @Override

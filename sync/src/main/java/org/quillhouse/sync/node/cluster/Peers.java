@@ -34,6 +34,7 @@ public final class Peers {
   private final Map<String, Peer> peers = new LinkedHashMap<>();
   private final CoalescingTimer clockCheck;
   private List<Member> members = List.of();
+  private long runningMillis;
 
   Peers(NodeContext context, GroupCommit commit, Network network, Cluster cluster) {
     this.context = context;
@@ -211,7 +212,12 @@ public final class Peers {
     return peers.values().stream().allMatch(Peer::hasConnectedOrTimedOut);
   }
 
+  long runningMillis() {
+    return runningMillis;
+  }
+
   public void tick(long elapsedMillis) {
+    runningMillis += elapsedMillis;
     List.copyOf(peers.values()).forEach(peer -> peer.tick(elapsedMillis));
     cluster.witnesses().tick();
     cluster.clusterTime().tick(name -> get(name).hasAddress());

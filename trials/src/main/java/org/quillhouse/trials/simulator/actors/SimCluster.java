@@ -241,6 +241,11 @@ public final class SimCluster implements Authenticator {
     reassign();
   }
 
+  /// Takes a node that has been evacuated off the list of members.
+  public void forget(SimServer server) {
+    members = members.stream().filter(it -> !it.equals(server.member)).toList();
+  }
+
   public void assign(int shard, Member member) {
     revision++;
     assignments.set(

@@ -1,0 +1,40 @@
+package org.quillhouse.trials.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.simulator.ScriptedCluster.NOT_NOW;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.simulator.actors.SimServer;
+import org.quillhouse.trials.simulator.world.EventQueue;
+
+class RetiredFoundersTest {
+  @Test
+  void threeThatStartWithEmptyDisksDoNotFoundASecondCluster() {
+    var scene = new ScriptedCluster(3, 1);
+    var cluster = scene.world.cluster;
+    List<SimServer> founders = cluster.servers();
+    Author author = scene.offer(scene.a, "guilty");
+    scene.passUntil(() -> scene.isSaved(author));
+    scene.hangUp();
+    founders.forEach(founder -> cluster.add(founder.member.rack()));
+    founders.forEach(cluster::evacuate);
+    assertThat(
+            scene.world.time.runUntil(
+                () -> cluster.unsettledReason().isEmpty(), 60 * EventQueue.SECOND))
+        .isTrue();
+    founders.forEach(founder -> founder.leaveForGood(false));
+    founders.forEach(cluster::forget);
+    scene.pass(10_000);
+
+    // Real ones would have a ZooKeeper of their own.
+    cluster.placementStore.setDown(true);
+    founders.forEach(SimServer::reinstallIfGone);
+
+    for (int read = 0; read < 10; read++) {
+      scene.pass(500);
+      assertThat(scene.read(scene.a)).isIn(NOT_NOW, "guilty");
+    }
+  }
+}
