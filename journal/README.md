@@ -80,6 +80,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [What a laptop costs: opening the big story, and watching it](decisions/opening.md)
 - [A crowd that a node could not catch up with](decisions/overload.md)
 - [A snapshot is a list of pages](decisions/pages.md)
+- [A node has several pairs of witnesses, and any one clears it](decisions/pairs-of-witnesses.md)
 - [Passive homes](decisions/passive-homes.md)
 - [A paste has the plain text's words, and spells out the HTML's formatting](decisions/pastes.md)
 - [Shards and placement](decisions/placement.md)
@@ -249,6 +250,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A passing read error emptied two homes](bugs/disks/a-passing-read-error-emptied-two-homes.md)
 - [After a reboot, late news of an old rollback voided a good mark](bugs/disks/a-reboot-let-old-news-void-a-mark.md)
 - [A restored snapshot gave old text](bugs/disks/a-restored-snapshot-gave-old-text.md)
+- [A revert and a reboot fooled the witnesses](bugs/disks/a-revert-and-a-reboot-fooled-the-witnesses.md)
 - [One slow fsync stopped a node that was catching up](bugs/disks/a-slow-fsync-stopped-a-node-that-was-catching-up.md)
 - [Two old disks gave old text, though the third home knew that one was old](bugs/disks/a-snapshot-relied-on-an-old-disk.md)
 - [A store with a hole stopped its node at every start](bugs/disks/a-store-with-a-hole-stopped-its-node.md)
@@ -256,7 +258,9 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A story that no node can load keeps its shard from being refilled (open)](bugs/disks/an-unloadable-story-stops-a-refill.md)
 - [A story that did not load stopped its node at every start](bugs/disks/an-unreadable-story-stopped-its-node.md)
 - [An upgrade without a reboot could look like a revert](bugs/disks/an-upgrade-looked-like-a-revert.md)
+- [Damage that still decoded was served](bugs/disks/damage-that-decodes-was-served.md)
 - [Machines took themselves for reverted, or for copies, when they were not](bugs/disks/machines-took-themselves-for-reverted.md)
+- [One loss took both a home and its witness](bugs/disks/one-loss-took-a-home-and-its-witness.md)
 - [A disk whose reads hung went unnoticed](bugs/disks/reads-that-hang-went-unnoticed.md)
 - [The check's suspensions missed the nodes' new clock](bugs/disks/the-checks-suspensions-missed-the-new-clock.md)
 - [Three damaged stores made an empty desk that called itself whole](bugs/disks/three-damaged-stores-made-an-empty-desk.md)
@@ -425,7 +429,10 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [`cluster recover` kept an archiving and lost its successor](bugs/membership/recover-lost-a-successor.md)
 - [Restarts of a ZooKeeper host put off a dead node's replacement for ever](bugs/membership/restarts-put-off-a-replacement.md)
 - [`retire` returned before ZooKeeper was whole](bugs/membership/retire-returned-before-zookeeper-was-whole.md)
+- [`cluster retire` took ZooKeeper down](bugs/membership/retire-took-zookeeper-down.md)
+- [Retired founders made a second cluster](bugs/membership/retired-founders-made-a-second-cluster.md)
 - [A new node at a retired node's address could not be reached](bugs/membership/reused-address-could-not-be-reached.md)
+- [`status` counted a home that had just woken](bugs/membership/status-counted-a-home-that-had-just-woken.md)
 - [`status` passed while no dead node could be replaced](bugs/membership/status-passed-without-zookeeper.md)
 - [Adding nodes at once left one out of `cluster.json`](bugs/membership/two-additions-lost-a-node.md)
 - [Two `archive` commands at once wrote both of their texts](bugs/membership/two-archivings-wrote-both-texts.md)
@@ -478,6 +485,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A disk that was given up brought back a kill that customers never got](bugs/replication/a-given-up-disk-brings-half-a-kill.md)
 - [After `cluster recover`, a guest went on serving lost edits as saved](bugs/replication/a-guest-outlived-a-recovery.md)
 - [A command that had been given up was carried out later](bugs/replication/a-late-recovery-gave-up-disks.md)
+- [A late word on an earlier start stopped a refill](bugs/replication/a-late-word-on-an-earlier-start.md)
 - [A home waited for a dead former home, and `--without` could not end that](bugs/replication/a-rebuilt-shard-waited-for-a-dead-former-home.md)
 - [After `cluster recover`, words that were killed under embargo went out](bugs/replication/a-recovery-undid-a-kill.md)
 - [A snapshot took a rival from a former home, and saved steps were dropped](bugs/replication/a-snapshot-took-a-rival-from-a-former-home.md)

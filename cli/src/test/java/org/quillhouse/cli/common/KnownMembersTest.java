@@ -16,6 +16,7 @@ import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.node.cluster.WitnessStatus;
 
 final class KnownMembersTest {
   private List<Member> running = named("a1", "a2", "b1");
@@ -62,6 +63,7 @@ final class KnownMembersTest {
             List.of(),
             List.of(),
             membership,
+            WitnessStatus.READY,
             "",
             List.of(),
             List.of());

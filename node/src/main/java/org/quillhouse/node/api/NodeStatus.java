@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Build;
+import org.quillhouse.node.config.Json;
 import org.quillhouse.sync.FormatRange;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Member;
@@ -18,6 +19,7 @@ import org.quillhouse.sync.node.env.Meter;
 /// @param ready what `/ready` says
 /// @param unreachable the members that do not answer this node in time
 /// @param incompatible those of them that speak none of its `protocols`
+/// @param witnesses null from release 0.2.0
 /// @param damage what is or was wrong with its disk, the stories on it or its witnesses, or empty
 /// @param shards all of them in order, or none until the node has read its disk
 public record NodeStatus(
@@ -31,10 +33,11 @@ public record NodeStatus(
     List<String> unreachable,
     List<String> incompatible,
     MembershipStatus membership,
-    WitnessStatus witnesses,
+    @Nullable WitnessStatus witnesses,
     String damage,
     List<Shard> shards,
-    List<Bucket> saves) {
+    List<Bucket> saves)
+    implements Json.OfAnyRelease {
 
   /// One shard's placement, and this node's own part in it. The names are those of the JSON.
   ///

@@ -21,6 +21,9 @@ public final class Json {
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .build();
 
+  /// An answer that may also lack fields, if the node runs an older release.
+  public interface OfAnyRelease {}
+
   private Json() {}
 
   public static <T> T read(Path file, Class<T> type) {
@@ -50,10 +53,15 @@ public final class Json {
 
   /// Reads a node's answer. It may have more fields than `type`, if the node runs a newer release.
   public static <T> T readAnswer(byte[] body, Class<T> type) {
-    return MAPPER
-        .readerFor(type)
-        .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-        .readValue(body);
+    ObjectReader reader =
+        MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
+    if (OfAnyRelease.class.isAssignableFrom(type)) {
+      reader =
+          reader.without(
+              DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES,
+              DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES);
+    }
+    return reader.readValue(body);
   }
 
   public static String pretty(Object value) {

@@ -1,11 +1,13 @@
 package org.quillhouse.node.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.node.config.Json;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.node.cluster.WitnessStatus;
@@ -77,6 +79,20 @@ final class ClusterStatusTest {
 
     assertThat(status.isHealthy()).isTrue();
     assertThat(status.table()).contains("some shards have none on c.");
+  }
+
+  @Test
+  void aNodeOfTheLastReleaseIsUnderstood() {
+    String json =
+        Json.MAPPER
+            .writeValueAsString(inSync("c", ""))
+            .replaceAll("\"(witnesses|mayLag)\":[^,]*,", "");
+
+    NodeStatus c = Json.readAnswer(json.getBytes(UTF_8), NodeStatus.class);
+
+    var views = Map.of("a", inSync("a", ""), "b", inSync("b", ""), "c", c);
+    assertThat(c.witnesses()).isNull();
+    assertThat(ClusterStatus.of(MEMBERS, views).isHealthy()).isTrue();
   }
 
   private static void assertFails(MembershipStatus ofC, String because) {
