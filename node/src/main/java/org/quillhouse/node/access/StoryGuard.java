@@ -1,5 +1,6 @@
 package org.quillhouse.node.access;
 
+import java.util.List;
 import java.util.Set;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.http.ApiRequest;
@@ -68,11 +69,14 @@ public record StoryGuard(AccessLists lists, AuditLog audit, ArchivedStories arch
       case BROWSE, SIGN_OFF -> {
         ApiRequest judged = request.under(lists.ofLine(story, archived));
         // No list keeps an editor from stopping an item. The handler knows what else they may do.
-        if (action == UserAction.SIGN_OFF
-            || (what.equals("sign-offs")
-                && request.may(UserAction.SIGN_OFF)
-                && !judged.may(action))) {
+        if (action == UserAction.SIGN_OFF) {
           yield handler.answer(judged);
+        } else if (what.equals("sign-offs")
+            && request.may(UserAction.SIGN_OFF)
+            && !judged.may(action)) {
+          ApiResponse theirs = handler.answer(judged);
+          audit.recordRead(request.user(), story, what, true);
+          yield theirs;
         }
         judged.require(action);
         yield judgingAgain(judged, route, what, () -> lists.ofLine(story, archived));
@@ -169,8 +173,10 @@ public record StoryGuard(AccessLists lists, AuditLog audit, ArchivedStories arch
     if (!lists.ofLine(request.name("story"), archived).standing().equals(access.standing())) {
       return readSigned(request, handler, what);
     }
-    audit.recordRead(
-        request.user(), request.name("story"), "signed " + what, access.isRestricted());
+    // The words may be a successor's.
+    for (String id : List.of(request.name("story"), archived.latestOf(request.name("story")))) {
+      audit.recordRead(request.user(), id, "signed " + what, access.isRestricted());
+    }
     return response;
   }
 

@@ -118,7 +118,9 @@ class RestrictedStoryTest {
                 .map(JsonMapper.shared()::readTree)
                 .map(it -> it.get("user").asString() + " " + it.get("action").asString()))
         .contains("ana change", "ana read", "ana share", "ana sign-off", "gus read", "root read")
-        .noneMatch(it -> it.startsWith("mallory"));
+        .filteredOn(it -> it.startsWith("mallory"))
+        .as("her one list of the items that are out")
+        .containsExactly("mallory read");
 
     ana.share("bribes", "");
     assertThat(mallory.status("/stories/bribes/text")).isEqualTo(200);
@@ -156,6 +158,8 @@ class RestrictedStoryTest {
     assertThat(mallory.json("/stories/libel/sign-offs").toString())
         .contains(out, hers)
         .doesNotContain(update, "SECRET");
+    assertThat(command("audit", "--story", "libel").lines())
+        .anyMatch(it -> it.contains("mallory") && it.contains("sign-offs"));
     mallory.sign("libel", "kill", out);
     mallory.sign("libel", "hold", hers);
 
@@ -363,6 +367,32 @@ class RestrictedStoryTest {
     assertThat(mallory.status(path)).as("after the removal that a proxy had held").isEqualTo(200);
   }
 
+  @Test
+  @KnownBug("after the PATCH that a proxy had held")
+  void norDoesSuchAPatchUndoALaterDesk() {
+    String path = "/stories/moved/fields";
+    ana.json("PUT", "/stories/moved/text", "Two nil.");
+    ana.json("PATCH", path, "{'desk':'politics'}");
+    ana.json("PATCH", path, "{'desk':'sport'}");
+
+    ana.send("PATCH", path, "{\"desk\":\"politics\"}");
+
+    assertThat(ana.json(path).toString())
+        .as("after the PATCH that a proxy had held")
+        .contains("sport");
+  }
+
+  @Test
+  @KnownBug("a reader's answers")
+  void aReaderCannotTellARestrictedIdFromAnUnusedOne() {
+    ApiUser reader = user("rita", "reader");
+    ana.json("PUT", "/stories/taken/access", ANA_ALONE);
+
+    assertThat(reader.status("/stories/taken/homes"))
+        .as("a reader's answers")
+        .isEqualTo(reader.status("/stories/unused/homes"));
+  }
+
   private int statusIfMatch(String tag, String method, String path, String body) {
     var request =
         cluster
@@ -405,6 +435,9 @@ class RestrictedStoryTest {
 
     assertThat(mallory.status("/stories/spoilt/sign-offs/" + embargoed + "/text")).isEqualTo(404);
     assertThat(mallory.status("/stories/spoilt/sign-offs")).isEqualTo(404);
+    assertThat(admin.status("/stories/spoilt/sign-offs/" + embargoed + "/text")).isEqualTo(200);
+    assertThat(command("audit", "--story", successor).lines())
+        .anyMatch(it -> it.contains("root") && it.contains("signed text"));
   }
 
   @Test
