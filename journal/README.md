@@ -96,6 +96,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Restore selection never deletes a wholly new sentence](decisions/restore-beside-new-sentences.md)
 - [Restricted stories](decisions/restricted-stories.md)
 - [Saturation: fewer, larger offers](decisions/saturation.md)
+- [A script's write marks the difference](decisions/script-formatting.md)
 - [A script's write names its text, and takes the story's turn](decisions/script-writes.md)
 - [Backlogs as sealed pages](decisions/sealed-pages.md)
 - [The desk's list, and search](decisions/search.md)
@@ -170,12 +171,14 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [An expired token still heard edits](bugs/access/an-expired-token-still-heard-edits.md)
 - [An old list came back](bugs/access/an-old-list-came-back.md)
 - [`revoke` and `archive` succeeded while two homes were unaware](bugs/access/an-order-succeeded-with-a-quorum-unaware.md)
+- [The names in refused JSON bodies ended a node](bugs/access/json-names-ended-a-node.md)
 - [One reader emptied the audit](bugs/access/one-reader-emptied-the-audit.md)
 - [One request ended a node](bugs/access/one-request-ended-a-node.md)
 - [Signing out on an error page erased nothing](bugs/access/sign-out-on-an-error-page.md)
 - [Stopped clocks kept a list's lease alive](bugs/access/stopped-clocks-kept-a-lease.md)
 - [The audit lacked comments](bugs/access/the-audit-lacked-comments.md)
 - [After a switch of users, the next one became the last](bugs/access/the-next-user-became-the-last.md)
+- [Two reads of sign-offs were missing from the audit](bugs/access/two-reads-of-sign-offs-were-not-audited.md)
 
 ### Clients
 
@@ -569,8 +572,11 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [After a restore, an item was "held" while customers used it](bugs/wire-scripts-and-backups/a-live-item-was-called-held.md)
 - [A long headline was cut when it was read](bugs/wire-scripts-and-backups/a-long-headline-was-cut-when-read.md)
 - [An item that was released after the backup could not be killed](bugs/wire-scripts-and-backups/a-lost-item-could-not-be-killed.md)
+- [A script's new line became a bullet](bugs/wire-scripts-and-backups/a-new-line-became-a-bullet.md)
+- [A PUT put a note in the wrong row, though rows had names](bugs/wire-scripts-and-backups/a-note-in-the-wrong-named-row.md)
 - [A paused node took an expired token's edits](bugs/wire-scripts-and-backups/a-paused-node-took-an-expired-tokens-edits.md)
 - [A push dropped its password, tried one address, and ignored Retry-After](bugs/wire-scripts-and-backups/a-push-ignored-parts-of-http.md)
+- [A PUT dissolved a table and a ranking](bugs/wire-scripts-and-backups/a-put-dissolved-a-table.md)
 - [A PUT of new figures moved a colleague's note to another row (partly open)](bugs/wire-scripts-and-backups/a-put-moved-a-note-to-another-row.md)
 - [A PUT of a few words could end a node (fixed)](bugs/wire-scripts-and-backups/a-put-took-memory-unasked.md)
 - [A kill that got 422 went out through an archived story's successor (open during an upgrade)](bugs/wire-scripts-and-backups/a-refused-kill-went-out-through-a-successor.md)
@@ -583,6 +589,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A restore listed a refused update, and renumbered a hold (partly open)](bugs/wire-scripts-and-backups/a-restore-listed-a-refused-update.md)
 - [After a restore, a refused sign-off went out, and one that had gone out was called withdrawn](bugs/wire-scripts-and-backups/a-restore-lost-the-votes.md)
 - [After an outage, a kill that was sent again got 503 for good](bugs/wire-scripts-and-backups/a-retried-kill-got-503-for-good.md)
+- [A script stripped a replaced figure](bugs/wire-scripts-and-backups/a-script-stripped-a-figure.md)
 - [One poll at a node with a slow clock made the feed miss an item for good](bugs/wire-scripts-and-backups/a-slow-clock-lost-a-delayed-item.md)
 - [A slow handshake made an old PUT look new](bugs/wire-scripts-and-backups/a-slow-handshake-made-an-old-put-new.md)
 - [A node that was only slow refused honest edits](bugs/wire-scripts-and-backups/a-slow-node-refused-honest-edits.md)
@@ -603,10 +610,12 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [An interrupted `archive --again` sent people to a story that did not exist](bugs/wire-scripts-and-backups/an-interrupted-archive-named-a-missing-story.md)
 - [A kill from an earlier build made the whole feed answer 500](bugs/wire-scripts-and-backups/an-old-kill-broke-the-feed.md)
 - [A kill from an earlier build withdrew a release that customers had](bugs/wire-scripts-and-backups/an-old-kill-withdrew-what-had-gone-out.md)
+- [A PUT left an old link on new words](bugs/wire-scripts-and-backups/an-old-link-on-new-words.md)
 - [An older backup replaced a newer one](bugs/wire-scripts-and-backups/an-older-backup-replaced-a-newer.md)
 - [An overdue retry sent stale words after a newer correction or a kill](bugs/wire-scripts-and-backups/an-overdue-retry-sent-stale-words.md)
 - [`archive` abandoned a successor in which people had saved words](bugs/wire-scripts-and-backups/archive-abandoned-saved-words.md)
 - [`archive --again` dropped an embargo](bugs/wire-scripts-and-backups/archive-again-dropped-an-embargo.md)
+- [A PUT that overlapped its own repeat got 500](bugs/wire-scripts-and-backups/an-overlapping-put-got-500.md)
 - [Archiving can open a restricted story](bugs/wire-scripts-and-backups/archiving-opens-a-restricted-story.md)
 - [A backup exited with 0 and lacked every archiving](bugs/wire-scripts-and-backups/backup-lacked-every-archiving.md)
 - [A backup could leave a gap in the feed](bugs/wire-scripts-and-backups/backup-left-a-gap-in-the-feed.md)
@@ -655,6 +664,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The repair after `cluster recover` kept the wire closed for eight minutes](bugs/wire-scripts-and-backups/the-repair-kept-the-wire-closed-for-minutes.md)
 - [The turn was neither exclusive nor tied to delivering](bugs/wire-scripts-and-backups/the-turn-was-not-tied-to-delivering.md)
 - [`token` did not give an old folder its id](bugs/wire-scripts-and-backups/token-did-not-write-an-old-folders-id.md)
+- [Two more kinds of abandoned write landed late](bugs/wire-scripts-and-backups/two-more-abandoned-writes-landed.md)
 - [Copies of votes could outgrow the bound on a story's sign-offs](bugs/wire-scripts-and-backups/votes-outgrew-a-storys-sign-offs.md)
 - [After sign-offs had crossed, the desk showed the wrong state](bugs/wire-scripts-and-backups/wrong-state-after-crossed-sign-offs.md)
 - [A buyer of zh-Hant got no zh-Hant-TW](bugs/wire-scripts-and-backups/zh-hant-left-out-zh-hant-tw.md)

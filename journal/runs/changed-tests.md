@@ -1001,3 +1001,8 @@ It has the same uploads and assertions, but the two that never end have now been
 Those scenes now leave one witness in reach, and one waits a second after a cut. Their assertions are unchanged.
 `OldDisksTest.aFormerHomeThatRebooted…` now kills a witness too, since its scene no longer needed the operator.
 [Two of the simulator's checks changed](../decisions/simulator.md#seven-seeds-explained). The test that pinned seed 70018035 is gone, since that seed is now another run.
+## An outsider's list is audited
+
+`RestrictedStoryTest.anOutsiderGets404…` demanded that the outsider have no line in the audit, though she is given the items that are out. It now demands exactly that one read.
+`HttpPutTest.aPatchThatDoesNotFit…` demanded that an empty PATCH leave no trace, which was a bug. It still demands that of the refused ones, and that the empty one voids its version.
+`misplaced-words.jsonl` was recorded again, since three of its notes now stay in their rows.

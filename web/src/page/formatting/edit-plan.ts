@@ -78,7 +78,7 @@ export function spansOf(looks: Looks, from: number, to: number): Span[] {
  * The inline styles of words that Replace puts in place of a range, from their own start. Each part has
  * those of the part that it stands for: word for word if there are as many, and else by what is unchanged.
  */
-function carriedOver(formatting: Styles, doc: Text, old: Range, text: string): Span[] {
+export function carriedOver(formatting: Styles, doc: Text, old: Range, text: string): Span[] {
   const spans = formatting.inlineSpans(old.from, old.to);
   if (spans.every(({ from, to }) => from === old.from && to === old.to))
     return spansOf(looksAt(formatting, doc, old), 0, text.length);

@@ -30,6 +30,7 @@ public final class FrozenStory {
   private static final long NO_KEY = -1;
 
   private final History history;
+  private final Version version;
   private final AuthorLogs logs;
   private final LongConsumer loan;
   private @Nullable Tombstones tombstones;
@@ -39,6 +40,7 @@ public final class FrozenStory {
   /// @param loan is told how many bytes are needed in all, and throws if there is no such room
   public FrozenStory(History history, Version version, LongConsumer loan) {
     this.history = history;
+    this.version = version;
     this.loan = loan;
     logs = history.logs.frozenAt(log -> version.count(log.author));
   }
@@ -46,6 +48,10 @@ public final class FrozenStory {
   /// All of it, also what came after this version.
   public History history() {
     return history;
+  }
+
+  public Version version() {
+    return version;
   }
 
   /// The authors' last steps that no stamp names. An edit that names them builds on the whole
@@ -111,7 +117,7 @@ public final class FrozenStory {
   /// The edit that would type `text` at `at` (R1), for an author who has no characters here.
   public Edit.Insert draftInsert(Id first, Section section, int at, String text) {
     checkArgument(0 <= at && at <= length(section), "outside the text");
-    checkArgument(history.count(first.author()) == 0, "the author is not new");
+    checkArgument(version.count(first.author()) == 0, "the author is not new");
     VisiblePieces visible = piecesOf(section);
     int index = visible.indexEndingAt(at);
     long below = at < visible.ends[index] ? visible.keyAt(index, at) : visible.firstBelow[index];

@@ -16,12 +16,15 @@ import org.quillhouse.text.history.Version;
 ///
 /// It is refused if somebody has deleted a character that it deletes, or "13" and "14" would both
 /// replace "12". It is also refused if the version lacks a write of its own user, so a request that
-/// a script gave up on never lands beside its successor.
+/// a script gave up on never lands beside its successor, even one that changes nothing (see
+/// [QuietText]).
 final class Patch implements ScriptWrite {
   private final Version version;
   private final List<Splice> splices;
   private final Planner planner;
   private final WriteRecord record;
+  private final boolean isEmpty;
+  private boolean isQuiet;
   private List<Edit> plan = List.of();
 
   Patch(PatchBody body, Planner planner) {
@@ -31,7 +34,8 @@ final class Patch implements ScriptWrite {
     Stream<String> changes =
         splices.stream().flatMap(it -> Stream.of(it.at() + " " + it.deleted(), it.inserted()));
     String request = WriteRecord.hashOfRequest(Stream.concat(Stream.of(body.version()), changes));
-    record = new WriteRecord(Section.BODY, request, "");
+    isEmpty = splices.stream().allMatch(it -> it.deleted() == 0 && it.inserted().isEmpty());
+    record = new WriteRecord(Section.BODY, (isEmpty ? QuietText.EMPTY_PATCH : "") + request, "");
   }
 
   @Override
@@ -48,6 +52,7 @@ final class Patch implements ScriptWrite {
       throw outOfDate("This user has made another write since that version.");
     }
     if (plan.isEmpty()) {
+      isQuiet = QuietText.isQuietFor(planner.user(), history);
       plan = planIn(planner.view(history, version));
     }
     FrozenStory now = planner.view(history, snapshot.version());
@@ -64,9 +69,21 @@ final class Patch implements ScriptWrite {
           "A change lies outside that version's text, which has " + length + " characters.");
     }
     planner.memory().reserveForComparing(0, splices.size());
-    return splices.stream().allMatch(it -> it.deleted() == 0 && it.inserted().isEmpty())
-        ? List.of()
-        : planner.plan(then, splices, record);
+    if (!isQuiet) {
+      return planner.plan(then, splices, record);
+    }
+    return isEmpty ? List.of() : planner.plan(then, List.of(), WriteRecord.waking(Section.BODY));
+  }
+
+  boolean changesText() {
+    return !isEmpty;
+  }
+
+  @Override
+  public void onLanded() {
+    if (isQuiet) {
+      throw outOfDate("This user may have sent an empty PATCH since that version.");
+    }
   }
 
   private static HttpProblem outOfDate(String why) {

@@ -1,7 +1,11 @@
 package org.quillhouse.node.put;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.http.HttpProblem;
@@ -14,6 +18,8 @@ import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.format.Mark;
+import org.quillhouse.text.format.Restyle;
 
 /// Turns splices into one transaction by a new author. It neither changes the story nor copies it,
 /// so its memory depends on the change alone. Used once.
@@ -31,6 +37,9 @@ final class PlanBuilder {
   private final long epochSeconds;
   private final PutMemory memory;
   private final List<Edit> edits = new ArrayList<>();
+
+  /// Of the words that are inserted at each old position.
+  private final Map<Integer, Integer> firstSteps = new HashMap<>();
 
   PlanBuilder(FrozenStory story, WriteRecord record, Planner planner) {
     this.story = story;
@@ -50,11 +59,59 @@ final class PlanBuilder {
     for (Splice splice : withOneForEachGap(splices)) {
       delete(splice.at(), splice.at() + splice.deleted());
       if (!splice.inserted().isEmpty()) {
+        firstSteps.put(splice.at(), number());
         add(story.draftInsert(new Id(author, number()), section, splice.at(), splice.inserted()));
       }
     }
     lastSteps.forEach(step -> add(step.apply(number())));
     return edits;
+  }
+
+  List<Edit> build(ScriptStyles styled) {
+    // Of splices that come to begin at one position, only the last inserts anything.
+    var byNewStart = new TreeMap<Integer, SplicedText.Placed>();
+    byNewStart.put(0, new SplicedText.Placed(new Splice(0, 0, ""), 0, 0));
+    int growth = 0;
+    for (Splice splice : styled.splices().reversed()) {
+      int start = splice.at() + growth;
+      byNewStart.put(start, new SplicedText.Placed(splice, start, start + splice.insertedLength()));
+      growth += splice.insertedLength() - splice.deleted();
+    }
+    int length = story.length(section) + growth;
+    IntFunction<Id> idAt =
+        at -> idOf(at, Objects.requireNonNull(byNewStart.floorEntry(at)).getValue());
+    return build(
+        styled.splices(),
+        styled.restyles().stream()
+            .<IntFunction<Edit>>map(it ->
+                number ->
+                    new Edit.Field(
+                        author, number, null, Mark.FIELD, markFor(it, idAt, length).spelled()))
+            .toList());
+  }
+
+  private static Mark markFor(Restyle change, IntFunction<Id> idAt, int length) {
+    boolean grows = change.value() == null || change.style().grows();
+    Id limit = grows && change.to() < length ? idAt.apply(change.to()) : null;
+    return new Mark(
+        change.style(),
+        change.value(),
+        idAt.apply(change.from()),
+        idAt.apply(change.to() - 1),
+        grows,
+        limit);
+  }
+
+  /// @param position in the new text, where `last` is the last splice that begins by then
+  private Id idOf(int position, SplicedText.Placed last) {
+    Splice splice = last.splice();
+    if (position < last.end()) {
+      return new Id(
+          author, Objects.requireNonNull(firstSteps.get(splice.at())) + position - last.start());
+    }
+    int old = splice.at() + splice.deleted() + position - last.end();
+    IdRange ids = story.idsBetween(section, old, old + 1).getFirst();
+    return new Id(ids.author(), ids.from());
   }
 
   /// The record comes last, so that it is later than every record which the write has seen.
@@ -73,7 +130,7 @@ final class PlanBuilder {
   }
 
   /// Anchors are found in the text as it was. That is right only if no two inserts share one.
-  private static List<Splice> withOneForEachGap(List<Splice> splices) {
+  static List<Splice> withOneForEachGap(List<Splice> splices) {
     var joined = new ArrayList<Splice>();
     for (Splice splice : splices) {
       if (!joined.isEmpty() && joined.getLast().at() == splice.at()) {

@@ -174,7 +174,7 @@ public final class PutRoutes implements Feature {
         new Patch(
             request.json(PatchBody.MAPPER, PatchBody.class, planner.memory()::reserveForParsing),
             planner);
-    return ApiResponse.json(new Saved(turns.land(patch).changed()));
+    return ApiResponse.json(new Saved(turns.land(patch).changed() && patch.changesText()));
   }
 
   private static ApiResponse accept(ApiRequest request, Planner planner, TurnTaker turns)

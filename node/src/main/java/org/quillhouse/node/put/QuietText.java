@@ -2,6 +2,8 @@ package org.quillhouse.node.put;
 
 import java.util.List;
 import java.util.stream.IntStream;
+import org.quillhouse.sync.PutField;
+import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
 
@@ -15,6 +17,9 @@ final class QuietText {
   /// Few enough to cost a robot little of its share, and more than a person would make.
   private static final int RECORDED_REPEATS = 100;
 
+  /// Begins the request of a PATCH that changes nothing.
+  static final String EMPTY_PATCH = "empty-";
+
   private QuietText() {}
 
   static boolean isQuiet(Section section, History story) {
@@ -22,6 +27,18 @@ final class QuietText {
     return isRepeat(writes, writes.size() - 1)
         && IntStream.range(0, writes.size()).filter(it -> isRepeat(writes, it)).count()
             >= RECORDED_REPEATS;
+  }
+
+  /// The same for one user's PATCHes, each of which must void the versions that they have read.
+  static boolean isQuietFor(String user, History story) {
+    List<Edit.Field> writes = WriteRecord.allBy(user, Section.BODY, story);
+    return !writes.isEmpty()
+        && isEmptyPatch(writes.getLast())
+        && writes.stream().filter(QuietText::isEmptyPatch).count() >= RECORDED_REPEATS;
+  }
+
+  private static boolean isEmptyPatch(Edit.Field record) {
+    return record.value().startsWith(PutField.recordPrefix(Section.BODY) + EMPTY_PATCH);
   }
 
   private static boolean isRepeat(List<WriteRecord> writes, int index) {

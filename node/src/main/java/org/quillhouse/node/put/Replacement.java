@@ -105,12 +105,15 @@ final class Replacement implements ScriptWrite {
     return aim == Aim.CHANGE;
   }
 
-  /// For `If-None-Match: *` an empty text is none, since a story has both texts once it has either.
+  /// For `If-None-Match: *` an empty text that no script has written is none, since a story has
+  /// both texts once it has either.
   private boolean conditionsHold(String text, boolean exists, History history) {
     String tag = TextTag.of(TextHash.sha256(text), section, history.fieldChanges());
     boolean failsIfMatch = exists ? conditions.failsIfMatch(tag) : !conditions.ifMatch().isEmpty();
     boolean failsIfNoneMatch =
-        conditions.wantsNone() ? !text.isEmpty() : conditions.failsIfNoneMatch(tag);
+        conditions.wantsNone()
+            ? !text.isEmpty() || !WriteRecord.allIn(section, history).isEmpty()
+            : conditions.failsIfNoneMatch(tag);
     return !failsIfMatch && !failsIfNoneMatch;
   }
 

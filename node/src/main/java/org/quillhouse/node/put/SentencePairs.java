@@ -27,6 +27,7 @@ final class SentencePairs {
   /// The surest comes first. The last three are for rows, since prose often begins alike.
   private enum Key {
     WHOLE,
+    NAME,
     LETTERS,
     BEFORE_FIRST_FIGURE,
     THROUGH_FIRST_FIGURE,
@@ -62,7 +63,13 @@ final class SentencePairs {
   ///
   /// @param areAllRows whether sentences that do not look like rows may pair by how they begin too
   static List<Stretch> in(Stretch stretch, boolean areAllRows) {
-    return longestInOrder(new SentencePairs(stretch, areAllRows).pairs());
+    return longestInOrder(new SentencePairs(stretch, areAllRows).pairs(Key.values()));
+  }
+
+  /// Only the lines that have the same *name*, which is all before their first colon or tab after a
+  /// word.
+  static List<Stretch> namedIn(Stretch stretch) {
+    return longestInOrder(new SentencePairs(stretch, false).pairs(Key.NAME));
   }
 
   private static void forEachSentence(Range range, Consumer<Range> each) {
@@ -76,6 +83,7 @@ final class SentencePairs {
 
   private void noteKeysOf(Range sentence, boolean isOld) {
     long whole = 0;
+    long name = 0;
     long letters = 0;
     long beforeFigure = 0;
     long throughFigure = 0;
@@ -85,6 +93,7 @@ final class SentencePairs {
     char before = ' ';
     for (int at = sentence.from(); at < sentence.to(); at++) {
       char unit = sentence.text().charAt(at);
+      name = name == 0 && words > 0 && (unit == ':' || unit == '\t') ? whole : name;
       whole = mix(whole, unit);
       if (Character.isDigit(unit)) {
         figures += Character.isDigit(before) ? 0 : 1;
@@ -98,6 +107,9 @@ final class SentencePairs {
       before = unit;
     }
     note(Key.WHOLE, whole, sentence, isOld);
+    if (sentence.from() == 0 || sentence.text().charAt(sentence.from() - 1) == '\n') {
+      note(Key.NAME, name, sentence, isOld);
+    }
     note(Key.LETTERS, letters, sentence, isOld);
     boolean endsALine = before == '\n' || sentence.to() == sentence.text().length();
     if (areAllRows || (endsALine && figures >= 2 && words <= 3 * figures)) {
@@ -134,11 +146,11 @@ final class SentencePairs {
   }
 
   /// In the order of the old text. No sentence is in two.
-  private List<Stretch> pairs() {
+  private List<Stretch> pairs(Key... keys) {
     var pairs = new ArrayList<Stretch>();
     var pairedOlds = new HashSet<Integer>();
     var pairedNexts = new HashSet<Integer>();
-    for (Key key : Key.values()) {
+    for (Key key : keys) {
       for (Holders it : holdersByHash.values()) {
         if (it.key == key
             && !it.isShared

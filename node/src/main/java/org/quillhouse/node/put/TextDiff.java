@@ -18,9 +18,9 @@ import java.util.stream.IntStream;
 /// after 60,000 nothing. These limits bound its memory too, to about 20 MB and two copies of what
 /// differs.
 ///
-/// **It is frozen: add no case to it.** Two texts do not say which row became which, so any diff is
-/// a guess. Where this one misplaces a colleague's words, the editor opens a card on them. A script
-/// that knows what it changed sends a PATCH.
+/// **It is frozen: add no case to it.** Unless rows have names, two texts do not say which became
+/// which, so any diff is a guess. Where this one misplaces a colleague's words, the editor opens a
+/// card on them. A script that knows what it changed sends a PATCH.
 final class TextDiff {
   private static final int MAX_WORD_SPLICES = 50_000;
   private static final int MAX_SPLICES = 60_000;
@@ -175,19 +175,27 @@ final class TextDiff {
       compareWords(sentences);
       return;
     }
+    List<Stretch> named = SentencePairs.namedIn(sentences);
+    if (!named.isEmpty() && isMostly(named, sentences)) {
+      cutAt(named, sentences).forEach(this::compareWords);
+      return;
+    }
     int mostPieces = Granularity.WORDS.maxPieces;
     int piecesLeft =
         old.boundaries(Granularity.WORDS, mostPieces).map(it -> mostPieces - it.size()).orElse(0);
     boolean isTooLong = next.boundaries(Granularity.WORDS, piecesLeft).isEmpty();
     List<Stretch> pairs = SentencePairs.in(sentences, isTooLong);
-    int pairedUnits = pairs.stream().mapToInt(Stretch::shorterUnits).sum();
-    boolean isMostlyPairs = 2 * pairedUnits >= sentences.shorterUnits();
     List<Stretch> parts = cutAt(pairs, sentences);
-    if (isTooLong || (isMostlyPairs && !trials.keepsMoreLettersUncut(sentences, parts))) {
+    if (isTooLong
+        || (isMostly(pairs, sentences) && !trials.keepsMoreLettersUncut(sentences, parts))) {
       parts.forEach(this::compareWords);
     } else {
       compareWords(sentences);
     }
+  }
+
+  private static boolean isMostly(List<Stretch> pairs, Stretch sentences) {
+    return 2 * pairs.stream().mapToInt(Stretch::shorterUnits).sum() >= sentences.shorterUnits();
   }
 
   /// Then a pair is likely to be wrong, as when one ward now has the leader that the next one had.
@@ -206,7 +214,9 @@ final class TextDiff {
     if (found.size() < MAX_WORD_SPLICES) {
       differing(sentences, Granularity.WORDS).forEach(this::add);
     } else {
-      add(sentences);
+      Optional.of(withoutEqualEnds(sentences, Granularity.WORDS))
+          .filter(it -> !it.isEmpty())
+          .ifPresent(this::add);
     }
   }
 

@@ -125,6 +125,27 @@ class PatchTest {
   }
 
   @Test
+  void oneThatChangesNothingShutsOutAnEarlierOneAndSoonStoresNothing() {
+    var toll = new MemoryTarget();
+    toll.statusOf(toll.put("robot", "Dead: 12"));
+    var change = new Splice(6, 2, "13");
+    for (int repeats : List.of(1, 300)) {
+      String seen = "";
+      for (int i = 0; i < repeats; i++) {
+        seen = toll.version();
+        assertThat(toll.statusOf(toll.patch("robot", seen))).isEqualTo(200);
+        assertThat(toll.statusOf(toll.patch("robot", seen))).isEqualTo(200);
+      }
+      assertThat(toll.statusOf(toll.patch("robot", seen, change))).isEqualTo(412);
+      assertThat(toll.statusOf(toll.patch("robot", seen, change))).isEqualTo(412);
+    }
+
+    assertThat(toll.story.text()).isEqualTo("Dead: 12");
+    assertThat(toll.turns).hasSize(102);
+    assertThat(toll.statusOf(toll.patch("robot", toll.version(), change))).isEqualTo(200);
+  }
+
+  @Test
   void aLongRunIsDeletedByOneEdit() {
     desk.story.insert(ANA, 0, "x".repeat(20_000), 0);
 

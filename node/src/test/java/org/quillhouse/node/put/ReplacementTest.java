@@ -139,6 +139,40 @@ class ReplacementTest {
   }
 
   @Test
+  void anAbandonedFirstPutDoesNotFillATextThatWasPutAndEmptiedSince() {
+    put("robot", "Acquitted.");
+    desk.story.delete(ANA, 0, desk.story.length(), 0);
+    var ifNew = new Conditions(List.of(), List.of("*"));
+
+    assertThat(
+            desk.statusOf(
+                new Replacement(Section.BODY, "Guilty.", ifNew, false, desk.plannerFor("robot"))))
+        .isEqualTo(412);
+  }
+
+  @Test
+  void aTryThatItsTwinOvertakesStillGets200() {
+    Replacement slow = desk.put("robot", "Dead: 12");
+    Author author = slow.planFor(desk.read()).getFirst().author();
+    put("robot", "Dead: 12");
+    desk.story.setField(author, PutField.NAME, "", 0);
+
+    assertThat(desk.statusOf(slow)).isEqualTo(200);
+    assertThat(desk.story.text()).isEqualTo("Dead: 12");
+  }
+
+  @Test
+  void soDoesOneWhoseTextIsDeletedMeanwhile() {
+    desk.story.insert(ANA, 0, "Dead: 12", 0);
+    Replacement slow = desk.put("robot", "Dead: 12");
+    desk.story.setField(slow.planFor(desk.read()).getFirst().author(), PutField.NAME, "", 0);
+    desk.story.delete(ANA, 0, 8, 0);
+
+    assertThat(desk.statusOf(slow)).isEqualTo(200);
+    assertThat(desk.story.text()).isEqualTo("Dead: 12");
+  }
+
+  @Test
   void oneThatIsRefusedStoresNothingAndSpoilsNoTag() {
     put("robot", "Dead: 12");
     String tag = desk.tag();

@@ -43,7 +43,12 @@ public record FormattedText(String text, List<Span> spans) {
     TextSnapshot reserved =
         story.reserving(changes.stream().mapToLong(it -> BYTES_A_MARK + 2L * it.weight()).sum());
     List<Restyle> marks = MarkPlacement.of(changes, reserved, keptSteps);
-    String text = reserved.textKeeping(Section.BODY, keptSteps);
+    return of(reserved.textKeeping(Section.BODY, keptSteps), marks, reserved);
+  }
+
+  /// @param marks earliest first
+  /// @param reserved is asked for the memory
+  public static FormattedText of(String text, List<Restyle> marks, TextSnapshot reserved) {
     var spans = new ArrayList<Span>();
     for (Style style : Style.values()) {
       if (!style.isOfParagraphs()) {

@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.quillhouse.text.TextSnapshot;
@@ -44,6 +45,12 @@ public final class MarkPlacement {
   /// @param keptSteps as in [TextSnapshot#textKeeping]
   public static List<Restyle> of(
       List<Edit.Field> changes, TextSnapshot story, ToIntFunction<Author> keptSteps) {
+    return of(changes, visitor -> story.visitBody(keptSteps, visitor));
+  }
+
+  /// The same in any body, which `walk` visits as [TextSnapshot#visitBody] does.
+  public static List<Restyle> of(
+      List<Edit.Field> changes, Consumer<TextSnapshot.CharactersVisitor> walk) {
     List<Mark> marks = changes.stream().flatMap(it -> Mark.parse(it.value()).stream()).toList();
     if (marks.isEmpty()) {
       return List.of();
@@ -54,7 +61,7 @@ public final class MarkPlacement {
       placement.anchorOf(mark.last());
       Optional.ofNullable(mark.limit()).ifPresent(placement::anchorOf);
     }
-    story.visitBody(keptSteps, placement::pass);
+    walk.accept(placement::pass);
     return marks.stream().flatMap(mark -> placement.place(mark).stream()).toList();
   }
 

@@ -44,7 +44,7 @@ public enum Style {
   }
 
   /// Whether words that are typed at its end take it too.
-  boolean grows() {
+  public boolean grows() {
     return this != LINK && this != SUPERSCRIPT;
   }
 

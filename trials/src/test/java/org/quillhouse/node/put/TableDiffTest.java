@@ -53,6 +53,28 @@ class TableDiffTest {
   }
 
   @Test
+  void inNamedRowsThatTakeOnEachOthersPhrases() {
+    List<String> calls = List.of("called for Lee", "too close to call", "still counting");
+    for (int round = 0; round < 2_000; round++) {
+      expectNamesToStay(20, row -> name(row) + ": " + votes() + " " + calls.get(random.nextInt(3)));
+    }
+  }
+
+  @Test
+  void inALongTableOfNumberedRows() {
+    expectNamesToStay(
+        table(2_000, row -> "Ward " + row + (row == 500 ? ": Kim 1" : ": Lee 1")),
+        table(2_000, row -> "Ward " + row + (row == 501 ? ": Kim 2" : ": Lee 2")));
+  }
+
+  @Test
+  void inOneWithOverFiftyThousandNewFigures() {
+    expectNamesToStay(
+        table(1_500, row -> "Ward " + row + ":" + " 1".repeat(40)),
+        table(1_500, row -> "Ward " + row + ":" + " 2".repeat(40)));
+  }
+
+  @Test
   void inColumnsThatAreSetOffByTabs() {
     assertThat(TextDiff.between("Ohio\t1\t2\nUtah\t3\t4\n", "Ohio\t5\t2\nUtah\t3\t6\n"))
         .containsExactly(new Splice(16, 1, "6"), new Splice(5, 1, "5"));

@@ -324,8 +324,9 @@ class HttpPutTest {
     assertThat(patch("unfit", "?", good).status()).isEqualTo(400);
     assertThat(patch("unfit", versionOf("unrelated"), good).status()).isEqualTo(412);
     assertThat(patch("unwritten", version, good).status()).isEqualTo(404);
-    assertThat(patch("unfit", version, "").body()).isEqualTo("{\"changed\":false}");
     assertThat(versionOf("unfit")).isEqualTo(version);
+    assertThat(patch("unfit", version, "").body()).isEqualTo("{\"changed\":false}");
+    assertThat(patch("unfit", version, good).status()).isEqualTo(412);
   }
 
   @Test

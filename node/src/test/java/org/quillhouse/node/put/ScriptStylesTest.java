@@ -1,0 +1,210 @@
+package org.quillhouse.node.put;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.format.FormattedText;
+import org.quillhouse.text.format.Formatter;
+import org.quillhouse.text.format.Restyle;
+import org.quillhouse.text.format.Span;
+import org.quillhouse.text.format.Style;
+
+/// The formatting that a PUT or a PATCH leaves.
+class ScriptStylesTest {
+  private static final Author ANA = new Author("ana", 1);
+  private static final String ADDRESS = "https://police.example/";
+
+  private record Case(
+      String name,
+      String text,
+      List<CaseSpan> spans,
+      int from,
+      int to,
+      String words,
+      List<CaseSpan> expected) {}
+
+  private record CaseSpan(int from, int to, String style, String value) {
+    Span span() {
+      return new Span(from, to, Style.named(style).orElseThrow(), value);
+    }
+  }
+
+  private MemoryTarget desk = new MemoryTarget();
+
+  @Test
+  void replacedWordsGetTheStylesThatTheEditorGivesThem() throws IOException {
+    try (var in = Objects.requireNonNull(getClass().getResourceAsStream("/replaced-words.jsonl"))) {
+      for (String line : new String(in.readAllBytes(), StandardCharsets.UTF_8).lines().toList()) {
+        Case each = Json.MAPPER.readValue(line, Case.class);
+        var old = new StyledText(each.text, each.spans.stream().map(CaseSpan::span).toList());
+
+        assertThat(ReplacedWords.stylesOf(old, each.from, each.to, each.words))
+            .as(each.name)
+            .isEqualTo(each.expected.stream().map(CaseSpan::span).toList());
+      }
+    }
+  }
+
+  @Test
+  void aFigureStaysBoldOrRaised() {
+    write("😀 Dead: 12 of 106 people.");
+    style("12", Style.BOLD);
+    style("6", Style.SUPERSCRIPT);
+
+    put("😀 Dead: 13 of 107 people.");
+    assertThat(styled()).containsExactly("bold 13", "superscript 7");
+
+    desk.statusOf(
+        desk.patch("robot", desk.version(), new Splice(8, 2, "140"), new Splice(16, 1, "8")));
+    assertThat(styled()).containsExactly("bold 140", "superscript 8");
+  }
+
+  @Test
+  void aBoldFigureThatKeepsChangingNeedsNoMoreMarks() {
+    write("Dead: 10");
+    style("10", Style.BOLD);
+
+    IntStream.range(11, 40).forEach(it -> put("Dead: " + it));
+
+    assertThat(styled()).containsExactly("bold 39");
+    assertThat(FormattedText.marksIn(TextSnapshot.of(desk.read()))).hasSize(1);
+  }
+
+  @Test
+  void aRankingKeepsItsItemsInAnyOrderAndTakesNewOnes() {
+    write("Standings\nOake 12\nBirch 9\nElm 7\nMore soon.");
+    style("Oake 12\nBirch 9\nElm 7", Style.NUMBER);
+    style("Elm", Style.LINK);
+
+    put("Standings\nElm 14\nOake 12\nBirch 9\nMore soon.");
+    assertThat(styled())
+        .containsExactly("link Elm", "number Elm 14", "number Oake 12", "number Birch 9");
+
+    put("Standings\nAsh 20\nElm 14\nOake 12\nBirch 9\nAsh came late.\nMore soon.");
+    assertThat(styled()).startsWith("number Ash 20").endsWith("number Birch 9").hasSize(5);
+  }
+
+  @Test
+  void aTableStaysWholeWhateverRowsComeGoOrMove() {
+    for (int seed = 0; seed < 200; seed++) {
+      var random = new Random(seed);
+      write("Results\nBlue\t12\nRed\t9\nEnd.");
+      style("Results", Style.SUBHEAD);
+      style("Blue\t12\nRed\t9", Style.ROW);
+      style("Blue", Style.LINK);
+      for (int round = 0; round < 8; round++) {
+        var rows = new ArrayList<String>();
+        Stream.of("Blue", "Red", "Green", "Light Grey", "Pink")
+            .filter(it -> it.equals("Blue") || random.nextBoolean())
+            .forEach(it -> rows.add(it + "\t" + random.nextInt(15)));
+        Collections.shuffle(rows, random);
+
+        put("Results\n" + String.join("\n", rows) + "\nEnd.");
+
+        rows.replaceAll(it -> "row " + it);
+        rows.addAll(List.of("subhead Results", "link Blue"));
+        assertThat(styled()).as("seed %d", seed).containsExactlyInAnyOrderElementsOf(rows);
+      }
+    }
+  }
+
+  @Test
+  void aWhollyNewTextHasNoOldLink() {
+    write("The city police said that twelve died.");
+    style("city police said", Style.LINK);
+
+    put("The bank will cut its rates today.");
+
+    assertThat(styled()).isEmpty();
+  }
+
+  @Test
+  void aNewLineIsNoBulletThoughAnOldMarkCoversItsPlace() {
+    write("Intro\nFirst\nSecond");
+    style("Intro\nFirst\nSecond", Style.BULLET);
+    new Formatter(desk.story, ANA, 0).format(new Restyle(0, 5, Style.BULLET, null));
+
+    put("Intro\nMore\nFirst\nBetween\nSecond");
+
+    assertThat(styled()).containsExactly("bullet First", "bullet Between", "bullet Second");
+  }
+
+  @Test
+  void noPatchChangesTheInlineStyleOfACharacterThatItLeaves() {
+    for (int seed = 0; seed < 500; seed++) {
+      var random = new Random(seed);
+      var letters =
+          IntStream.iterate(0x4e00, it -> it + 1).mapToObj(Character::toString).iterator();
+      Supplier<String> words =
+          () -> letters.next() + List.of("", " ", "\n").get(random.nextInt(3)) + letters.next();
+      write(Stream.generate(words).limit(12).collect(Collectors.joining()));
+      for (int round = 0; round < 6; round++) {
+        int from = random.nextInt(desk.story.length());
+        int to = random.nextInt(from, desk.story.length()) + 1;
+        new Formatter(desk.story, ANA, 0)
+            .format(new Restyle(from, to, Style.values()[random.nextInt(1, 8)], Style.ON));
+        desk.story.insert(ANA, to, words.get(), 0);
+        Map<Character, List<Span>> before = stylesOfLetters();
+        int at = random.nextInt(desk.story.length() - 6);
+        var first = new Splice(at, random.nextInt(3), random.nextBoolean() ? words.get() : "");
+        var second = new Splice(at + random.nextInt(2, 4), random.nextInt(3), words.get());
+
+        assertThat(desk.statusOf(desk.patch("robot", desk.version(), first, second)))
+            .isEqualTo(200);
+
+        Map<Character, List<Span>> after = stylesOfLetters();
+        after.keySet().retainAll(before.keySet());
+        assertThat(before).as("seed %d", seed).containsAllEntriesOf(after);
+      }
+    }
+  }
+
+  private Map<Character, List<Span>> stylesOfLetters() {
+    FormattedText now = FormattedText.of(TextSnapshot.of(desk.read()));
+    var styled = new StyledText(now.text(), now.spans());
+    return IntStream.range(0, styled.length())
+        .filter(it -> Character.isLetter(styled.at(it)))
+        .boxed()
+        .collect(Collectors.toMap(now.text()::charAt, it -> styled.spans(it, it + 1)));
+  }
+
+  private void write(String text) {
+    desk = new MemoryTarget();
+    desk.story.insert(ANA, 0, text, 0);
+  }
+
+  private void style(String words, Style style) {
+    String text = desk.story.text();
+    int from = text.codePointCount(0, text.indexOf(words));
+    new Formatter(desk.story, ANA, 0)
+        .format(
+            new Restyle(
+                from, from + words.length(), style, style == Style.LINK ? ADDRESS : Style.ON));
+  }
+
+  private void put(String text) {
+    assertThat(desk.statusOf(desk.put("robot", text, desk.tag()))).isEqualTo(200);
+    assertThat(desk.story.text()).isEqualTo(text);
+  }
+
+  private List<String> styled() {
+    return FormattedText.of(TextSnapshot.of(desk.read())).spans().stream()
+        .map(it -> it.style().word() + " " + desk.story.text(it.from(), it.to()))
+        .toList();
+  }
+}
