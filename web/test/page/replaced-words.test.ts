@@ -16,7 +16,10 @@ interface Case {
 
 /** Java's `ScriptStylesTest` passes these too. */
 const CASES = new URL("../../../node/src/test/resources/replaced-words.jsonl", import.meta.url);
-const cases = readFileSync(CASES, "utf8").trim().split("\n").map((line): Case => JSON.parse(line));
+const cases = readFileSync(CASES, "utf8")
+  .trim()
+  .split("\n")
+  .map((line): Case => JSON.parse(line));
 
 test.each(cases)("replaced words get the styles that a script's would: $name", (each) => {
   const styles = {
@@ -24,7 +27,8 @@ test.each(cases)("replaced words get the styles that a script's would: $name", (
     inlineSpans: (from: number, to: number) => spansBetween(each.spans, from, to),
     paragraphStyle: () => undefined,
   };
-  const byLetter = (spans: Span[]) => [...each.words].map((_, at) => spansBetween(spans, at, at + 1));
+  const byLetter = (spans: Span[]) =>
+    [...each.words].map((_, at) => spansBetween(spans, at, at + 1));
 
   const spans = carriedOver(styles, Text.of(each.text.split("\n")), each, each.words);
 
