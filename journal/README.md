@@ -613,9 +613,9 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A PUT left an old link on new words](bugs/wire-scripts-and-backups/an-old-link-on-new-words.md)
 - [An older backup replaced a newer one](bugs/wire-scripts-and-backups/an-older-backup-replaced-a-newer.md)
 - [An overdue retry sent stale words after a newer correction or a kill](bugs/wire-scripts-and-backups/an-overdue-retry-sent-stale-words.md)
+- [A PUT that overlapped its own repeat got 500](bugs/wire-scripts-and-backups/an-overlapping-put-got-500.md)
 - [`archive` abandoned a successor in which people had saved words](bugs/wire-scripts-and-backups/archive-abandoned-saved-words.md)
 - [`archive --again` dropped an embargo](bugs/wire-scripts-and-backups/archive-again-dropped-an-embargo.md)
-- [A PUT that overlapped its own repeat got 500](bugs/wire-scripts-and-backups/an-overlapping-put-got-500.md)
 - [Archiving can open a restricted story](bugs/wire-scripts-and-backups/archiving-opens-a-restricted-story.md)
 - [A backup exited with 0 and lacked every archiving](bugs/wire-scripts-and-backups/backup-lacked-every-archiving.md)
 - [A backup could leave a gap in the feed](bugs/wire-scripts-and-backups/backup-left-a-gap-in-the-feed.md)
