@@ -41,3 +41,9 @@ That adds a flag to `Registered`, a record to the data folder, and one round to 
 A newcomer that rejoined with an old copy still waits for the dead machine, since it judges its old pledges by what its sources lack.
 
 A silent witness is now replaced after 1 s if another node will do, where it was 5 s. Until then, the loss of its partner's rack stops the node's pledges.
+
+## What the model showed
+
+`./quillhouse model witnesses may_stall read move records` holds with `snapshot_a`, `snapshot_c` and `snapshot_d`, in 20.8, 11.6 and 15.9 million states. With `snapshot_a uncleared_sources` it fails, as it should.
+With `snapshot_d unwitnessed_completion` it still holds. That rule guards against a former home's stale pledges, which takes a forger, and we did not run the new rules with one.
+Adding `reboot` outgrew 8 GB, so only the simulator has rebooted all four nodes together.

@@ -12,6 +12,6 @@ RocksDB has checksums of its own, so this takes a fault before the write, in mem
 **A second fault.** If the sound source was away for over 2 s when a refill met the damage, the refill went past it. The story then came singly, and the shard waited for ever: the new home for the damaged one, and that for two complete homes.
 A home that is being filled now waits for the other source's range.
 
-**Not covered.** `inspect`, `?copy=local`, the search index, and `archive` of a story too large to load read the disk as it stands.
+**Not covered.** `inspect`, `?copy=local`, and the search index with its copies of access lists read the disk as it stands. When `archive` reads disks, it compares two.
 
 **The tests.** `RangeCopyTest.norIsDamageThatStillDecodesGivenToAReader` and `soItDoesThoughItIsAwayForLong…`.

@@ -122,7 +122,7 @@ class LostSiteTest {
     }
   }
 
-  private static Process follow(LocalCluster site, Path folder) {
+  static Process follow(LocalCluster site, Path folder) {
     return Launcher.start(
         Launcher.quillhouse(
                 List.of(Launcher.QUICK_START),
@@ -131,7 +131,7 @@ class LostSiteTest {
   }
 
   /// Waits until the lag that a node shows says that the folder has all that was saved before now.
-  private static void awaitFollower(LocalCluster site) {
+  static void awaitFollower(LocalCluster site) {
     long fromMillis = System.currentTimeMillis();
     Eventually.eventually(() -> {
       long waitedMillis = System.currentTimeMillis() - fromMillis;
@@ -141,7 +141,7 @@ class LostSiteTest {
     });
   }
 
-  private static LocalCluster.Options small() {
+  static LocalCluster.Options small() {
     return LocalCluster.brief(3).initOptions("--shards", "16");
   }
 }

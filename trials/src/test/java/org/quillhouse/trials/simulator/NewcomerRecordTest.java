@@ -209,6 +209,14 @@ class NewcomerRecordTest {
     assertThat(scene.read(a)).as("it is still waiting").isNotEqualTo(NOT_NOW);
   }
 
+  @Test
+  @KnownBug("it is still waiting")
+  void norDoesItIfAFellowHomeStaysDown() {
+    blackOutWhileCRejoins(List.of(b));
+
+    assertThat(scene.read(a)).as("it is still waiting").isNotEqualTo(NOT_NOW);
+  }
+
   private void blackOutWhileCRejoins(List<SimServer> stayDown) {
     rejoinWithoutHavingDeleted(false);
     c.crash(true);
@@ -217,7 +225,7 @@ class NewcomerRecordTest {
     List.of(a, b).forEach(home -> home.crash(true));
 
     stayDown.forEach(server -> server.crash(true));
-    List.of(a, b, c, d).forEach(this::reboot);
+    Stream.of(a, b, c, d).filter(it -> !stayDown.contains(it)).forEach(this::reboot);
     scene.pass(10_000);
   }
 

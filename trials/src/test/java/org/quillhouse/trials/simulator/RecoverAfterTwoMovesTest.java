@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.ScriptedCluster.Rules;
 import org.quillhouse.trials.simulator.actors.HostileClient;
 import org.quillhouse.trials.simulator.actors.SimServer;
@@ -76,6 +77,17 @@ class RecoverAfterTwoMovesTest {
     scene.pass(5_000);
 
     assertThat(scene.read(a)).isEqualTo("guilty");
+  }
+
+  @Test
+  @KnownBug("it is still waiting")
+  void oneLostDiskNeedsNoOperatorOnceEveryNodeIsBack() {
+    moveTwiceAndLoseADisk();
+
+    scene.partition();
+    scene.pass(30_000);
+
+    assertThat(scene.read(a)).as("it is still waiting").isNotEqualTo(NOT_NOW);
   }
 
   /// Leaves `c` cut off.

@@ -6,13 +6,25 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.NOT_NOW;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.world.EventQueue;
 
 class RetiredFoundersTest {
+  private final ScriptedCluster scene = new ScriptedCluster(3, 1);
+
   @Test
   void threeThatStartWithEmptyDisksDoNotFoundASecondCluster() {
-    var scene = new ScriptedCluster(3, 1);
+    assertNoOldReadWhenTheyStartAgain(List.of());
+  }
+
+  @Test
+  @KnownBug("lacks what was saved before")
+  void norDoTheyIfTheClusterCannotReachThem() {
+    assertNoOldReadWhenTheyStartAgain(List.of(scene.a, scene.b, scene.c));
+  }
+
+  private void assertNoOldReadWhenTheyStartAgain(List<SimServer> cutOff) {
     var cluster = scene.world.cluster;
     List<SimServer> founders = cluster.servers();
     Author author = scene.offer(scene.a, "guilty");
@@ -28,6 +40,7 @@ class RetiredFoundersTest {
     founders.forEach(cluster::forget);
     scene.pass(10_000);
 
+    scene.partition(cutOff);
     // Real ones would have a ZooKeeper of their own.
     cluster.placementStore.setDown(true);
     founders.forEach(SimServer::reinstallIfGone);
