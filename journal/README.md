@@ -485,6 +485,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 - [A backup that was taken during the repair of the wire let killed words out](bugs/replication/a-backup-missed-the-repair.md)
 - [A clone took its twin's words for its own](bugs/replication/a-clone-took-its-twins-words-for-its-own.md)
+- [A disk that is lost during a move can need an operator](bugs/replication/a-disk-lost-during-a-move.md)
 - [A disk that was given up brought back a kill that customers never got](bugs/replication/a-given-up-disk-brings-half-a-kill.md)
 - [After `cluster recover`, a guest went on serving lost edits as saved](bugs/replication/a-guest-outlived-a-recovery.md)
 - [A command that had been given up was carried out later](bugs/replication/a-late-recovery-gave-up-disks.md)
