@@ -299,6 +299,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A restored sentence took the next one's new first word](bugs/editor/a-restored-sentence-took-a-replaced-word.md)
 - [After 256 contested cuts, a retyped sentence lost its mark when it was moved](bugs/editor/a-retyped-sentence-lost-its-mark-in-a-move.md)
 - [A PUT that reworded several sentences had the wrong one marked](bugs/editor/a-reworded-put-marked-the-wrong-sentence.md)
+- [A row's end still joined figures](bugs/editor/a-rows-end-still-joined-figures.md)
 - [A script's replacement of a fresh headline was refused, or replaced the wrong words](bugs/editor/a-scripts-fill-was-refused.md)
 - [Sentences that were typed over a word or two lost a correction without a mark](bugs/editor/a-short-cut-hid-a-lost-correction.md)
 - [A sign-off did not list a comment that came meanwhile](bugs/editor/a-sign-off-missed-a-late-comment.md)
@@ -351,8 +352,10 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Removing invisible characters joined two lines' figures](bugs/editor/removing-invisibles-joined-lines.md)
 - [Replace all changed characters that nobody had asked for](bugs/editor/replace-all-changed-other-characters.md)
 - [Replace all lost a second word's capital](bugs/editor/replace-all-lost-a-second-capital.md)
+- [Replace all revived struck-out words](bugs/editor/replace-all-revived-struck-out-words.md)
 - [Replace all took 10⁶ for 106](bugs/editor/replace-all-took-a-raised-figure.md)
 - [Replace dropped a link on part of a match](bugs/editor/replace-dropped-a-link.md)
+- [Replace raised a figure](bugs/editor/replace-raised-a-figure.md)
 - [A restore brought back what was deleted after History was opened](bugs/editor/restore-brought-back-a-later-delete.md)
 - [A restore deleted what was written after History was opened](bugs/editor/restore-deleted-unseen-words.md)
 - [A correction in the middle of a retyped passage marked the wrong sentence](bugs/editor/retyped-passage-is-marked-at-its-end.md)
@@ -360,6 +363,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Select all takes words that arrived just before it](bugs/editor/select-all-takes-fresh-words.md)
 - [A colleague's selection was drawn twice](bugs/editor/selection-drawn-twice.md)
 - [Typing over a selection deleted a colleague's words](bugs/editor/selection-took-a-colleagues-words.md)
+- [Selections missed the user's suggested words](bugs/editor/selections-missed-suggested-words.md)
 - [Small faults of input, and of closed stories in the npm client](bugs/editor/small-faults-of-input-and-closed-stories.md)
 - [With Suggest on, some actions changed the story and others went wrong](bugs/editor/suggest-let-some-actions-through.md)
 - [Suggested keys joined two cells](bugs/editor/suggested-keys-joined-two-cells.md)

@@ -313,3 +313,28 @@ test("two addresses for one link open a card, which offers the one that was lost
   await expect.poll(address).toBe(lost);
   await expect.poll(() => ana.cardCount()).toBe(0);
 });
+
+test("no paste or key at a row's end, or over a cell, joins two figures or splits the row", async () => {
+  const ana = await withTable();
+  await ana.caretAfter("130");
+  await ana.paste(copied("2023|1|2|3", "\r\n"));
+  await ana.press("Delete");
+  await ana.select("230");
+  await ana.paste(copied("231\n331", "\r\n"));
+  await ana.page.getByText("Those rows would split this one.").waitFor();
+  await ana.select("210");
+  await ana.type("\nX");
+
+  await hasRows("North|110|12000|130\n2023|1|2|3\nSouth|210||230\nX\n|310|320|330");
+});
+
+test("Replace raises no figure in place of an ordinal's letters", async () => {
+  const ana = await arrive("ana");
+  await ana.paste({ "text/html": "She came 2<sup>nd</sup>." });
+  await ana.find("2nd", "25th");
+  await ana.page.getByRole("textbox", { name: "Find" }).press("Enter");
+
+  await ana.button("Replace").click();
+
+  await styled(ana, "sup").toEqual(["th"]);
+});

@@ -409,3 +409,69 @@ test("Backspace before a suggested figure at an item's start does not join it to
 
   expect(await savedText()).toBe("12\n730");
 });
+
+test.each([
+  [
+    "a line that is cut",
+    "0",
+    "Home Shift+End Control+x Control+End Enter Control+v",
+    "\nEnd\nToll is 120",
+  ],
+  ["a line's end that is cut", " or 15", "Control+ArrowLeft Shift+End 9", "Toll is 12 or 9\nEnd"],
+  ["a step back by a word", " or 500", "Control+ArrowLeft 1 ,", "Toll is 12 or 1,500\nEnd"],
+  [
+    "a word that is selected",
+    " or maybe 15",
+    "Control+Shift+ArrowLeft 9",
+    "Toll is 12 or maybe 9\nEnd",
+  ],
+  [
+    "two words that are selected",
+    " dead",
+    "Control+Shift+ArrowLeft Control+Shift+ArrowLeft 9",
+    "Toll is 9\nEnd",
+  ],
+])("%s counts the user's suggested words", async (_, words, keys, wanted) => {
+  const { dev } = await desk((tab) => tab.paste("Toll is 12\nEnd"));
+  await dev.caretAfter("12");
+  await dev.type(words);
+  for (const key of keys.split(" ")) await dev.press(key);
+
+  await acceptAll(dev);
+
+  expect(await savedText()).toBe(wanted);
+});
+
+test("a double click takes a word's suggested letters, and a triple click a paragraph's suggested words", async () => {
+  const { dev } = await desk((tab) => tab.paste("12000 died\nPresident Lee left\nEnd"));
+  const line = (index: number) => dev.editor.locator(".cm-line").nth(index);
+  await dev.caretAfter("12000");
+  await dev.type("0 or so");
+  await line(0).dblclick({ position: { x: 15, y: 10 } });
+  await dev.type("95");
+  await dev.select("President");
+  await dev.press("ArrowLeft");
+  await dev.type("Former ");
+  await line(1).click({ clickCount: 3, position: { x: 150, y: 10 } });
+  for (const key of ["x", "Home", "v"]) await dev.press(`ControlOrMeta+${key}`);
+
+  await acceptAll(dev);
+
+  expect(await savedText()).toBe("Former President Lee left\n95 or so died\nEnd");
+});
+
+test("Replace all changes the user's suggested words, and none that they have struck out", async () => {
+  const { dev } = await desk((tab) =>
+    tab.paste("Some say 12 died. 40 were hurt at Gate 12 today."),
+  );
+  await dev.type(" Police confirm 12.");
+  await replace(dev, "Gate 12", "Gate 9");
+  await replace(dev, "Some say 12 died. ", "");
+  await dev.find("12", "14");
+  await dev.button("Replace all").click();
+  await dev.page.getByText("Suggested changing 1 match.").waitFor();
+
+  await acceptAll(dev);
+
+  expect(await savedText()).toBe("40 were hurt at Gate 9 today. Police confirm 14.");
+});

@@ -1,12 +1,30 @@
-import { Annotation, type ChangeSet, type Transaction } from "@codemirror/state";
+import {
+  Annotation,
+  type ChangeSet,
+  type EditorState,
+  Facet,
+  type Text,
+  type Transaction,
+} from "@codemirror/state";
 import type { EditorView } from "@codemirror/view";
 import { SECTIONS, type Section, type Story } from "../../laptop";
+import type { Range } from "../anchored-range";
+import type { Styles } from "../formatting/patches";
 import type { SectionViews } from "./editor";
 import { vetoOn } from "./story-binding";
 import { isEdit } from "./undo";
 
 /** On a transaction that suggests these changes, in place of making them. */
 export const divertedChanges = Annotation.define<ChangeSet>();
+
+/** The text that the user is editing while Suggest is on, which has their suggestions made. */
+export interface WantedText {
+  readonly doc: Text;
+  readonly styles: Styles;
+  replaceAll(changes: (Range & { insert: string })[]): Transaction;
+}
+
+export const wantedText = Facet.define<(state: EditorState) => WantedText | undefined>();
 
 /**
  * Changes the body, the headline and the note as one edit, which colleagues see whole.

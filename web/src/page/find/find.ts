@@ -3,7 +3,7 @@ import { type ChangeDesc, type Extension, Text } from "@codemirror/state";
 import { EditorView, keymap, runScopeHandlers, showPanel } from "@codemirror/view";
 import type { Section, Story } from "../../laptop";
 import type { SectionViews } from "../editor/editor";
-import { divertedChanges, editTogether } from "../editor/joint-edit";
+import { divertedChanges, editTogether, wantedText } from "../editor/joint-edit";
 import { vetoOn } from "../editor/story-binding";
 import { redraw } from "../editor/unreported-selection";
 import { say } from "../element";
@@ -181,18 +181,22 @@ export class Find {
     const unlike: string[] = [];
     let [replaced, barred] = [0, 0];
     const refusal = editTogether(this.#story, this.#views(), ({ state }, section) => {
+      const wanted = state.facet(wantedText)[0]?.(state);
+      const { doc, styles } = wanted ?? { doc: state.doc, styles: this.#story.formatting };
       const isRaised = ({ from, to }: Match) =>
         section === "body" &&
-        this.#story.formatting.inlineSpans(from, to).some(({ style }) => style === "superscript");
-      const changes = [...query.matches(state.doc)].flatMap((match) => {
-        const found = state.sliceDoc(match.from, match.to);
+        styles.inlineSpans(from, to).some(({ style }) => style === "superscript");
+      const changes = [...query.matches(doc)].flatMap((match) => {
+        const found = doc.sliceString(match.from, match.to);
         if (query.looksLike(found) && !isRaised(match))
           return { ...match, insert: query.replacementOf(found, insert) };
         unlike.push(found);
         return [];
       });
       const annotations = isolateHistory.of("full");
-      const transaction = state.update({ changes, annotations, userEvent: "input.replace.all" });
+      const transaction =
+        wanted?.replaceAll(changes) ??
+        state.update({ changes, annotations, userEvent: "input.replace.all" });
       if (transaction.docChanged && vetoOn(state)) {
         barred += changes.length;
         return state.update({});

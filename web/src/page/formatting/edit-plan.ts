@@ -92,9 +92,13 @@ export function carriedOver(formatting: Styles, doc: Text, old: Range, text: str
     });
   const { from, to, insert } = differingPart(was, text);
   const [changed, end] = [{ from: old.from + from, to: old.from + to }, from + insert.length];
+  const { superscript, ...looks } = looksAt(formatting, doc, changed);
+  // The 5 of "25th" does not stand for the raised letters of "2nd".
+  const figures = /^\P{Nd}+$/u.test(was.slice(from, to)) ? insert.search(/\P{Nd}|$/u) : 0;
   return [
     ...spansBetween(spans, old.from, changed.from, 0),
-    ...spansOf(looksAt(formatting, doc, changed), from, end),
+    ...spansOf(looks, from, end),
+    ...spansOf({ superscript }, from + figures, end),
     ...spansBetween(spans, changed.to, old.to, end),
   ];
 }

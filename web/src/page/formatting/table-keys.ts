@@ -8,7 +8,8 @@ export interface RowMove {
   readonly insert?: string;
 }
 
-type Rule = (row: Line, selection: Range) => RowMove | undefined;
+type Selection = Range & { doc: Text };
+type Rule = (row: Line, selection: Selection) => RowMove | undefined;
 
 /**
  * The keys that keep each figure in its own cell and row, whether it is typed or suggested.
@@ -16,7 +17,7 @@ type Rule = (row: Line, selection: Range) => RowMove | undefined;
  * @param selectionInRow gives the user's text and selection, if that is in a table
  */
 export function tableKeys(
-  selectionInRow: (view: EditorView) => (Range & { doc: Text }) | undefined,
+  selectionInRow: (view: EditorView) => Selection | undefined,
   move: (view: EditorView, move: RowMove) => void,
 ): KeyBinding[] {
   const by = (rule: Rule) => (view: EditorView) => {
@@ -35,21 +36,28 @@ export function tableKeys(
   ];
 }
 
-function endOf(row: Line): number {
+export function endOf(row: Line): number {
   return row.to - Number(row.text.endsWith("\r"));
 }
 
-/** Only a tab at the row's end is deleted. The caret passes any other. */
+/** The caret passes whatever keeps two cells apart: a tab, unless it ends the row, and the break after the row. */
 function passTab(way: -1 | 1): Rule {
-  return (row, { from, to }) => {
+  return (row, { from, to, doc }) => {
+    if (from < to) return undefined;
+    const next = way > 0 && to === endOf(row) && row.number < doc.lines && doc.line(row.number + 1);
+    if (next) return row.from < to && next.from < endOf(next) ? { at: next.from } : undefined;
     const tab = Math.min(to, to + way);
-    const passes = from === to && row.text[tab - row.from] === "\t" && tab + 1 < endOf(row);
-    return passes ? { at: to + way } : undefined;
+    return row.text[tab - row.from] === "\t" && tab + 1 < endOf(row) ? { at: to + way } : undefined;
   };
 }
 
-const addRow: Rule = (row, { from, to }) =>
-  from === to && row.from < to && to < endOf(row) ? { at: endOf(row), insert: "\n" } : undefined;
+/** Enter does as usual only where that leaves no part of a row behind. */
+const addRow: Rule = (row, { from, to }) => {
+  const isInside = (at: number) => row.from < at && at < endOf(row);
+  return row.from <= from && [from, to].some(isInside)
+    ? { at: endOf(row), insert: "\n" }
+    : undefined;
+};
 
 const nextCell: Rule = (row, { to }) => {
   const tab = row.text.indexOf("\t", to - row.from);

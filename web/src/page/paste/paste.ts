@@ -3,6 +3,7 @@ import { EditorView } from "@codemirror/view";
 import type { FormattedText, Story } from "../../laptop";
 import { ownCopyIn } from "../formatting/formatted-copy";
 import { filtered, insertion } from "./insertion";
+import { fittedToRow } from "./into-row";
 import { spellOut } from "./spell-out";
 import { readTextFiles } from "./text-files";
 
@@ -48,14 +49,12 @@ export function truthfulPaste({ onRefused, onDoubt }: PasteListener, story: Stor
         const isRow =
           (isBody && story.formatting.paragraphStyle(row.from, row.to) === "row") ||
           /<table/i.test(clipboardData.getData("text/html"));
-        const goesAbove = row.from === to && /[\t\n]./s.test(whole.text);
-        const isInRow = isRow && row.text.includes("\t") && !goesAbove && row.from <= from;
-        // A spreadsheet ends even a single cell with a line break.
-        const text = isInRow ? whole.text.replace(/\n$/, "") : whole.text;
-        const pasted = { ...whole, text };
+        const isInRow = isRow && row.text.includes("\t") && row.from <= from;
+        const pasted = isInRow ? fittedToRow(whole, row, { from, to }) : whole;
+        const { text } = whole;
         // Some programs put a space or a line break beside a picture.
         if ((clipboardData.files.length > 0 ? text.trim() : text) === "") onRefused(NO_TEXT);
-        else if (isInRow && to < row.to && text.includes("\n")) onRefused(SPLITS_ROW);
+        else if (!pasted) onRefused(SPLITS_ROW);
         else
           view.dispatch(insertion(state, state.selection.main, pasted, false), {
             userEvent: "input.paste",

@@ -23,6 +23,7 @@ export const draft = StateField.define<Draft | undefined>({
     const { changes, effects, selection, docChanged } = transaction;
     const set = effects.find((effect) => effect.is(setDraft));
     if (set || !old) return set?.value;
+    if (transaction.isUserEvent("select.pointer")) return undefined;
     if (!transaction.annotation(Transaction.remote))
       return docChanged || (selection && selection.main.anchor !== old.to) ? undefined : old;
     const to = transaction.newSelection.main.anchor;

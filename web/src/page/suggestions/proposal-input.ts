@@ -43,46 +43,54 @@ export function proposalInput(
   const deleting = (command: Command) => (view: EditorView) => {
     const here = view.state.selection.main.empty && selected(view);
     if (!here) return false;
-    let range: Range = here;
-    const dispatch = ({ changes }: Transaction) =>
-      changes.iterChangedRanges((from, to) => {
-        const isInCrlf = (at: number) => here.proposal.doc.sliceString(at - 1, at + 1) === "\r\n";
-        range = { from: from - Number(isInCrlf(from)), to: to + Number(isInCrlf(to)) };
-      });
-    // These commands need no more of a view than this.
-    command({ state: here.proposal.state(here.from, here.to), dispatch } as EditorView);
+    const range = deletedBy(command, here.proposal, here);
     if (!here.proposal.touches(range)) return false;
     remove(range);
     return true;
   };
 
-  const stepping = (isRight: boolean, extending: boolean) => (view: EditorView) => {
-    const [{ main }, own] = [view.state.selection, view.state.field(draft)];
-    const here = main.empty && selected(view);
-    if (!here) return false;
-    const { proposal, from, to } = here;
-    const isForward = isRight === (view.textDirectionAt(main.head) === Direction.LTR);
-    const [anchor, head] = own && own.head < own.anchor ? [to, from] : [from, to];
-    const line = proposal.doc.lineAt(head);
-    let next = line.from + findClusterBreak(line.text, head - line.from, isForward);
-    if (next === head) next += isForward ? 1 : -1;
-    if (!extending && from < to) next = isForward ? to : from;
-    const [left, reached] = [proposal.placeOf(head).change, proposal.placeOf(next).change];
-    const leavesStruckWords = left && left.from < left.to && !isForward && next >= 0;
-    if (extending ? !reached || reached !== left : !reached && !leavesStruckWords) return false;
-    view.dispatch(selecting(proposal, extending ? anchor : next, next));
-    return true;
-  };
+  const stepping =
+    (isRight: boolean, extending: boolean, step = byCharacter) =>
+    (view: EditorView) => {
+      const [{ main }, own] = [view.state.selection, view.state.field(draft)];
+      const here = main.empty && selected(view);
+      if (!here) return false;
+      const { proposal, from, to } = here;
+      const isForward = isRight === (view.textDirectionAt(main.head) === Direction.LTR);
+      const [anchor, head] = own && own.head < own.anchor ? [to, from] : [from, to];
+      let next = step(proposal, head, isForward);
+      if (!extending && from < to) next = isForward ? to : from;
+      const passed = { from: Math.min(head, next), to: Math.max(head, next) };
+      if (next < 0 || next > proposal.doc.length || !proposal.touches(passed)) return false;
+      const [left, reached] = [proposal.placeOf(head), proposal.placeOf(next)];
+      const leavesStruckWords = left.change && left.change.from < left.change.to && !isForward;
+      // The editor's own step knows of CRLF, and of words that run the other way.
+      if (step === byCharacter && !reached.change && !leavesStruckWords) return false;
+      if (!extending || (left.change && reached.change === left.change))
+        view.dispatch(selecting(proposal, extending ? anchor : next, next));
+      else if (reached.change) return false;
+      else
+        view.dispatch({
+          ...selecting(proposal, anchor),
+          selection: { anchor: left.at, head: reached.at },
+        });
+      return true;
+    };
 
   /** The editor's own Home and End stop on the wrong side of new words at a paragraph's edge. */
-  const toEdge = (isForward: boolean) => (view: EditorView) => {
-    const proposal = proposalIn(view.state);
-    const { head } = view.moveToLineBoundary(view.state.selection.main, isForward);
-    const change = proposal?.changes.find(({ to }) => to === head);
-    if (!proposal || !change) return false;
-    view.dispatch(selecting(proposal, proposal.rangeOf(change)[isForward ? "to" : "from"]));
-    return true;
-  };
+  const toEdge =
+    (isForward: boolean, extending = false) =>
+    (view: EditorView) => {
+      const proposal = proposalIn(view.state);
+      const { head } = view.moveToLineBoundary(view.state.selection.main, isForward);
+      const change = proposal?.changes.find(({ to }) => to === head);
+      if (!proposal || !change) return false;
+      const [words, own] = [proposal.rangeOf(change), view.state.field(draft)];
+      const edge = words[isForward ? "to" : "from"];
+      if (extending && own?.to !== head) return false;
+      view.dispatch(selecting(proposal, extending && own ? words.from + own.anchor : edge, edge));
+      return true;
+    };
 
   const mousedown = (
     { target, button, detail, clientX, clientY }: MouseEvent,
@@ -149,9 +157,41 @@ export function proposalInput(
       { key: "Mod-Delete", mac: "Alt-Delete", run: deleting(deleteGroupForward) },
       { key: "ArrowLeft", run: stepping(false, false), shift: stepping(false, true) },
       { key: "ArrowRight", run: stepping(true, false), shift: stepping(true, true) },
-      { key: "Home", run: toEdge(false) },
-      { key: "End", run: toEdge(true) },
+      { key: "Home", run: toEdge(false), shift: toEdge(false, true) },
+      { key: "End", run: toEdge(true), shift: toEdge(true, true) },
+      ...["ArrowLeft", "ArrowRight"].map((arrow, index) => ({
+        key: `Mod-${arrow}`,
+        mac: `Alt-${arrow}`,
+        run: stepping(index > 0, false, byWord),
+        shift: stepping(index > 0, true, byWord),
+      })),
     ]),
     EditorView.domEventHandlers({ mousedown, copy, cut: copy }),
   ]);
 }
+
+/** The wanted range that a command would delete. */
+function deletedBy(command: Command, proposal: Proposal, selection: Range): Range {
+  let range = selection;
+  const dispatch = ({ changes }: Transaction) =>
+    changes.iterChangedRanges((from, to) => {
+      const isInCrlf = (at: number) => proposal.doc.sliceString(at - 1, at + 1) === "\r\n";
+      range = { from: from - Number(isInCrlf(from)), to: to + Number(isInCrlf(to)) };
+    });
+  // These commands need no more of a view than this.
+  command({ state: proposal.state(selection.from, selection.to), dispatch } as EditorView);
+  return range;
+}
+
+type Step = (proposal: Proposal, head: number, isForward: boolean) => number;
+
+const byCharacter: Step = ({ doc }, head, isForward) => {
+  const line = doc.lineAt(head);
+  const next = line.from + findClusterBreak(line.text, head - line.from, isForward);
+  return next === head ? head + (isForward ? 1 : -1) : next;
+};
+
+const byWord: Step = (proposal, head, isForward) => {
+  const command = isForward ? deleteGroupForward : deleteGroupBackward;
+  return deletedBy(command, proposal, { from: head, to: head })[isForward ? "to" : "from"];
+};

@@ -1,8 +1,45 @@
-import type { EditorState, TransactionSpec } from "@codemirror/state";
+import { type EditorState, StateField, Transaction, type TransactionSpec } from "@codemirror/state";
 import type { Range } from "../anchored-range";
 import type { Looks } from "../formatting/edit-plan";
 import { draft, setDraft } from "./draft";
 import type { Proposal } from "./proposal";
+
+/** What the user meant to select, which decides whether it has the suggested words at its ends. */
+export const selectionKind = StateField.define<"match" | "word" | "stretch">({
+  create: () => "stretch",
+  update(kind, transaction) {
+    const { selection, newDoc } = transaction;
+    if (!selection || transaction.annotation(Transaction.remote)) return kind;
+    if (transaction.isUserEvent("select.search")) return "match";
+    if (!transaction.isUserEvent("select.pointer")) return "stretch";
+    const { from, to } = selection.main;
+    const isWord =
+      to - from < newDoc.lineAt(from).length && !/\s/.test(newDoc.sliceString(from, to));
+    return isWord ? "word" : "stretch";
+  },
+});
+
+/**
+ * The wanted position of the selection's end that faces one `way`. It takes in the new words there that end
+ * its paragraph, or else those letters that end its word.
+ */
+function wantedEnd(
+  proposal: Proposal,
+  state: EditorState,
+  at: number,
+  way: -1 | 1,
+): number | undefined {
+  const [inner, outer] = [proposal.wanted(at, way < 0 ? 1 : -1), proposal.wanted(at, way)];
+  const kind = state.field(selectionKind);
+  const isAtInsertion = proposal.changes.some(({ from, to }) => from === at && to === at);
+  if (inner === undefined || outer === undefined || !isAtInsertion || kind === "match")
+    return inner;
+  const end = way < 0 ? "from" : "to";
+  if (kind === "stretch" && state.doc.lineAt(at)[end] === at) return outer;
+  const word = proposal.state(inner).wordAt(inner);
+  const isInWord = word && word.from < inner && inner < word.to && state.wordAt(at)?.[end] === at;
+  return isInWord ? word[end] : inner;
+}
 
 /**
  * The wanted range for one of the body, or for the selection, which may reach into new words. Undefined
@@ -16,10 +53,15 @@ export function wantedRange(
   const [{ main }, own] = [state.selection, state.field(draft)];
   let from = proposal.wanted(range.from, 1);
   let to = proposal.wanted(range.to, range.from < range.to ? -1 : 1);
+  const isSelection = range.from === main.from && range.to === main.to;
+  if (isSelection && !main.empty) {
+    from = wantedEnd(proposal, state, range.from, -1);
+    to = wantedEnd(proposal, state, range.to, 1);
+  }
   if (range.from === 0 && range.to === state.doc.length)
     return { from: 0, to: proposal.doc.length };
   const change = own && proposal.changes.find((each) => each.to === own.to);
-  if (change && range.from === main.from && range.to === main.to) {
+  if (change && isSelection) {
     const start = proposal.rangeOf(change).from;
     const head = main.empty ? own.head : own.anchor;
     if (main.anchor === main.from) from = start + Math.min(own.anchor, head);

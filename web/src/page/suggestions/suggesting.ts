@@ -1,4 +1,5 @@
 import {
+  ChangeSet,
   EditorState,
   type Extension,
   StateEffect,
@@ -9,7 +10,7 @@ import { EditorView, ViewPlugin, type ViewUpdate } from "@codemirror/view";
 import { fitsAnnotation, type Id, type Span, type Story, spansBetween } from "../../laptop";
 import type { Range } from "../anchored-range";
 import { alreadyChosen } from "../editor/exact-deletes";
-import { divertedChanges } from "../editor/joint-edit";
+import { divertedChanges, type WantedText, wantedText } from "../editor/joint-edit";
 import { editVeto } from "../editor/story-binding";
 import { isEdit } from "../editor/undo";
 import type { Direction, UndoOrder, UndoStep } from "../editor/undo-order";
@@ -23,7 +24,7 @@ import { draft, setDraft } from "./draft";
 import { OwnSuggestions } from "./own-suggestions";
 import type { Proposal } from "./proposal";
 import { proposalInput } from "./proposal-input";
-import { selecting, wantedRange } from "./proposal-view";
+import { selecting, selectionKind, wantedRange } from "./proposal-view";
 import { isTooLong } from "./suggested-change";
 
 const MAX_AT_ONCE = 100;
@@ -95,6 +96,8 @@ export class Suggesting {
     this.#toggle.ariaPressed = String(this.#isOn);
     this.extension = [
       draft,
+      selectionKind,
+      wantedText.of((state) => (this.#isOn ? this.#wantedText(state) : undefined)),
       editVeto.of(() => (this.#isOn ? REAL_CHANGE : undefined)),
       EditorState.transactionFilter.of((transaction) =>
         this.#isOn && isEdit(transaction) ? this.#divert(transaction) : transaction,
@@ -165,6 +168,20 @@ export class Suggesting {
     return this.#own.proposal(state.doc, state.field(draft));
   }
 
+  #wantedText(state: EditorState): WantedText {
+    const proposal = this.#proposalIn(state);
+    const { doc } = proposal;
+    const replaceAll: WantedText["replaceAll"] = (changes) => {
+      const edits = changes.map(({ from, to, insert }) => ({ from, to, text: insert }));
+      const specs =
+        edits.length > 0 ? this.#proposing(state, proposal, edits, "input.replace.all") : [];
+      const annotations =
+        specs.length > 0 ? divertedChanges.of(ChangeSet.of(changes, doc.length)) : [];
+      return state.update(...specs, { annotations });
+    };
+    return { doc, styles: proposal, replaceAll };
+  }
+
   #divert(transaction: Transaction): TransactionSpec[] {
     const { changes, startState: state } = transaction;
     if (changes.empty) return this.#refuse(NOT_WORDS);
@@ -180,15 +197,16 @@ export class Suggesting {
       found.push(range && { ...range, text: text.toString(), spans });
     });
     let edits = found.filter((each) => each !== undefined);
-    if (edits.length < found.length) return this.#refuse(STRUCK_OUT);
+    const isMatchGone =
+      transaction.isUserEvent("input.replace") && edits.some(({ from, to }) => from === to);
+    if (edits.length < found.length || isMatchGone) return this.#refuse(STRUCK_OUT);
     const dragged = transaction.isUserEvent("move") && edits.find(({ text }) => text === "");
     if (dragged) {
       const words = copyOf(proposal, proposal.doc, dragged);
       edits = edits.map((each) => (each === dragged ? each : { ...each, ...words }));
     }
     const userEvent = transaction.annotation(Transaction.userEvent) ?? "input";
-    const specs = this.#proposing(state, proposal, edits, userEvent);
-    return specs.length > 0 ? [...specs, { annotations: divertedChanges.of(changes) }] : [];
+    return this.#proposing(state, proposal, edits, userEvent);
   }
 
   #replace({ from, to }: Range, text: string, userEvent: string): boolean {

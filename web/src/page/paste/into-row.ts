@@ -1,0 +1,22 @@
+import type { Line } from "@codemirror/state";
+import { type FormattedText, spansBetween } from "../../laptop";
+import type { Range } from "../anchored-range";
+import { endOf } from "../formatting/table-keys";
+
+/** What to paste in place of a range of a table's row, so that it stays whole. Undefined if it cannot. */
+export function fittedToRow(
+  pasted: FormattedText,
+  row: Line,
+  { from, to }: Range,
+): FormattedText | undefined {
+  // A spreadsheet ends even a single cell with a line break.
+  const text = pasted.text.replace(/\n$/, "");
+  const isSeveral = /[\t\n]/.test(text);
+  if (text === "" || (isSeveral && to === row.from)) return pasted;
+  const isAfterLastCell = from === endOf(row) && row.text[from - row.from - 1] !== "\t";
+  const areCells = text.includes("\t") || (isSeveral && text !== pasted.text);
+  if (areCells && isAfterLastCell && !/^[\t\n]/.test(text))
+    return { text: `\n${text}`, spans: spansBetween(pasted.spans, 0, text.length, 1) };
+  const leavesNoPart = isAfterLastCell || (from === row.from && to === endOf(row));
+  return leavesNoPart || !text.includes("\n") ? { ...pasted, text } : undefined;
+}
