@@ -142,6 +142,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Tests that were changed after a failure](runs/changed-tests.md)
 - [What the fixes cost the main job](runs/cost-of-the-fixes.md)
 - [Fault runs on real processes](runs/fault-runs.md)
+- [Fifty backlogs, before and after the fixes of 0.3.0](runs/fifty-backlogs-in-0.3.0.md)
 - [The figures of release 0.2.0](runs/final-figures.md)
 - [A first try at breaking scripts' writes, restores and the heap budget](runs/first-try-at-scripts-and-restores.md)
 - [A first try at breaking the editor](runs/first-try-at-the-editor.md)
@@ -381,6 +382,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ### Embargoes
 
+- [A key that was taken back cleared a colleague's embargo](bugs/embargoes/a-cancelled-key-cleared-an-embargo.md)
 - [A clearing with `If-Match` beat an extension](bugs/embargoes/a-clearing-beat-an-extension.md)
 - [A date that a reporter only passed through became the embargo](bugs/embargoes/a-date-on-the-way-became-the-embargo.md)
 - [One node's fast clock let a reporter clear an embargo](bugs/embargoes/a-fast-clock-let-a-reporter-clear-an-embargo.md)

@@ -5,6 +5,8 @@ import { millisIn } from "./embargo-time";
 
 /** Says that somebody has typed half of a date. It is never the field's value. */
 export const HALF_TYPED = "half typed";
+/** Takes that back, and says nothing of the embargo itself. */
+export const GIVEN_UP = "given up";
 const FOLLOWS = "follows ";
 
 /** It is unfinished while the latest change that counts is neither a time nor empty. */
@@ -21,7 +23,7 @@ export function embargoOf(history: History): {
       noted.set(id, Math.min(Number(millis), noted.get(id) ?? Infinity));
   }
   let standing: Field | undefined;
-  let isUnfinished = false;
+  let [isNoTime, isHalfTyped] = [false, false];
   /** The last change that counted, and those after it. */
   let current = new Set<string>();
   for (const change of history.changesOf("embargo")) {
@@ -32,10 +34,16 @@ export function embargoOf(history: History): {
     const [present, next] = [standing?.value ?? "", change.value];
     if (isOvertaken || (millis !== undefined && isShortened(present, next, millis))) continue;
     current = new Set([id]);
-    isUnfinished = !isTime(next) && next !== "";
-    if (!isUnfinished || !(isTime(present) || next === HALF_TYPED)) standing = change;
+    isHalfTyped = next === HALF_TYPED;
+    if (isEmbargoMarker(change)) continue;
+    isNoTime = !isTime(next) && next !== "";
+    if (!isNoTime || !isTime(present)) standing = change;
   }
-  return { standing, isUnfinished };
+  return { standing, isUnfinished: isNoTime || isHalfTyped };
+}
+
+export function isEmbargoMarker({ name, value }: { name: string; value: string }): boolean {
+  return name === "embargo" && (value === HALF_TYPED || value === GIVEN_UP);
 }
 
 /** Whether `next` would let words out sooner than `present`, which only an editor may do. */

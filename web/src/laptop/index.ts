@@ -56,7 +56,7 @@ export {
   type SuggestedStyles,
 } from "./comment-codec";
 export { type Network, webSockets } from "./connection/network";
-export { HALF_TYPED, isShortened } from "./embargo";
+export { GIVEN_UP, HALF_TYPED, isShortened } from "./embargo";
 export { EMBARGO_TIME_RULE, timeIn } from "./embargo-time";
 export { LANGUAGE_RULE, mayBeLanguage } from "./language";
 export { Laptop, type LaptopOptions } from "./laptop";

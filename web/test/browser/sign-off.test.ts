@@ -750,6 +750,20 @@ test("a colleague's embargo does not mix with the one that is being typed", asyn
   await expect.poll(savedEmbargo).toBe("2099-05-02T09:00:00Z");
 });
 
+test("a digit that is typed and deleted offline leaves a colleague's embargo alone", async () => {
+  const ana = await editorWith("Rates rise.", { timezoneId: "UTC", locale: "en-US" });
+  ana.proxy.cut();
+  await patchFields({ embargo: "2099-05-01T06:00:00Z" });
+  await ana.page.getByLabel("Embargo").focus();
+
+  await ana.type("1");
+  await ana.press("Backspace");
+  ana.proxy.mend();
+
+  await ana.says("Saved");
+  expect(await savedEmbargo()).toBe("2099-05-01T06:00:00Z");
+});
+
 test("an undo drops a mistyped embargo, and nothing else", async () => {
   const ana = await editorWith("Rates rise.", { timezoneId: "UTC", locale: "en-US" });
   const field = ana.page.locator("input[name=embargo]");

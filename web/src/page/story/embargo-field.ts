@@ -1,4 +1,4 @@
-import { HALF_TYPED, isShortened, type Story } from "../../laptop";
+import { GIVEN_UP, HALF_TYPED, isShortened, type Story } from "../../laptop";
 import type { UndoOrder } from "../editor/undo-order";
 import { button, element, fill, say } from "../element";
 import { type Embargo, readEmbargo, spellTime, zonedTime, zoneOf } from "../embargo";
@@ -59,11 +59,13 @@ export function embargoField(
     if (value !== story.field("embargo")) setField("embargo", value);
     else if (story.isEmbargoUnfinished) story.setField("embargo", value);
   };
+  const unmark = () => {
+    if (halfTyped.has(story) && story.isEmbargoUnfinished) story.setField("embargo", GIVEN_UP);
+  };
   const mark = () => {
     const stored = story.field("embargo");
-    const wasHalfTyped = halfTyped.has(story);
     if (control.validity.valid) {
-      if (wasHalfTyped && !isChanged()) save(stored);
+      if (!isChanged()) unmark();
     } else if (!story.isEmbargoUnfinished && (isEditor() || !isShortened(stored, HALF_TYPED))) {
       story.setField("embargo", HALF_TYPED);
     }
@@ -178,7 +180,10 @@ export function embargoField(
   addEventListener("beforeunload", enterInPlace, { capture: true });
   story.onFields(onFields);
   // An undo drops what has not been entered. Any other step would take the focus, and so enter it.
-  const drop = settle(() => story.field("embargo"));
+  const drop = () => {
+    unmark();
+    showStored();
+  };
   undoOrder.include(() =>
     isUnentered() && control.matches(":focus") ? [{ action: Infinity, take: drop, show() {} }] : [],
   );

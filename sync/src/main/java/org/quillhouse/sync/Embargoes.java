@@ -33,6 +33,9 @@ public final class Embargoes {
   /// Says that somebody has typed half of a date. It is never the field's value.
   public static final String HALF_TYPED = "half typed";
 
+  /// Takes that back, and says nothing of the embargo itself.
+  private static final String GIVEN_UP = "given up";
+
   /// The field whose changes are the notes.
   private static final String NOTES = "embargo-note";
 
@@ -81,7 +84,8 @@ public final class Embargoes {
   private static Outcome outcomeOf(List<Edit.Field> changes) {
     Map<String, Long> noted = notedAmong(changes);
     String standing = "";
-    boolean isUnfinished = false;
+    boolean isNoTime = false;
+    boolean isHalfTyped = false;
     var conditions = new HashMap<Author, String>();
     for (Edit.Field note : changes) {
       if (note.name().equals(NOTES) && note.value().startsWith(FOLLOWS)) {
@@ -98,15 +102,16 @@ public final class Embargoes {
         if ((follows == null || current.contains(follows))
             && (millis == null || !isShortened(standing, next, millis))) {
           current = new HashSet<>();
-          isUnfinished = !isTime(next) && !next.isEmpty();
-          if (!isUnfinished || !(isTime(standing) || next.equals(HALF_TYPED))) {
-            standing = next;
+          isHalfTyped = next.equals(HALF_TYPED);
+          if (!isHalfTyped && !next.equals(GIVEN_UP)) {
+            isNoTime = !isTime(next) && !next.isEmpty();
+            standing = isNoTime && isTime(standing) ? standing : next;
           }
         }
         current.add(StoryState.idOf(change));
       }
     }
-    return new Outcome(standing, isUnfinished);
+    return new Outcome(standing, isNoTime || isHalfTyped);
   }
 
   /// When each noted change was first offered, by its [StoryState#idOf].
