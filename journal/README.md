@@ -151,10 +151,6 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Questions for separate machines](runs/separate-machines.md)
 - [Upgrading a used cluster, and first use](runs/upgrade-and-first-use.md)
 
-## Unfinished work
-
-- [Four groups of fixes that are written, but not merged](unfinished/fixes-for-0.3.0.md)
-
 ## Bugs
 
 - [Bugs that were found before commit dde8ae29](bugs/earlier.md)

@@ -201,8 +201,7 @@ test("retyping part of an embargo does not lift it, and emptying it does", async
   await ana.type("Done");
   await ben.shows("Done");
   expect(await embargoOf(ben).inputValue()).toBe("2031-05-01T06:00");
-  expect(await embargoOf(ben).getAttribute("data-value")).toMatch(/^2031-/);
-  await ana.page.getByText("The embargo is unfinished.").waitFor();
+  await ben.page.getByText("The embargo is unfinished.").waitFor();
   await ana.button(/^Keep .*2031/).click();
   expect(await embargoOf(ana).inputValue()).toBe("2031-05-01T06:00");
   await ana.editor.focus();

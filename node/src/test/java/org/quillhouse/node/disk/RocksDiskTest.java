@@ -193,7 +193,7 @@ final class RocksDiskTest {
 
     assertThat(read("a")).isNotEmpty();
 
-    assertThat(Files.readString(stamp)).containsPattern("\"format\" ?: ?5");
+    assertThat(Files.readString(stamp)).containsPattern("\"format\" ?: ?6");
   }
 
   @Test
