@@ -13,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.ScriptedCluster.Rules;
 import org.quillhouse.trials.simulator.actors.ClonedLaptop;
 import org.quillhouse.trials.simulator.actors.SimServer;
@@ -63,6 +64,23 @@ class ClonedLaptopTest {
     scene.pass(1_000);
 
     assertEverybodyHasOneOf("Verdict: guiltyexempt", "Verdict: exemptguilty");
+  }
+
+  @Test
+  @KnownBug("only once")
+  void soAreAClonesWordsThoughItsFolderIsRestoredAfterTheyWereRemade() {
+    ClonedLaptop restored = startOffline();
+    List.of(clone, restored).forEach(laptop -> laptop.story().insert(0, "exempt"));
+    scene.pass(1_000);
+    restored.crash(true);
+    save(twin, "guilty");
+    clone.online();
+    scene.pass(1_000);
+
+    restored.start(SAME_AUTHORS + 1, false);
+    scene.pass(2_000);
+
+    assertThat(twin.story().replica().text()).containsOnlyOnce("exempt");
   }
 
   @Test
