@@ -62,6 +62,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A story is kept offline by opening it and closing it](decisions/keep-offline.md)
 - [The laptop's store, and when it leaves a node](decisions/laptop.md)
 - [A large transaction's turn on the core](decisions/large-transactions.md)
+- [A follower fetches large stories beside its rounds](decisions/late-stories.md)
 - [A sign-out leaves no address and no provider's session](decisions/leaving-a-shared-computer.md)
 - [One ledger for each story](decisions/ledger.md)
 - [Speed changes that were left out of 0.3.0](decisions/left-out-of-0.3.0.md)
@@ -558,6 +559,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A customer had everything unnoted, and then missed its kills](bugs/wire-scripts-and-backups/a-customer-had-everything-unnoted.md)
 - [A node that was cut off searched for revoked users](bugs/wire-scripts-and-backups/a-cut-off-node-searched-for-revoked-users.md)
 - [A cut-off node went by an old purchase](bugs/wire-scripts-and-backups/a-cut-off-node-went-by-an-old-purchase.md)
+- [A dead follower was forgotten](bugs/wire-scripts-and-backups/a-dead-follower-was-forgotten.md)
 - [With a triple down, a deliverer that took over pushed nothing](bugs/wire-scripts-and-backups/a-deliverer-could-not-take-over-without-a-triple.md)
 - [A customer fetched items as its desk was dropped, and never got their kills](bugs/wire-scripts-and-backups/a-dropped-desk-lost-its-kills.md)
 - [A node that started with a fast clock broke an embargo](bugs/wire-scripts-and-backups/a-fast-clock-broke-an-embargo.md)
@@ -645,6 +647,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [After a loss, a kill had a lower version than the words that it killed](bugs/wire-scripts-and-backups/lost-revisions-were-used-again.md)
 - [A customer's made-up cursors slowed every key](bugs/wire-scripts-and-backups/made-up-cursors-slowed-every-key.md)
 - [Many heavy sign-offs of one story stopped the whole feed](bugs/wire-scripts-and-backups/many-sign-offs-stopped-the-feed.md)
+- [One bad story cost the whole backup](bugs/wire-scripts-and-backups/one-bad-story-cost-the-whole-backup.md)
 - [One editor could fill a story's sign-offs, and keep colleagues from correcting it](bugs/wire-scripts-and-backups/one-editor-filled-a-storys-sign-offs.md)
 - [One item that a customer could not take held back all its kills](bugs/wire-scripts-and-backups/one-item-held-back-all-kills.md)
 - [One item in NewsML-G2 ended node after node](bugs/wire-scripts-and-backups/one-newsml-item-ended-nodes.md)
@@ -654,6 +657,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A new customer got words, and never their hold](bugs/wire-scripts-and-backups/recent-words-came-without-their-hold.md)
 - [A PUT of the headline, or one that got 412, changed the text](bugs/wire-scripts-and-backups/refused-put-changed-the-text.md)
 - [The release after a late hold had a lower revision than older words](bugs/wire-scripts-and-backups/release-after-late-hold-ignored.md)
+- [`restore` guessed which earlier clusters were real](bugs/wire-scripts-and-backups/restore-guessed-at-earlier-clusters.md)
 - [`restore` took the folder of a cluster that had run](bugs/wire-scripts-and-backups/restore-took-a-used-folder.md)
 - [A restricted story's successor began open](bugs/wire-scripts-and-backups/restricted-successor-began-open.md)
 - [Sending a sign-off again broke a new embargo](bugs/wire-scripts-and-backups/retry-broke-a-new-embargo.md)
@@ -664,7 +668,10 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Sign-offs, even refused ones, could fill the disks past every quota](bugs/wire-scripts-and-backups/sign-offs-passed-the-daily-limit.md)
 - [Spare lanes made a cursor too long to send](bugs/wire-scripts-and-backups/spare-lanes-made-a-cursor-too-long.md)
 - [A PUT with `If-Match` deleted words that its script had not seen](bugs/wire-scripts-and-backups/tagged-put-deleted-other-words.md)
+- [The copy from before a rebuild was not durable](bugs/wire-scripts-and-backups/the-copy-from-before-a-rebuild-was-not-durable.md)
 - [A cluster's first customer record did not bind nodes beyond a cut](bugs/wire-scripts-and-backups/the-first-record-did-not-cross-a-cut.md)
+- [The follower fell behind while shards moved](bugs/wire-scripts-and-backups/the-follower-fell-behind-in-a-move.md)
+- [The follower stopped behind one large story](bugs/wire-scripts-and-backups/the-follower-stopped-behind-one-story.md)
 - [The repair after `cluster recover` kept the wire closed for eight minutes](bugs/wire-scripts-and-backups/the-repair-kept-the-wire-closed-for-minutes.md)
 - [The turn was neither exclusive nor tied to delivering](bugs/wire-scripts-and-backups/the-turn-was-not-tied-to-delivering.md)
 - [`token` did not give an old folder its id](bugs/wire-scripts-and-backups/token-did-not-write-an-old-folders-id.md)

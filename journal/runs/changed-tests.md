@@ -1006,3 +1006,5 @@ Those scenes now leave one witness in reach, and one waits a second after a cut.
 `RestrictedStoryTest.anOutsiderGets404…` demanded that the outsider have no line in the audit, though she is given the items that are out. It now demands exactly that one read.
 `HttpPutTest.aPatchThatDoesNotFit…` demanded that an empty PATCH leave no trace, which was a bug. It still demands that of the refused ones, and that the empty one voids its version.
 `misplaced-words.jsonl` was recorded again, since three of its notes now stay in their rows.
+| `SecondRestoreTest` no longer expects an unnamed cluster's archivings to be repeated | That was the bug. It demands that `restore` stops and names them. |
+| `BackupRunTest`'s stories are real edits | A backup now reads what it copies. |

@@ -54,6 +54,14 @@ public record ArchivingRecords(BackupOrigin cluster) {
     }
   }
 
+  List<Succession> orders() throws IOException {
+    var orders = new ArrayList<Succession>();
+    for (Path record : files()) {
+      BackupFile.read(record, orders::add, _ -> {});
+    }
+    return orders;
+  }
+
   List<Path> files() throws IOException {
     if (Files.notExists(folder())) {
       return List.of();

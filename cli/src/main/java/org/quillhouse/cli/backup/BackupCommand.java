@@ -6,17 +6,22 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.cli.common.DurationConverter;
 import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.cli.common.Plurals;
+import org.quillhouse.node.backup.FollowRoutes;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.text.Checksum;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
 
 /// Copies every story out of a running cluster, with all that was acknowledged before it began. It
 /// holds the ids of a few shards and a few megabytes of stories at a time. It goes on with a rack
@@ -25,6 +30,7 @@ import picocli.CommandLine.Parameters;
 public final class BackupCommand implements Callable<Integer> {
   private static final int LEAST_BYTES_TO_MERGE = 256 << 10;
 
+  @Spec CommandSpec spec;
   @Mixin FolderOption dir;
 
   @Option(
@@ -39,24 +45,54 @@ public final class BackupCommand implements Callable<Integer> {
   @Option(names = "--follow", description = "Keeps the folder FILE up to date until it is stopped.")
   boolean follows;
 
-  @Parameters(paramLabel = "FILE", description = "Replaced only by a complete backup.")
-  Path path;
+  /// Ends the alert for a follower that has been stopped for good. It is off because a follower
+  /// that has died must alert until somebody acts. See journal/decisions/late-stories.md.
+  @Option(names = "--unfollow", description = "Has the cluster expect no follower. Takes no FILE.")
+  boolean unfollows;
+
+  @Parameters(
+      paramLabel = "FILE",
+      arity = "0..1",
+      description = "Replaced only by a complete backup.")
+  @Nullable Path file;
 
   @Override
   public Integer call() throws InterruptedException {
+    if (unfollows ? file != null || follows : file == null) {
+      throw new ParameterException(spec.commandLine(), "give either FILE or --unfollow");
+    }
+    if (file != null) {
+      return backUp(file);
+    }
+    try (var admin = new AdminClient(dir.folder())) {
+      admin.order(FollowRoutes.LAG, new FollowRoutes.Following(false), 0, FollowRoutes.Lag.class);
+    }
+    System.out.println("The cluster expects no follower until one runs again.");
+    return 0;
+  }
+
+  private int backUp(Path path) throws InterruptedException {
     var folder = dir.folder();
     Instant began = Instant.now().truncatedTo(ChronoUnit.SECONDS);
     try (var admin = new AdminClient(folder)) {
       if (follows) {
-        follow(folder, admin);
+        follow(path, folder, admin);
         return 0;
       }
       var run = new BackupRun(new ShardSources(admin), timeout);
-      long stories = run.writeTo(path, BackupOrigin.of(folder));
+      BackupFile.deleteOldDrafts(path);
+      BackupRun.Written written = run.writeTo(path, BackupOrigin.of(folder));
+      ReceiptKeysFile.write(ReceiptKeysFile.beside(written.path()), folder.secret().receiptKeys());
+      if (!written.damaged().isEmpty()) {
+        System.err.printf(
+            "quillhouse: no home gives a sound copy of %s. %s has all else, and %s is as it was%n",
+            String.join(", ", written.damaged()), written.path(), path);
+        return 1;
+      }
       RestoreTrail.clear(path, BackupOrigin.of(folder));
-      ReceiptKeysFile.write(ReceiptKeysFile.beside(path), folder.secret().receiptKeys());
       System.out.printf(
-          "%s has %s, with all that was saved before %s.%n", path, Plurals.stories(stories), began);
+          "%s has %s, with all that was saved before %s.%n",
+          path, Plurals.stories(written.stories()), began);
       return 0;
     } catch (IOException e) {
       throw new SetupException("cannot write " + path, e);
@@ -65,7 +101,7 @@ public final class BackupCommand implements Callable<Integer> {
     }
   }
 
-  private void follow(ClusterFolder cluster, AdminClient admin)
+  private void follow(Path path, ClusterFolder cluster, AdminClient admin)
       throws IOException, InterruptedException {
     try (var folder =
         new FollowedFolder(

@@ -6,10 +6,13 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.config.DurableFiles;
@@ -42,6 +45,21 @@ final class BackupFile implements AutoCloseable {
     writer = new BackupWriter(file);
   }
 
+  /// Deletes the drafts that killed commands have left beside `path`. None takes a day between
+  /// writes.
+  static void deleteOldDrafts(Path path) throws IOException {
+    var name = Pattern.compile(Pattern.quote(path.getFileName() + ".") + "[0-9]+\\.part");
+    var yesterday = FileTime.from(Instant.now().minus(Duration.ofDays(1)));
+    try (Stream<Path> files = Files.list(path.toAbsolutePath().getParent())) {
+      for (Path file :
+          files.filter(it -> name.matcher(it.getFileName().toString()).matches()).toList()) {
+        if (timeOf(file).filter(it -> it.compareTo(yesterday) < 0).isPresent()) {
+          Files.deleteIfExists(file);
+        }
+      }
+    }
+  }
+
   /// Hands over each story. Damage may show only at the end.
   static BackupReader.Summary read(
       Path path, Consumer<Succession> archived, Consumer<BackupEntry> each) throws IOException {
@@ -54,6 +72,11 @@ final class BackupFile implements AutoCloseable {
 
   void finish(List<Succession> archived, BackupOrigin origin, BackupMoment moment)
       throws IOException {
+    finishAs(path, archived, origin, moment);
+  }
+
+  void finishAs(Path name, List<Succession> archived, BackupOrigin origin, BackupMoment moment)
+      throws IOException {
     writer.finish(archived, origin, moment);
     file.getFD().sync();
     try {
@@ -62,11 +85,11 @@ final class BackupFile implements AutoCloseable {
     } catch (FileSystemException _) {
       // Some shares refuse. It keeps the time of its end, so no older backup replaces it either.
     }
-    Optional<FileTime> present = timeOf(path);
+    Optional<FileTime> present = timeOf(name);
     if (!present.equals(previous) && present.filter(it -> it.compareTo(began) > 0).isPresent()) {
       throw new IOException("a backup that began later, by its date, has been put there meanwhile");
     }
-    DurableFiles.move(draft, path);
+    DurableFiles.move(draft, name.toAbsolutePath());
   }
 
   private static Optional<FileTime> timeOf(Path file) throws IOException {

@@ -3,16 +3,26 @@ package org.quillhouse.cli.backup;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.quillhouse.cli.common.AdminClient;
+import org.quillhouse.node.backup.FollowRoutes;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.SetupException;
 
 /// `backup --follow`: one whole backup, and then one of the difference after another, for ever. A
-/// shard that does not answer is left to a later round. A folder that cannot be written ends it.
+/// shard or a story that does not come at once is left to a later round. A folder that cannot be
+/// written ends it.
 final class BackupFollower {
   /// A folder lacks at most this and the time of one round.
   private static final Duration PERIOD = Duration.ofMillis(500);
+
+  /// Less than this is not worth a line in the log.
+  private static final Duration BEHIND = Duration.ofSeconds(2);
+
+  private static final int SLOW_ROUND_SECONDS = 5;
 
   private final Path path;
   private final FollowedFolder folder;
@@ -20,8 +30,7 @@ final class BackupFollower {
   private final ShardSources whole;
   private final ChangeSources changes;
   private final Duration timeout;
-  private boolean isRebuilt;
-  private Optional<String> gap = Optional.empty();
+  private final AdminClient admin;
   private String lastSaid = "";
 
   BackupFollower(
@@ -30,6 +39,7 @@ final class BackupFollower {
       ClusterFolder cluster,
       AdminClient admin,
       Duration timeout) {
+    this.admin = admin;
     this.path = path;
     this.folder = folder;
     this.timeout = timeout;
@@ -44,23 +54,69 @@ final class BackupFollower {
   }
 
   void run() throws IOException, InterruptedException {
+    var following = new FollowRoutes.Following(true);
+    repeat(() -> {
+      admin.order(FollowRoutes.LAG, following, 0, FollowRoutes.Lag.class);
+      return true;
+    });
+    for (boolean isNew = folder.held().isEmpty(); ; isNew = true) {
+      if (isNew) {
+        repeat(() -> {
+          folder.replace(this::copyAll);
+          return true;
+        });
+      }
+      try (var rounds = new FollowerRounds(folder, changes, origin)) {
+        repeat(() -> {
+          if (!rounds.isRebuilt()) {
+            follow(rounds);
+          }
+          return rounds.isRebuilt();
+        });
+      }
+    }
+  }
+
+  private interface Step {
+    /// Returns whether it is done.
+    boolean take() throws IOException, InterruptedException;
+  }
+
+  private void repeat(Step step) throws IOException, InterruptedException {
     while (true) {
       long beganNanos = System.nanoTime();
       try {
-        if (folder.held().isEmpty() || isRebuilt) {
-          folder.replace(this::copyAll);
-          isRebuilt = false;
+        if (step.take()) {
+          return;
         }
-        folder.append(this::copyChanges);
-        RestoreTrail.clear(path, origin);
-        say(
-            path
-                + gap.map(why -> " is falling behind in some shards: " + why)
-                    .orElse(" has caught up, and follows the cluster."));
       } catch (SetupException e) {
         say(path + " is falling behind: " + e.getMessage());
       }
       Thread.sleep(PERIOD.minusNanos(System.nanoTime() - beganNanos));
+    }
+  }
+
+  private void follow(FollowerRounds rounds) throws IOException, InterruptedException {
+    var slow =
+        CompletableFuture.runAsync(
+            () ->
+                say(
+                    path
+                        + " is falling behind: a round has taken over "
+                        + SLOW_ROUND_SECONDS
+                        + " s"),
+            CompletableFuture.delayedExecutor(SLOW_ROUND_SECONDS, TimeUnit.SECONDS));
+    Optional<String> lack;
+    try {
+      lack = rounds.next();
+    } finally {
+      slow.cancel(false);
+    }
+    RestoreTrail.clear(path, origin);
+    if (lack.isEmpty()) {
+      say(path + " has caught up, and follows the cluster.");
+    } else if (folder.held().orElseThrow().moment().began().plus(BEHIND).isBefore(Instant.now())) {
+      say(path + " is falling behind in " + lack.get());
     }
   }
 
@@ -69,34 +125,7 @@ final class BackupFollower {
     writer.finish(outcome.archived(), origin, outcome.moment());
   }
 
-  private void copyChanges(BackupWriter writer) throws IOException, InterruptedException {
-    HeldStories held = folder.held().orElseThrow();
-    BackupRun.Outcome outcome = BackupRun.ofWhatAnswers(changes).copyTo(writer);
-    // A rebuild gives saved edits up, which no difference can express.
-    isRebuilt = outcome.moment().rebuild() != held.moment().rebuild();
-    if (isRebuilt) {
-      throw new SetupException("shards were rebuilt, so all is copied anew");
-    }
-    gap = outcome.gap();
-    BackupMoment moment = outcome.moment();
-    if (gap.isPresent()) {
-      moment =
-          writer.stories() == 0
-              ? held.moment()
-              : new BackupMoment(held.moment().began(), moment.rebuild(), moment.began());
-    }
-    writer.finish(
-        outcome.archived().stream()
-            .filter(it -> !held.has(it))
-            // The successor's text may be in the gap.
-            .map(it -> gap.isPresent() ? it.asUnfinished() : it)
-            .filter(it -> !held.has(it))
-            .toList(),
-        origin,
-        moment);
-  }
-
-  private void say(String state) {
+  private synchronized void say(String state) {
     if (!state.equals(lastSaid)) {
       System.err.println(state);
       lastSaid = state;

@@ -6,10 +6,13 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -18,23 +21,24 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.cli.common.Plurals;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.signoff.feed.VolumeName;
-import org.quillhouse.sync.Names;
 
 /// One backup: what is copied in which order, and how long it is waited for. Used once.
 final class BackupRun {
   private static final String FEED = "_wire.";
   private static final String REBUILT = "shards were rebuilt during the backup; run it again";
 
-  /// So many failures in a row, and the story may be too large for any node.
-  private static final int TRIES_BEFORE_DISKS = 3;
+  /// So many failures in a row, and the trouble may be the story and not the nodes.
+  private static final int TRIES_TOGETHER = 3;
 
   private static final int STORIES_A_REQUEST = 256;
+  private static final Duration PAUSE = Duration.ofMillis(500);
 
   /// Stories are copied at different moments, one id prefix after another. This is the reverse of
   /// the order in which a sign-off is written. So every sign-off that a story lists is in the
@@ -44,8 +48,8 @@ final class BackupRun {
 
   /// What a backup ends with.
   ///
-  /// @param gap why some shard was left behind, if one was
-  record Outcome(List<Succession> archived, BackupMoment moment, Optional<String> gap) {}
+  /// @param gaps the shards that were left behind, each with the reason
+  record Outcome(List<Succession> archived, BackupMoment moment, SortedMap<Integer, String> gaps) {}
 
   private interface Question<T> {
     Optional<T> ask() throws InterruptedException;
@@ -65,22 +69,28 @@ final class BackupRun {
   private final AtomicInteger shardsCopied = new AtomicInteger();
   private final Set<Long> rebuilds = ConcurrentHashMap.newKeySet();
 
-  private final boolean mayLeaveGaps;
-  private final ConcurrentSkipListSet<String> gaps = new ConcurrentSkipListSet<>();
+  private final Instant began = Instant.now();
+
+  /// Only a run that has these leaves anything behind.
+  private final @Nullable LateStories late;
+
+  private final SortedMap<Integer, String> gaps = new ConcurrentSkipListMap<>();
+  private final Set<String> damaged = new ConcurrentSkipListSet<>();
   private volatile boolean hasEnded;
 
-  /// One that fails if a shard does not answer for `timeout`.
+  /// One that fails if a shard does not answer for `timeout`, and marks a story as damaged if no
+  /// sound copy comes for so long.
   BackupRun(BackupSource source, Duration timeout) {
-    this(source, timeout, /* mayLeaveGaps= */ false);
+    this(source, timeout, null);
   }
 
-  /// One that waits for no shard, and goes on without those that do not answer.
-  static BackupRun ofWhatAnswers(BackupSource source) {
-    return new BackupRun(source, Duration.ZERO, /* mayLeaveGaps= */ true);
+  /// One that waits for no shard or story, and goes on without those that do not come at once.
+  static BackupRun ofWhatAnswers(BackupSource source, LateStories late) {
+    return new BackupRun(source, Duration.ZERO, late);
   }
 
-  private BackupRun(BackupSource source, Duration timeout, boolean mayLeaveGaps) {
-    this.mayLeaveGaps = mayLeaveGaps;
+  private BackupRun(BackupSource source, Duration timeout, @Nullable LateStories late) {
+    this.late = late;
     this.source = source;
     this.timeout = timeout;
     workers =
@@ -88,18 +98,21 @@ final class BackupRun {
             source.requestsAtOnce(), Thread.ofPlatform().daemon().factory());
   }
 
-  /// Returns how many stories the file has.
-  long writeTo(Path path, BackupOrigin origin) throws IOException, InterruptedException {
+  /// What [#writeTo] has written.
+  record Written(Path path, long stories, Set<String> damaged) {}
+
+  /// If any story is damaged, the file gets another name, so that it replaces no whole backup.
+  Written writeTo(Path path, BackupOrigin origin) throws IOException, InterruptedException {
     try (var file = new BackupFile(path)) {
       Outcome outcome = copyTo(file.writer());
-      file.finish(outcome.archived(), origin, outcome.moment());
-      return file.writer().stories();
+      Path written = damaged.isEmpty() ? path : Path.of(path + ".partial");
+      file.finishAs(written, outcome.archived(), origin, outcome.moment());
+      return new Written(written, file.writer().stories(), damaged);
     }
   }
 
   /// Adds the stories, and leaves it to the caller to finish `file`.
   Outcome copyTo(BackupWriter file) throws IOException, InterruptedException {
-    Instant began = Instant.now();
     source.locate();
     int shards =
         await(() -> Optional.of(source.groups("")).filter(it -> !it.isEmpty()), "no node answers")
@@ -116,11 +129,10 @@ final class BackupRun {
         forEachGroup(prefix, (shard, contents) -> copy(shard, contents, isWanted, file::add));
       }
       if (rebuilds.size() != 1) {
-        throw new SetupException(rebuilds.isEmpty() ? gaps.first() : REBUILT);
+        throw new SetupException(rebuilds.isEmpty() ? gaps.firstEntry().getValue() : REBUILT);
       }
       archived.addAll(copyArchivedSince(archived, file));
-      return new Outcome(
-          archived, new BackupMoment(began, rebuilds.iterator().next()), gaps.stream().findFirst());
+      return new Outcome(archived, new BackupMoment(began, rebuilds.iterator().next()), gaps);
     } finally {
       // An interrupt would close a file that a worker is writing.
       hasEnded = true;
@@ -206,30 +218,37 @@ final class BackupRun {
   private void forGroup(List<Integer> group, String prefix, Task task)
       throws IOException, InterruptedException {
     Optional<BackupSource.Contents> contents = source.contentsOf(group, prefix);
+    List<Integer> unlisted = contents.map(BackupSource.Contents::unlisted).orElse(group);
     if (contents.isPresent()) {
-      forShard(group.getFirst(), () -> contents, task);
-      return;
+      var listed = new LinkedHashSet<>(group);
+      unlisted.forEach(listed::remove);
+      try {
+        task.run(listed.getFirst(), checked(contents.get()));
+      } catch (SetupException e) {
+        if (late == null) {
+          throw e;
+        }
+        listed.forEach(shard -> gaps.put(shard, e.getMessage()));
+      }
     }
-    // They may no longer have the same homes.
-    for (int shard : group) {
-      forShard(shard, () -> source.contentsOf(List.of(shard), prefix), task);
+    for (int shard : unlisted) {
+      if (late == null) {
+        // They may no longer have the same homes.
+        task.run(shard, checked(awaitListing(shard, prefix)));
+      } else {
+        gaps.put(shard, notAnswering(shard));
+      }
     }
   }
 
-  private void forShard(int shard, Question<BackupSource.Contents> listing, Task task)
-      throws IOException, InterruptedException {
-    String trouble =
-        "two homes of shard "
-            + shard
-            + " do not answer for it, or the wire is still being repaired after `cluster recover`";
-    try {
-      task.run(shard, checked(await(listing, trouble)));
-    } catch (SetupException e) {
-      if (!mayLeaveGaps) {
-        throw e;
-      }
-      gaps.add(e.getMessage());
-    }
+  private BackupSource.Contents awaitListing(int shard, String prefix) throws InterruptedException {
+    return await(() -> source.contentsOf(List.of(shard), prefix), notAnswering(shard));
+  }
+
+  private static String notAnswering(int shard) {
+    return "two homes of shard "
+        + shard
+        + " do not answer for it, or the wire is still being repaired after `cluster recover`";
   }
 
   /// The order of [#PREFIXES] holds only while nothing that is saved is lost, or comes back. The
@@ -246,34 +265,63 @@ final class BackupRun {
       int shard, BackupSource.Contents contents, Predicate<String> isWanted, Sink file)
       throws IOException, InterruptedException {
     List<Wanted> wanted =
-        contents.stories().stream().filter(it -> isWanted.test(it.story())).toList();
+        contents.stories().stream()
+            .filter(it -> isWanted.test(it.story()) && (late == null || !late.has(it.story())))
+            .toList();
     String url = contents.url();
-    Instant progressAt = Instant.now();
     int failures = 0;
     int done = 0;
     while (done < wanted.size()) {
-      String first = wanted.get(done).story();
       // After a failure only one is asked for, in case a later one was the trouble.
       int end = Math.min(wanted.size(), done + (failures == 0 ? STORIES_A_REQUEST : 1));
       List<BackupEntry> entries = source.fetch(url, wanted.subList(done, end));
-      if (entries.isEmpty() && ++failures >= TRIES_BEFORE_DISKS && Names.isValid(first)) {
-        entries = source.fetchFromDisks(first).stream().toList();
-      }
-      if (entries.isEmpty()) {
-        if (failures >= TRIES_BEFORE_DISKS) {
-          pause(progressAt, "two homes do not give the story " + first);
-        }
+      if (entries.isEmpty() && ++failures < TRIES_TOGETHER) {
         url = source.bestFirst(shard).getFirst();
         continue;
       }
-      for (BackupEntry entry : entries) {
-        if (!entry.batches().isEmpty()) {
-          file.add(entry);
-        }
+      if (entries.isEmpty()) {
+        copyAlone(new LoneStory(shard, wanted.get(done++)), file);
       }
-      done += entries.size();
+      for (BackupEntry entry : entries) {
+        if (source.isSound(entry)) {
+          add(entry, file);
+        } else {
+          copyAlone(new LoneStory(shard, wanted.get(done)), file);
+        }
+        done++;
+      }
       failures = 0;
-      progressAt = Instant.now();
+    }
+  }
+
+  /// A story is blamed only while its homes answer for others.
+  private void copyAlone(LoneStory story, Sink file) throws IOException, InterruptedException {
+    if (late != null) {
+      awaitListing(story.shard(), FEED);
+      late.add(story, began);
+      return;
+    }
+    Instant deadline = Instant.now().plus(timeout);
+    BackupEntry copy = story.fetchFrom(source);
+    while (copy.isMarkedDamaged()) {
+      awaitListing(story.shard(), FEED);
+      boolean isLastTry = Instant.now().isAfter(deadline);
+      copy = story.fetchFrom(source);
+      if (isLastTry || hasEnded) {
+        break;
+      }
+      Thread.sleep(PAUSE);
+      source.locate();
+    }
+    add(copy, file);
+  }
+
+  private void add(BackupEntry entry, Sink file) throws IOException {
+    if (entry.isMarkedDamaged()) {
+      damaged.add(entry.story());
+    }
+    if (!entry.batches().isEmpty()) {
+      file.add(entry);
     }
   }
 
@@ -288,10 +336,12 @@ final class BackupRun {
   }
 
   private void pause(Instant progressAt, String trouble) throws InterruptedException {
-    if (hasEnded || Instant.now().isAfter(progressAt.plus(timeout))) {
-      throw new SetupException(trouble);
+    if (hasEnded || !Instant.now().isBefore(progressAt.plus(timeout))) {
+      // A follower says each new reason, and this one would change in every round.
+      String reason = late == null ? source.lastTrouble() : "";
+      throw new SetupException(reason.isEmpty() ? trouble : trouble + "; " + reason);
     }
-    Thread.sleep(500);
+    Thread.sleep(PAUSE);
     source.locate();
   }
 }

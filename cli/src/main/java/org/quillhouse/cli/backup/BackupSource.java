@@ -12,7 +12,12 @@ interface BackupSource {
   /// Some shards' stories, and a home to get them from.
   ///
   /// @param rebuild the number of the last rebuild of shards before they were listed
-  record Contents(String url, List<Wanted> stories, long rebuild) {}
+  /// @param unlisted those of the shards that were asked for, for which it does not stand
+  record Contents(String url, List<Wanted> stories, long rebuild, List<Integer> unlisted) {
+    Contents(String url, List<Wanted> stories, long rebuild) {
+      this(url, stories, rebuild, List.of());
+    }
+  }
 
   /// Asks every node where the shards are now.
   void locate();
@@ -33,9 +38,25 @@ interface BackupSource {
   /// The first few of `wanted`, in order, or none if the node does not give them.
   List<BackupEntry> fetch(String url, List<Wanted> wanted) throws IOException, InterruptedException;
 
-  /// A story as two homes' disks have it, which no node has to load.
+  /// One story, which is not [BackupEntry#withheld] however large it is.
+  default Optional<BackupEntry> fetchAlone(String url, Wanted wanted)
+      throws IOException, InterruptedException {
+    return fetch(url, List.of(wanted)).stream().findFirst();
+  }
+
+  /// Whether a restore could use what was fetched.
+  default boolean isSound(BackupEntry entry) {
+    return !entry.continues() && (entry.batches().isEmpty() || StoryOnDisk.isSound(entry));
+  }
+
+  /// A story as two homes' disks have it, which no node has to load. It may be marked as damaged.
   Optional<BackupEntry> fetchFromDisks(String story);
 
   /// The URLs of a shard's homes, those that have failed to answer last.
   List<String> bestFirst(int shard);
+
+  /// For the operator, why a request last failed, or nothing.
+  default String lastTrouble() {
+    return "";
+  }
 }

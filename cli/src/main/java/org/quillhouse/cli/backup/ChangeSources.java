@@ -1,10 +1,13 @@
 package org.quillhouse.cli.backup;
 
+import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,7 +21,6 @@ import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes.Listing;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
 import org.quillhouse.node.backup.FollowRoutes;
-import org.quillhouse.sync.node.replica.HeldEdits;
 
 /// A cluster that seems to have only what a [FollowedFolder] lacks, so that an ordinary [BackupRun]
 /// copies the difference, in its usual order. It goes on with the first two homes that answer. Any
@@ -29,7 +31,7 @@ final class ChangeSources implements BackupSource {
 
   private static final int STORIES_A_REQUEST = 128;
 
-  private record Answer(String url, Optional<Listing> listing) {}
+  private record Answer(String url, Map<List<Integer>, Listing> listings) {}
 
   private final AdminClient admin;
   private final ShardSources sources;
@@ -73,30 +75,55 @@ final class ChangeSources implements BackupSource {
   @Override
   public Optional<Contents> contentsOf(List<Integer> group, String prefix)
       throws InterruptedException {
+    Optional<Contents> whole = contentsOf(List.of(group), group.getFirst(), prefix);
+    if (whole.isPresent()) {
+      return whole;
+    }
+    // Some may be moving. An answer for each is too long to ask for every time.
+    mayHaveMoved.set(true);
+    return contentsOf(group.stream().map(List::of).toList(), group.getFirst(), prefix);
+  }
+
+  /// Of those `parts` of a group for which two homes of `shard` answer alike.
+  private Optional<Contents> contentsOf(List<List<Integer>> parts, int shard, String prefix)
+      throws InterruptedException {
     HeldStories folder = held.get();
-    List<String> homes = answeringHomes(group.getFirst());
+    List<String> homes = answeringHomes(shard);
     if (homes.size() < 2) {
-      mayHaveMoved.set(true);
       return Optional.empty();
     }
     var answers = new ExecutorCompletionService<Answer>(Thread::startVirtualThread);
     for (String url : homes) {
       FollowedNode node = nodes.computeIfAbsent(url, _ -> new FollowedNode(admin, sources, url));
       var _ =
-          answers.submit(
-              () -> new Answer(url, watchOf(url).ask(() -> node.differences(group, folder))));
+          answers.submit(() ->
+              new Answer(
+                  url, watchOf(url).ask(() -> node.differences(parts, folder)).orElse(Map.of())));
     }
-    var quorum = new ListingQuorum();
-    for (int left = homes.size(); left > 0; left--) {
+    var quorums = new HashMap<List<Integer>, ListingQuorum>();
+    parts.forEach(it -> quorums.put(it, new ListingQuorum()));
+    var listed = new ArrayList<Contents>();
+    for (int left = homes.size(); left > 0 && !quorums.isEmpty(); left--) {
       Answer answer = answers.take().resultNow();
-      Optional<Contents> contents =
-          answer.listing().flatMap(it -> quorum.add(answer.url(), it.startingWith(prefix)));
-      if (contents.isPresent()) {
-        return contents;
-      }
+      answer
+          .listings()
+          .forEach((part, listing) ->
+              Optional.ofNullable(quorums.get(part))
+                  .flatMap(it -> it.add(answer.url(), listing.startingWith(prefix)))
+                  .filter(it -> listed.isEmpty() || it.rebuild() == listed.getFirst().rebuild())
+                  .ifPresent(it -> {
+                    listed.add(it);
+                    quorums.remove(part);
+                  }));
     }
-    mayHaveMoved.set(true);
-    return Optional.empty();
+    return listed.stream()
+        .findFirst()
+        .map(first ->
+            new Contents(
+                first.url(),
+                listed.stream().flatMap(it -> it.stories().stream()).toList(),
+                first.rebuild(),
+                quorums.keySet().stream().flatMap(List::stream).toList()));
   }
 
   @Override
@@ -104,16 +131,36 @@ final class ChangeSources implements BackupSource {
     var asked = new ArrayList<Wanted>();
     int bytes = 0;
     for (Wanted each : wanted) {
-      // Half, since base64 makes it longer.
-      HeldEdits has = held.get().editsOf(each.story(), MAX_VERSIONS_BYTES / 2);
-      String after = Base64.getEncoder().encodeToString(has.encode());
+      String after = heldOf(each.story());
       bytes += after.length();
       if (!asked.isEmpty() && (bytes > MAX_VERSIONS_BYTES || asked.size() == STORIES_A_REQUEST)) {
         break;
       }
       asked.add(new Wanted(each.story(), each.digest(), after));
     }
-    return watchOf(url).ask(() -> Optional.of(sources.fetch(url, asked))).orElse(List.of());
+    return watchOf(url)
+        .ask(() -> Optional.of(sources.fetch(url, asked, /* onlySmall= */ true)))
+        .orElse(List.of());
+  }
+
+  @Override
+  public Optional<BackupEntry> fetchAlone(String url, Wanted wanted)
+      throws IOException, InterruptedException {
+    String after = Objects.requireNonNullElseGet(wanted.after(), () -> heldOf(wanted.story()));
+    return sources.fetchAlone(url, new Wanted(wanted.story(), wanted.digest(), after));
+  }
+
+  @Override
+  public boolean isSound(BackupEntry entry) {
+    return entry.continues()
+        ? !entry.isWithheld() && held.get().isContinuedBy(entry)
+        : sources.isSound(entry);
+  }
+
+  private String heldOf(String story) {
+    // Half, since base64 makes it longer.
+    return Base64.getEncoder()
+        .encodeToString(held.get().editsOf(story, MAX_VERSIONS_BYTES / 2).encode());
   }
 
   @Override

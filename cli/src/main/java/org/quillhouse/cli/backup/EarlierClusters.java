@@ -10,17 +10,20 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.node.env.ReceiptKey;
 
-/// The clusters that a restored one carries on: the one that made the backup, the one that the
+/// The clusters that a restored one carries on: the one that made the backup, those that the
 /// operator names, and all that a [RestoreTrail] leads to. Their folders have the archivings and
 /// the receipt keys that came after the backup. For one thread.
 final class EarlierClusters {
   private final Path backup;
   private final Optional<BackupOrigin> origin;
-  private final Optional<ClusterFolder> named;
+  private final List<ClusterFolder> named;
+  private final List<Path> rehearsals;
   private final Consumer<String> warn;
   private final List<ClusterFolder> found = new ArrayList<>();
   private OptionalLong firstClusterId;
@@ -28,40 +31,45 @@ final class EarlierClusters {
   EarlierClusters(
       Path backup,
       BackupReader.Summary summary,
-      Optional<ClusterFolder> named,
+      List<ClusterFolder> named,
+      List<Path> rehearsals,
       ClusterFolder fresh,
       Consumer<String> warn)
       throws IOException {
     this.backup = backup;
     this.origin = summary.origin();
     this.named = named;
+    this.rehearsals = rehearsals;
     this.warn = warn;
     firstClusterId = summary.firstClusterId();
-    var waiting = new ArrayDeque<Path>();
-    if (named.isPresent()) {
-      if (named.get().path().equals(fresh.path()) || !isOfThisDesk(named.get())) {
+    var waiting = new ArrayDeque<RestoreTrail.Lead>();
+    for (ClusterFolder folder : named) {
+      if (folder.path().equals(fresh.path()) || !isOfThisDesk(folder)) {
         throw new SetupException(
-            named.get().path() + " is not the folder of the cluster that " + backup + " is from");
+            folder.path() + " is not the folder of the cluster that " + backup + " is from");
       }
-      waiting.add(named.get().path());
+      waiting.add(RestoreTrail.Lead.to(BackupOrigin.of(folder)));
     }
-    origin.ifPresent(it -> waiting.add(it.folder()));
-    waiting.addAll(RestoreTrail.beside(backup).folders());
+    origin.ifPresent(it -> waiting.add(RestoreTrail.Lead.to(it)));
+    Predicate<RestoreTrail.Lead> mayBeReal = it -> !rehearsals.contains(it.folder());
+    RestoreTrail.beside(backup).leads().stream().filter(mayBeReal).forEach(waiting::add);
+    var leads = new ArrayList<RestoreTrail.Lead>();
     var seen = new HashSet<>(List.of(fresh.path()));
-    var missing = new ArrayList<String>();
     while (!waiting.isEmpty()) {
-      var folder = new ClusterFolder(waiting.remove());
-      if (!seen.add(folder.path())) {
-        continue;
-      }
-      if (isOfThisDesk(folder)) {
+      leads.add(waiting.remove());
+      var folder = new ClusterFolder(leads.getLast().folder());
+      if (seen.add(folder.path()) && isOfThisDesk(folder)) {
         firstClusterId = OptionalLong.of(folder.firstClusterId());
         found.add(folder);
-        waiting.addAll(RestoreTrail.in(folder.path()).folders());
-      } else {
-        missing.add(folder.path().toString());
+        RestoreTrail.in(folder.path()).leads().stream().filter(mayBeReal).forEach(waiting::add);
       }
     }
+    List<String> missing =
+        leads.stream()
+            .filter(it -> !isFound(it))
+            .map(it -> it.folder().toString())
+            .distinct()
+            .toList();
     if (found.isEmpty() || !missing.isEmpty()) {
       warn.accept(
           "An earlier cluster's folder was not found%s. If it has moved, restore anew with --old-dir. Otherwise repeat any `archive` that had not ended before the backup did."
@@ -74,8 +82,32 @@ final class EarlierClusters {
     return firstClusterId;
   }
 
+  /// The archivings to repeat: those of the cluster that made the backup, and of the named ones.
   List<ArchivingRecords> archivings() {
-    return found.stream().map(it -> new ArchivingRecords(BackupOrigin.of(it))).toList();
+    return found.stream().filter(this::isReal).map(EarlierClusters::recordsIn).toList();
+  }
+
+  /// Throws if another cluster has archived more. Only the operator knows whether that was a
+  /// rehearsal, and either wrong guess does harm.
+  ///
+  /// @param isKnown whether the restored cluster will have an archiving anyway
+  void requireNoDoubt(Predicate<Succession> isKnown) throws IOException {
+    for (ClusterFolder folder : found.reversed()) {
+      if (isReal(folder) || rehearsals.contains(folder.path())) {
+        continue;
+      }
+      List<String> stories =
+          recordsIn(folder).orders().stream()
+              .filter(isKnown.negate())
+              .map(Succession::story)
+              .distinct()
+              .toList();
+      if (!stories.isEmpty()) {
+        throw new SetupException(
+            "the restored cluster in %1$s has archived %2$s. To repeat that, add --old-dir %1$s. If it was only a trial, add --rehearsal %1$s"
+                .formatted(folder.path(), String.join(", ", stories)));
+      }
+    }
   }
 
   /// The keys whose receipts the restored cluster honours. Those `given` count only if one is of a
@@ -93,7 +125,7 @@ final class EarlierClusters {
     } else if (!given.isEmpty()) {
       warn.accept("The receipt keys are another cluster's, and were left out.");
     }
-    named.ifPresent(it -> keys.addAll(it.secret().receiptKeys()));
+    named.forEach(it -> keys.addAll(it.secret().receiptKeys()));
     if (keys.stream()
         .noneMatch(key -> origin.map(it -> it.issuer() == key.issuer()).orElse(true))) {
       warn.accept(
@@ -108,7 +140,7 @@ final class EarlierClusters {
     found.forEach(it -> trails.add(RestoreTrail.in(it.path())));
     for (RestoreTrail trail : trails) {
       try {
-        trail.add(restored.path());
+        trail.add(BackupOrigin.of(restored));
       } catch (IOException _) {
         // Backups are often on media that cannot be written, which must not stop a restore.
         warn.accept(
@@ -121,5 +153,23 @@ final class EarlierClusters {
   private boolean isOfThisDesk(ClusterFolder folder) {
     return folder.hasReadableSecret()
         && folder.firstClusterId() == firstClusterId.orElse(folder.firstClusterId());
+  }
+
+  private boolean isFound(RestoreTrail.Lead lead) {
+    return found.stream()
+        .anyMatch(it ->
+            lead.issuer().isPresent()
+                ? it.secret().issuer() == lead.issuer().getAsLong()
+                : it.path().equals(lead.folder()));
+  }
+
+  private boolean isReal(ClusterFolder folder) {
+    long issuer = folder.secret().issuer();
+    return origin.filter(it -> it.issuer() == issuer).isPresent()
+        || named.stream().anyMatch(it -> it.secret().issuer() == issuer);
+  }
+
+  private static ArchivingRecords recordsIn(ClusterFolder folder) {
+    return new ArchivingRecords(BackupOrigin.of(folder));
   }
 }

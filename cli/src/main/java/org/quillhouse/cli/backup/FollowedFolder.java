@@ -29,6 +29,7 @@ import org.quillhouse.text.Checksum;
 final class FollowedFolder implements AutoCloseable {
   static final String FILE = "stories";
   private static final String DRAFT = "stories.part";
+  private static final String KEPT = "until-";
 
   /// A restore and a merge hold the later parts in memory, at about three times their size.
   private static final long MAX_LATER_BYTES = 128 << 20;
@@ -72,6 +73,12 @@ final class FollowedFolder implements AutoCloseable {
     }
   }
 
+  /// Whether [#replace] made this folder.
+  static boolean isKeptCopy(Path path) {
+    return String.valueOf(path.getFileName()).startsWith(KEPT)
+        && Files.exists(path.resolveSibling(FILE));
+  }
+
   /// Empty until the first backup is complete.
   Optional<HeldStories> held() {
     return Optional.ofNullable(contents).map(Contents::held);
@@ -82,10 +89,12 @@ final class FollowedFolder implements AutoCloseable {
     finishMerge();
     Contents draft = draft(whole);
     if (contents != null) {
-      Path kept = folder.resolve("until-" + contents.held().moment().began().getEpochSecond());
+      Path kept = folder.resolve(KEPT + contents.held().moment().began().getEpochSecond());
       DurableFiles.createFolder(kept);
       Files.deleteIfExists(kept.resolve(FILE));
       Files.createLink(kept.resolve(FILE), folder.resolve(FILE));
+      // The link is about to be the file's only name.
+      DurableFiles.syncFolder(kept);
     }
     adopt(draft);
   }

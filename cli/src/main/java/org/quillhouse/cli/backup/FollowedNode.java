@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.node.backup.BackupRoutes.Listing;
@@ -39,23 +40,35 @@ final class FollowedNode {
     sharding = sources.sharding();
   }
 
-  /// Those of these shards, as of some moment during the call. Empty unless the node is in sync for
-  /// them all, and not still busy with an earlier call.
-  Optional<Listing> differences(List<Integer> group, HeldStories held) throws InterruptedException {
+  /// Those of each of these `parts` for all of whose shards the node is in sync, as of some moment
+  /// during the call. Empty if it does not answer, or is still busy with an earlier call.
+  ///
+  /// @param parts one list of shards, or lists of one shard each
+  Optional<Map<List<Integer>, Listing>> differences(List<List<Integer>> parts, HeldStories held)
+      throws InterruptedException {
     if (!turn.tryAcquire(1, TimeUnit.SECONDS)) {
       return Optional.empty();
     }
     try {
+      List<Integer> group = parts.stream().flatMap(List::stream).toList();
       while (true) {
-        FollowRoutes.Changes changes = poll(group, held).orElse(null);
-        if (changes == null || changes.placement() == null) {
+        FollowRoutes.Changes changes = poll(group, parts.size() > 1, held).orElse(null);
+        if (changes == null) {
           return Optional.empty();
         }
-        if (listed.containsAll(group)) {
-          return Optional.of(
-              new Listing(changes.placement(), differingIn(Set.copyOf(group)), changes.rebuild()));
+        var placements = new HashMap<List<Integer>, Long>();
+        changes.placements().forEach((shard, it) -> placements.put(List.of(shard), it));
+        if (parts.size() == 1 && changes.placement() != null) {
+          placements.put(group, changes.placement());
         }
-        List<Integer> unlisted = group.stream().filter(it -> !listed.contains(it)).toList();
+        List<Integer> unlisted =
+            placements.keySet().stream()
+                .flatMap(List::stream)
+                .filter(it -> !listed.contains(it))
+                .toList();
+        if (unlisted.isEmpty()) {
+          return Optional.of(listingsOf(placements, changes.rebuild()));
+        }
         // The cursor is older than the listing, so the next poll has whatever that misses.
         if (!unlisted.stream()
             .gather(Gatherers.windowFixed(ShardSources.SHARDS_A_LISTING))
@@ -68,7 +81,8 @@ final class FollowedNode {
     }
   }
 
-  private Optional<FollowRoutes.Changes> poll(List<Integer> group, HeldStories held) {
+  private Optional<FollowRoutes.Changes> poll(
+      List<Integer> group, boolean eachShard, HeldStories held) {
     long lagMillis = Duration.between(held.moment().began(), Instant.now()).toMillis();
     var body =
         HttpRequest.BodyPublishers.ofString(
@@ -76,7 +90,10 @@ final class FollowedNode {
     Optional<FollowRoutes.Changes> answer =
         admin
             .ask(
-                admin.request(url + FollowRoutes.CHANGES).POST(body).build(),
+                admin
+                    .request(url + FollowRoutes.CHANGES + (eachShard ? "?each=true" : ""))
+                    .POST(body)
+                    .build(),
                 FollowRoutes.Changes.class)
             .join();
     answer.ifPresent(changes -> {
@@ -103,10 +120,18 @@ final class FollowedNode {
     return listing.isPresent();
   }
 
-  private List<StoryDigest> differingIn(Set<Integer> shards) {
-    return differing.entrySet().stream()
-        .filter(it -> shards.contains(sharding.of(it.getKey())))
-        .map(it -> new StoryDigest(it.getKey(), it.getValue()))
-        .toList();
+  private Map<List<Integer>, Listing> listingsOf(
+      Map<List<Integer>, Long> placements, long rebuild) {
+    Map<Integer, List<StoryDigest>> byShard =
+        differing.entrySet().stream()
+            .map(it -> new StoryDigest(it.getKey(), it.getValue()))
+            .collect(Collectors.groupingBy(it -> sharding.of(it.story())));
+    var listings = new HashMap<List<Integer>, Listing>();
+    placements.forEach((shards, placement) -> {
+      List<StoryDigest> stories =
+          shards.stream().flatMap(it -> byShard.getOrDefault(it, List.of()).stream()).toList();
+      listings.put(shards, new Listing(placement, stories, rebuild));
+    });
+    return listings;
   }
 }

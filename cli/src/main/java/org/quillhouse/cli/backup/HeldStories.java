@@ -7,12 +7,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.node.replica.HeldEdits;
 import org.quillhouse.text.Checksum;
+import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.Version;
@@ -34,6 +36,7 @@ final class HeldStories {
   private final Map<String, Long> laterFingerprints = new HashMap<>();
   private final Map<String, Map<Author, Steps>> versions = new HashMap<>();
   private final Set<Succession> archived = new HashSet<>();
+  private final Set<String> damaged = new TreeSet<>();
   private BackupMoment moment;
 
   /// Reads the first part.
@@ -46,7 +49,8 @@ final class HeldStories {
             entry -> {
               fingerprints.add(entry.fingerprint());
               versions.remove(entry.story());
-              if (entry.batchBytes() >= LARGE_BYTES) {
+              damaged.remove(entry.story());
+              if (entry.isMarkedDamaged() || entry.batchBytes() >= LARGE_BYTES) {
                 noteVersion(entry);
               }
             });
@@ -95,7 +99,41 @@ final class HeldStories {
         version.stream().mapToLong(it -> held.getOrDefault(it.getKey(), Steps.NONE).sum()).sum());
   }
 
+  /// The stories that it has, and could not restore.
+  synchronized List<String> damaged() {
+    return List.copyOf(damaged);
+  }
+
+  /// Whether these later edits decode, and leave no gap after those that are held.
+  synchronized boolean isContinuedBy(BackupEntry later) {
+    var counts = new HashMap<Author, Integer>();
+    versions.getOrDefault(later.story(), Map.of()).forEach((by, it) -> counts.put(by, it.count()));
+    try {
+      for (Edit edit : later.edits().toList()) {
+        if (edit.number() > counts.getOrDefault(edit.author(), 0)) {
+          return false;
+        }
+        counts.merge(edit.author(), edit.end(), Math::max);
+      }
+      return versions.containsKey(later.story());
+    } catch (MalformedException _) {
+      return false;
+    }
+  }
+
   private void noteVersion(BackupEntry entry) {
+    if (!entry.continues()) {
+      damaged.remove(entry.story());
+    }
+    try {
+      countSteps(entry);
+    } catch (RuntimeException _) {
+      versions.remove(entry.story());
+      damaged.add(entry.story());
+    }
+  }
+
+  private void countSteps(BackupEntry entry) {
     Map<Author, Steps> held = entry.continues() ? versions.get(entry.story()) : new HashMap<>();
     if (held == null) {
       return;

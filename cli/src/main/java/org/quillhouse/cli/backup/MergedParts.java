@@ -12,8 +12,6 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
-import org.quillhouse.text.codec.MalformedException;
-import org.quillhouse.text.history.History;
 
 /// Reads [BackupParts] as one whole backup. It holds the later parts in memory, and streams the
 /// first.
@@ -90,20 +88,24 @@ final class MergedParts {
     if (!last.continues()) {
       return last;
     }
-    var history = new History();
-    Stream.concat(Stream.of(first).filter(_ -> pieces.getFirst().continues()), pieces.stream())
-        .flatMap(BackupEntry::edits)
-        .forEach(edit -> {
-          history.apply(edit);
-          if (history.count(edit.author()) < edit.end()) {
-            throw new MalformedException("an edit of " + first.story() + " does not apply");
-          }
-        });
-    return new BackupEntry(
-        first.story(),
-        BackupEntry.batchesOf(history),
-        last.time(),
-        last.fingerprint(),
-        /* continues= */ false);
+    var all =
+        new BackupEntry(
+            first.story(),
+            Stream.concat(
+                    Stream.of(first).filter(_ -> pieces.getFirst().continues()), pieces.stream())
+                .flatMap(it -> it.batches().stream())
+                .toList(),
+            last.time());
+    try {
+      return new BackupEntry(
+          first.story(),
+          BackupEntry.batchesOf(all.history()),
+          last.time(),
+          last.fingerprint(),
+          /* continues= */ false);
+    } catch (RuntimeException _) {
+      // A restore names it, and the follower copies it anew.
+      return all.markedDamaged();
+    }
   }
 }

@@ -39,13 +39,14 @@ final class NodeWatch {
     this.clock = clock;
   }
 
-  /// Empty also if the node has stopped answering. The request then goes on unheeded.
+  /// Empty also if the node has stopped answering. The request is then interrupted.
   <T> Optional<T> ask(Callable<Optional<T>> request) throws InterruptedException {
     var task = new FutureTask<>(request);
     Optional<T> answer = Optional.empty();
     if (mayAnswer()) {
       Thread.startVirtualThread(task);
       answer = await(task);
+      task.cancel(true);
     }
     if (answer.isEmpty()) {
       ping();

@@ -15,8 +15,10 @@ import org.quillhouse.sync.node.env.ReceiptKey;
 final class ReceiptKeysFile {
   private ReceiptKeysFile() {}
 
+  /// What a follower has kept from before a rebuild shares the keys of the folder that it is in.
   static Path beside(Path backup) {
-    return Path.of(backup + ".keys");
+    Path whole = backup.toAbsolutePath().normalize();
+    return Path.of((FollowedFolder.isKeptCopy(whole) ? whole.getParent() : whole) + ".keys");
   }
 
   static void write(Path file, List<ReceiptKey> keys) throws IOException {

@@ -8,11 +8,12 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.cli.common.Plurals;
 import org.quillhouse.node.config.ClusterFile;
@@ -54,8 +55,14 @@ public final class RestoreCommand implements Runnable {
       names = "--old-dir",
       paramLabel = "OLD",
       description =
-          "The last cluster's folder, if it has moved, for its archivings and receipt keys.")
-  @Nullable Path oldDir;
+          "An earlier cluster's folder, for its archivings and receipt keys, if it has moved or did not make the backup.")
+  List<Path> oldDirs = new ArrayList<>();
+
+  @Option(
+      names = "--rehearsal",
+      paramLabel = "TRIAL",
+      description = "The folder of a trial restore, whose archivings are not to be repeated.")
+  List<Path> rehearsals = new ArrayList<>();
 
   @Parameters(paramLabel = "FILE", description = "From backup, or its folder with --follow.")
   Path path;
@@ -112,12 +119,14 @@ public final class RestoreCommand implements Runnable {
             new EarlierClusters(
                 path,
                 found,
-                Optional.ofNullable(oldDir).map(ClusterFolder::new),
+                oldDirs.stream().map(ClusterFolder::new).toList(),
+                rehearsals.stream().map(it -> new ClusterFolder(it).path()).toList(),
                 folder,
                 System.err::println);
         for (ArchivingRecords records : earlier.archivings()) {
           archivings.addAll(records);
         }
+        earlier.requireNoDoubt(archivings::has);
         earlierKeys = earlier.receiptKeys(givenKeys);
       } catch (IOException | RuntimeException e) {
         for (ClusterFile.Entry node : startable) {
@@ -128,12 +137,14 @@ public final class RestoreCommand implements Runnable {
       // The folder's own may have been used, by nodes that ran from copies. Only a new secret tells
       // laptops of the restore, and voids the tokens that had been revoked.
       ClusterSecret secret = ClusterSecret.generate().asRestored(earlierKeys);
-      load(backup, found.stories(), configOf(nodes.getFirst()), secret.checksumKey());
+      Set<String> damaged =
+          load(backup, found.stories(), configOf(nodes.getFirst()), secret.checksumKey());
       folder.continueCluster(earlier.firstClusterId().orElse(folder.firstClusterId()), secret);
       for (ArchivingRecords records : earlier.archivings()) {
         new ArchivingRecords(BackupOrigin.of(folder)).copyFrom(records);
         System.err.printf(
-            "Repeated any later archivings of the cluster in %s.%n", records.cluster().folder());
+            "Repeated any later archivings of the cluster in %s. Repeat any that were run from another copy of that folder.%n",
+            records.cluster().folder());
       }
       earlier.leadTo(folder);
       if (earlier.firstClusterId().isEmpty()) {
@@ -156,6 +167,11 @@ public final class RestoreCommand implements Runnable {
       for (String story : archivings.unfinished()) {
         System.out.printf(
             "`quillhouse archive %s` had not ended. Run it again, to open the new story.%n", story);
+      }
+      if (!damaged.isEmpty()) {
+        throw new SetupException(
+            "the nodes can start, but answer 503 for what is damaged in the backup: %s. `cluster recover` gives that up, so that laptops can return it"
+                .formatted(String.join(", ", damaged)));
       }
     } catch (IOException | MalformedException e) {
       throw new SetupException("cannot restore " + path, e);
@@ -201,7 +217,8 @@ public final class RestoreCommand implements Runnable {
     }
   }
 
-  private void load(OpenBackup backup, long stories, NodeConfig anyNode, long checksumKey)
+  /// Returns the ids of the damaged stories.
+  private Set<String> load(OpenBackup backup, long stories, NodeConfig anyNode, long checksumKey)
       throws IOException {
     if (!keepsEmbargoes) {
       wire.holdEmbargoesIn(each -> backup.read(_ -> {}, each));
@@ -216,7 +233,7 @@ public final class RestoreCommand implements Runnable {
       backup.read(_ -> {}, entry -> homes.add(wire.amend(archivings.complete(entry))));
       archivings.newStories().forEach(homes::add);
       wire.newStories().forEach(homes::add);
-      homes.finish();
+      return homes.finish();
     }
   }
 

@@ -8,11 +8,14 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.quillhouse.node.config.DurableFiles;
 
-/// A file that names the folders of restored clusters, one on each line. `restore` keeps one beside
-/// the backup and one in each earlier cluster's folder, so the next restore finds the cluster in
-/// between by whichever of them survives.
+/// A file that names restored clusters, each on a line with its id and its folder. `restore` keeps
+/// one beside the backup and one in each earlier cluster's folder, so the next restore finds the
+/// cluster in between by whichever of them survives.
 record RestoreTrail(Path file) {
   static RestoreTrail beside(Path backup) {
     return new RestoreTrail(Path.of(backup + ".restored-into"));
@@ -22,21 +25,39 @@ record RestoreTrail(Path file) {
     return new RestoreTrail(clusterFolder.resolve("restored-into"));
   }
 
-  List<Path> folders() throws IOException {
-    return Files.notExists(file)
-        ? List.of()
-        : Files.readAllLines(file).stream().filter(it -> !it.isBlank()).map(Path::of).toList();
+  /// Where a cluster's folder once was. Another may have taken its place.
+  ///
+  /// @param issuer the cluster's id, which 0.2.0 did not note
+  record Lead(OptionalLong issuer, Path folder) {
+    private static final Pattern WITH_ID = Pattern.compile("([0-9a-f]{16}) (.*)");
+
+    static Lead to(BackupOrigin cluster) {
+      return new Lead(OptionalLong.of(cluster.issuer()), cluster.folder());
+    }
+
+    private static Lead in(String line) {
+      Matcher parts = WITH_ID.matcher(line);
+      return parts.matches()
+          ? new Lead(
+              OptionalLong.of(Long.parseUnsignedLong(parts.group(1), 16)), Path.of(parts.group(2)))
+          : new Lead(OptionalLong.empty(), Path.of(line));
+    }
   }
 
-  void add(Path folder) throws IOException {
+  List<Lead> leads() throws IOException {
+    return Files.notExists(file)
+        ? List.of()
+        : Files.readAllLines(file).stream().filter(it -> !it.isBlank()).map(Lead::in).toList();
+  }
+
+  void add(BackupOrigin cluster) throws IOException {
     try {
       DurableFiles.createEmpty(file);
     } catch (FileAlreadyExistsException _) {
       // An earlier restore made it.
     }
-    if (!folders().contains(folder)) {
-      Files.writeString(file, folder + "\n", APPEND, SYNC);
-    }
+    Files.writeString(
+        file, "%016x %s\n".formatted(cluster.issuer(), cluster.folder()), APPEND, SYNC);
   }
 
   /// For a cluster that has just been backed up. It has outlived the restores so far, so they were

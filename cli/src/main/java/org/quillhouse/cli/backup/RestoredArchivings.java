@@ -52,6 +52,11 @@ final class RestoredArchivings {
         .toList();
   }
 
+  boolean has(Succession order) {
+    return names(order.successor())
+        && successions.stream().anyMatch(it -> it.story().equals(order.story()));
+  }
+
   /// Whether an archiving names this story. Only then can a backup have it twice.
   boolean names(String story) {
     return stories.contains(story);
@@ -64,6 +69,9 @@ final class RestoredArchivings {
       return entry;
     }
     completed.add(entry.story());
+    if (!entry.batches().isEmpty() && !StoryOnDisk.isSound(entry)) {
+      return entry;
+    }
     var counts = new HashMap<Author, Integer>();
     entry.edits().forEach(edit -> counts.merge(edit.author(), edit.end(), Math::max));
     var batches = new ArrayList<>(entry.batches());

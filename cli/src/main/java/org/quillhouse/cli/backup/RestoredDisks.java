@@ -6,26 +6,19 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.disk.BulkLoader;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
-import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.env.Disk;
-import org.quillhouse.sync.node.replica.SnapshotPages;
 import org.quillhouse.sync.node.storage.DiskLayout;
-import org.quillhouse.sync.node.storage.PackedStories;
-import org.quillhouse.sync.protocol.PackedStory;
-import org.quillhouse.text.Checksum;
-import org.quillhouse.text.codec.Batch;
-import org.quillhouse.text.codec.MalformedException;
-import org.quillhouse.text.edit.Edit;
 
 /// Puts stories on the disks of their homes, in the order given. Working out a story's digest under
 /// the new cluster's key is most of a restore's work, so all processors share that. For one thread.
@@ -33,13 +26,12 @@ final class RestoredDisks {
   private static final int BYTES_A_TASK = 256 << 10;
   private static final int STORIES_A_TASK = 512;
 
-  /// A larger story is built alone, since that takes many times its size.
-  private static final int MAX_PENDING_BYTES = 8 << 20;
-
   private static final int MAX_PENDING_TASKS = 64;
 
   private record Task(
-      List<BackupEntry> stories, long bytes, CompletableFuture<List<List<Disk.Change>>> entries) {}
+      List<BackupEntry> stories,
+      long bytes,
+      CompletableFuture<List<Optional<List<Disk.Change>>>> entries) {}
 
   private final Shards shards;
   private final List<Placement> placements;
@@ -49,6 +41,7 @@ final class RestoredDisks {
   private final ArrayDeque<Task> pending = new ArrayDeque<>();
   private final RestoredLists lists = new RestoredLists();
   private final AtomicLong written = new AtomicLong();
+  private final Set<String> damaged = new TreeSet<>();
   private List<BackupEntry> gathered = new ArrayList<>();
   private long gatheredBytes;
   private long pendingBytes;
@@ -75,10 +68,7 @@ final class RestoredDisks {
 
   private void gather(BackupEntry story) {
     gathered.add(story);
-    gatheredBytes +=
-        isTailOnly(story)
-            ? story.batchBytes()
-            : story.batches().stream().mapToLong(Batch::bytesToBuild).sum();
+    gatheredBytes += StoryOnDisk.bytesToBuild(story);
     if (gatheredBytes >= BYTES_A_TASK || gathered.size() >= STORIES_A_TASK) {
       startTask();
     }
@@ -89,12 +79,13 @@ final class RestoredDisks {
     return written.get();
   }
 
-  /// Returns once every disk is complete and durable.
-  void finish() {
+  /// Returns once every disk is complete and durable, with the ids of the damaged stories.
+  Set<String> finish() {
     writeAll();
-    lists.copies().toList().forEach(this::gather);
+    lists.copies(damaged).toList().forEach(this::gather);
     writeAll();
     disks.values().forEach(BulkLoader::flush);
+    return damaged;
   }
 
   private void writeAll() {
@@ -114,7 +105,7 @@ final class RestoredDisks {
     pendingBytes += gatheredBytes;
     gathered = new ArrayList<>();
     gatheredBytes = 0;
-    while (pendingBytes > MAX_PENDING_BYTES || pending.size() > MAX_PENDING_TASKS) {
+    while (pendingBytes > StoryOnDisk.LARGE_BYTES || pending.size() > MAX_PENDING_TASKS) {
       writeOldest();
     }
   }
@@ -122,14 +113,16 @@ final class RestoredDisks {
   private void writeOldest() {
     Task task = pending.remove();
     pendingBytes -= task.bytes();
-    Iterator<List<Disk.Change>> all;
-    try {
-      all = task.entries().join().iterator();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof MalformedException cause ? cause : e;
-    }
+    Iterator<Optional<List<Disk.Change>>> all = task.entries().join().iterator();
     for (BackupEntry story : task.stories()) {
-      var entries = new ArrayList<>(all.next());
+      Optional<List<Disk.Change>> sound = all.next();
+      if (sound.isPresent()) {
+        damaged.remove(story.story());
+      } else {
+        damaged.add(story.story());
+      }
+      var entries =
+          new ArrayList<>(sound.orElseGet(() -> StoryOnDisk.entriesOfDamaged(story, shards)));
       if (mayRepeat.test(story.story())) {
         entries.addFirst(DiskLayout.noEditsOf(story.story()));
       }
@@ -140,21 +133,14 @@ final class RestoredDisks {
     written.addAndGet(task.stories().size());
   }
 
-  private List<Disk.Change> entriesOf(BackupEntry story) {
-    Consumer<Edit> see = edit -> lists.see(story.story(), edit);
-    if (!isTailOnly(story)) {
-      story.edits().forEach(see);
-      return Backups.entriesOf(
-          shards, story.story(), new Backups.Copy(story.batches(), story.time()), checksumKey);
+  /// Empty if the story is damaged, which must cost no other.
+  private Optional<List<Disk.Change>> entriesOf(BackupEntry story) {
+    try {
+      return Optional.of(
+          StoryOnDisk.entriesOf(
+              story, shards, checksumKey, edit -> lists.see(story.story(), edit)));
+    } catch (RuntimeException _) {
+      return Optional.empty();
     }
-    long digest = PackedStories.digestOf(story.batches(), new Checksum(checksumKey), see);
-    return PackedStories.changes(
-        shards, new PackedStory(story.story(), digest, story.time(), story.batches()));
-  }
-
-  /// Most stories are one batch, smaller than a page, and can be stored as the bytes that they are.
-  private static boolean isTailOnly(BackupEntry story) {
-    return story.batches().size() == 1
-        && Batch.bytesToBuild(story.batches().getFirst()) <= SnapshotPages.PAGE_WEIGHT;
   }
 }

@@ -1,5 +1,6 @@
 package org.quillhouse.cli.backup;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,11 +20,14 @@ final class RestoredLists {
   private static final String COPIES = AccessRecord.copiesOf("");
 
   private final Map<String, Set<AccessRecord>> recordsByCopy = new ConcurrentHashMap<>();
+  private final List<BackupEntry> damagedCopies = new ArrayList<>();
 
   /// Whether this is such a copy. If so, [#copies] will have it.
   boolean takes(BackupEntry entry) {
     boolean isCopy = entry.story().startsWith(COPIES);
-    if (isCopy) {
+    if (isCopy && !StoryOnDisk.isSound(entry)) {
+      damagedCopies.add(entry);
+    } else if (isCopy) {
       entry.edits().forEach(edit -> see(entry.story().substring(COPIES.length()), edit));
     }
     return isCopy;
@@ -38,8 +42,19 @@ final class RestoredLists {
     }
   }
 
-  /// Ask once every story's edits have been seen.
-  Stream<BackupEntry> copies() {
+  /// Ask once every story's edits have been seen. A damaged copy stays so unless its story shows
+  /// what it had, since an unreadable list must never count as none.
+  Stream<BackupEntry> copies(Set<String> damagedStories) {
+    damagedStories.forEach(story ->
+        damagedCopies.stream()
+            .map(BackupEntry::story)
+            .filter(it -> it.equals(COPIES + story))
+            .forEach(recordsByCopy::remove));
+    return Stream.concat(
+        damagedCopies.stream().filter(it -> !recordsByCopy.containsKey(it.story())), soundCopies());
+  }
+
+  private Stream<BackupEntry> soundCopies() {
     return recordsByCopy.entrySet().stream()
         .map(copy ->
             new BackupEntry(

@@ -26,6 +26,8 @@ import org.quillhouse.node.backup.BackupRoutes;
 import org.quillhouse.node.backup.BackupRoutes.Listing;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.http.HttpAnswer;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
@@ -129,25 +131,27 @@ final class ShardSources implements BackupSource {
   Optional<Listing> listing(String url, List<Integer> group, String prefix) {
     String numbers = group.stream().map(String::valueOf).collect(Collectors.joining("-"));
     var request = admin.request(url + BackupRoutes.SHARDS + numbers + "?prefix=" + prefix);
-    Optional<Listing> listing = admin.ask(request.build(), Listing.class).join();
-    if (listing.isEmpty()) {
-      countFailure(url);
-    }
-    return listing;
+    return noted(url, admin.send(request.build()).join()).as(Listing.class);
   }
 
   @Override
-  public List<BackupEntry> fetch(String url, List<Wanted> wanted) throws IOException {
+  public List<BackupEntry> fetch(String url, List<Wanted> wanted)
+      throws IOException, InterruptedException {
+    return fetch(url, wanted, /* onlySmall= */ false);
+  }
+
+  List<BackupEntry> fetch(String url, List<Wanted> wanted, boolean onlySmall)
+      throws IOException, InterruptedException {
     var body = BodyPublishers.ofString(Json.MAPPER.writeValueAsString(wanted));
     var request =
         admin
-            .request(url + BackupRoutes.STORIES + "?dated=true")
+            .request(url + BackupRoutes.STORIES + "?dated=true" + (onlySmall ? "&small=true" : ""))
             .timeout(TIMEOUT)
             .POST(body)
             .build();
     var in =
         new DataInputStream(
-            new ByteArrayInputStream(admin.bytes(request).join().orElse(new byte[0])));
+            new ByteArrayInputStream(noted(url, admin.call(request)).bytes().orElse(new byte[0])));
     var entries = new ArrayList<BackupEntry>();
     if (in.available() > 0) {
       int format = in.readInt();
@@ -156,18 +160,24 @@ final class ShardSources implements BackupSource {
         entries.add(BackupEntry.read(in, format));
       }
     }
-    if (entries.isEmpty()) {
-      countFailure(url);
-    }
     return entries;
   }
 
   /// One at a time, since each is large.
   @Override
   public synchronized Optional<BackupEntry> fetchFromDisks(String story) {
-    return reader
-        .savedOnDisks(story)
-        .map(history -> new BackupEntry(story, BackupEntry.batchesOf(history)));
+    try {
+      return reader
+          .savedOnDisks(story)
+          .map(history -> new BackupEntry(story, BackupEntry.batchesOf(history)));
+    } catch (SetupException _) {
+      return reader.onAnyDisk(story).map(BackupEntry::markedDamaged);
+    }
+  }
+
+  @Override
+  public String lastTrouble() {
+    return admin.lastTrouble();
   }
 
   @Override
@@ -201,6 +211,13 @@ final class ShardSources implements BackupSource {
     }
     view.shards()
         .forEach(it -> shards.merge(it.shard(), it, (a, b) -> a.number() > b.number() ? a : b));
+  }
+
+  private HttpAnswer noted(String url, HttpAnswer answer) {
+    if (answer.status() != 200) {
+      countFailure(url);
+    }
+    return answer;
   }
 
   private void countFailure(String url) {

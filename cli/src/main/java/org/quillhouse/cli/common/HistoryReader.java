@@ -24,7 +24,7 @@ import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.text.Checksum;
-import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 
@@ -49,6 +49,11 @@ public record HistoryReader(AdminClient admin) {
   /// disks that answer do not show what that is.
   public Optional<History> savedOnDisks(String story) {
     return savedOn(homesInSync(story), home -> diskOf(home, story).map(HistoryReader::historyOf));
+  }
+
+  /// What any one home has of a story, unchecked.
+  public Optional<BackupEntry> onAnyDisk(String story) {
+    return homesInSync(story).stream().flatMap(home -> diskOf(home, story).stream()).findFirst();
   }
 
   /// Two disks that are the same are enough. Otherwise a step that one has may be unsaved, or saved
@@ -183,8 +188,11 @@ public record HistoryReader(AdminClient admin) {
   }
 
   private static History historyOf(BackupEntry entry) {
-    var history = new History();
-    entry.batches().forEach(it -> Batch.decode(it, Integer.MAX_VALUE).forEach(history::apply));
-    return history;
+    try {
+      return entry.history();
+    } catch (MalformedException e) {
+      throw new SetupException(
+          entry.story() + " is damaged. If `status` goes on saying so, see `cluster recover`", e);
+    }
   }
 }

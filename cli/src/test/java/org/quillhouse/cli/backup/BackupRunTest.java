@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,10 +21,16 @@ import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
+import org.quillhouse.text.Replica;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Author;
 
 /// A backup at the moments that real processes seldom hit. `BackupTest` runs the real thing.
 final class BackupRunTest {
   private static final Succession TRIAL = new Succession("trial", "trial.2", "trial", 7);
+
+  private static final byte[] SOUND =
+      Batch.encode(List.of(new Replica().insert(new Author("ana", 1), 0, "Guilty", 0)));
 
   /// Two shards. The second has only `_wire.1`, once that exists.
   private static class Desk implements BackupSource {
@@ -64,7 +72,7 @@ final class BackupRunTest {
 
     @Override
     public List<BackupEntry> fetch(String url, List<Wanted> wanted) {
-      return wanted.stream().map(it -> new BackupEntry(it.story(), List.of(new byte[1]))).toList();
+      return wanted.stream().map(it -> new BackupEntry(it.story(), List.of(SOUND))).toList();
     }
 
     @Override
@@ -169,6 +177,37 @@ final class BackupRunTest {
 
     assertThatThrownBy(() -> backUp(desk)).hasMessageContaining("rebuilt during the backup");
     assertThat(path).doesNotExist();
+  }
+
+  @Test
+  void aStoryThatIsDamagedOrNeverComesCostsNoOtherAndReplacesNoWholeBackup() throws Exception {
+    backUp(new Desk());
+    byte[] whole = Files.readAllBytes(path);
+    byte[] garbage = {9, 9, 9};
+    var desk =
+        new Desk() {
+          @Override
+          public List<BackupEntry> fetch(String url, List<Wanted> wanted) {
+            return switch (wanted.getFirst().story()) {
+              case "absent" -> List.of();
+              case "ruined" -> List.of(new BackupEntry("ruined", List.of(garbage)));
+              default -> super.fetch(url, wanted.subList(0, 1));
+            };
+          }
+        };
+    desk.stories.addAll(List.of("absent", "ruined"));
+
+    new BackupRun(desk, Duration.ZERO).writeTo(path, new BackupOrigin(1, 1, path));
+
+    assertThat(path).hasBinaryContent(whole);
+    var entries = new TreeMap<String, BackupEntry>();
+    BackupFile.read(Path.of(path + ".partial"), _ -> {}, it -> entries.put(it.story(), it));
+    assertThat(entries).containsOnlyKeys("_wire.0", "absent", "ruined", "trial");
+    assertThat(entries.values())
+        .filteredOn(it -> !StoryOnDisk.isSound(it))
+        .extracting(BackupEntry::story)
+        .containsExactly("absent", "ruined");
+    assertThat(entries.values()).flatMap(BackupEntry::batches).contains(garbage);
   }
 
   private void backUp(Desk desk) throws IOException, InterruptedException {

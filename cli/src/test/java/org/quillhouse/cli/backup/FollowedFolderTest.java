@@ -12,7 +12,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.backup.BackupEntry;
@@ -129,6 +131,7 @@ final class FollowedFolderTest {
       folder.replace(writer -> finish(writer, 1));
     }
     assertThat(checkedRound(dir.resolve("until-0"))).isZero();
+    assertThat(ReceiptKeysFile.beside(dir.resolve("until-0"))).isEqualTo(Path.of(dir + ".keys"));
   }
 
   /// As when the story is archived during the first copy.
@@ -150,6 +153,28 @@ final class FollowedFolderTest {
         folder.finishMerge();
       }
     }
+  }
+
+  @Test
+  void aStoryWhoseLaterEditsDoNotApplyCostsNoOtherAndIsWantedAgain() throws Exception {
+    var other = new Replica();
+    other.insert(ANA, 0, "Not ", 0);
+    var orphan = List.of(Batch.encode(List.of(other.insert(ANA, 4, "guilty", 0))));
+    try (var folder = new FollowedFolder(dir, CHECKSUM, 1)) {
+      folder.replace(this::nextWord);
+      folder.append(writer -> {
+        writer.add(new BackupEntry("ruined", orphan, Optional.empty(), 0, true));
+        nextWord(writer);
+      });
+      folder.finishMerge();
+
+      assertThat(folder.held().orElseThrow().damaged()).containsExactly("ruined");
+    }
+    var isSound = new TreeMap<String, Boolean>();
+    try (var backup = new OpenBackup(dir)) {
+      backup.read(_ -> {}, it -> isSound.put(it.story(), StoryOnDisk.isSound(it)));
+    }
+    assertThat(isSound).isEqualTo(Map.of("count", true, "ruined", false));
   }
 
   private void nextWord(BackupWriter writer) throws IOException {

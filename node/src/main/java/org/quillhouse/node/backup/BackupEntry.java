@@ -11,11 +11,13 @@ import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Preconditions;
 import org.quillhouse.text.history.History;
@@ -45,12 +47,37 @@ public record BackupEntry(
   private static final int BATCH_WEIGHT = 256 << 10;
   private static final int MAX_BATCH_BYTES = 256 << 20;
 
+  /// A batch of a form that no release decodes.
+  private static final byte[] DAMAGED = {0, 0};
+
   public BackupEntry(String story, List<byte[]> batches) {
     this(story, batches, Optional.empty());
   }
 
   public BackupEntry(String story, List<byte[]> batches, Optional<ChangeTime> time) {
     this(story, batches, time, 0, false);
+  }
+
+  /// What a node sends in place of a story that is larger than the caller wants. No file has one.
+  public static BackupEntry withheld(String story) {
+    return new BackupEntry(story, List.of(), Optional.empty(), 0, true);
+  }
+
+  public boolean isWithheld() {
+    return continues && batches.isEmpty();
+  }
+
+  /// The same bytes, marked so that nobody takes them for the whole story, or for none. A node
+  /// answers 503 for a story that does not decode.
+  public BackupEntry markedDamaged() {
+    return isMarkedDamaged()
+        ? this
+        : new BackupEntry(
+            story, Stream.concat(batches.stream(), Stream.of(DAMAGED)).toList(), time);
+  }
+
+  public boolean isMarkedDamaged() {
+    return !batches.isEmpty() && Arrays.equals(batches.getLast(), DAMAGED);
   }
 
   /// Stands for a story's digest in a backup, whose readers must learn nothing of the checksums'
@@ -81,6 +108,19 @@ public record BackupEntry(
 
   public Stream<Edit> edits() {
     return batches.stream().flatMap(it -> Batch.decode(it, Integer.MAX_VALUE).stream());
+  }
+
+  /// Throws a [MalformedException] if an edit does not decode or apply
+  public History history() {
+    var history = new History();
+    edits()
+        .forEach(edit -> {
+          history.apply(edit);
+          if (history.count(edit.author()) < edit.end()) {
+            throw new MalformedException("an edit of " + story + " does not apply");
+          }
+        });
+    return history;
   }
 
   public long batchBytes() {

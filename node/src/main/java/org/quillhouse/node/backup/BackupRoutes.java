@@ -40,11 +40,13 @@ public final class BackupRoutes implements Feature {
   public static final String SHARDS = "/api/backup/shards/";
 
   /// Takes a list of [Wanted]. Gives the backup format in four bytes, and then a [BackupEntry] in
-  /// that format for each of the first few. Only `?dated=true` gets a format that has times.
+  /// that format for each of the first few. Only `?dated=true` gets a format that has times. With
+  /// `small=true`, one of over 128 KiB is [BackupEntry#withheld].
   public static final String STORIES = "/api/backup/stories";
 
   private static final String CONTENT_TYPE = "application/octet-stream";
   private static final int SLICE_BYTES = 256 << 10;
+  private static final int SMALL_BYTES = 128 << 10;
   private static final int FULL_BYTES = 2 << 20;
   private static final long FULL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -169,6 +171,7 @@ public final class BackupRoutes implements Feature {
   private ApiResponse entries(ApiRequest request) throws InterruptedException, CoreBusyException {
     boolean isDated = request.query().getOrDefault("dated", List.of()).contains("true");
     int format = isDated ? Formats.BACKUP.newest() : BackupEntry.UNDATED;
+    boolean onlySmall = request.query().getOrDefault("small", List.of()).contains("true");
     var entries = new ArrayList<BackupEntry>();
     long bytes = 0;
     long startNanos = System.nanoTime();
@@ -186,6 +189,9 @@ public final class BackupRoutes implements Feature {
         }
         // It will be the first of the next request, and so the caller learns which story it is.
         break;
+      }
+      if (onlySmall && entries.getLast().batchBytes() > SMALL_BYTES) {
+        entries.add(BackupEntry.withheld(entries.removeLast().story()));
       }
       bytes += entries.getLast().sizeBytes(format);
       if (bytes >= FULL_BYTES || System.nanoTime() - startNanos >= FULL_NANOS) {

@@ -122,6 +122,33 @@ class LostSiteTest {
     }
   }
 
+  @Test
+  void aDeadFollowerIsMissedAfterEveryNodeHasRestartedUntilTheOperatorGivesItUp() {
+    try (var site = small().start()) {
+      Process follower = follow(site, dir.resolve("off-site"));
+      try {
+        awaitFollower(site);
+      } finally {
+        Launcher.kill(follower);
+      }
+      long diedMillis = System.currentTimeMillis();
+
+      site.nodes().forEach(site::restart);
+      site.awaitReady();
+
+      Eventually.eventually(() -> {
+        var deadMillis = (double) (System.currentTimeMillis() - diedMillis);
+        assertThat(site.metric(site.node("n1"), "quillhouse_backup_lag_millis"))
+            .isGreaterThanOrEqualTo(deadMillis);
+      });
+      assertThat(Launcher.run("status", "--dir=" + site.dir()).stdout())
+          .contains("The lag of backup");
+      ApiUser.command(site, "backup", "--unfollow");
+      Eventually.eventually(
+          () -> assertThat(site.metric(site.node("n2"), "quillhouse_backup_lag_millis")).isZero());
+    }
+  }
+
   static Process follow(LocalCluster site, Path folder) {
     return Launcher.start(
         Launcher.quillhouse(

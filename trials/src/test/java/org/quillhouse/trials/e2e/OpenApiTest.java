@@ -112,6 +112,7 @@ class OpenApiTest {
         Map.of("after", Map.of("run", 0, "writes", 0), "shards", List.of(0), "lagMillis", 0),
         200);
     call("get /api/backup/lag", "", 200);
+    call("post /api/backup/lag", Map.of("expected", false), 200);
     call("post /api/desk/part", Map.of(), 400);
     call("post /api/desk/has-list", Map.of("story", "verdict", "recordId", 1), 200);
     String back = "https://desk.example/sign-in";

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +36,15 @@ class SecondRestoreTest {
     }
   }
 
+  /// Each test's own restore leaves a line after that of the second cluster.
+  @AfterEach
+  void forgetTheThirdCluster() throws IOException {
+    for (String trail : List.of("backup.restored-into", "first/restored-into")) {
+      Files.write(dir.resolve(trail), Files.readAllLines(dir.resolve(trail)).subList(0, 1));
+    }
+    Files.deleteIfExists(dir.resolve("second/restored-into"));
+  }
+
   @Test
   void theLostClustersFolderGivesItsArchivingsAndItsReceiptKey() {
     try (var third = small().init()) {
@@ -52,13 +63,28 @@ class SecondRestoreTest {
   }
 
   @Test
-  void itsArchivingsAreRepeatedThoughItsFolderIsNotNamed() {
+  void unlessItIsNamedTheOperatorIsAskedWhetherThatWasARehearsal() {
     try (var third = small().init()) {
-      third.restore(backup()).orThrow();
+      CommandsTest.assertFails(
+          third.restore(backup()), "has archived budget", "--old-dir " + dir.resolve("second"));
 
-      assertThat(third.dir().resolve("archivings"))
-          .as("the archivings that were repeated")
-          .isNotEmptyDirectory();
+      third.restore(backup(), "--rehearsal=" + dir.resolve("second")).orThrow();
+
+      assertThat(third.dir().resolve("archivings")).doesNotExist();
+      assertThat(third.node("n1").data().resolve("orders.json")).content().doesNotContain("budget");
+    }
+  }
+
+  @Test
+  void aClusterIsMissedThoughANewOneHasItsFoldersName() throws IOException {
+    Path first = dir.resolve("first");
+    Path aside = Files.move(first, dir.resolve("aside"));
+    try (var third = small().in(first).init()) {
+      assertThat(third.restore(backup(), "--old-dir=" + dir.resolve("second")).stderr())
+          .contains("was not found in " + first);
+    } finally {
+      Files.move(first, dir.resolve("third"));
+      Files.move(aside, first);
     }
   }
 
@@ -66,7 +92,11 @@ class SecondRestoreTest {
   void anUnrelatedClustersReceiptKeysCountAsNone() throws IOException {
     Path keys = Files.writeString(dir.resolve("other.keys"), ReceiptKey.seeded(1, 1).spelled());
     try (var third = small().init()) {
-      assertThat(third.restore(backup(), "--receipt-keys=" + keys).stderr())
+      assertThat(
+              third
+                  .restore(
+                      backup(), "--receipt-keys=" + keys, "--rehearsal=" + dir.resolve("second"))
+                  .stderr())
           .as("what restore says of the keys")
           .contains("another cluster's", "only their own user's edits");
     }
