@@ -161,6 +161,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 - [A lone node showed a revoked admin its copies](bugs/access/a-lone-node-showed-a-revoked-admin-its-copies.md)
 - [A made-up list locked everybody out](bugs/access/a-made-up-list-locked-everybody-out.md)
+- [A new member could not return a restricted story](bugs/access/a-new-member-could-not-return-a-story.md)
 - [A removal's margin was less than a clock's slew](bugs/access/a-removals-margin-was-too-small.md)
 - [A removed user read later words](bugs/access/a-removed-user-read-later-words.md)
 - [A reporter blocked a kill](bugs/access/a-reporter-blocked-a-kill.md)

@@ -15,6 +15,7 @@ export class LostEdits {
   isReturning = false;
   /** Whether the cluster has saved other content under ids that this copy has. */
   differs = false;
+  hasShownRecords = false;
 
   readonly #user: string;
   readonly #history: History;
@@ -67,6 +68,24 @@ export class LostEdits {
       const more = shown.length > 0;
       this.#send({ kind: "showReceipts", subscriptionId: this.#subscriptionId, more, receipts });
     }
+  }
+
+  /**
+   * Answers a Fetch that comes before Live, from a node that would turn this laptop away. It names
+   * the access records that the cluster has lost.
+   */
+  showReceiptsOf(records: readonly Id[], all: readonly Receipt[]): void {
+    const authors = new Set(records.map(({ author }) => author));
+    const receipts = all
+      .filter(({ author }) => authors.has(author))
+      .slice(0, Protocol.RECEIPTS_PER_MESSAGE);
+    this.hasShownRecords = true;
+    this.#send({
+      kind: "showReceipts",
+      subscriptionId: this.#subscriptionId,
+      more: false,
+      receipts,
+    });
   }
 
   /** @param from where to begin, or nothing to go on */

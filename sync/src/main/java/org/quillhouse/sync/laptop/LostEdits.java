@@ -3,8 +3,10 @@ package org.quillhouse.sync.laptop;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Receipt;
 import org.quillhouse.sync.protocol.Request;
@@ -35,6 +37,7 @@ final class LostEdits {
 
   private boolean isReturning;
   private boolean differs;
+  private boolean hasShownRecords;
 
   LostEdits(String user, Supplier<History> history, int subscriptionId, Consumer<Request> send) {
     this.user = user;
@@ -88,6 +91,23 @@ final class LostEdits {
       send.accept(
           new Request.ShowReceipts(subscriptionId, to < shown.size(), shown.subList(from, to)));
     }
+  }
+
+  /// Answers a Fetch that comes before Live, from a node that would turn this laptop away. It names
+  /// the access records that the cluster has lost.
+  void showReceiptsOf(List<Id> records, List<Receipt> receipts) {
+    Set<Author> authors = records.stream().map(Id::author).collect(Collectors.toSet());
+    List<Receipt> shown =
+        receipts.stream()
+            .filter(it -> authors.contains(it.author()))
+            .limit(Protocol.RECEIPTS_PER_MESSAGE)
+            .toList();
+    hasShownRecords = true;
+    send.accept(new Request.ShowReceipts(subscriptionId, false, shown));
+  }
+
+  boolean hasShownRecords() {
+    return hasShownRecords;
   }
 
   /// @param from where to begin, or nothing to go on

@@ -365,6 +365,8 @@ final class Subscription implements NodeConnection.Stream {
         catchUpAtMillis = clock.nowMillis();
       }
       case Reply.Lacks lacks -> firstLacked = lacks.firstLacked();
+      case Reply.Fetch(_, var records) when editsTable == null && !lostEdits.hasShownRecords() ->
+          lostEdits.showReceiptsOf(records, localStory.stored().receipts());
       case Reply.Fetch(_, var from) -> lostEdits.onFetch(from);
       case Reply.Returned returned -> onReturned(returned);
       case Reply.Live(_, var authors) -> onLive(authors);

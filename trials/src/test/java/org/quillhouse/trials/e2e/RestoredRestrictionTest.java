@@ -2,11 +2,14 @@ package org.quillhouse.trials.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.laptop.Story;
 import org.quillhouse.trials.cluster.LocalCluster;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -54,6 +57,49 @@ class RestoredRestrictionTest {
                   .map(it -> it.get("user").asString() + " " + it.get("action").asString()))
           .contains("eve lost-list")
           .doesNotContain("eve share");
+    }
+  }
+
+  @Test
+  void oneWhoWasAddedSinceReturnsHerListAndHerWordsButOnlyAgainstReceipts(@TempDir Path dir)
+      throws IOException {
+    Path backup = dir.resolve("backup");
+    try (var old = small().in(dir.resolve("old")).start();
+        var desk = new SignOffFixture(old, dir)) {
+      ApiUser ana = editor(old, "ana");
+      ana.json("PUT", "/stories/source/text", "A source says so.");
+      ana.share("source", "{'users':{'ana':'manage'}}");
+      ApiUser.command(old, "backup", backup.toString());
+      ana.share("source", "{'users':{'ana':'manage','ben':'write'}}");
+      Story story = desk.laptopOf("ben", "reporter").open("source").join();
+      story.insert(story.length(), " It is Vera.");
+      SignOffFixture.awaitSaved(story);
+    }
+
+    Path noKeys = Files.createFile(dir.resolve("no.keys"));
+    try (var restored = small().init()) {
+      restored.restore(backup, "--receipt-keys=" + noKeys).orThrow();
+      restored.nodes().forEach(restored::start);
+      restored.awaitReady();
+      try (var desk = new SignOffFixture(restored, dir)) {
+        Story story = desk.laptopOf("ben", "reporter").open("source").join();
+
+        Eventually.eventually(() -> assertThat(story.whyClosed()).isPresent());
+        assertThat(editor(restored, "ben").status("/stories/source/text")).isEqualTo(404);
+      }
+    }
+
+    try (var restored = small().init()) {
+      restored.restore(backup).orThrow();
+      restored.nodes().forEach(restored::start);
+      restored.awaitReady();
+      try (var desk = new SignOffFixture(restored, dir)) {
+        desk.laptopOf("ben", "reporter");
+
+        Eventually.eventually(() ->
+            assertThat(editor(restored, "ben").send("GET", "/stories/source/text", "").body())
+                .isEqualTo("A source says so. It is Vera."));
+      }
     }
   }
 

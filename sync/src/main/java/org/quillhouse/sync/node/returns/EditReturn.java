@@ -9,6 +9,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.EditLists;
+import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.replica.StoryReplica;
 import org.quillhouse.sync.protocol.Protocol;
@@ -248,7 +249,9 @@ public final class EditReturn {
   }
 
   private boolean isAnothersLostEdit(Edit edit) {
-    return !edit.author().user().equals(laptop.user()) && edit.end() > replica.count(edit.author());
+    return !edit.author().user().equals(laptop.user())
+        && !AccessRecord.isOne(edit)
+        && edit.end() > replica.count(edit.author());
   }
 
   /// Opens a card in the editor, since the lost words may have been written again meanwhile. It is

@@ -357,6 +357,9 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   @Override
   public void onRequest(Request.OnSubscription request, int bytes) {
+    if (access != null && access.takeIfOfLostList(request)) {
+      return;
+    }
     hasOffered |= request instanceof Request.Offer;
     if (access != null && (request instanceof Request.Offer || request instanceof Request.Return)) {
       // Earlier edits go first if they can, so that later ones do not keep putting them off.
@@ -585,6 +588,9 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   @Override
   void onClosed() {
+    if (access != null) {
+      access.release();
+    }
     session.release(versionBytes + tableBytes + verifiedBytes);
     if (returning != null) {
       returning.release();
@@ -655,7 +661,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
       throw new MalformedException("a return came before the catch-up ended");
     }
     if (returning == null) {
-      returning = new ReturningLaptop(this, session, story, context);
+      returning = new ReturningLaptop(this, session, story, context, this::send);
     }
     return returning.edits();
   }

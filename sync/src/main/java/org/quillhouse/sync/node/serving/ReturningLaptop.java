@@ -1,6 +1,7 @@
 package org.quillhouse.sync.node.serving;
 
 import java.util.List;
+import java.util.function.Consumer;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.replica.SenderChecksums;
 import org.quillhouse.sync.node.returns.EditReturn;
@@ -15,13 +16,16 @@ final class ReturningLaptop implements EditReturn.Laptop {
   private final LaptopSubscriber subscriber;
   private final LaptopSubscriber.LaptopCaller session;
   private final ServedStory story;
+  private final Consumer<Reply> replies;
   private long keptBytes;
 
   ReturningLaptop(
       LaptopSubscriber subscriber,
       LaptopSubscriber.LaptopCaller session,
       ServedStory story,
-      NodeContext context) {
+      NodeContext context,
+      Consumer<Reply> replies) {
+    this.replies = replies;
     this.subscriber = subscriber;
     this.session = session;
     this.story = story;
@@ -48,7 +52,7 @@ final class ReturningLaptop implements EditReturn.Laptop {
 
   @Override
   public void send(Reply reply) {
-    subscriber.send(reply);
+    replies.accept(reply);
   }
 
   @Override

@@ -2,6 +2,7 @@ package org.quillhouse.sync.node.serving;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.AccessRecord;
@@ -10,6 +11,8 @@ import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.env.OpenRecorder;
+import org.quillhouse.sync.protocol.Protocol;
+import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.text.edit.Author;
 
 /// Applies a story's access list to one laptop's subscription (R20). It decides when the
@@ -33,6 +36,7 @@ final class SubscriptionAccess {
   private AccessLevel level;
   private boolean isRestricted;
   private boolean isAdmitted;
+  private @Nullable LostListReturn lostList;
   private long neededAsOfMillis = NOTHING;
 
   SubscriptionAccess(
@@ -92,7 +96,7 @@ final class SubscriptionAccess {
   void admit(Runnable serve) {
     StoryAccess access = records.applied();
     if (access.levelOf(session.pass(), held) == AccessLevel.NONE) {
-      turnAway(access);
+      askForLostListOrTurnAway(access);
       return;
     }
     level = access.levelOf(session.pass(), held);
@@ -123,6 +127,35 @@ final class SubscriptionAccess {
     StoryAccess access = records.applied();
     if (access.levelOf(session.pass(), held) != level || access.isRestricted() != isRestricted) {
       laptop.reopen();
+    }
+  }
+
+  /// Returns whether the request is part of a [LostListReturn].
+  boolean takeIfOfLostList(Request.OnSubscription request) {
+    return lostList != null && lostList.take(request);
+  }
+
+  void release() {
+    if (lostList != null) {
+      lostList.release();
+    }
+  }
+
+  /// If a returned record admits the user, [#recheck] has the subscription opened again.
+  private void askForLostListOrTurnAway(StoryAccess access) {
+    List<Author> lost =
+        held.stream()
+            .filter(access::lacks)
+            .limit(Protocol.RECEIPTS_PER_MESSAGE)
+            .map(id -> new Author(Names.ACCESS_USER, id))
+            .toList();
+    if (lost.isEmpty() || !context.mayHaveLostEdits() || laptop.isStandby()) {
+      turnAway(access);
+    } else {
+      lostList =
+          new LostListReturn(
+              laptop, session, story, context, lost, () -> turnAway(records.applied()));
+      lostList.begin();
     }
   }
 
