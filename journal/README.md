@@ -615,6 +615,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [An empty disk vouched for a revoked admin](bugs/wire-scripts-and-backups/an-empty-disk-vouched-for-a-revoked-admin.md)
 - [One hour's embargoes could grow until they stopped the feed](bugs/wire-scripts-and-backups/an-hours-embargoes-had-no-bound.md)
 - [An interrupted `archive --again` sent people to a story that did not exist](bugs/wire-scripts-and-backups/an-interrupted-archive-named-a-missing-story.md)
+- [An old follower cut off a folder's newer parts](bugs/wire-scripts-and-backups/an-old-follower-cut-off-newer-parts.md)
 - [A kill from an earlier build made the whole feed answer 500](bugs/wire-scripts-and-backups/an-old-kill-broke-the-feed.md)
 - [A kill from an earlier build withdrew a release that customers had](bugs/wire-scripts-and-backups/an-old-kill-withdrew-what-had-gone-out.md)
 - [A PUT left an old link on new words](bugs/wire-scripts-and-backups/an-old-link-on-new-words.md)
@@ -623,6 +624,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A PUT that overlapped its own repeat got 500](bugs/wire-scripts-and-backups/an-overlapping-put-got-500.md)
 - [`archive` abandoned a successor in which people had saved words](bugs/wire-scripts-and-backups/archive-abandoned-saved-words.md)
 - [`archive --again` dropped an embargo](bugs/wire-scripts-and-backups/archive-again-dropped-an-embargo.md)
+- [`archive` ran out at 1,000 stories](bugs/wire-scripts-and-backups/archive-ran-out.md)
 - [Archiving can open a restricted story](bugs/wire-scripts-and-backups/archiving-opens-a-restricted-story.md)
 - [A backup exited with 0 and lacked every archiving](bugs/wire-scripts-and-backups/backup-lacked-every-archiving.md)
 - [A backup could leave a gap in the feed](bugs/wire-scripts-and-backups/backup-left-a-gap-in-the-feed.md)
@@ -678,5 +680,6 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [`token` did not give an old folder its id](bugs/wire-scripts-and-backups/token-did-not-write-an-old-folders-id.md)
 - [Two more kinds of abandoned write landed late](bugs/wire-scripts-and-backups/two-more-abandoned-writes-landed.md)
 - [Copies of votes could outgrow the bound on a story's sign-offs](bugs/wire-scripts-and-backups/votes-outgrew-a-storys-sign-offs.md)
+- [The words before a large paste could have no receipt](bugs/wire-scripts-and-backups/words-before-a-paste-had-no-receipt.md)
 - [After sign-offs had crossed, the desk showed the wrong state](bugs/wire-scripts-and-backups/wrong-state-after-crossed-sign-offs.md)
 - [A buyer of zh-Hant got no zh-Hant-TW](bugs/wire-scripts-and-backups/zh-hant-left-out-zh-hant-tw.md)

@@ -66,8 +66,7 @@ The tests caught three planted bugs: no comparison of the tag, none of the secon
 A return is as slow as its history is deep. R6 lets an edit in only once what it needs of others is saved, so each
 turn between typists costs one save. An hour of a crowded story would take minutes, and that was not measured.
 
-One gap is left. A laptop whose line breaks inside a large transaction may have no receipt for that author's
-edits just before it, until it next connects. After a restore in between, those wait for any other laptop.
+A line that broke inside a large transaction left one gap, [since closed](../bugs/wire-scripts-and-backups/words-before-a-paste-had-no-receipt.md).
 
 ## Wrong guesses
 

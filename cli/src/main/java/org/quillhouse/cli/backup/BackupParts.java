@@ -78,6 +78,10 @@ record BackupParts(FileChannel file) {
     }
   }
 
+  int formatOfFirst() throws IOException {
+    return BackupReader.formatOf(new FileRange(file, Long.BYTES, endOfFirst()));
+  }
+
   private Optional<Long> endOf(long at, long limit) throws IOException {
     long room = limit - at - Long.BYTES;
     if (room <= 0) {

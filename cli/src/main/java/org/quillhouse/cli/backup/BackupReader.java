@@ -65,6 +65,13 @@ final class BackupReader {
     }
   }
 
+  /// The format that a backup names. It closes the stream.
+  static int formatOf(InputStream source) throws IOException {
+    try (var in = new DataInputStream(new GZIPInputStream(source))) {
+      return formatIn(in);
+    }
+  }
+
   private static Summary readEnd(DataInputStream in, long stories) throws IOException {
     try {
       var origin = new BackupOrigin(in.readLong(), in.readLong(), Path.of(in.readUTF()));

@@ -20,6 +20,7 @@ import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.config.DurableFiles;
+import org.quillhouse.sync.Formats;
 import org.quillhouse.text.Checksum;
 
 /// The folder that `backup --follow` keeps. All of it is one file of [BackupParts].
@@ -101,7 +102,7 @@ final class FollowedFolder implements AutoCloseable {
 
   /// Returns once the changes are durable. If it fails, the folder is as it was.
   void append(BackupParts.Content changes) throws IOException, InterruptedException {
-    Contents before = Objects.requireNonNull(contents);
+    Contents before = inNewestFormat(Objects.requireNonNull(contents));
     long end = before.parts().write(before.end(), changes);
     contents = before.withLaterParts();
     if (contents.end() != end) {
@@ -145,6 +146,16 @@ final class FollowedFolder implements AutoCloseable {
       contents.parts().file().close();
     }
     lock.close();
+  }
+
+  /// An older release goes by the first part's format, and would cut newer parts off as damage.
+  private Contents inNewestFormat(Contents found) throws IOException, InterruptedException {
+    if (found.parts().formatOfFirst() == Formats.BACKUP.newest()) {
+      return found;
+    }
+    Contents draft = draft(writer -> merge(found.parts().file(), found.end(), writer));
+    adopt(draft);
+    return draft;
   }
 
   private static void merge(FileChannel file, long bytes, BackupWriter writer) throws IOException {

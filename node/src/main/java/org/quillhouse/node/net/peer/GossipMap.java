@@ -26,6 +26,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.ChecksummedJson;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
 import org.slf4j.Logger;
@@ -150,6 +151,11 @@ public final class GossipMap {
       }
     });
     return found;
+  }
+
+  /// Whether the map takes half of the one message that must carry it. O(entries).
+  public boolean isHalfFull() {
+    return gossipOf(Map.copyOf(entries)).length > Protocol.MAX_NODE_MESSAGE_BYTES / 2;
   }
 
   /// Applies `order`, and waits for no disk.
