@@ -7,5 +7,6 @@
 **Cause.** The lag was only in memory, and began only after the first copy.
 
 **Fix.** A follower begins with an order, which nodes bring up to date once a minute. So after a restart the lag can be a minute too high. `backup --unfollow` ends it.
+Our first try counted the lag from the follower's start, which claimed a copy that did not exist yet. `LostSiteTest` caught that.
 
 **Tests.** `LostSiteTest.aDeadFollowerIsMissed…`.

@@ -123,7 +123,7 @@ public final class FollowRoutes implements Feature {
       throw HttpProblem.badRequest(
           "A poll has a cursor in `after`, and shards' numbers in `shards`.");
     }
-    follower.onPoll(core.epochMillis() - Math.max(0, poll.lagMillis()));
+    follower.onPoll(poll.lagMillis(), core.epochMillis());
     boolean wantsEach = request.query().getOrDefault("each", List.of()).contains("true");
     long rebuild = rebuilds.latest();
     BackupRoutes.requireRepaired(rebuilds, rebuild);
