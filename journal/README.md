@@ -601,6 +601,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A slow handshake made an old PUT look new](bugs/wire-scripts-and-backups/a-slow-handshake-made-an-old-put-new.md)
 - [A node that was only slow refused honest edits](bugs/wire-scripts-and-backups/a-slow-node-refused-honest-edits.md)
 - [A story that was archived twice lost its wire items](bugs/wire-scripts-and-backups/a-successor-lost-its-wire-items.md)
+- [A successor of a story with a lost list admitted nobody](bugs/wire-scripts-and-backups/a-successor-of-stand-ins-admitted-nobody.md)
 - [A tab in a slug made NewsML-G2 invalid](bugs/wire-scripts-and-backups/a-tab-made-newsml-invalid.md)
 - [A takeover cost a slow customer a correction](bugs/wire-scripts-and-backups/a-takeover-cost-a-customer-a-correction.md)
 - [A deliverer that woke from a pause pushed old revisions](bugs/wire-scripts-and-backups/a-woken-deliverer-pushed-old-revisions.md)

@@ -68,6 +68,33 @@ async function backUpAndGoOn() {
   return { machine, startBen };
 }
 
+test("somebody who was added to a story since the backup brings back its list and her words", async () => {
+  const share = async (users: Record<string, string>) => {
+    const path = `${url}/api/stories/${story}/access`;
+    const authorization = `Bearer ${tokens.robot}`;
+    const tag = (await fetch(path, { headers: { authorization } })).headers.get("etag") ?? "";
+    const headers = { authorization, "if-match": tag };
+    return (await fetch(path, { method: "PUT", headers, body: JSON.stringify({ users }) })).status;
+  };
+  await putAsScript(story, "Source: .");
+  await expect.poll(() => share({ robot: "manage" })).toBe(200);
+  await desk.backUp();
+  await expect.poll(() => share({ robot: "manage", ana: "write" })).toBe(200);
+  const machine = await Machine.start();
+  const ana = await openAsAna(machine);
+  await ana.shows("Source: .");
+  await ana.caretAfter("Source: ");
+  await ana.type("Vera");
+  await ana.says("Saved");
+  await ana.page.close();
+
+  await restore();
+  const back = await openAsAna(machine);
+
+  await expectSaved(story, "Source: Vera.");
+  await back.says("Saved");
+});
+
 test("a browser and a Java laptop bring back words whose writers never return", async () => {
   const { machine } = await backUpAndGoOn();
   const [onlyRead, readInJava] = [`${story}-a`, `${story}-b`];

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.EmbargoTime;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.AccessList;
 import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.sync.node.access.AccessRecord;
@@ -133,9 +134,9 @@ record SuccessorText(
     var draft = new Replica();
     var edits = new ArrayList<Edit>();
     if (!access.isEmpty()) {
-      List<AccessList> lists = access.stream().flatMap(it -> it.lists().stream()).toList();
       edits.add(
-          new AccessRecord(author.nonce(), author.user(), 1000 * epochSeconds, List.of(), 0, lists)
+          new AccessRecord(
+                  author.nonce(), author.user(), 1000 * epochSeconds, List.of(), 0, lists())
               .asCopy(author.user()));
       draft.apply(edits.getLast());
     }
@@ -159,5 +160,22 @@ record SuccessorText(
     var formatter = new Formatter(draft, author, epochSeconds);
     spans.forEach(span -> edits.add(formatter.mark(Restyle.giving(span))));
     return edits;
+  }
+
+  /// The stand-ins for one lost record count as one list, which has all their users.
+  private List<AccessList> lists() {
+    var lists = new ArrayList<AccessList>();
+    var standIns = new TreeMap<Long, Map<String, AccessLevel>>();
+    for (AccessRecord record : access) {
+      for (AccessList list : record.lists()) {
+        if (record.standsFor() == 0) {
+          lists.add(list);
+        } else {
+          standIns.computeIfAbsent(record.standsFor(), _ -> new TreeMap<>()).putAll(list.users());
+        }
+      }
+    }
+    standIns.values().forEach(users -> lists.add(new AccessList(users, Map.of())));
+    return lists;
   }
 }

@@ -206,6 +206,20 @@ final class ArchivingOracleTest {
     }
   }
 
+  @Test
+  void allWhoStandInForOneLostListMayWriteInTheSuccessor() throws Exception {
+    type();
+    cluster.story(ORIGIN).apply(AccessRecord.standIn(1, "ana", 0, 9).asEdit());
+    cluster.story(ORIGIN).apply(AccessRecord.standIn(2, "ben", 0, 9).asEdit());
+
+    String next = archive(() -> {}, false);
+
+    assertThat(StoryAccess.in(next, cluster.story(next)).standing())
+        .flatMap(AccessRecord::lists)
+        .containsExactly(
+            new AccessList(Map.of("ana", AccessLevel.WRITE, "ben", AccessLevel.WRITE), Map.of()));
+  }
+
   private String archive(Runnable meanwhile, boolean again)
       throws IOException, InterruptedException {
     return new Archiver(new Target(meanwhile), cluster.records())
