@@ -565,9 +565,11 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A customer fetched items as its desk was dropped, and never got their kills](bugs/wire-scripts-and-backups/a-dropped-desk-lost-its-kills.md)
 - [A node that started with a fast clock broke an embargo](bugs/wire-scripts-and-backups/a-fast-clock-broke-an-embargo.md)
 - [A story's first PUT showed as an empty story](bugs/wire-scripts-and-backups/a-first-put-showed-as-an-empty-story.md)
+- [After a restart, a former buyer never got a correction](bugs/wire-scripts-and-backups/a-former-buyer-lost-a-correction.md)
 - [With many delayed items, the feed withheld kills from healthy shards](bugs/wire-scripts-and-backups/a-full-cursor-withheld-kills.md)
 - [A story with too many sign-offs refused kills](bugs/wire-scripts-and-backups/a-full-story-refused-kills.md)
 - [A held-up request brought back an old purchase](bugs/wire-scripts-and-backups/a-held-up-request-brought-back-a-purchase.md)
+- [A hold waited behind words that could not be permitted](bugs/wire-scripts-and-backups/a-hold-waited-behind-delayed-words.md)
 - [A former buyer got a hold, and never its lifting](bugs/wire-scripts-and-backups/a-hold-was-never-lifted-for-a-former-buyer.md)
 - [After a restore, a kill missed a customer who had the item](bugs/wire-scripts-and-backups/a-kill-after-a-restore-missed-a-buyer.md)
 - [It took a request to find that homes had stalled](bugs/wire-scripts-and-backups/a-kill-found-out-about-a-stall.md)
@@ -597,6 +599,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [After a restore, a refused sign-off went out, and one that had gone out was called withdrawn](bugs/wire-scripts-and-backups/a-restore-lost-the-votes.md)
 - [After an outage, a kill that was sent again got 503 for good](bugs/wire-scripts-and-backups/a-retried-kill-got-503-for-good.md)
 - [A script stripped a replaced figure](bugs/wire-scripts-and-backups/a-script-stripped-a-figure.md)
+- [A disk that returned undid a later `customer set`](bugs/wire-scripts-and-backups/a-returned-disk-undid-customer-set.md)
 - [One poll at a node with a slow clock made the feed miss an item for good](bugs/wire-scripts-and-backups/a-slow-clock-lost-a-delayed-item.md)
 - [A slow handshake made an old PUT look new](bugs/wire-scripts-and-backups/a-slow-handshake-made-an-old-put-new.md)
 - [A node that was only slow refused honest edits](bugs/wire-scripts-and-backups/a-slow-node-refused-honest-edits.md)
@@ -626,6 +629,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [`archive` abandoned a successor in which people had saved words](bugs/wire-scripts-and-backups/archive-abandoned-saved-words.md)
 - [`archive --again` dropped an embargo](bugs/wire-scripts-and-backups/archive-again-dropped-an-embargo.md)
 - [`archive` ran out at 1,000 stories](bugs/wire-scripts-and-backups/archive-ran-out.md)
+- [After the upgrade, a release was pushed again after its hold](bugs/wire-scripts-and-backups/an-upgrade-pushed-held-words-again.md)
 - [Archiving can open a restricted story](bugs/wire-scripts-and-backups/archiving-opens-a-restricted-story.md)
 - [A backup exited with 0 and lacked every archiving](bugs/wire-scripts-and-backups/backup-lacked-every-archiving.md)
 - [A backup could leave a gap in the feed](bugs/wire-scripts-and-backups/backup-left-a-gap-in-the-feed.md)
@@ -659,6 +663,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [After a rebuild, one story that did not load kept the whole wire closed](bugs/wire-scripts-and-backups/one-story-kept-the-wire-closed.md)
 - [Three things that the operations guide said were not so](bugs/wire-scripts-and-backups/operations-guide-was-untrue.md)
 - [A new customer got words, and never their hold](bugs/wire-scripts-and-backups/recent-words-came-without-their-hold.md)
+- [A kill that a customer did not take stopped all its words](bugs/wire-scripts-and-backups/refused-kills-starved-all-words.md)
 - [A PUT of the headline, or one that got 412, changed the text](bugs/wire-scripts-and-backups/refused-put-changed-the-text.md)
 - [The release after a late hold had a lower revision than older words](bugs/wire-scripts-and-backups/release-after-late-hold-ignored.md)
 - [`restore` guessed which earlier clusters were real](bugs/wire-scripts-and-backups/restore-guessed-at-earlier-clusters.md)

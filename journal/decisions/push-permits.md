@@ -34,12 +34,13 @@ Revisions from before a restore or a rebuild count as claimed. What remains is [
 - One saved statement of about 75 bytes for each pushed revision, and one more internal story for each story that is pushed. A push waits for that write.
 - The next revision of an item that another run has posted waits 2.5 s, even a kill. Posting the kill at once, and again afterwards, would let old words land between the two.
 - After a restore or a rebuild, a customer that was behind gets only the last of an item's older revisions, since claims may be lost.
-- Revisions that 0.2.0 posted have no claims. If the feed repeats those, as after a deliverer of 0.2.0 was killed, they can come again from the first.
+- The same goes for revisions from 0.2.0, which saved no claims.
 
 ## Which revisions may be left out
 
 One page left out only killed words, and another "overtaken" ones too. We keep the stronger promise: a takeover posts every revision that a customer lacks, in order, though a later one is waiting.
 It skips one only if the customer has had it. That leaves a revision that the customer keeps refusing. It cannot be both delivered and followed in order by its correction, and the correction matters more.
+Likewise a hold matters more than the words that it holds, if those must wait for the customers' records.
 
 ## A wrong guess
 

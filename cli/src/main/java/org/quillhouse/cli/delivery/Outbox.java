@@ -11,7 +11,8 @@ import java.util.TreeSet;
 import org.quillhouse.node.signoff.FeedRoutes.Push;
 
 /// What one customer is owed, and which of it is to be tried next. Each item's revisions go one at
-/// a time and in order, and no item waits long for another. Holds and kills go first.
+/// a time and in order, and no item waits long for another. A hold or a kill goes first, but its
+/// retries take turns with words.
 ///
 /// It does no I/O and reads no clock. For one thread at a time. Choosing costs O(items).
 final class Outbox {
@@ -46,6 +47,9 @@ final class Outbox {
     /// Whether its last failure was the customer's as a whole.
     boolean awaitsCustomer;
 
+    /// Whether it has had an attempt since it last got or lost a revision.
+    boolean isTried;
+
     Item(long nowMillis) {
       owedSinceMillis = nowMillis;
       dueMillis = nowMillis;
@@ -62,6 +66,7 @@ final class Outbox {
   private final SequencedMap<String, Long> underWay = new LinkedHashMap<>();
 
   private long taken;
+  private boolean wasLastOfWords = true;
   private long quietUntilMillis = Long.MIN_VALUE;
 
   /// A customer that is away gets one retry at a time, however much it is owed.
@@ -69,7 +74,7 @@ final class Outbox {
 
   void add(Push push, long nowMillis) {
     Item item = byUri.computeIfAbsent(push.uri(), _ -> new Item(nowMillis));
-    item.revisions.add(push);
+    item.isTried &= !item.revisions.add(push);
     item.listedMillis = nowMillis;
   }
 
@@ -94,8 +99,13 @@ final class Outbox {
     Optional<Item> next =
         byUri.values().stream()
             .filter(it -> isDue(it, nowMillis))
-            .min(Comparator.comparing(Item::endsWithWords).thenComparingInt(it -> it.failures));
+            .min(
+                Comparator.comparing((Item it) -> it.isTried || it.endsWithWords())
+                    .thenComparing(it -> it.endsWithWords() == wasLastOfWords)
+                    .thenComparingLong(it -> it.dueMillis));
     next.ifPresent(item -> {
+      item.isTried = true;
+      wasLastOfWords = item.endsWithWords();
       underWay.put(item.revisions.getFirst().uri(), nowMillis);
       if (item.awaitsCustomer) {
         nextRetryMillis = nowMillis + pauseMillisAfter(item.failures) / 2;
@@ -125,11 +135,11 @@ final class Outbox {
         item.awaitsCustomer = it.fault() != Outcome.Fault.REFUSED && !tookOthers;
         item.refusals += item.awaitsCustomer ? 0 : 1;
         item.takenAtLastFailure = taken;
-        item.dueMillis = nowMillis + pauseMillisAfter(++item.failures);
-        quietUntilMillis =
-            Math.max(
-                quietUntilMillis,
-                nowMillis + Math.min(it.retryAfterMillis(), LONGEST_RETRY_MILLIS));
+        long askedMillis = Math.min(it.retryAfterMillis(), LONGEST_RETRY_MILLIS);
+        item.dueMillis = nowMillis + Math.max(askedMillis, pauseMillisAfter(++item.failures));
+        if (item.awaitsCustomer) {
+          quietUntilMillis = Math.max(quietUntilMillis, nowMillis + askedMillis);
+        }
       }
     }
   }
@@ -144,6 +154,7 @@ final class Outbox {
   private void remove(Push push, Item item) {
     item.revisions.remove(push);
     item.failures = 0;
+    item.isTried = false;
     item.refusals = 0;
     item.awaitsCustomer = false;
     if (item.revisions.isEmpty()) {

@@ -13,6 +13,8 @@ final class PostedItem {
   /// A rival's permit has then run out, and what it had sent has had a moment to arrive.
   private static final long RIVAL_MILLIS = PushPermit.VALID_MILLIS + 500;
 
+  private static final long HOLD_WAIT_MILLIS = 5_000;
+
   private record Last(Push push, boolean isTaken) {}
 
   private record Claimed(String id, long atMillis) {}
@@ -57,8 +59,14 @@ final class PostedItem {
       String customer, Outbox.Attempt attempt, PushPermit permit, long nowMillis) {
     Push push = attempt.push();
     if (!permit.targets().containsKey(customer)) {
+      // Records that are out of reach permit no words, but a hold must not wait behind those.
+      boolean holdsUpAHold =
+          permit.overtaken().contains(customer)
+              && nowMillis - attempt.listedMillis() >= HOLD_WAIT_MILLIS;
       return Optional.of(
-          permit.isFinal() ? new Outcome.LeftOut() : new Outcome.NotYet(PushPermit.VALID_MILLIS));
+          permit.isFinal() || holdsUpAHold
+              ? new Outcome.LeftOut()
+              : new Outcome.NotYet(PushPermit.VALID_MILLIS));
     } else if (isPast(customer, push)
         || (attempt.givesWay() && permit.overtaken().contains(customer))) {
       return Optional.of(new Outcome.LeftOut());

@@ -7,7 +7,7 @@ import java.util.Set;
 /// nothing more of that post once [#VALID_MILLIS] have passed since it asked.
 ///
 /// @param targets by the customers' names
-/// @param overtaken those of them that are owed a later revision too
+/// @param overtaken the customers who can be posted a later revision
 /// @param unclaimed those who are owed it, and must ask again as [Claim#ready]
 /// @param isFinal whether all other customers are to go without it. Otherwise they must ask again.
 /// @param rivalRevision the highest earlier one that another deliverer has claimed, or 0. That

@@ -1,5 +1,6 @@
 package org.quillhouse.node.delivery;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +10,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.orders.Rebuilds;
@@ -16,9 +18,9 @@ import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.node.signoff.customer.CustomerRecords;
 import org.quillhouse.node.signoff.customer.Entitlement;
 import org.quillhouse.node.signoff.feed.Feed;
-import org.quillhouse.node.signoff.feed.Readership;
 import org.quillhouse.node.signoff.feed.SignOffStore;
 import org.quillhouse.node.signoff.item.Fate;
+import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.sync.Names;
 
@@ -27,9 +29,9 @@ import org.quillhouse.sync.Names;
 /// revisions of one item, at least one sees the other's claim, whoever has the turn.
 ///
 /// A customer is not posted a revision if it may have been posted a later one: one that was claimed
-/// for it by anybody who is not asking now, or whose claim a loss may have taken. A revision is
-/// claimed for a customer only once that is owed no earlier one, so a takeover costs it none. For
-/// any thread.
+/// for it by anybody who is not asking now, or that is older than a loss or than claims. A revision
+/// is claimed for a customer only once that is owed no earlier one, so a takeover costs it none.
+/// For any thread.
 public record PushPermits(SignOffStore store, Feed feed) {
   /// @param customers is read after the story, by when a node that was away has heard of any
   ///   records
@@ -48,62 +50,80 @@ public record PushPermits(SignOffStore store, Feed feed) {
     }
     CustomerRecords records = customers.run();
     var entitlement = Entitlement.to(id, signOffs);
-    var owed = new ArrayList<>(records.pushed());
-    owed.removeIf(it -> records.shareOf(it.terms().name(), entitlement) != Readership.Share.GIVEN);
-
+    var owed = new ArrayList<>(records.pushedWith(entitlement));
     List<SavedClaim> own =
         claims.stream().filter(it -> it.memory() == claim.memory() && it.id().equals(id)).toList();
-    List<String> unclaimed =
-        owed.stream().filter(it -> !isClaimedFor(it, own)).map(it -> it.terms().name()).toList();
-    Predicate<String> isReady =
-        it -> entitlement.signOff().revision() == 1 || claim.ready().contains(it);
-    if (unclaimed.stream().anyMatch(isReady)) {
-      List<String> names =
-          unclaimed.stream().filter(own.isEmpty() ? isReady.negate() : isReady).toList();
-      feed.statementsInReach()
-          .enter(
-              stored,
-              new SavedClaim(id, claim.deliverer(), claim.memory(), own.isEmpty(), names).encode());
+    Set<String> unclaimed = namesOf(owed.stream().filter(it -> !isClaimedFor(it, own)));
+    List<String> ready =
+        unclaimed.stream()
+            .filter(it -> entitlement.signOff().revision() == 1 || claim.ready().contains(it))
+            .toList();
+    if (!ready.isEmpty()) {
+      List<String> behind =
+          namesOf(records.pushed().stream().filter(entitlement::hasIncluded)).stream()
+              .filter(it -> !ready.contains(it))
+              .toList();
+      var next =
+          new SavedClaim(
+              id, claim.deliverer(), claim.memory(), own.isEmpty(), own.isEmpty() ? behind : ready);
+      feed.statementsInReach().enter(stored, next.encode());
       return grant(claim, () -> records);
     }
     owed.removeIf(it -> !isClaimedFor(it, own));
-
-    Map<String, List<SavedClaim>> othersById =
-        claims.stream()
-            .filter(it -> it.memory() != claim.memory())
-            .collect(Collectors.groupingBy(SavedClaim::id));
-    Rebuilds.Loss loss = store.lastLossOf(claim.story());
-    var overtaken = new TreeSet<String>();
-    for (String later : signOffs.outAfter(id)) {
-      if (owed.isEmpty()) {
-        break;
-      }
-      boolean mayBeLost = signOffs.find(later).orElseThrow().cameBefore(loss);
-      Predicate<Customer> isPassed =
-          it -> mayBeLost || isClaimedFor(it, othersById.getOrDefault(later, List.of()));
-      if (owed.stream().anyMatch(isPassed)) {
-        owed.removeIf(isPassed.and(Entitlement.to(later, signOffs)::hasIncluded));
-      }
-      if (!owed.stream().allMatch(it -> overtaken.contains(it.terms().name()))) {
-        owed.stream()
-            .filter(Entitlement.to(later, signOffs)::includes)
-            .forEach(it -> overtaken.add(it.terms().name()));
-      }
-    }
+    removePassed(owed, claim, claims, signOffs);
 
     var targets = new TreeMap<String, PushPermit.Target>();
     owed.forEach(it ->
         targets.put(
             it.terms().name(),
             new PushPermit.Target(it.terms().push(), it.terms().format(), it.secret())));
-    overtaken.retainAll(targets.keySet());
     int rivalRevision =
         claims.stream()
             .filter(it -> it.deliverer() != claim.deliverer())
             .mapToInt(it -> signOffs.revisionIfBefore(id, it.id()))
             .reduce(0, Math::max);
     return new PushPermit(
-        targets, overtaken, Set.copyOf(unclaimed), records.isConfirmed(), rivalRevision);
+        targets,
+        overtakenFor(id, signOffs, records),
+        unclaimed,
+        records.isConfirmed(),
+        rivalRevision);
+  }
+
+  /// Takes out those who may have been posted a later revision.
+  private void removePassed(
+      List<Customer> owed, PushPermit.Claim claim, List<SavedClaim> claims, SignOffs signOffs) {
+    Map<String, List<SavedClaim>> othersById =
+        claims.stream()
+            .filter(it -> it.memory() != claim.memory())
+            .collect(Collectors.groupingBy(SavedClaim::id));
+    Rebuilds.Loss loss = store.lastLossOf(claim.story());
+    for (String id : signOffs.outAfter(claim.id())) {
+      if (owed.isEmpty()) {
+        return;
+      }
+      SignOffRecord later = signOffs.find(id).orElseThrow();
+      if (later.cameBefore(loss) || later.cameBeforeClaims()) {
+        owed.removeIf(Entitlement.to(id, signOffs)::includes);
+      }
+      List<SavedClaim> others = othersById.getOrDefault(id, List.of());
+      Predicate<Customer> isClaimed = it -> isClaimedFor(it, others);
+      if (owed.stream().anyMatch(isClaimed)) {
+        owed.removeIf(isClaimed.and(Entitlement.to(id, signOffs)::hasIncluded));
+      }
+    }
+  }
+
+  /// Those who can be given a later revision now. Whoever gets any amendment gets the last.
+  private static Set<String> overtakenFor(String id, SignOffs signOffs, CustomerRecords records) {
+    return namesOf(
+        signOffs
+            .standingAfter(id, Instant.MAX)
+            .flatMap(it -> records.pushedWith(Entitlement.to(it.id(), signOffs)).stream()));
+  }
+
+  private static Set<String> namesOf(Stream<Customer> customers) {
+    return customers.map(it -> it.terms().name()).collect(Collectors.toCollection(TreeSet::new));
   }
 
   private static boolean isClaimedFor(Customer customer, List<SavedClaim> claims) {

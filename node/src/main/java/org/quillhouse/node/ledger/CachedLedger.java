@@ -18,6 +18,7 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.orders.AdminWriteQuorum;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.ledger.Ledger;
 import org.slf4j.Logger;
@@ -44,6 +45,7 @@ public final class CachedLedger<T> {
   private final Path file;
   private final Ledgers ledgers;
   private final AdminWriteQuorum quorum;
+  private final Rebuilds rebuilds;
   private final Function<List<String>, T> meaning;
   private final AtomicBoolean isRefreshing = new AtomicBoolean();
   private final AtomicReference<Known<T>> known;
@@ -53,11 +55,12 @@ public final class CachedLedger<T> {
   public CachedLedger(
       String name,
       Ledgers ledgers,
-      AdminWriteQuorum quorum,
+      Rebuilds rebuilds,
       Path data,
       Function<List<String>, T> meaning) {
     this.ledgers = ledgers;
-    this.quorum = quorum;
+    this.rebuilds = rebuilds;
+    quorum = rebuilds.quorum();
     this.meaning = meaning;
     story = PREFIX + name;
     file = data.resolve(name + ".json");
@@ -97,7 +100,13 @@ public final class CachedLedger<T> {
   /// nodes in reach have heard.
   public T change(Function<T, Optional<String>> wanted)
       throws InterruptedException, CoreBusyException {
-    Ledger ledger = ledgers.append(story, it -> wanted.apply(meaningOf(it)));
+    Ledger ledger =
+        ledgers.append(
+            story,
+            it ->
+                wanted
+                    .apply(meaningOf(it))
+                    .map(value -> SettingEntries.next(it, rebuilds.latest(), value)));
     GossipMap.Entry last = quorum.orders().get(story);
     long number = Math.max(ledger.entries().size(), last == null ? 0 : last.epochSeconds() + 1);
     quorum.spreadInReach(Map.of(story, new GossipMap.Entry(number, "")));
@@ -143,7 +152,8 @@ public final class CachedLedger<T> {
         || !Objects.equals(fresh.announcement, old.announcement)) {
       try {
         ChecksummedJson.write(
-            file, new Stored(fresh.announcement, fresh.fingerprint, valuesIn(ledger)));
+            file,
+            new Stored(fresh.announcement, fresh.fingerprint, SettingEntries.valuesIn(ledger)));
       } catch (IOException e) {
         LOG.warn("Cannot write {}: {}", file, e.toString());
       }
@@ -162,11 +172,7 @@ public final class CachedLedger<T> {
   }
 
   private T meaningOf(Ledger ledger) {
-    return meaning.apply(valuesIn(ledger));
-  }
-
-  private static List<String> valuesIn(Ledger ledger) {
-    return ledger.entries().stream().map(Ledger.Entry::value).toList();
+    return meaning.apply(SettingEntries.valuesIn(ledger));
   }
 
   private void refresh() {

@@ -22,7 +22,7 @@ import org.quillhouse.node.http.Route;
 import org.quillhouse.node.ledger.CachedLedger;
 import org.quillhouse.node.ledger.Ledgers;
 import org.quillhouse.node.net.CoreBusyException;
-import org.quillhouse.node.orders.AdminWriteQuorum;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.text.edit.Edit;
@@ -40,12 +40,12 @@ public final class MediaTopics implements Feature {
 
   private final CachedLedger<Map<String, Topic>> ledger;
 
-  public MediaTopics(Ledgers ledgers, AdminWriteQuorum quorum, Path data) {
+  public MediaTopics(Ledgers ledgers, Rebuilds rebuilds, Path data) {
     ledger =
         new CachedLedger<>(
             "topics",
             ledgers,
-            quorum,
+            rebuilds,
             data,
             entries -> entries.isEmpty() ? Map.of() : topicsIn(entries.getLast()));
   }

@@ -3,6 +3,7 @@ package org.quillhouse.cli.delivery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.signoff.FeedRoutes.Push;
@@ -44,6 +45,27 @@ class OutboxTest {
     Push kill = owe("libel", 2, SignOffKind.KILL);
 
     assertThat(outbox.begin(250).map(Outbox.Attempt::push)).contains(kill);
+  }
+
+  @Test
+  void aKillThatIsAlwaysToBeTriedLaterHoldsUpNoWords() {
+    owe("libel", 2, SignOffKind.KILL);
+    Push words = owe("weather", 1, SignOffKind.RELEASE);
+
+    attempt(new Outcome.Failed(Outcome.Fault.BUSY, "503", 5_000));
+
+    assertThat(attempt(new Outcome.Taken()).push()).isEqualTo(words);
+  }
+
+  @Test
+  void aKillThatFailedWaitsForOneItemOfABacklog() {
+    IntStream.range(0, 10).forEach(it -> owe("result" + it, 1, SignOffKind.RELEASE));
+    Push kill = owe("libel", 2, SignOffKind.KILL);
+
+    attempt(new Outcome.Failed(Outcome.Fault.UNREACHED, "down", 0));
+    attempt(new Outcome.Taken());
+
+    assertThat(attempt(new Outcome.Taken()).push()).isEqualTo(kill);
   }
 
   @Test

@@ -52,6 +52,13 @@ public record CustomerRecords(
         : Readership.Share.DELAYED;
   }
 
+  /// Those of [#pushed] that are given this sign-off now.
+  public List<Customer> pushedWith(Entitlement entitlement) {
+    return pushed().stream()
+        .filter(it -> shareOf(it.terms().name(), entitlement) == Readership.Share.GIVEN)
+        .toList();
+  }
+
   /// Those that have a URL.
   public List<Customer> pushed() {
     return byName.values().stream().filter(it -> it.pushFrom() != null).toList();

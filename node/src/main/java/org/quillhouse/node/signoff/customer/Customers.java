@@ -62,7 +62,7 @@ public final class Customers {
     this.topics = topics;
     ledger =
         new CachedLedger<>(
-            "customers", new Ledgers(statements), rebuilds.quorum(), data, Customers::recordsIn);
+            "customers", new Ledgers(statements), rebuilds, data, Customers::recordsIn);
   }
 
   /// Has a change read now, while its homes are up. The core may call this.

@@ -56,7 +56,7 @@ record EarlierRecord(
   SignOffRecord inTodaysForm() {
     String id = SignOffRecord.hashOf(this);
     return new SignOffRecord(
-        SignOffRecord.FORMAT,
+        SignOffRecord.UNCLAIMED_FORMAT,
         id,
         SignOffRecord.keyOf(story, by, signedAt, kind, follows, words, reason),
         story,

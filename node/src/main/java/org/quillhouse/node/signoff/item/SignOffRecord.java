@@ -46,7 +46,10 @@ public record SignOffRecord(
     @Nullable ExcerptAnchors excerpt,
     Instant takenAt,
     long rebuild) {
-  public static final int FORMAT = 2;
+  public static final int FORMAT = 3;
+
+  /// It has the same members, but was pushed with no record of that.
+  static final int UNCLAIMED_FORMAT = 2;
 
   /// The field that names the agency. A node adds it.
   public static final String PROVIDER = "provider";
@@ -87,7 +90,7 @@ public record SignOffRecord(
       return EarlierRecord.decode(json).inTodaysForm();
     }
     SignOffRecord signOff = READER.readValue(json);
-    if (signOff.format != FORMAT) {
+    if (signOff.format != FORMAT && signOff.format != UNCLAIMED_FORMAT) {
       throw new IllegalStateException("a sign-off has the unknown format " + signOff.format);
     }
     return signOff;
@@ -120,6 +123,11 @@ public record SignOffRecord(
   /// Whether it was taken before that loss, which may then have taken what followed it.
   public boolean cameBefore(Rebuilds.Loss loss) {
     return rebuild < loss.rebuild() || takenAt.isBefore(loss.at());
+  }
+
+  /// Whether a deliverer may have posted it without claiming it.
+  public boolean cameBeforeClaims() {
+    return format == UNCLAIMED_FORMAT;
   }
 
   /// Whether it was stored as an [EarlierRecord].

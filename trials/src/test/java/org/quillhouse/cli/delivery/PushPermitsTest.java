@@ -1,0 +1,103 @@
+package org.quillhouse.cli.delivery;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+import org.quillhouse.node.delivery.PushPermit;
+import org.quillhouse.node.delivery.PushPermits;
+import org.quillhouse.node.signoff.FakeWire;
+import org.quillhouse.node.signoff.FeedRoutes;
+import org.quillhouse.node.signoff.customer.Customer;
+import org.quillhouse.node.signoff.customer.CustomerRecords;
+import org.quillhouse.node.signoff.customer.FeedPlace;
+import org.quillhouse.node.signoff.item.SignOffKind;
+import org.quillhouse.node.signoff.item.SignOffSummary;
+import org.quillhouse.node.signoff.item.SignOffs;
+import org.quillhouse.node.signoff.item.WireEntry;
+import org.quillhouse.sync.ledger.Ledger;
+
+/// Which revisions a deliverer leaves out. `DeliverySimulationTest` has the races.
+class PushPermitsTest {
+  private final FakeWire wire = new FakeWire();
+  private final SortedMap<String, Customer> records = new TreeMap<>();
+  private PostedItem deliverer = new PostedItem(1, 1);
+  private boolean areRecordsInReach = true;
+
+  PushPermitsTest() {
+    buy("times", Customer.Purchase.EVERYTHING);
+    buy("post", Customer.Purchase.EVERYTHING);
+  }
+
+  @Test
+  void aFormerBuyerGetsACorrectionThoughOthersHaveHadALaterUpdate() throws Exception {
+    SignOffSummary correction =
+        wire.sign(wire.next(SignOffKind.CORRECTION, wire.sign(wire.release("toll"))));
+    SignOffSummary update = wire.sign(wire.next(SignOffKind.UPDATE, correction));
+    buy(
+        "times",
+        new Customer.Purchase(List.of("arts"), List.of(), List.of()),
+        new Customer.Past(Customer.Purchase.EVERYTHING, wire.now.plusSeconds(1)));
+    assertThat(objectionTo("post", update, 0)).isEmpty();
+
+    deliverer = new PostedItem(2, 2);
+
+    assertThat(objectionTo("times", correction, 0)).isEmpty();
+    assertThat(objectionTo("post", correction, 0)).contains(new Outcome.LeftOut());
+  }
+
+  @Test
+  void wordsThatCannotBePermittedGiveWayToTheirHoldAlone() throws Exception {
+    SignOffSummary update =
+        wire.sign(wire.next(SignOffKind.UPDATE, wire.sign(wire.release("toll"))));
+    SignOffSummary correction = wire.sign(wire.next(SignOffKind.CORRECTION, update));
+    areRecordsInReach = false;
+    assertThat(objectionTo("times", update, 60_000)).containsInstanceOf(Outcome.NotYet.class);
+
+    SignOffSummary hold = wire.sign(wire.next(SignOffKind.HOLD, correction));
+
+    assertThat(objectionTo("times", update, 4_999)).containsInstanceOf(Outcome.NotYet.class);
+    assertThat(objectionTo("times", update, 5_000)).contains(new Outcome.LeftOut());
+    assertThat(objectionTo("times", hold, 5_000)).isEmpty();
+  }
+
+  @Test
+  void aReleaseIsNotPostedAfterAHoldThatAnEarlierReleaseMayHavePosted() throws Exception {
+    SignOffSummary first = wire.sign(wire.release("toll"));
+    SignOffSummary hold = wire.sign(wire.next(SignOffKind.HOLD, first));
+    var statements = new ArrayList<String>();
+    for (WireEntry entry : wire.signOffsOf("toll").entries()) {
+      String old = entry.encode().replace("{\"format\":3,", "{\"format\":2,");
+      statements.addAll(new Ledger(statements).statementsToAdd(old, statements.size() + 1));
+    }
+    wire.stories.remove(SignOffs.storedAs("toll"));
+    wire.node().enterAll(SignOffs.storedAs("toll"), statements);
+
+    assertThat(objectionTo("times", first, 0)).contains(new Outcome.LeftOut());
+    assertThat(objectionTo("times", hold, 0)).isEmpty();
+  }
+
+  private void buy(String name, Customer.Purchase purchase, Customer.Past... earlier) {
+    var terms = new Customer.Terms(name, purchase, "http://" + name, "ninjs");
+    records.put(name, new Customer(terms, "", new FeedPlace("", FakeWire.NOON), List.of(earlier)));
+  }
+
+  private Optional<Outcome> objectionTo(String customer, SignOffSummary it, long waitedMillis)
+      throws Exception {
+    var push =
+        new FeedRoutes.Push(it.id(), it.story(), it.uri(), it.revision(), it.kind(), Set.of());
+    FakeWire.FakeNode node = wire.node();
+    PushPermit permit =
+        new PushPermits(node, node.feed)
+            .grant(
+                deliverer.claimOf(customer, push),
+                () -> new CustomerRecords(records, areRecordsInReach, Instant.MIN));
+    return deliverer.tryBegin(customer, new Outbox.Attempt(push, false, 0), permit, waitedMillis);
+  }
+}
