@@ -597,6 +597,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A restarted node served no customer while the records' homes were down](bugs/wire-scripts-and-backups/a-restarted-node-had-no-customers.md)
 - [A restore listed a refused update, and renumbered a hold (partly open)](bugs/wire-scripts-and-backups/a-restore-listed-a-refused-update.md)
 - [After a restore, a refused sign-off went out, and one that had gone out was called withdrawn](bugs/wire-scripts-and-backups/a-restore-lost-the-votes.md)
+- [A restore undid `customer set`](bugs/wire-scripts-and-backups/a-restore-undid-customer-set.md)
 - [After an outage, a kill that was sent again got 503 for good](bugs/wire-scripts-and-backups/a-retried-kill-got-503-for-good.md)
 - [A script stripped a replaced figure](bugs/wire-scripts-and-backups/a-script-stripped-a-figure.md)
 - [A disk that returned undid a later `customer set`](bugs/wire-scripts-and-backups/a-returned-disk-undid-customer-set.md)
@@ -626,6 +627,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [An older backup replaced a newer one](bugs/wire-scripts-and-backups/an-older-backup-replaced-a-newer.md)
 - [An overdue retry sent stale words after a newer correction or a kill](bugs/wire-scripts-and-backups/an-overdue-retry-sent-stale-words.md)
 - [A PUT that overlapped its own repeat got 500](bugs/wire-scripts-and-backups/an-overlapping-put-got-500.md)
+- [After the upgrade, a release was pushed again after its hold](bugs/wire-scripts-and-backups/an-upgrade-pushed-held-words-again.md)
 - [`archive` abandoned a successor in which people had saved words](bugs/wire-scripts-and-backups/archive-abandoned-saved-words.md)
 - [`archive --again` dropped an embargo](bugs/wire-scripts-and-backups/archive-again-dropped-an-embargo.md)
 - [`archive` ran out at 1,000 stories](bugs/wire-scripts-and-backups/archive-ran-out.md)

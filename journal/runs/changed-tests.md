@@ -991,6 +991,7 @@ Its honest reader, and `ClusterDirectory.localText` in every test, use a token f
 - The independent check demanded `held` of every item with embargoed words after a restore, which was untrue if earlier words were out. It now demands `keptIn`, and the one true state.
 - `DeliveryTest.aRecordIsReplacedOnly…` expected 400 for a desk with a comma or a no-break space. The command now refuses the first, and the second matches (`EntitlementTest`).
 - `DeliverySimulationTest` also demands every revision that is not killed or refused three times.
+- `SigningTest.anEntryKeepsItsBytes` has the sign-off's new format number. `PushPermitsTest` reads the old one.
 | `RevocationTest.aRevokedUserIsShutOutEverywhere…` expects `revoke` to exit with 1 | Two homes of half its shards never start. It still demands that the order works on all the others. |
 
 ## A full node's uploads

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.cli.common.CustomerNotes;
 import org.quillhouse.cli.common.Plurals;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
@@ -128,6 +129,10 @@ public final class RestoreCommand implements Runnable {
         }
         earlier.requireNoDoubt(archivings::has);
         earlierKeys = earlier.receiptKeys(givenKeys);
+        wire.repeatCustomers(
+            CustomerNotes.setSince(
+                found.moment().map(BackupMoment::began).orElse(Instant.MIN),
+                earlier.archivings().stream().map(it -> it.cluster().folder()).toList()));
       } catch (IOException | RuntimeException e) {
         for (ClusterFile.Entry node : startable) {
           DurableFiles.move(hidden(node), Path.of(node.config()));

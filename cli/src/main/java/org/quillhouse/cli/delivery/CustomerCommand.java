@@ -1,5 +1,7 @@
 package org.quillhouse.cli.delivery;
 
+import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -7,7 +9,9 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.quillhouse.cli.common.AdminClient;
+import org.quillhouse.cli.common.CustomerNotes;
 import org.quillhouse.cli.common.FolderOption;
+import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.delivery.DeliveryRoutes;
 import org.quillhouse.node.signoff.customer.Customer;
@@ -86,7 +90,13 @@ public final class CustomerCommand {
                 .filter(it -> it.at("/terms/name").asString().equals(name))
                 .collect(Collectors.toMap(_ -> "If-Match", it -> it.path("tag").asString("")));
         String path = DeliveryRoutes.CUSTOMERS + (hasNewSecret ? "?new-secret=true" : "");
-        print(admin.askAny("POST", path, condition, terms, JsonNode.class));
+        ObjectNode set =
+            admin.askAny("POST", path, condition, terms, ObjectNode.class).without("tag");
+        Customer customer = Json.MAPPER.treeToValue(set, Customer.class);
+        print(set);
+        new CustomerNotes(dir.folder().path()).save(customer, Instant.now());
+      } catch (IOException e) {
+        System.err.println("It is set, but no restore of an earlier backup will repeat it: " + e);
       }
     }
   }

@@ -1,40 +1,34 @@
 package org.quillhouse.cli.delivery;
 
 import java.net.URI;
-import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.node.config.ClusterFile;
+import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.delivery.DeliveryProgress;
 import org.quillhouse.node.delivery.DeliveryRoutes;
 import org.quillhouse.node.delivery.PushPermit;
 import org.quillhouse.node.delivery.TurnQueue;
-import org.quillhouse.node.http.NodeClient;
+import org.quillhouse.node.http.HttpAnswer;
 import org.quillhouse.node.signoff.FeedRoutes;
 import org.quillhouse.node.signoff.customer.FeedPlace;
 import org.quillhouse.node.token.Tokens;
+import org.quillhouse.sync.Member;
 import org.quillhouse.sync.UserRole;
 
 /// The cluster, as a deliverer sees it. A request goes to the node that last answered, and then to
@@ -42,6 +36,7 @@ import org.quillhouse.sync.UserRole;
 final class DeliverySource {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
   private static final Duration TURN_TIMEOUT = Duration.ofSeconds(1);
+  private static final long COMPLAINT_GAP_MILLIS = 10_000;
   private static final Duration RETRY_TIME = Duration.ofMillis(250);
 
   /// An item's words, or its permit, are fetched once for all the customers that ask within this
@@ -53,61 +48,48 @@ final class DeliverySource {
 
   record Granted(PushPermit permit, long askedMillis) {}
 
-  private final List<String> urls;
-  private final HttpClient http;
+  private final AdminClient admin;
   private final Tokens tokens;
-  private final Map<String, FutureTask<Optional<HttpResponse<byte[]>>>> items =
-      new ConcurrentHashMap<>();
+  private final Map<String, FutureTask<Optional<HttpAnswer>>> items = new ConcurrentHashMap<>();
   private final Map<String, FutureTask<Optional<Granted>>> permits = new ConcurrentHashMap<>();
-  private volatile int lastToAnswer;
+  private volatile String lastToAnswer = "";
+  private volatile long quietUntilMillis = Long.MIN_VALUE;
 
   DeliverySource(ClusterFolder folder) {
-    String ca = folder.clusterFile().ca();
-    List<ClusterFile.Entry> nodes = folder.clusterFile().nodes();
-    // The racks take turns, so that a silent one costs one timeout and not one for each node.
-    ToLongFunction<ClusterFile.Entry> placeInRack =
-        node ->
-            nodes.stream()
-                .limit(nodes.indexOf(node))
-                .filter(it -> it.rack().equals(node.rack()))
-                .count();
-    urls =
-        nodes.stream()
-            .sorted(Comparator.comparingLong(placeInRack))
-            .map(ClusterFile.Entry::url)
-            .toList();
-    http = NodeClient.builder(ca == null ? null : Path.of(ca)).connectTimeout(TIMEOUT).build();
+    admin = new AdminClient(folder);
     tokens = new Tokens(folder.secret(), InstantSource.system());
   }
 
   /// Asks all nodes at once, and returns the answers that come in time.
   List<TurnQueue.Turn> askForTurn(TurnQueue.Heartbeat beat) throws InterruptedException {
-    var turns = new ConcurrentSkipListMap<Integer, TurnQueue.Turn>();
-    List<Thread> asking =
-        IntStream.range(0, urls.size())
-            .mapToObj(node ->
-                Daemons.start(() ->
-                    sendTo(node, DeliveryRoutes.TURN, beat, TURN_TIMEOUT)
-                        .ifPresent(it ->
-                            turns.put(node, Json.readAnswer(it.body(), TurnQueue.Turn.class)))))
-            .toList();
+    List<Member> nodes = admin.members();
+    var turns = new ConcurrentHashMap<String, TurnQueue.Turn>();
+    var asking = new ArrayList<Thread>();
+    for (Member node : nodes) {
+      asking.add(
+          Daemons.start(() ->
+              sendTo(node, DeliveryRoutes.TURN, beat, TURN_TIMEOUT)
+                  .as(TurnQueue.Turn.class)
+                  .ifPresent(it -> turns.put(node.name(), it))));
+    }
     for (Thread thread : asking) {
       thread.join();
     }
-    if (!turns.isEmpty() && !turns.containsKey(lastToAnswer)) {
-      lastToAnswer = turns.firstKey();
+    if (!turns.containsKey(lastToAnswer)) {
+      lastToAnswer =
+          nodes.stream().map(Member::name).filter(turns::containsKey).findFirst().orElse("");
     }
     return List.copyOf(turns.values());
   }
 
   Optional<DeliveryRoutes.Pushed> pushed() throws InterruptedException {
     return send(DeliveryRoutes.PUSHED, null, TIMEOUT)
-        .map(it -> Json.readAnswer(it.body(), DeliveryRoutes.Pushed.class));
+        .map(it -> read(it, DeliveryRoutes.Pushed.class));
   }
 
   /// Asks until a node answers.
   DeliveryProgress progress() throws InterruptedException {
-    return Json.readAnswer(insist(DeliveryRoutes.PROGRESS, null).body(), DeliveryProgress.class);
+    return read(insist(DeliveryRoutes.PROGRESS, null), DeliveryProgress.class);
   }
 
   boolean save(DeliveryProgress progress) throws InterruptedException {
@@ -125,13 +107,12 @@ final class DeliverySource {
             + "&wait="
             + (waits ? 1 : 0)
             + "&cursor=";
-    HttpResponse<byte[]> answer = insist(path + place.cursor(), null, 409);
-    if (answer.statusCode() == 409) {
-      FeedPlace restored =
-          Json.readAnswer(insist(FeedRoutes.RESTORED_PATH, place).body(), FeedPlace.class);
+    HttpAnswer answer = insist(path + place.cursor(), null, 409);
+    if (answer.status() == 409) {
+      FeedPlace restored = read(insist(FeedRoutes.RESTORED_PATH, place), FeedPlace.class);
       answer = insist(path + restored.cursor(), null);
     }
-    return Json.readAnswer(answer.body(), FeedRoutes.Pushes.class);
+    return read(answer, FeedRoutes.Pushes.class);
   }
 
   /// Empty if no node grants one.
@@ -146,20 +127,19 @@ final class DeliverySource {
           long askedMillis = Daemons.nowMillis();
           return send(
                   DeliveryRoutes.PERMITS, claim.get(), Duration.ofMillis(PushPermit.VALID_MILLIS))
-              .map(it -> new Granted(Json.readAnswer(it.body(), PushPermit.class), askedMillis));
+              .map(it -> new Granted(read(it, PushPermit.class), askedMillis));
         });
   }
 
   /// The item as customers get it, or a 404 or a 410. Empty if no node gives any of those.
-  Optional<HttpResponse<byte[]>> item(FeedRoutes.Push push, String format)
-      throws InterruptedException {
+  Optional<HttpAnswer> item(FeedRoutes.Push push, String format) throws InterruptedException {
     String path = "/api/stories/" + push.story() + "/sign-offs/" + push.id() + "/" + format;
     return shared(
         items,
         path,
         _ -> true,
         () -> {
-          Optional<HttpResponse<byte[]>> answer = send(path, null, TIMEOUT, 404, 410);
+          Optional<HttpAnswer> answer = send(path, null, TIMEOUT, 404, 410);
           return answer.isPresent() || !push.kind().hasWords()
               ? answer
               : send(path, null, TIMEOUT.multipliedBy(MOST_TIMEOUTS), 404, 410);
@@ -192,11 +172,10 @@ final class DeliverySource {
     }
   }
 
-  private HttpResponse<byte[]> insist(String path, @Nullable Object body, int... alsoFinal)
+  private HttpAnswer insist(String path, @Nullable Object body, int... alsoFinal)
       throws InterruptedException {
     for (int round = 1; ; round = Math.min(round + 1, MOST_TIMEOUTS)) {
-      Optional<HttpResponse<byte[]>> answer =
-          send(path, body, TIMEOUT.multipliedBy(round), alsoFinal);
+      Optional<HttpAnswer> answer = send(path, body, TIMEOUT.multipliedBy(round), alsoFinal);
       if (answer.isPresent()) {
         return answer.get();
       }
@@ -207,44 +186,49 @@ final class DeliverySource {
   /// Asks each node once, until one answers with 200 or one of `alsoFinal`.
   ///
   /// @param body to be posted as JSON, or null for a GET
-  private Optional<HttpResponse<byte[]>> send(
+  private Optional<HttpAnswer> send(
       String path, @Nullable Object body, Duration timeout, int... alsoFinal)
       throws InterruptedException {
-    int first = lastToAnswer;
-    for (int tried = 0; tried < urls.size(); tried++) {
-      int node = (first + tried) % urls.size();
-      Optional<HttpResponse<byte[]>> answer = sendTo(node, path, body, timeout, alsoFinal);
-      if (answer.isPresent()) {
-        lastToAnswer = node;
-        return answer;
+    List<Member> nodes = admin.bestFirst();
+    int first = Math.max(0, nodes.stream().map(Member::name).toList().indexOf(lastToAnswer));
+    var failures = new ArrayList<HttpAnswer>();
+    for (int tried = 0; tried < nodes.size(); tried++) {
+      Member node = nodes.get((first + tried) % nodes.size());
+      HttpAnswer answer = sendTo(node, path, body, timeout);
+      if (answer.status() == 200 || IntStream.of(alsoFinal).anyMatch(it -> it == answer.status())) {
+        lastToAnswer = node.name();
+        return Optional.of(answer);
       }
+      failures.add(answer);
+    }
+    if (Daemons.nowMillis() >= quietUntilMillis) {
+      quietUntilMillis = Daemons.nowMillis() + COMPLAINT_GAP_MILLIS;
+      System.err.println(
+          "No node serves "
+              + URI.create(path).getPath()
+              + " just now: "
+              + AdminClient.reasonsOf(failures));
     }
     return Optional.empty();
   }
 
-  private Optional<HttpResponse<byte[]>> sendTo(
-      int node, String path, @Nullable Object body, Duration timeout, int... alsoFinal)
+  private HttpAnswer sendTo(Member node, String path, @Nullable Object body, Duration timeout)
       throws InterruptedException {
-    URI url = URI.create(urls.get(node) + path);
+    URI url = URI.create(node.url() + path);
     // As a customer, since an admin would be given killed words.
     String token =
         path.startsWith("/api/stories/")
             ? tokens.issue("(deliver)", UserRole.WIRE, Duration.ofMinutes(10))
             : tokens.issueFor(url, "(deliver)");
-    var request = HttpRequest.newBuilder(url).header("Authorization", "Bearer " + token);
+    var request =
+        HttpRequest.newBuilder(url).timeout(timeout).header("Authorization", "Bearer " + token);
     if (body != null) {
       request.POST(HttpRequest.BodyPublishers.ofByteArray(Json.MAPPER.writeValueAsBytes(body)));
     }
-    var pending = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
-    try {
-      HttpResponse<byte[]> answer = pending.get(timeout.toMillis(), TimeUnit.MILLISECONDS);
-      int status = answer.statusCode();
-      return Optional.of(answer)
-          .filter(_ -> status == 200 || IntStream.of(alsoFinal).anyMatch(it -> it == status));
-    } catch (ExecutionException | TimeoutException _) {
-      return Optional.empty();
-    } finally {
-      pending.cancel(true);
-    }
+    return admin.call(request.build());
+  }
+
+  private static <T> T read(HttpAnswer answer, Class<T> type) {
+    return Json.readAnswer(answer.bytes().orElseThrow(), type);
   }
 }

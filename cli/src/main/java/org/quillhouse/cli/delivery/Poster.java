@@ -1,6 +1,5 @@
 package org.quillhouse.cli.delivery;
 
-import java.net.http.HttpResponse;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -11,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.quillhouse.node.delivery.PushPermit;
+import org.quillhouse.node.http.HttpAnswer;
 import org.quillhouse.node.signoff.FeedRoutes.Push;
 
 /// Makes the attempts of one turn. It posts a revision only while it has a valid [PushPermit]. For
@@ -59,13 +59,13 @@ final class Poster {
       return objection.get();
     }
     PushPermit.Target target = Objects.requireNonNull(granted.permit().targets().get(customer));
-    HttpResponse<byte[]> body = source.item(push, target.format()).orElse(null);
+    HttpAnswer body = source.item(push, target.format()).orElse(null);
     if (body == null) {
       return NOT_YET;
     }
     // The words have been killed, or lost with two disks.
-    return body.statusCode() == 200
-        ? post(customer, target, push, item, body.body())
+    return body.status() == 200
+        ? post(customer, target, push, item, body.bytes().orElseThrow())
         : new Outcome.LeftOut();
   }
 

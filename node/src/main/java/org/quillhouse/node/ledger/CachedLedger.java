@@ -62,7 +62,7 @@ public final class CachedLedger<T> {
     this.rebuilds = rebuilds;
     quorum = rebuilds.quorum();
     this.meaning = meaning;
-    story = PREFIX + name;
+    story = storedAs(name);
     file = data.resolve(name + ".json");
     Stored stored = storedIn(file);
     known =
@@ -72,6 +72,10 @@ public final class CachedLedger<T> {
                 System.nanoTime(),
                 stored.fingerprint,
                 meaning.apply(stored.entries)));
+  }
+
+  public static String storedAs(String name) {
+    return PREFIX + name;
   }
 
   /// What a restored cluster must be told, if its backup has this story.

@@ -14,6 +14,8 @@ import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.ledger.CachedLedger;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.orders.Rebuilds;
+import org.quillhouse.node.signoff.customer.Customer;
+import org.quillhouse.node.signoff.customer.Customers;
 import org.quillhouse.node.signoff.feed.FeedLanes;
 import org.quillhouse.node.signoff.feed.RestoredLedgers;
 import org.quillhouse.node.signoff.item.SignOffRecord;
@@ -36,6 +38,8 @@ public final class WireInBackup {
   private final RestoredLedgers ledgers;
   private final Map<String, GossipMap.Entry> orders = new HashMap<>();
 
+  private List<Customer> laterCustomers = List.of();
+
   public WireInBackup(Instant now) {
     ledgers = new RestoredLedgers(now, random);
     orders.putAll(Rebuilds.restoredAt(now));
@@ -47,11 +51,18 @@ public final class WireInBackup {
     backup.forEach(this::see);
   }
 
+  /// Has these records set after the backup's own.
+  public void repeatCustomers(List<Customer> later) {
+    laterCustomers = later;
+  }
+
   /// The story as it is to be restored.
   public BackupEntry amend(BackupEntry entry) {
     FeedLanes.spareOf(entry.story()).map(CoreSignOffStore::orderToOpen).ifPresent(orders::putAll);
     orders.putAll(CachedLedger.announcementOf(entry.story()));
-    if (!ledgers.stories().contains(entry.story())) {
+    if (entry.story().equals(Customers.STORED_AS) && !laterCustomers.isEmpty()) {
+      return withLaterCustomers(entry);
+    } else if (!ledgers.stories().contains(entry.story())) {
       return entry;
     }
     var batches = new ArrayList<>(entry.batches());
@@ -64,9 +75,24 @@ public final class WireInBackup {
     return new BackupEntry(entry.story(), batches, entry.time());
   }
 
+  private BackupEntry withLaterCustomers(BackupEntry entry) {
+    var batches = new ArrayList<>(entry.batches());
+    List<String> statements =
+        Backups.signOffsIn(batches).stream().map(it -> it.statement()).toList();
+    batches.addAll(
+        Backups.batchesOf(
+            Customers.statementsToSet(laterCustomers, statements, random), random.nextLong()));
+    laterCustomers = List.of();
+    return new BackupEntry(entry.story(), batches, entry.time());
+  }
+
   /// The stories to restore that the backup lacks. Ask once [#amend] has had all that it has.
   public List<BackupEntry> newStories() {
-    return List.copyOf(ledgers.stories()).stream()
+    var lacking = new ArrayList<>(ledgers.stories());
+    if (!laterCustomers.isEmpty()) {
+      lacking.add(Customers.STORED_AS);
+    }
+    return lacking.stream()
         .map(story -> amend(new BackupEntry(story, List.of())))
         .filter(entry -> !entry.batches().isEmpty())
         .toList();

@@ -318,7 +318,7 @@ class SigningTest {
         .isEqualTo(
             """
             taken %1$s %1$s %1$s 599650199711062203 RELEASE 1 OUT - - - - -
-            {'format':2,'id':'%1$s','key':'%1$s','story':'budget','by':'eve','signedAt':%2$s,\
+            {'format':3,'id':'%1$s','key':'%1$s','story':'budget','by':'eve','signedAt':%2$s,\
             'kind':'release','follows':null,'origin':{'id':'%1$s','signedAt':%2$s},'revision':1,\
             'words':%3$s,'fields':{},'reason':'','excerpt':null,\
             'takenAt':'2031-05-01T12:00:00Z','rebuild':0}\

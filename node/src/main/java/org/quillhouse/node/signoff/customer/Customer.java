@@ -60,6 +60,15 @@ public record Customer(
     }
   }
 
+  /// The same, with `end` for each earlier purchase that is still open.
+  public Customer withPastEndedAt(Instant end) {
+    return new Customer(
+        terms,
+        secret,
+        pushFrom,
+        earlier.stream().map(it -> it.isOpen() ? new Past(it.purchase, end) : it).toList());
+  }
+
   /// Whether it has bought these words.
   public boolean hasBought(Map<String, String> fields) {
     return terms.purchase.covers(fields);

@@ -14,11 +14,13 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.ledger.CachedLedger;
 import org.quillhouse.node.ledger.Ledgers;
+import org.quillhouse.node.ledger.SettingEntries;
 import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.orders.Rebuilds;
@@ -27,11 +29,17 @@ import org.quillhouse.node.signoff.feed.Readership;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.topics.MediaTopics;
 import org.quillhouse.sync.DeskFields;
+import org.quillhouse.sync.ledger.Ledger;
 import org.quillhouse.sync.node.access.UserAction;
 
 /// The customers' records, and the agency's name as its items give it. For any thread but the
 /// core's.
 public final class Customers {
+  private static final String LEDGER = "customers";
+
+  /// The internal story that has the records.
+  public static final String STORED_AS = CachedLedger.storedAs(LEDGER);
+
   private static final int SECRET_BYTES = 32;
 
   /// One of the two is set.
@@ -61,8 +69,21 @@ public final class Customers {
     this.statements = statements;
     this.topics = topics;
     ledger =
-        new CachedLedger<>(
-            "customers", new Ledgers(statements), rebuilds, data, Customers::recordsIn);
+        new CachedLedger<>(LEDGER, new Ledgers(statements), rebuilds, data, Customers::recordsIn);
+  }
+
+  /// What to add to a backup's `statements` of [#STORED_AS], so that it has these records too.
+  public static List<String> statementsToSet(
+      List<Customer> later, List<String> statements, RandomGenerator random) {
+    var all = new ArrayList<>(statements);
+    for (Customer customer : later) {
+      var known = new Ledger(all);
+      String value = Json.MAPPER.writeValueAsString(new Entry(customer, null));
+      all.addAll(
+          known.statementsToAdd(
+              SettingEntries.next(known, Rebuilds.NONE, value), random.nextLong()));
+    }
+    return all.subList(statements.size(), all.size());
   }
 
   /// Has a change read now, while its homes are up. The core may call this.
@@ -190,9 +211,7 @@ public final class Customers {
     return ledger
         .change(records -> {
           Customer was = records.tagged(name).customer;
-          var earlier = new ArrayList<>(was.earlier());
-          earlier.replaceAll(
-              it -> it.isOpen() ? new Customer.Past(it.purchase(), end.instant()) : it);
+          var earlier = new ArrayList<>(was.withPastEndedAt(end.instant()).earlier());
           if (hasHadEverything
               && earlier.stream()
                   .noneMatch(it -> it.purchase().equals(Customer.Purchase.EVERYTHING))) {

@@ -1,0 +1,65 @@
+package org.quillhouse.cli.common;
+
+import java.io.IOException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.quillhouse.node.config.DurableFiles;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.signoff.customer.Customer;
+import org.quillhouse.node.signoff.item.SignedText;
+import tools.jackson.core.JacksonException;
+
+/// The folder `customers` in an operator's folder, by which `customer set` outlives its cluster. It
+/// has each customer's record as that command last left it.
+public record CustomerNotes(Path clusterFolder) {
+  private static final String SUFFIX = ".json";
+
+  private record Note(Instant at, Customer customer) {}
+
+  public void save(Customer customer, Instant now) throws IOException {
+    DurableFiles.createPrivateFolder(folder());
+    DurableFiles.writeSecret(
+        folder().resolve(SignedText.sha256Of(customer.terms().name()) + SUFFIX),
+        Json.pretty(new Note(now, customer.withPastEndedAt(now))));
+  }
+
+  /// The records that were set in any of these folders since `time`, earliest first.
+  public static List<Customer> setSince(Instant time, List<Path> clusterFolders)
+      throws IOException {
+    var notes = new ArrayList<Note>();
+    for (Path each : clusterFolders) {
+      notes.addAll(new CustomerNotes(each).all());
+    }
+    return notes.stream()
+        .filter(it -> !it.at.isBefore(time))
+        .sorted(Comparator.comparing(Note::at))
+        .map(Note::customer)
+        .toList();
+  }
+
+  private List<Note> all() throws IOException {
+    if (Files.notExists(folder())) {
+      return List.of();
+    }
+    var notes = new ArrayList<Note>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(folder(), "*" + SUFFIX)) {
+      for (Path file : files) {
+        try {
+          notes.add(Json.MAPPER.readValue(Files.readAllBytes(file), Note.class));
+        } catch (JacksonException e) {
+          throw new IOException(file + " is damaged; delete it, and repeat its `customer set`", e);
+        }
+      }
+    }
+    return notes;
+  }
+
+  private Path folder() {
+    return clusterFolder.resolve("customers");
+  }
+}
