@@ -293,6 +293,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A paste joined a shifted figure, or an icon's name](bugs/editor/a-paste-joined-a-shifted-figure.md)
 - [A paste with a link joined two lines' figures](bugs/editor/a-paste-with-a-link-joined-figures.md)
 - [A pasted cell split its row](bugs/editor/a-pasted-cell-split-its-row.md)
+- [A paragraph that was pasted above a table joined its first cell](bugs/editor/a-pasted-paragraph-joined-a-first-cell.md)
 - [A private story's hand-in reached nobody](bugs/editor/a-private-hand-in-reached-nobody.md)
 - [A PUT among many typists hid a clash](bugs/editor/a-put-in-a-crowd-hid-a-clash.md)
 - [Restoring a paragraph deleted the first word of the next](bugs/editor/a-restored-paragraph-took-the-next-ones-word.md)

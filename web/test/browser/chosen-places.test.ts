@@ -338,3 +338,12 @@ test("Replace raises no figure in place of an ordinal's letters", async () => {
 
   await styled(ana, "sup").toEqual(["th"]);
 });
+
+test("a whole paragraph that is pasted at either end of a row joins none of its cells", async () => {
+  const ana = await withTable();
+  await ana.paste("2 to come\n");
+  await ana.press("ControlOrMeta+Home");
+  await ana.paste("Out of 650\n");
+
+  await hasRows(`Out of 650\n${ROWS}\n2 to come`);
+});

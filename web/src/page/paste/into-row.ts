@@ -11,11 +11,11 @@ export function fittedToRow(
 ): FormattedText | undefined {
   // A spreadsheet ends even a single cell with a line break.
   const text = pasted.text.replace(/\n$/, "");
-  const isSeveral = /[\t\n]/.test(text);
-  if (text === "" || (isSeveral && to === row.from)) return pasted;
+  const fillsFirstCell = row.text.startsWith("\t") && !/[\t\n]/.test(text);
+  if (text === "" || (to === row.from && !fillsFirstCell)) return pasted;
   const isAfterLastCell = from === endOf(row) && row.text[from - row.from - 1] !== "\t";
-  const areCells = text.includes("\t") || (isSeveral && text !== pasted.text);
-  if (areCells && isAfterLastCell && !/^[\t\n]/.test(text))
+  const isOwnLine = text.includes("\t") || text !== pasted.text;
+  if (isOwnLine && isAfterLastCell && !/^[\t\n]/.test(text))
     return { text: `\n${text}`, spans: spansBetween(pasted.spans, 0, text.length, 1) };
   const leavesNoPart = isAfterLastCell || (from === row.from && to === endOf(row));
   return leavesNoPart || !text.includes("\n") ? { ...pasted, text } : undefined;

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.quillhouse.text.format.Span;
+import org.quillhouse.text.format.Style;
 
 /// The inline styles of words that take the place of others. Each part has those of the part that
 /// it stands for: word for word if there are as many, and else by what is unchanged. The editor's
@@ -43,9 +44,26 @@ final class ReplacedWords {
       tail++;
     }
     next.restyle(start, start + head, old.spans(from, from + head));
+    int length = end - tail - start - head;
+    int figures = newFigures(old.text(from + head, to - tail), next.text(start + head, end - tail));
     next.restyle(
-        start + head, end - tail, typed(old, from + head, to - tail, end - tail - start - head));
+        start + head,
+        end - tail,
+        typed(old, from + head, to - tail, length).stream()
+            .map(it ->
+                it.style() == Style.SUPERSCRIPT
+                    ? new Span(figures, length, it.style(), it.value())
+                    : it)
+            .filter(it -> it.from() < it.to())
+            .toList());
     next.restyle(end - tail, end, old.spans(to - tail, to));
+  }
+
+  /// How many figures start `words` if `old` has none. The 5 of "25th" is not raised as "nd" was.
+  private static int newFigures(String old, String words) {
+    return old.isEmpty() || old.codePoints().anyMatch(Character::isDigit)
+        ? 0
+        : (int) words.codePoints().takeWhile(Character::isDigit).count();
   }
 
   /// What `length` characters get if they are typed in place of a range, or at a caret.
