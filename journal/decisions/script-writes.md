@@ -107,6 +107,20 @@ Any exact rule is therefore a new way to refuse and drop a logged edit, with a c
 
 For a PATCH, the second reading cannot hold at all. Typing elsewhere may not refuse one, and no node knows whether its answer arrived.
 
+### Built, and left out
+
+[A prototype](overtaken-writes.patch) of the first option had a home quarantine a plan if it had a later key by an author whom the plan names.
+In the simulator the late write no longer landed. With three homes up, a write that raced one key still merged. But with one home down it was unsaved after 10 s (`LateWriteTest.aCureMustLet…`).
+PATCH must work beside typing with a rack gone, so we left it out.
+
+We did not build the smaller step of cancelling an overdue write before a loaded story takes keys. A home that was merely behind would dispute a write that had landed, unless it first had a read quorum.
+And a quorum that includes the returning node saves that node's plan.
+
+## Starvation, tried again
+
+Three nodes shared one core with eight busy loops for 70 s. Four scripts wrote a story each, and tried another node every 1.6 s. Their 267 writes took 0.9 s at the median, and 4.4 s at most.
+That is not the run in which writes starved, which also had typists and faults, and we did not try it without the back-off.
+
 ## Wrong guesses
 
 - We first listed that open case as a limit of any system. A second reader showed that it is not.

@@ -8,10 +8,12 @@ import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.Version;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
 
@@ -36,6 +38,22 @@ class AuditTest {
     assertThat(auditOf("probe"))
         .contains("rui change 1970-01-01T00:16:40Z")
         .anyMatch(it -> it.startsWith("ben change 20"));
+  }
+
+  @Test
+  void openingAnUnusedIdIsAuditedOnlyOnceThereIsSomethingToSee() throws IOException {
+    try (var crawler = RawSocket.reading(node, cluster.token("crawler", "reader"), "flash");
+        var _ = RawSocket.reading(node, cluster.token("watcher", "reader"), "flash")) {
+      crawler.send(new Request.Close(RawSocket.SUBSCRIPTION_ID));
+      crawler.send(new Request.Open(2, "another", Version.EMPTY));
+      crawler.await(Reply.Live.class);
+
+      user("ana", "editor").json("PUT", "/stories/flash/text", "Rates rise.");
+
+      assertThat(auditOf("flash"))
+          .anyMatch(it -> it.startsWith("watcher open"))
+          .noneMatch(it -> it.startsWith("crawler"));
+    }
   }
 
   @Test

@@ -602,6 +602,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   @Override
   void leave(ServedStory story) {
     story.checked().remove(access);
+    story.onFirstEdit().remove(access);
     access = null;
     story.audience().remove(this);
     story.saver().forget(this);

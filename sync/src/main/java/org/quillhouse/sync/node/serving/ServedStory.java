@@ -1,10 +1,13 @@
 package org.quillhouse.sync.node.serving;
 
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +41,7 @@ public final class ServedStory {
   private final Quotas quotas;
   private final Set<SubscriptionAccess> checked = new LinkedHashSet<>(0);
   private final Set<LaptopSubscriber> awaitingAccess = new LinkedHashSet<>(0);
+  private final SequencedMap<SubscriptionAccess, Runnable> onFirstEdit = new LinkedHashMap<>(0);
   private final CoalescingTimer resuming;
   private final Peers peers;
   private @Nullable PresenceTable presenceTable;
@@ -76,7 +80,11 @@ public final class ServedStory {
   }
 
   /// Passes a new record on, and applies it to the laptops, before any other edit is sent (R20).
+  /// Laptops that had the story open while it was unused are audited now.
   public void enforceIfAccessRecord(Edit edit) {
+    while (!onFirstEdit.isEmpty()) {
+      onFirstEdit.pollFirstEntry().getValue().run();
+    }
     if (loaded.access().onApplied(edit)) {
       upstreams.tellAccess();
       List.copyOf(audience.nodes()).forEach(it -> it.tellAccess(this));
@@ -107,6 +115,11 @@ public final class ServedStory {
   /// One for each laptop's subscription, whether or not that has joined the [Audience].
   Set<SubscriptionAccess> checked() {
     return checked;
+  }
+
+  /// What is to be done for a subscription if the story comes to exist.
+  Map<SubscriptionAccess, Runnable> onFirstEdit() {
+    return onFirstEdit;
   }
 
   /// Who has the story open, or nothing if nobody has ever said so.

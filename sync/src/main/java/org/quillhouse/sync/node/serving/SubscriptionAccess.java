@@ -107,6 +107,22 @@ final class SubscriptionAccess {
     }
     OpenRecorder recorder =
         laptop.isStandby() && !isRestricted ? OpenRecorder.NONE : context.openRecorder();
+    Runnable goOn =
+        () -> {
+          isAdmitted = true;
+          serve.run();
+          laptop.handleEarlyRequests();
+        };
+    if (isRestricted || story.replica().saved().steps() > 0 || story.loaded().hasUnsaved()) {
+      record(recorder, goOn);
+    } else {
+      // Anybody may open any number of unused ids, and each would get an audit of its own.
+      story.onFirstEdit().put(this, () -> record(recorder, () -> {}));
+      goOn.run();
+    }
+  }
+
+  private void record(OpenRecorder recorder, Runnable then) {
     recorder.record(
         laptop.caller(),
         laptop.storyId(),
@@ -115,9 +131,7 @@ final class SubscriptionAccess {
           if (!mayGoOn) {
             laptop.decline("the audit record could not be saved");
           } else if (laptop.isOpen()) {
-            isAdmitted = true;
-            serve.run();
-            laptop.handleEarlyRequests();
+            then.run();
           }
         });
   }
