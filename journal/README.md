@@ -425,6 +425,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ### Membership
 
+- [A node whose disk failed could stop without leaving Helix](bugs/membership/a-failed-node-stayed-in-helix.md)
 - [`archive` carried on only the start of a story that was nearly full](bugs/membership/a-full-story-was-carried-on-in-part.md)
 - [`init` and `up` overwrote the keys of a cluster that had lost its `cluster.json`](bugs/membership/a-new-cluster-overwrote-old-keys.md)
 - [After a restore, a repeated `archive` misplaced the corrections that laptops brought back](bugs/membership/a-repeated-archiving-misplaced-corrections.md)
@@ -484,6 +485,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A PUT that came a line at a time was cut off](bugs/quotas/streamed-put-was-cut-off.md)
 - [Opening one's own story many times killed a node](bugs/quotas/subscriptions-keep-uncounted-authors.md)
 - [Two offers of unfinished edits stopped a node's core for minutes](bugs/quotas/unfinished-edits-stop-the-core.md)
+- [Uploads that never end keep later ones out](bugs/quotas/unfinished-uploads-keep-others-out.md)
 - [An address that nobody had verified could sign in](bugs/quotas/unverified-address-signed-in.md)
 - [Waiting reads of huge stories ended a node](bugs/quotas/waiting-reads-of-huge-stories-ended-a-node.md)
 

@@ -136,6 +136,24 @@ test("a late key is saved by the standby, and so are the next without delay", as
   expect(laptop.node).toBe("a1");
 });
 
+test("an acknowledgement on a closed subscription is not believed", async () => {
+  const { fixture, story, current, standby } = await tabWithStandby();
+  story.insert(0, "Hello");
+  fixture.pass(20);
+  const offer = standby.heard.findLast(([tag]) => tag === OFFER_STANDALONE) as Uint8Array;
+  const { author, end } = decodeRows(offer.slice(3), 1_000).edits().at(-1) as Edit;
+  const acks = [1, ...new ByteWriter().writeLong(author.nonce).toBytes(), end];
+  current.say(ReplyTag.REOPEN, 1);
+
+  current.say(SAVED, 1, ...acks);
+  expect(story.isAcknowledged).toBe(false);
+
+  current.say(LIVE, 2, 0);
+  fixture.pass(1);
+  current.say(SAVED, 2, ...acks);
+  expect(story.isAcknowledged).toBe(true);
+});
+
 test("a tab insists if a timeout passes with no answer from either", async () => {
   const { fixture, story, standby } = await tabWithStandby();
 

@@ -13,9 +13,9 @@ const TIMES = Number(process.env.TIMES ?? 1);
 afterEach(() => void vi.restoreAllMocks());
 
 test.each<Shape & { stories: number }>([
-  { writers: 2, reach: 400, edits: 6, stories: 200 },
-  { writers: 3, reach: 400, edits: 12, stories: 150 },
-  { writers: 4, reach: 0, edits: 12, stories: 100 },
+  { writers: 2, reach: 400, edits: 6, stories: 450 },
+  { writers: 3, reach: 400, edits: 12, stories: 330 },
+  { writers: 4, reach: 0, edits: 12, stories: 220 },
   { writers: 24, reach: 0, edits: 90, stories: 2 },
 ])("cards agree with the screens of $writers writers", ({ stories, ...shape }) => {
   const failures = Array.from({ length: stories * TIMES }, (_, index) => SEED + index).flatMap(

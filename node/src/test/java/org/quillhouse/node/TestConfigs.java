@@ -2,10 +2,13 @@ package org.quillhouse.node;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
@@ -18,6 +21,15 @@ import org.quillhouse.sync.Shards;
 
 /// Real configurations, for testing one edge of a node without the rest.
 public final class TestConfigs {
+  private static final int LOWEST_PORT = 11_400;
+  private static final int PORTS = 5;
+  private static final int BLOCKS = 118;
+
+  /// Enough for four clusters. A test that still uses an earlier one is listening on its ports.
+  private static final int MAX_CLAIMS = 12;
+
+  private static final Deque<DatagramSocket> claims = new ArrayDeque<>();
+
   private TestConfigs() {}
 
   /// Founds three nodes in `dir`, each on a loopback address of its own.
@@ -26,7 +38,7 @@ public final class TestConfigs {
         IntStream.rangeClosed(1, 3)
             .mapToObj(i ->
                 new Member(
-                    "n" + i, "r" + i, new NodeAddress("127.0.0." + i, freePorts(i)).url(tls)))
+                    "n" + i, "r" + i, new NodeAddress("127.0.0." + i, claimPorts(i)).url(tls)))
             .toList();
     var folder = new ClusterFolder(dir);
     folder.found(members, Shards.DEFAULT, Duration.ofMinutes(1), SnapshotRestores.OFFLINE, _ -> {});
@@ -35,15 +47,18 @@ public final class TestConfigs {
         .toList();
   }
 
-  /// The first of five, below those that the kernel hands to outgoing connections.
-  private static int freePorts(int host) {
+  /// The first of five, below those that the kernel hands to outgoing connections. A UDP socket on
+  /// it keeps other tests away, also in other processes, while nothing listens there.
+  private static synchronized int claimPorts(int host) {
+    var address = InetAddress.ofLiteral("127.0.0." + host);
+    int start = ThreadLocalRandom.current().nextInt(BLOCKS);
     IOException last = null;
-    for (int tries = 0; tries < 100; tries++) {
-      int port = ThreadLocalRandom.current().nextInt(11_400, 11_990);
-      var address = InetAddress.ofLiteral("127.0.0." + host);
+    for (int block = start; block < start + BLOCKS; block++) {
+      int port = LOWEST_PORT + block % BLOCKS * PORTS;
       try {
-        for (int next = port; next < port + 5; next++) {
-          new ServerSocket(next, 1, address).close();
+        claims.add(claim(address, port));
+        if (claims.size() > MAX_CLAIMS) {
+          claims.remove().close();
         }
         return port;
       } catch (IOException taken) {
@@ -51,5 +66,19 @@ public final class TestConfigs {
       }
     }
     throw new UncheckedIOException(new IOException("no free ports", last));
+  }
+
+  /// Tries the ports only once they are claimed, since a try would make their owner's bind fail.
+  private static DatagramSocket claim(InetAddress address, int first) throws IOException {
+    var claim = new DatagramSocket(first, address);
+    try {
+      for (int port = first; port < first + PORTS; port++) {
+        new ServerSocket(port, 1, address).close();
+      }
+      return claim;
+    } catch (IOException taken) {
+      claim.close();
+      throw taken;
+    }
   }
 }

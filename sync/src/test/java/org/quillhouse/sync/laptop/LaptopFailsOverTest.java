@@ -98,6 +98,34 @@ class LaptopFailsOverTest {
     assertThat(fixture.events).containsExactly("link a1", "saved 1");
   }
 
+  /// The story may have made other edits under those ids since (R8).
+  @Test
+  void anAcknowledgementOnAClosedSubscriptionIsNotBelieved() {
+    story.insert(0, "Hello");
+    fixture.pass(1);
+    first.say(new Reply.Reopen(1));
+
+    first.acknowledge();
+    fixture.pass(1);
+    assertThat(story.unsaved()).isEqualTo(1);
+
+    first.say(new Reply.Live(2, List.of()));
+    fixture.pass(1);
+    first.say(new Reply.Saved(2, List.of(new Reply.Ack(nonce(), 5))));
+    assertThat(story.unsaved()).isZero();
+  }
+
+  @Test
+  void norIsOneFromTheNodeThatWasLeft() {
+    story.insert(0, "Hello");
+    fixture.passWithHealthyOthers(1_700);
+    assertThat(fixture.links()).containsExactly("a1", "b2");
+
+    first.acknowledge();
+
+    assertThat(story.unsaved()).isEqualTo(1);
+  }
+
   @Test
   void aNodeThatSavesABacklogASliceAtATimeIsNotLeftUntilItStops() {
     story.insert(0, "x".repeat(1_000));

@@ -3,6 +3,7 @@ package org.quillhouse.node.membership;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -94,6 +95,17 @@ final class BadDisksTest {
   @Test
   @Tag("timed")
   void aNodeWhoseDiskFailsHasLeftHelixByTheTimeItStops() throws Exception {
+    assertLeavesHelix(Duration.ZERO);
+  }
+
+  /// Its own member fails with it, so ZooKeeper may first have to elect a leader.
+  @Test
+  @Tag("timed")
+  void soItHasIfZooKeeperIsHeldUpForSomeSeconds() throws Exception {
+    assertLeavesHelix(Duration.ofMillis(3_500));
+  }
+
+  private void assertLeavesHelix(Duration holdUp) throws Exception {
     Process failing = cluster.process(behind);
     String presence = PropertyPathBuilder.liveInstance(HelixLayout.CLUSTER, behind.name());
     try (var laptops = new LaptopsDriver(dir.resolve("laptops"), null, List.of(), _ -> {})) {
@@ -102,8 +114,16 @@ final class BadDisksTest {
       laptops.call("ana", "open", "story", "budget");
       assertThat(exists(witness, presence)).isTrue();
 
+      if (holdUp.isPositive()) {
+        cluster.pause(forgetful);
+      }
       Launcher.run(new ProcessBuilder("prlimit", "--fsize=1", "--pid=" + failing.pid())).orThrow();
       laptops.call("ana", "type", "story", "budget", "text", "Taxes rise.");
+
+      if (holdUp.isPositive()) {
+        Thread.sleep(holdUp);
+        cluster.resume(forgetful);
+      }
 
       ProcessWaits.until("the node to stop", () -> !failing.isAlive());
       assertThat(failing.exitValue()).isEqualTo(1);

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.io.IOException;
 import java.net.InetAddress;
-import java.net.Socket;
-import java.net.SocketTimeoutException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.List;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
@@ -58,31 +60,36 @@ class ZooKeeperSecurityTest {
   }
 
   private static void assertOneAddressCannotTakeEveryFile(LocalCluster cluster, Node keeper)
-      throws IOException, InterruptedException {
+      throws IOException {
     var address = ZooKeeperSettings.clientAddress(NodeConfig.read(keeper.config()).self());
     var flooder = InetAddress.getByName("127.0.0.9");
-    var flood = new ArrayList<Socket>();
+    var flood = new ArrayList<SocketChannel>();
     try {
       for (int i = 0; i < 300; i++) {
-        flood.add(new Socket(address.host(), address.port(), flooder, 0));
+        flood.add(SocketChannel.open().bind(new InetSocketAddress(flooder, 0)));
+        flood.getLast().connect(new InetSocketAddress(address.host(), address.port()));
+        flood.getLast().configureBlocking(false);
       }
-      // Well before a handshake that never comes would be given up.
-      Thread.sleep(5_000);
-      assertThat(flood.stream().filter(ZooKeeperSecurityTest::isOpen).count()).isBetween(1L, 256L);
+      ProcessWaits.until("the excess to be closed", () -> countOpen(flood) <= 256);
+      // Giving up on their handshakes closes sockets too, but the oldest first.
+      assertThat(countOpen(flood.subList(0, 44))).as("of the oldest").isGreaterThan(22);
       assertThat(cluster.metric(keeper, "quillhouse_joined")).isOne();
     } finally {
-      for (Socket socket : flood) {
+      for (SocketChannel socket : flood) {
         socket.close();
       }
     }
   }
 
-  private static boolean isOpen(Socket socket) {
+  private static long countOpen(List<SocketChannel> sockets) {
+    return sockets.stream().filter(ZooKeeperSecurityTest::isOpen).count();
+  }
+
+  private static boolean isOpen(SocketChannel socket) {
     try {
-      socket.setSoTimeout(1);
-      return socket.getInputStream().read() >= 0;
-    } catch (IOException e) {
-      return e instanceof SocketTimeoutException;
+      return socket.read(ByteBuffer.allocate(1_024)) >= 0;
+    } catch (IOException _) {
+      return false;
     }
   }
 

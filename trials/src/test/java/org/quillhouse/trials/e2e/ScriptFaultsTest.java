@@ -53,9 +53,17 @@ class ScriptFaultsTest {
       cluster.pause(node);
       inUse = cluster.nodes().stream().filter(it -> !it.equals(node)).toList();
       // The three scripts may all be waiting for the paused node.
-      for (int before = saved.size(), count = 0; saved.size() <= before + 5; count++) {
-        addWord("dee", "dee-" + node.name() + "-" + count);
-      }
+      int enough = saved.size() + 6;
+      var fourth =
+          CompletableFuture.runAsync(
+              () -> {
+                for (int count = 0; saved.size() < enough && !isOver; count++) {
+                  addWord("dee", "dee-" + node.name() + "-" + count);
+                }
+              },
+              Thread::startVirtualThread);
+      eventually(() -> assertThat(saved.size()).isGreaterThanOrEqualTo(enough));
+      fourth.join();
       cluster.resume(node);
       inUse = cluster.nodes();
     }

@@ -27,7 +27,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import javax.xml.transform.stream.StreamSource;
 import javax.xml.validation.SchemaFactory;
 import javax.xml.validation.Validator;
@@ -410,24 +409,6 @@ final class SignOffTest {
     assertThat(status("states", approval("correction", story, 0, 5).put("follows", hold)))
         .isEqualTo(422);
     awaitOnDesk("states", "[\"embargoed\",\"killed\"]");
-  }
-
-  @Test
-  void signedWordsDoNotWaitInLineBehindReadersOfDrafts() {
-    desk.write("minutes", "The sitting goes on. ".repeat(150_000), Map.of());
-    String id = desk.sign(one, "cut", release(desk.write("cut", "Rates cut.", Map.of())));
-    assertThat(desk.fetch(one, "cut", id, "text").status()).isEqualTo(200);
-    var proof = cluster.request(one, "/api/stories/minutes/proof").HEAD();
-    var crowd =
-        IntStream.range(0, 150)
-            .mapToObj(i -> cluster.send(proof.copy(), cluster.token("rival-" + i, "reader")))
-            .toList();
-    CompletableFuture.anyOf(crowd.toArray(CompletableFuture[]::new)).join();
-
-    assertThat(desk.fetch(one, "cut", id, "text").body()).isEqualTo("Rates cut.");
-
-    assertThat(crowd.stream().filter(it -> !it.isDone()).count()).isGreaterThan(10);
-    crowd.forEach(CompletableFuture::join);
   }
 
   /// A node whose clock is a little ahead has listed it by then.

@@ -89,10 +89,13 @@ class WholeSearchTest {
     Node emptied = cluster.node("n2");
     Node absent = cluster.node("n3");
     eventually(() -> assertThat(ask(absent, "").partial()).isFalse());
+    List<Node> others = List.of(n1, emptied);
+    eventually(
+        () -> assertThat(others).allMatch(it -> links(it, absent) > 0 && links(absent, it) > 0));
     cluster.pause(absent);
     eventually(() -> assertThat(cluster.metric(n1, "quillhouse_peers_reachable")).isEqualTo(1));
     // Until the others have hung up on it, so that the story is not waiting in its sockets.
-    Thread.sleep(5_000);
+    eventually(() -> assertThat(others).allMatch(it -> links(it, absent) + links(absent, it) == 0));
     put("verdict", "Guilty");
     cluster.kill(List.of(n1, emptied));
     cluster.wipe(emptied);
@@ -121,6 +124,11 @@ class WholeSearchTest {
     // It could have missed a revocation just as well.
     assertThat(send(absent, "POST", PART_PATH, question).status()).isEqualTo(503);
     assertThat(cluster.get(absent, "/api/stories").join().status()).isEqualTo(503);
+  }
+
+  private static long links(Node from, Node to) {
+    int peerPort = cluster.request(to, "/").build().uri().getPort() + 1;
+    return Connections.accepted(cluster.process(to), peerPort, cluster.process(from));
   }
 
   private static void put(String story, String text) {

@@ -79,7 +79,7 @@ class InterruptedMovesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void whatTwoOldHomesSavedUnderOneRivalOutlivesTheDeathOfOne(int seed) {
-    var scene = ScriptedCluster.withoutWitnesses(6, seed);
+    var scene = new ScriptedCluster(6, seed, rules.withoutWitnesses());
     saveUnderOneRivalAndLoseAHome(scene);
 
     scene.partition();
@@ -91,7 +91,7 @@ class InterruptedMovesTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4})
   void whatTwoOldHomesSavedUnderOneRivalOutlivesGivingWay(int seed) {
-    var scene = ScriptedCluster.withoutWitnesses(6, seed);
+    var scene = new ScriptedCluster(6, seed, rules.withoutWitnesses());
     saveUnderOneRivalAndLoseAHome(scene);
 
     // For a second, C's last report would let A overrule the rival, and nobody would give way.
@@ -127,7 +127,7 @@ class InterruptedMovesTest {
 
   @Test
   void aNewcomerThatHasBeenInSyncDoesNotGiveWay() {
-    var scene = ScriptedCluster.withoutWitnesses(6, 1);
+    var scene = new ScriptedCluster(6, 1, rules.withoutWitnesses());
     SimServer besideA = scene.spareBeside(scene.a);
     SimServer besideC = scene.spareBeside(scene.c);
     Placement first = scene.world.cluster.placementOf(STORY);
@@ -237,7 +237,7 @@ class InterruptedMovesTest {
   void aNewcomerMayCrashBetweenGivingWayAndItsFsync() {
     var cameBackAsAHome = new HashSet<Boolean>();
     for (int seed = 1; seed <= SCENES; seed++) {
-      var scene = ScriptedCluster.withoutWitnesses(6, seed);
+      var scene = new ScriptedCluster(6, seed, rules.withoutWitnesses());
       SimServer newcomer = scene.spareBeside(scene.a);
       joinWhileBTakesARival(scene, newcomer);
       scene.partition(List.of(scene.c), List.of(scene.spareBeside(scene.c)));
@@ -363,7 +363,7 @@ class InterruptedMovesTest {
   /// A has forgotten it, so only C can say that an earlier disk may have voted.
   @Test
   void anEmptyNewcomerDoesNotTrustTwoOldHomesThatKnowOfNoMove() {
-    var scene = ScriptedCluster.withoutWitnesses(6, 1);
+    var scene = new ScriptedCluster(6, 1, rules.withoutWitnesses());
     SimServer newcomer = scene.spareBeside(scene.c);
     scene.join(newcomer, scene.c);
     scene.world.cluster.placementStore.setDown(true);
@@ -430,7 +430,7 @@ class InterruptedMovesTest {
             .boxed()
             .flatMap(seed ->
                 Stream.of(
-                    ScriptedCluster.withoutWitnesses(nodes, seed),
+                    new ScriptedCluster(nodes, seed, rules.withoutWitnesses()),
                     new ScriptedCluster(nodes, seed, rules)))
             .filter(test)
             .count();

@@ -39,6 +39,7 @@ class NewcomerRecordTest {
           .findFirst()
           .orElseThrow();
 
+  private final Rules rules;
   private final ScriptedCluster scene;
   private final SimServer a;
   private final SimServer b;
@@ -46,6 +47,7 @@ class NewcomerRecordTest {
   private final SimServer d;
 
   NewcomerRecordTest(Rules rules) {
+    this.rules = rules;
     scene = new ScriptedCluster(6, 1, rules);
     a = scene.a;
     b = scene.b;
@@ -84,7 +86,7 @@ class NewcomerRecordTest {
   /// record completed `d`, then `b` and `d` would answer without the verdict.
   @Test
   void anEmptyDiskDoesNotStandInForASourceThatHasTakenItsSlotBack() {
-    ScriptedCluster scene = ScriptedCluster.withoutWitnesses(6, 1);
+    ScriptedCluster scene = new ScriptedCluster(6, 1, rules.withoutWitnesses());
     SimServer a = scene.a;
     SimServer b = scene.b;
     SimServer c = scene.c;

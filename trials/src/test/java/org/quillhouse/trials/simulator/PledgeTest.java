@@ -29,6 +29,7 @@ class PledgeTest {
     // A home that is cut off soon takes no more edits (R20).
     hostileClient.equivocate(STORY, scene.b, equivocator, "exempt");
     scene.pass(2_000);
+    assertThat(scene.isOnDisk(scene.b, equivocator)).as("the other text has landed").isTrue();
     hostileClient.equivocate(STORY, scene.c, equivocator, "guilty");
     scene.pass(1_000);
     hostileClient.leave();

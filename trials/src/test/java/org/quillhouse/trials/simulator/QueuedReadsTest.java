@@ -75,7 +75,8 @@ class QueuedReadsTest {
       }
       passUntilDone(reads.getLast());
 
-      assertThat(reads.getLast().exceptionNow()).isInstanceOf(HttpProblem.class);
+      assertThat(reads.getLast().exceptionNow())
+          .isInstanceOfSatisfying(HttpProblem.class, it -> assertThat(it.status()).isEqualTo(503));
       List<Future<Optional<String>>> waiting = reads.stream().filter(it -> !it.isDone()).toList();
       assertThat(waiting).isNotEmpty();
       assertThat((1L + waiting.size()) * STORY_BYTES)

@@ -39,8 +39,21 @@ final class ScriptedCluster {
   /// a wait for a witness (R18) or for the access lease (R20) can hide the lack of another rule.
   enum Rules {
     ALL,
+    /// What users get with `restoresSnapshots: never`.
+    NO_WITNESSES,
     NO_LEASE,
-    NO_LEASE_OR_WITNESSES
+    NO_LEASE_OR_WITNESSES;
+
+    boolean hasLease() {
+      return this == ALL || this == NO_WITNESSES;
+    }
+
+    /// For a scene in which two homes save while they reach no other node. They can if their rack
+    /// has no more, if another rack has been gone for some seconds, or with `restoresSnapshots:
+    /// never`.
+    Rules withoutWitnesses() {
+      return hasLease() ? NO_WITNESSES : NO_LEASE_OR_WITNESSES;
+    }
   }
 
   private static final class NotStaged extends RuntimeException {
@@ -83,20 +96,14 @@ final class ScriptedCluster {
             500);
     world = new World(shape, new SeededRandom(seed), new EventQueue(null));
     hostileClient = new HostileClient(world);
-    world.cluster.restoresSnapshots = rules != Rules.NO_LEASE_OR_WITNESSES;
-    world.cluster.hasAccessLease = rules == Rules.ALL;
+    world.cluster.restoresSnapshots = rules == Rules.ALL || rules == Rules.NO_LEASE;
+    world.cluster.hasAccessLease = rules.hasLease();
     world.cluster.found(true);
     List<String> homes = world.cluster.placementOf(STORY).names();
     a = world.cluster.server(homes.get(0));
     b = world.cluster.server(homes.get(1));
     c = world.cluster.server(homes.get(2));
     pass(2_000);
-  }
-
-  /// For a scene in which two homes save while they reach no other node. They can if their rack has
-  /// no more, if another rack has been gone for some seconds, or with `restoresSnapshots: never`.
-  static ScriptedCluster withoutWitnesses(int nodes, int seed) {
-    return new ScriptedCluster(nodes, seed, Rules.NO_LEASE_OR_WITNESSES);
   }
 
   /// Runs `test` with each of the first `seeds` seeds, and each of the [Rules]. Chance may keep it

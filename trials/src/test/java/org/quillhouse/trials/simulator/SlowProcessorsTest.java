@@ -76,18 +76,13 @@ class SlowProcessorsTest {
   @Test
   void twentyBacklogsOfFortyThousandEditsTakeLittleLongerThanTheirFourSecondsOfWork() {
     var millis = new ArrayList<Integer>();
-    // The order in which the first packets arrive makes up to a second's difference.
     for (int seed = 1; seed <= 9; seed++) {
       startCluster(seed);
       writeOffline(20, 1_000, 200);
       millis.add(returnWhileTyping(0));
     }
 
-    assertThat(millis.stream().mapToInt(it -> it).average().orElseThrow())
-        .as("the mean of %s", millis)
-        .isBetween(3_500.0, 4_500.0);
-    assertThat(millis).allMatch(each -> 3_500 <= each && each < 5_000);
-    assertThat(millis).filteredOn(each -> each > 4_500).hasSizeLessThanOrEqualTo(1);
+    assertThat(millis).allMatch(each -> 3_500 <= each && each <= 4_500);
   }
 
   /// At 2 µs an edit. A real home that has just started takes 1.4.

@@ -25,8 +25,8 @@ class StandInTest {
     CUT_FROM_PEERS
   }
 
-  private final UncheckedCluster cluster = new UncheckedCluster(6, 512L << 20);
-  private final TimedDesk desk = new TimedDesk(cluster);
+  private UncheckedCluster cluster = new UncheckedCluster(6, 512L << 20);
+  private TimedDesk desk = new TimedDesk(cluster);
 
   @ParameterizedTest
   @EnumSource
@@ -97,12 +97,27 @@ class StandInTest {
   /// A lost packet costs TCP 200 ms.
   @Test
   void aRackThatLosesPacketsIsStoodInForWithoutABreak() {
+    assertALossyRackIsStoodInFor();
+  }
+
+  private void assertALossyRackIsStoodInFor() {
     desk.seat("crowded", 120, cluster.servers);
     settle(cluster.servers);
     rack(1).forEach(server -> server.host.losesOneIn = 10);
     desk.type(2_000);
 
-    assertThat(desk.type(6_000).seenMillis()).isLessThan(200);
+    assertThat(desk.type(6_000).seenMillis()).as("the longest wait for a key").isLessThan(200);
+  }
+
+  /// About one seed in fifteen fails, and any change of timing changes which.
+  @Test
+  @KnownBug("the longest wait for a key")
+  void soItIsWhicheverPacketsItLoses() {
+    for (int seed = 2; seed <= 200; seed++) {
+      cluster = new UncheckedCluster(6, 512L << 20, seed);
+      desk = new TimedDesk(cluster);
+      assertALossyRackIsStoodInFor();
+    }
   }
 
   @Test

@@ -19,7 +19,10 @@ final class AddresseesTest {
   @Test
   void aThreadIsForThoseMentionedOrAnsweredUntilItIsResolved() {
     String thread = comment("ana", "'comment':'start','text':'Ask @ben, not x@cy.example.'");
-    assertThat(addressees.users(List.of())).contains("ben").allMatch(it -> it.matches("ben(,.*)?"));
+    assertThat(addressees.users(List.of()))
+        .as("each name that a user could have, and none from the address")
+        .containsExactly(
+            "ben", "ben,", "ben, not", "ben, not x@cy.example", "ben, not x@cy.example.");
 
     comment("ben", "'comment':'reply','text':'Done','thread':'" + thread + "'");
     assertThat(addressees.users(List.of())).containsExactly("ana");
