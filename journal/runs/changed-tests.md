@@ -1009,3 +1009,46 @@ Those scenes now leave one witness in reach, and one waits a second after a cut.
 `misplaced-words.jsonl` was recorded again, since three of its notes now stay in their rows.
 | `SecondRestoreTest` no longer expects an unnamed cluster's archivings to be repeated | That was the bug. It demands that `restore` stops and names them. |
 | `BackupRunTest`'s stories are real edits | A backup now reads what it copies. |
+
+## More causes of failing by chance, and checks made strict again
+
+The author of these changes had written none of the product that they check. Nobody else has read them.
+
+| Change | Why |
+| --- | --- |
+| `SignOffTest.signedWordsDoNotWait…` is now `SignedWordsFirstTest` | Over 10 of 150 readers had to be still waiting by luck. The node's thread for long stories is now held still, so none can be served before the signed words. |
+| `WholeSearchTest` waits until the other nodes have closed their connections to the paused one | It slept for 5 s, which is as long as a node itself waits. |
+| `ZooKeeperSecurityTest` waits for the excess to be closed, and then demands that most of the oldest 44 sockets are open | It counted after 5 s, and one open socket was enough. The order now tells the cap from the handshake's timeout. A stall of 10 s can still fail it. |
+| `TestConfigs` claims its ports with a UDP socket | Two processes could find the same ports free. |
+| `BadDisksTest.aNodeWhoseDiskFails…` | The test was right, and [the node is fixed](../bugs/membership/a-failed-node-stayed-in-helix.md). |
+| `SlowProcessorsTest.twentyBacklogs…` demands 3.5 to 4.5 s of every seed again | Forty seeds now take 4.02 to 4.22 s. |
+| `StandInTest.soItIsWhicheverPacketsItLoses`, expected to fail | Of 30 seeds, 27 took 45 to 85 ms, and the others 197, 243 and 254, against 200. So the gap is real. The test of seed 1 is unchanged, and a change of timing can still fail it. |
+| `Rules.NO_WITNESSES` | The scenes that need two isolated homes to save never ran with the access lease. Now every scripted scene does, and passes. They also run without it, since its wait can hide the lack of another rule. |
+| An acknowledgement on a closed subscription, in `LaptopFailsOverTest` and `standby.test.ts` | That check had gone. The Java test catches the new planted bug `believe-closed-subscription`. |
+| `PledgeTest` | It now asserts that the cut-off home has the forged text. |
+| `ScriptFaultsTest` | Progress during a pause has its time limit again. |
+| `cards-oracle.test.ts` | It has 1,002 stories, where it had 452. |
+
+**Still looser than they once were:**
+
+- the laptop's times for a failover, which are exact about a product that was made slower on purpose;
+- the 2 µs an edit in `SlowProcessorsTest.fifty…`, and the review's 2 s in `CostSearchTest`;
+- `review-cost.test.ts`, the daily limit in `UserLimitsTest`, and the miss that `bench capacity` forgives;
+- the browser's fixture, which turns off fetching ahead;
+- `looksNew` in `judge-wire.js`, and `FeedCheck` with several loads.
+
+## The reading of the Java tests from 42f9f8a8 to b594d31b, of da0f10fe and of cfaa84b1
+
+| Change | Verdict |
+| --- | --- |
+| `AddresseesTest` | It was **looser**, since it took any names that began with "ben,". It demands an exact list again. |
+| `QueuedReadsTest` (8733bebc, not listed) | It was **looser**: once more it took any refusal. It demands the 503 again. The test of a read's one question to the core is gone, and checked no promise. |
+| `PartialUploadsTest` | **Looser, because [the system is weaker](../bugs/quotas/unfinished-uploads-keep-others-out.md)**, and by more than 5 s: an upload that keeps sending never gives way. The old scene is back as `HoardedUploadsTest`, and is expected to fail. |
+| `RestrictedStoryTest` | As strict, about a rule that changed on purpose. An outsider's list has exactly what is out, and her other sign-offs still get 404. |
+| `ReplacementTest` and `HttpPutTest` | As strict, about a rule that changed on purpose. The 428 moved to a user who has not written. That a PUT which changes nothing stores nothing was the bug, and `aRobotThatRepeatsItsFile…` bounds what it stores. |
+| The planted bugs `accept-page-after-gap` and `apply-part-of-download` | As strict. The first also removes a new internal check, so its tests must find the gap themselves. |
+| `DesksTest`, `SignOffTest`, `GossipTest`, `UpgradeTest`, `HostileCallersTest` and `ClusterTimeTest` | As strict, or stricter. |
+| `CrowdGatheringTest`, deleted | Sound. Its code is gone. |
+| The tags `timed` and `alone` | The same assertions and limits. **Narrower in reach**: those tests no longer meet a loaded machine. |
+| Seed 1 for the web's properties | As strict in one run, and **narrower** over many, unless somebody runs `web/run search`. |
+| Profiles in memory, and the provider's claimed port | As strict. |
