@@ -335,6 +335,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A first visit during a rolling upgrade gave a blank page](bugs/editor/first-visit-in-an-upgrade-was-blank.md)
 - [Four messages were untrue or missing](bugs/editor/four-untrue-or-missing-messages.md)
 - [Home and End stopped at a number in Arabic](bugs/editor/home-and-end-stopped-at-a-number.md)
+- [Home and End passed a suggested line break](bugs/editor/home-passed-a-suggested-break.md)
 - [Choosing among emoji in an input method saved a wrong one too](bugs/editor/input-method-saved-two-emoji.md)
 - [A Java laptop that went on with its own run hid a clash](bugs/editor/java-run-hid-a-clash.md)
 - [Keep turned 10⁶ into 106](bugs/editor/keep-flattened-a-raised-figure.md)

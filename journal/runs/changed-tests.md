@@ -1052,3 +1052,7 @@ The author of these changes had written none of the product that they check. Nob
 | The tags `timed` and `alone` | The same assertions and limits. **Narrower in reach**: those tests no longer meet a loaded machine. |
 | Seed 1 for the web's properties | As strict in one run, and **narrower** over many, unless somebody runs `web/run search`. |
 | Profiles in memory, and the provider's claimed port | As strict. |
+## The editor
+
+- `own-suggestions.test.ts` expected no suggestion to be left after an early form was accepted, which was the bug. It now demands exactly the rest.
+- `chosen-places.test.ts` had Replace all change 10⁶ for 106, which was a bug too. That case now uses Replace, and Replace all has its own for links and bold.

@@ -123,6 +123,20 @@ test("a double click on commented words selects them, though the panel is shut",
   await expect.poll(savedText).toBe("Police said 14 people died on Monday in the north.");
 });
 
+test("Replace all keeps each word's link", async () => {
+  const ana = await arrive("ana");
+  await ana.paste({
+    "text/html": 'Mary <a href="https://a.example/">Jonson</a>, or <b>Mary</b> Jonson',
+  });
+  await ana.find("Mary Jonson", "Marie Johnson");
+
+  await ana.button("Replace all").click();
+
+  await ana.shows("Marie Johnson, or Marie Johnson");
+  await styled(ana, ".style-link").toEqual(["Johnson"]);
+  await styled(ana, "strong").toEqual(["Marie"]);
+});
+
 test("Replace keeps each word's link, and a raised figure raised", async () => {
   const ana = await arrive("ana");
   await ana.paste({ "text/html": 'Mary <a href="https://a.example/">Jonson</a> 106' });

@@ -329,6 +329,11 @@ const [drawnKeys = []] = fc.sample(
 test.each([
   ["a new item", "Oake", ["Enter", "E", "l", "m"]],
   ["the end of a list", "Birch", ["Enter", "Enter", "E", "n", "d"]],
+  [
+    "Home and End beside a new break",
+    "Oak",
+    ["Enter", "x", "Home", "7", "Home", "ArrowLeft", "ArrowLeft", "End", "8"],
+  ],
   ["joined paragraphs", "is shut", ["End", "Delete"]],
   ["random keys", "long ro", drawnKeys],
 ])("%s come out the same, typed or suggested and accepted", async (_, after, keys) => {

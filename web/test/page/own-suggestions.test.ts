@@ -45,18 +45,23 @@ function desk() {
   };
   let acceptances = 0;
   /** Replaces a range of the text as the user wants it. */
-  const edit = (from: number, to: number, text: string) => {
+  const edit = (from: number, to: number, text: string, caret = -1) => {
     const old = own.proposal(body());
-    own.write(old, old.edited({ from, to }, text, {}, {}).proposal, body(), -1, 0, false);
+    own.write(old, old.edited({ from, to }, text, {}, {}).proposal, body(), caret, 0, false);
   };
   return {
     own,
     edit,
     open,
     body,
-    suggest(spelled: string) {
+    suggest(spelled: string, isDraft = false) {
       const [{ from, to, text }, proposal] = [change(spelled), own.proposal(body())];
-      edit(proposal.wanted(from, 1) as number, proposal.wanted(to, 1) as number, text);
+      edit(
+        proposal.wanted(from, 1) as number,
+        proposal.wanted(to, 1) as number,
+        text,
+        isDraft ? to : -1,
+      );
     },
     /** As a node does. */
     accept(thread: Thread) {
@@ -98,13 +103,15 @@ test.each([
 ])(
   "if %s is accepted while its writer goes on with %s, only the rest is suggested",
   (first, next, at, text) => {
-    const { suggest, open, accept, acceptable } = desk();
-    suggest(first);
+    const { own, suggest, open, accept, acceptable } = desk();
+    suggest(first, true);
     const early = open()[0] as Thread;
-    suggest(next);
+    suggest(next, true);
+    expect(own.isDraftAnswered).toBe(false);
 
     accept(early);
 
+    expect(own.isDraftAnswered).toBe(true);
     expect(acceptable()).toEqual([{ from: at, to: at, text }]);
   },
 );

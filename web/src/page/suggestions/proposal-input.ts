@@ -77,12 +77,21 @@ export function proposalInput(
       return true;
     };
 
-  /** The editor's own Home and End stop on the wrong side of new words at a paragraph's edge. */
+  /** The editor's own Home and End pass a suggested line break, and stop on the wrong side of new words at a paragraph's edge. */
   const toEdge =
     (isForward: boolean, extending = false) =>
     (view: EditorView) => {
       const proposal = proposalIn(view.state);
       const { head } = view.moveToLineBoundary(view.state.selection.main, isForward);
+      const here = !extending && view.state.selection.main.empty && selected(view);
+      if (here) {
+        const end = here.proposal.doc.lineAt(here.to)[isForward ? "to" : "from"];
+        const reached = here.proposal.wanted(head, isForward ? 1 : -1) ?? end;
+        if (isForward ? end < reached : reached < end) {
+          view.dispatch(selecting(here.proposal, end));
+          return true;
+        }
+      }
       const change = proposal?.changes.find(({ to }) => to === head);
       if (!proposal || !change) return false;
       const [words, own] = [proposal.rangeOf(change), view.state.field(draft)];
