@@ -16,13 +16,18 @@ Nodes went by a copy until they heard of a change. Beyond a cut, that gave unbou
 | **Read them after the page's entries, and delay what cannot be judged** | Chosen. |
 
 Any words that a node gives by the old record were thus filed, and out of embargo, before the change was saved. A second entry dates the old purchase's end after that.
-If the node dies between the two, the purchase stays open until the command is repeated, which gives too many corrections and loses none.
+If the node dies between the two, another ends the purchase within about 5 s, which gives too many corrections and loses none.
 
 ## Costs
 
 - While two homes of the records are down, no customer gets words. Before, all did.
 - One more quorum read for each page that has entries, and for each fetch. The records are parsed again only if they have changed.
 - A change takes two entries.
+
+## After a loss
+
+An older item's hold or kill goes to every customer, but its lifting and its corrections do not: those have words, which nearly all have not bought.
+So a customer that had the item only by a lost update stays on hold until an editor repeats that update.
 
 ## The first record
 

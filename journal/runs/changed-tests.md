@@ -984,6 +984,8 @@ No assertion or limit changes. These causes come from reading, but for the slow 
 ## The wire
 
 - `AfterRecoverTest.aKillThatComesBack…` and `WireAfterLossTest.wordsThatADiskBringsBack…` expected revision 3. Revisions now jump after a loss, so they expect exactly one above the highest.
+  In the second, the two branches no longer tie, so new words follow the update, and get 422 after the correction.
+- `SigningTest.aKillThatComesAfterTheEmbargo…` demanded an empty `tooLate` for a kill that was signed under embargo, which was the bug. It demands the words there.
 ## A node that is alone
 
 `RevocationTest.aNodeThatIsAloneShowsARevokedAdminNothing` was expected to fail, and demanded a 401 that no lone node can know to give. It now demands 503.

@@ -8,4 +8,4 @@
 
 **Fix.** For `tooLate` alone it also goes by `signedAt`.
 
-**Test.** `SigningTest`.
+**Test.** `SigningTest.aKillThatComesAfterTheEmbargo…`.

@@ -2,7 +2,7 @@
 
 **Found by** an audit.
 
-**How it showed.** With forty lanes of twenty writers each, a cursor passed the 8 KB of a request's line.
+**How it showed.** With forty lanes of twenty writers each, a cursor had 19,199 characters. A request's line has 8 KB.
 
 **Cause.** Each lane added to it for ever.
 

@@ -2,7 +2,6 @@ package org.quillhouse.node.delivery;
 
 import java.net.URI;
 import java.net.http.HttpRequest;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
@@ -28,7 +27,7 @@ import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.node.signoff.customer.CustomerRecords;
 import org.quillhouse.node.signoff.customer.Customers;
 import org.quillhouse.node.signoff.customer.FeedPlace;
-import org.quillhouse.node.token.ClockSkew;
+import org.quillhouse.node.signoff.customer.OpenPurchases;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.node.topics.MediaTopics;
 import org.quillhouse.sync.DeskFields;
@@ -47,7 +46,6 @@ public final class DeliveryRoutes implements Feature {
   public static final String PERMITS = "/api/delivery/permits";
   public static final String PUSHED = "/api/delivery/customers";
 
-  private static final Duration CLOCK_MARGIN = ClockSkew.DIFFER_BY_AT_MOST.multipliedBy(2);
   private static final int MAX_NAMES = 200;
 
   public record Provider(String name) {}
@@ -124,10 +122,10 @@ public final class DeliveryRoutes implements Feature {
             Collections.max(
                     List.of(
                         clock.instant(), present.at().plusNanos(System.nanoTime() - beganNanos)))
-                .plus(CLOCK_MARGIN);
+                .plus(OpenPurchases.CLOCK_MARGIN);
     if (!customers.endEarlierPurchases(terms.name(), end).earlier().isEmpty()) {
       // So that whatever is signed off after the answer comes after that end.
-      Thread.sleep(CLOCK_MARGIN);
+      Thread.sleep(OpenPurchases.CLOCK_MARGIN);
     }
     return ApiResponse.json(jsonOf(set)).with("ETag", set.tag());
   }

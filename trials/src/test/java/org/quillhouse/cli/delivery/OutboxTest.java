@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.signoff.FeedRoutes.Push;
 import org.quillhouse.node.signoff.item.SignOffKind;
+import org.quillhouse.trials.KnownBug;
 
 class OutboxTest {
   private final Outbox outbox = new Outbox();
@@ -66,6 +67,19 @@ class OutboxTest {
     attempt(new Outcome.Taken());
 
     assertThat(attempt(new Outcome.Taken()).push()).isEqualTo(kill);
+  }
+
+  @Test
+  @KnownBug("attempts that let the hold pass")
+  void wordsThatAlwaysGet504GiveWayToTheirHoldThoughNothingElseIsSent() {
+    owe("results", 2, SignOffKind.UPDATE);
+    owe("results", 3, SignOffKind.HOLD);
+
+    assertThat(
+            Stream.generate(() -> attempt(new Outcome.Failed(Outcome.Fault.BUSY, "504", 0)))
+                .limit(100))
+        .as("attempts that let the hold pass")
+        .anyMatch(Outbox.Attempt::givesWay);
   }
 
   @Test

@@ -16,6 +16,7 @@ import org.quillhouse.node.signoff.customer.Entitlement;
 import org.quillhouse.node.signoff.feed.Readership;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffSummary;
+import org.quillhouse.trials.KnownBug;
 
 /// Which customers get a sign-off. `DeliveryTest` has real nodes.
 class EntitlementTest {
@@ -197,6 +198,21 @@ class EntitlementTest {
 
     assertThat(
             gets(buying(desk("sport")), sign(wire.next(SignOffKind.UPDATE, correction), "world")))
+        .isTrue();
+  }
+
+  @Test
+  @KnownBug("whether it gets the correction")
+  void aCustomerThatHadAnItemByALostUpdateGetsItsCorrection() {
+    SignOffSummary first = sign(wire.release("crush"), "sport");
+    var backup = wire.snapshot();
+    assertThat(gets(buying(desk("world")), sign(wire.next(SignOffKind.UPDATE, first), "world")))
+        .isTrue();
+    wire.now = wire.now.plusSeconds(60);
+    wire.restore(backup);
+
+    assertThat(gets(buying(desk("world")), sign(wire.next(SignOffKind.CORRECTION, first), "sport")))
+        .as("whether it gets the correction")
         .isTrue();
   }
 

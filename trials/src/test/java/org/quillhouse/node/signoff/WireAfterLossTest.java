@@ -269,6 +269,7 @@ class WireAfterLossTest {
 
     assertThat(wire.signOffsOf("toll").summaryOf(correction.id()).conflictsWith())
         .containsExactly(update.id());
+    assertThat(wire.node().statusOf(wire.next(UPDATE, correction))).isEqualTo(422);
     assertThat(wire.sign(wire.next(UPDATE, update)).revision()).isEqualTo(update.revision() + 1);
   }
 

@@ -1,11 +1,17 @@
 package org.quillhouse.trials.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.e2e.Eventually.eventually;
 
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.cli.common.CustomerNotes;
+import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.trials.cluster.LocalCluster;
 
 /// What was set and sent after the backup from which a cluster is restored.
@@ -34,6 +40,33 @@ final class CustomersAfterRestoreTest {
       String kill = times.json("/wire").at("/items/0/id").asString();
       assertThat(times.json("/stories/libel/sign-offs/" + kill + "/ninjs").toString())
           .contains(uri, "canceled");
+    }
+  }
+
+  /// A restore is the one way to stage, with no race, a record whose node died while changing it.
+  @Test
+  void aPurchaseThatWasLeftOpenIsEnded(@TempDir Path dir) throws IOException {
+    Path backup = dir.resolve("desk.backup");
+    try (var old = LocalCluster.brief(3).start();
+        var fresh = LocalCluster.brief(3).init()) {
+      ApiUser.command(old, "backup", backup.toString());
+      old.kill(old.nodes());
+      Instant open = Instant.parse("9999-01-01T00:00:00Z");
+      var terms =
+          new Customer.Terms(
+              "times", new Customer.Purchase(List.of("arts"), List.of(), List.of()), "", "ninjs");
+      var dropped = new Customer.Past(Customer.Purchase.EVERYTHING, open);
+      new CustomerNotes(old.dir()).save(new Customer(terms, "", null, List.of(dropped)), open);
+
+      fresh.restore(backup).orThrow();
+      Instant started = Instant.now();
+      fresh.nodes().forEach(fresh::start);
+      fresh.awaitReady();
+
+      var admin = new ApiUser(fresh, fresh.node("n1"), fresh.adminToken());
+      eventually(() ->
+          assertThat(Instant.parse(admin.json("/customers").at("/0/earlier/0/until").asString()))
+              .isBetween(started, Instant.now()));
     }
   }
 }

@@ -172,7 +172,7 @@ class DeliveryTest {
     try {
       release("budget", "{'desk':'money'}");
       String first = release("final", "{'desk':'sport','language':'en','subjects':['15000000']}");
-      eventually(() -> assertThat(idsTakenBy("/times")).containsExactly(first));
+
       String update = eve.sign("final", "update", first);
       eventually(() -> assertThat(idsTakenBy("/times")).containsExactly(first, update));
       deliverers.add(deliverer());

@@ -116,6 +116,14 @@ public final class Customers {
         rebuilds.lastLoss().at());
   }
 
+  List<String> namesWithOpenPurchases() throws InterruptedException, CoreBusyException {
+    return (ledger.isAnnounced() || unrecorded.areRecordsAnnounced() ? all() : List.<Tagged>of())
+        .stream()
+            .filter(it -> it.customer.earlier().stream().anyMatch(Customer.Past::isOpen))
+            .map(it -> it.customer.terms().name())
+            .toList();
+  }
+
   /// How many have a URL, as last read.
   public long pushed() {
     return ledger.lastKnown().byName.values().stream().filter(it -> it.pushFrom() != null).count();
