@@ -555,6 +555,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ### Wire scripts and backups
 
+- [A backlog froze a customer's saved place](bugs/wire-scripts-and-backups/a-backlog-froze-a-checkpoint.md)
 - [Every backup to some shares failed at its last step](bugs/wire-scripts-and-backups/a-backup-failed-on-a-share.md)
 - [A backup had a successor, and not its archiving (partly open)](bugs/wire-scripts-and-backups/a-backup-spanned-an-archiving.md)
 - [A request got 200 for a sign-off with another revision](bugs/wire-scripts-and-backups/a-body-got-another-revisions-answer.md)

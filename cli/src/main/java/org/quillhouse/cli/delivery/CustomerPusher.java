@@ -19,9 +19,6 @@ final class CustomerPusher {
   /// Beyond this the rest waits in the feed.
   private static final int MOST_OWED_ITEMS = 10_000;
 
-  /// A customer that is owed more keeps its last checkpoint.
-  private static final int MOST_OWED_IN_CHECKPOINT = 8;
-
   /// How long its saved place is waited for, before the live feed is pushed without it.
   private static final Duration PLACE_TIME = Duration.ofSeconds(3);
 
@@ -36,7 +33,7 @@ final class CustomerPusher {
   private final Set<Thread> threads = new HashSet<>();
   private final Instant startedAt = Instant.now();
   private Optional<FeedPlace> place = Optional.empty();
-  private Optional<Checkpoint> checkpoint = Optional.empty();
+  private final Checkpoints checkpoints = new Checkpoints(outbox::owes);
   private boolean hasProgress;
   private boolean isStopped;
   private String lastComplaint = "";
@@ -74,7 +71,7 @@ final class CustomerPusher {
 
   /// Empty until its saved one has been read.
   synchronized Optional<Checkpoint> checkpoint() {
-    return checkpoint;
+    return checkpoints.latest();
   }
 
   /// Whether it has passed any items since the last call.
@@ -124,7 +121,8 @@ final class CustomerPusher {
   private synchronized FeedPlace resume(Checkpoint saved) {
     saved.owed().forEach(it -> outbox.add(it, Daemons.nowMillis()));
     place = Optional.of(saved.place());
-    noteChange();
+    checkpoints.add(saved);
+    notifyAll();
     return saved.place();
   }
 
@@ -136,7 +134,7 @@ final class CustomerPusher {
         page.isEnd() ? page.place() : new FeedPlace(page.place().cursor(), from.at());
     place = Optional.of(reached);
     hasProgress |= !page.items().isEmpty();
-    noteChange();
+    checkpoints.add(new Checkpoint(reached, itemsOf(page)));
     return reached;
   }
 
@@ -147,10 +145,15 @@ final class CustomerPusher {
   }
 
   private synchronized void addItemsOf(FeedRoutes.Pushes page) {
-    page.items().stream()
-        .filter(it -> it.customers().contains(name))
-        .forEach(it -> outbox.add(it.withoutCustomers(), Daemons.nowMillis()));
+    itemsOf(page).forEach(it -> outbox.add(it, Daemons.nowMillis()));
     notifyAll();
+  }
+
+  private List<FeedRoutes.Push> itemsOf(FeedRoutes.Pushes page) {
+    return page.items().stream()
+        .filter(it -> it.customers().contains(name))
+        .map(FeedRoutes.Push::withoutCustomers)
+        .toList();
   }
 
   private synchronized void dispatchForEver() throws InterruptedException {
@@ -172,16 +175,8 @@ final class CustomerPusher {
       lastComplaint = "";
     }
     hasProgress |= outcome instanceof Outcome.Taken || outcome instanceof Outcome.LeftOut;
-    noteChange();
-    onOutcome.accept(outcome);
-  }
-
-  private synchronized void noteChange() {
-    if (outbox.itemCount() <= MOST_OWED_IN_CHECKPOINT
-        && outbox.owed().size() <= MOST_OWED_IN_CHECKPOINT) {
-      checkpoint = place.map(it -> new Checkpoint(it, outbox.owed()));
-    }
     notifyAll();
+    onOutcome.accept(outcome);
   }
 
   private synchronized void fork(Daemons.Work work) {

@@ -2,7 +2,6 @@ package org.quillhouse.cli.delivery;
 
 import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
@@ -78,8 +77,9 @@ final class Outbox {
     item.listedMillis = nowMillis;
   }
 
-  List<Push> owed() {
-    return byUri.values().stream().flatMap(it -> it.revisions.stream()).toList();
+  boolean owes(Push push) {
+    Item item = byUri.get(push.uri());
+    return item != null && item.revisions.contains(push);
   }
 
   int itemCount() {

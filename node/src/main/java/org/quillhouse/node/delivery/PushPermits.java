@@ -51,6 +51,7 @@ public record PushPermits(SignOffStore store, Feed feed) {
     CustomerRecords records = customers.run();
     var entitlement = Entitlement.to(id, signOffs);
     var owed = new ArrayList<>(records.pushedWith(entitlement));
+    removePassed(owed, claim, claims, signOffs);
     List<SavedClaim> own =
         claims.stream().filter(it -> it.memory() == claim.memory() && it.id().equals(id)).toList();
     Set<String> unclaimed = namesOf(owed.stream().filter(it -> !isClaimedFor(it, own)));
@@ -70,7 +71,6 @@ public record PushPermits(SignOffStore store, Feed feed) {
       return grant(claim, () -> records);
     }
     owed.removeIf(it -> !isClaimedFor(it, own));
-    removePassed(owed, claim, claims, signOffs);
 
     var targets = new TreeMap<String, PushPermit.Target>();
     owed.forEach(it ->

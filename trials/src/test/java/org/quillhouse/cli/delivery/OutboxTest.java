@@ -2,11 +2,15 @@ package org.quillhouse.cli.delivery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.node.delivery.DeliveryProgress.Checkpoint;
 import org.quillhouse.node.signoff.FeedRoutes.Push;
+import org.quillhouse.node.signoff.customer.FeedPlace;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.trials.KnownBug;
 
@@ -80,6 +84,24 @@ class OutboxTest {
                 .limit(100))
         .as("attempts that let the hold pass")
         .anyMatch(Outbox.Attempt::givesWay);
+  }
+
+  @Test
+  void aCheckpointMovesOnWhileMuchIsStillOwed() {
+    var checkpoints = new Checkpoints(outbox::owes);
+    for (int page = 1; page <= 100; page++) {
+      checkpoints.add(
+          new Checkpoint(
+              new FeedPlace("after " + page, Instant.EPOCH),
+              List.of(owe("result" + page, 1, SignOffKind.RELEASE))));
+    }
+
+    Push refused = attempt(new Outcome.Failed(Outcome.Fault.REFUSED, "413", 0)).push();
+    IntStream.range(0, 49).forEach(_ -> attempt(new Outcome.Taken()));
+
+    Checkpoint latest = checkpoints.latest().orElseThrow();
+    assertThat(latest.place().cursor()).isEqualTo("after 57");
+    assertThat(latest.owed()).hasSize(8).contains(refused);
   }
 
   @Test
