@@ -428,6 +428,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 - [A node whose disk failed could stop without leaving Helix](bugs/membership/a-failed-node-stayed-in-helix.md)
 - [`archive` carried on only the start of a story that was nearly full](bugs/membership/a-full-story-was-carried-on-in-part.md)
+- [A founder that started late was replaced at its first stall](bugs/membership/a-late-founder-got-no-wait.md)
 - [`init` and `up` overwrote the keys of a cluster that had lost its `cluster.json`](bugs/membership/a-new-cluster-overwrote-old-keys.md)
 - [After a restore, a repeated `archive` misplaced the corrections that laptops brought back](bugs/membership/a-repeated-archiving-misplaced-corrections.md)
 - [A first set-up that was stopped left a folder that `up` refused](bugs/membership/a-stopped-set-up-spoiled-its-folder.md)

@@ -1046,8 +1046,8 @@ The author of these changes had written none of the product that they check. Nob
 | `AddresseesTest` | It was **looser**, since it took any names that began with "ben,". It demands an exact list again. |
 | `QueuedReadsTest` (8733bebc, not listed) | It was **looser**: once more it took any refusal. It demands the 503 again. The test of a read's one question to the core is gone, and checked no promise. |
 | `PartialUploadsTest` | **Looser, because [the system is weaker](../bugs/quotas/unfinished-uploads-keep-others-out.md)**, and by more than 5 s: an upload that keeps sending never gives way. The old scene is back as `HoardedUploadsTest`, and is expected to fail. |
-| `RestrictedStoryTest` | As strict, about a rule that changed on purpose. An outsider's list has exactly what is out, and her other sign-offs still get 404. |
-| `ReplacementTest` and `HttpPutTest` | As strict, about a rule that changed on purpose. The 428 moved to a user who has not written. That a PUT which changes nothing stores nothing was the bug, and `aRobotThatRepeatsItsFile…` bounds what it stores. |
+| `RestrictedStoryTest` | As strict, about a rule that changed on purpose. An outsider's list has exactly what is out, and her other sign-offs still get 404. The new walk of all routes took 403 or 404, and now takes 403 only on the admins' routes. |
+| `ReplacementTest` and `HttpPutTest` | As strict, about a rule that changed on purpose. The 428 moved to a user who has not written. That a PUT which changes nothing stores nothing was the bug, and `aRobotThatRepeatsItsFile…` bounds what it stores. `HttpPutTest` now also demands that the tag changes. |
 | The planted bugs `accept-page-after-gap` and `apply-part-of-download` | As strict. The first also removes a new internal check, so its tests must find the gap themselves. |
 | `DesksTest`, `SignOffTest`, `GossipTest`, `UpgradeTest`, `HostileCallersTest` and `ClusterTimeTest` | As strict, or stricter. |
 | `CrowdGatheringTest`, deleted | Sound. Its code is gone. |

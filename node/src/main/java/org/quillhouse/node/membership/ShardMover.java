@@ -2,6 +2,7 @@ package org.quillhouse.node.membership;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +41,9 @@ final class ShardMover {
   private final Map<Integer, Long> turnStartMillis = new TreeMap<>();
   private int lastTurn;
 
+  /// Founders that have yet to reach ZooKeeper. Helix's wait for one can run out before it starts.
+  private final Set<String> lateFounders = new HashSet<>();
+
   /// Where each shard would belong if every node of `triples` were alive.
   private List<List<Member>> belongsOn = List.of();
 
@@ -63,6 +67,10 @@ final class ShardMover {
       triples = roster.triples();
       belongsOn = triples.homes(shards);
     }
+    lateFounders.removeIf(name -> assignment.stream().anyMatch(homes -> homes.contains(name)));
+    roster.entries().stream()
+        .filter(entry -> entry.standing() == Roster.Standing.AWAITED)
+        .forEach(entry -> lateFounders.add(entry.member().name()));
     var joins = new ArrayList<Join>();
     int first = lastTurn + 1;
     for (int i = 0; i < assignment.size(); i++) {
@@ -99,7 +107,6 @@ final class ShardMover {
       return Optional.empty();
     }
     boolean standsIn = !belongsOn.get(shard).contains(self);
-    boolean mustWait = standsIn && nowMillis < standInFromMillis;
     if (!triples.numbers().containsKey(self)) {
       return Optional.empty();
     }
@@ -116,9 +123,14 @@ final class ShardMover {
                 .filter(home -> !assigned.contains(home))
                 .min(Comparator.comparing(view.reachable()::contains)))
         .filter(home -> !standsIn || needsStandIn(home, roster, view))
-        .filter(home -> !mustWait || view.longAbsent().contains(home))
+        .filter(
+            home -> !(standsIn && mustWaitFor(home, nowMillis)) || view.longAbsent().contains(home))
         .filter(
             home -> homes.stream().allMatch(h -> h.equals(home) || view.reachable().contains(h)));
+  }
+
+  private boolean mustWaitFor(String home, long nowMillis) {
+    return nowMillis < standInFromMillis || lateFounders.contains(home);
   }
 
   /// A node that answers is doing its job, even if it has not reached ZooKeeper yet.

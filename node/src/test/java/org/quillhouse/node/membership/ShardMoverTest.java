@@ -110,6 +110,24 @@ class ShardMoverTest {
     assertThat(step(new ShardMover(member("a2"), SHARDS, 0), member("a2"), 0)).isEmpty();
   }
 
+  /// Helix's wait for it ran out before it started.
+  @Test
+  void aLateFounderThatStallsBeforeItHasReachedZooKeeperIsGivenTheWholeWait() {
+    alive = members("a2", "b1", "b2", "c1");
+    roster = rosterOf(FOUNDERS, Standing.AWAITED).merge(rosterOf(alive, Standing.SERVING));
+    var mover = new ShardMover(member("a2"), SHARDS, 0);
+    miss("a1", true, 0, 100_000);
+    assertThat(step(mover, member("a2"), 100_000)).isEmpty();
+    absences.observe(List.of(), true, 100_000);
+    roster = rosterOf(FOUNDERS, Standing.SERVING);
+
+    miss("a1", true, 101_000, 160_000);
+    assertThat(step(mover, member("a2"), 160_000)).isEmpty();
+
+    miss("a1", true, 160_000, 165_000);
+    assertThat(step(mover, member("a2"), 165_000)).isNotEmpty();
+  }
+
   @Test
   void shardsThatCannotMoveDoNotKeepTheOthersWaiting() {
     alive = members("a2", "b1", "b2", "c1");

@@ -57,7 +57,7 @@ class HttpPutTest {
     Answer same = put(n2, "verdict/text", "The jury 😀 is back.");
     assertThat(same.body()).isEqualTo("{\"changed\":false}");
     assertThat(get("verdict/text").body()).isEqualTo("The jury 😀 is back.");
-    assertThat(tagOf(get("verdict/text"))).isEqualTo(tagOf(same));
+    assertThat(tagOf(get("verdict/text"))).isEqualTo(tagOf(same)).isNotEqualTo(tagOf(saved));
     assertThat(get("verdict/headline").body()).isEqualTo("Jury back");
     String history =
         Launcher.run("history", "verdict", "--dir", cluster.dir().toString()).orThrow();

@@ -192,7 +192,7 @@ class RestrictedStoryTest {
                               method.equals("get") ? "" : kill)
                           .status())
                   .as(method + path)
-                  .isIn(403, 404);
+                  .isEqualTo(path.matches(".*/(audit|edits)") ? 403 : 404);
             }
             if (operations.has("get") && !path.matches(".*/(access|homes|audit)")) {
               assertThat(admin.status(path)).as(path).isEqualTo(200);
