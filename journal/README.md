@@ -694,6 +694,5 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [`token` did not give an old folder its id](bugs/wire-scripts-and-backups/token-did-not-write-an-old-folders-id.md)
 - [Two more kinds of abandoned write landed late](bugs/wire-scripts-and-backups/two-more-abandoned-writes-landed.md)
 - [Copies of votes could outgrow the bound on a story's sign-offs](bugs/wire-scripts-and-backups/votes-outgrew-a-storys-sign-offs.md)
-- [The words before a large paste could have no receipt](bugs/wire-scripts-and-backups/words-before-a-paste-had-no-receipt.md)
 - [After sign-offs had crossed, the desk showed the wrong state](bugs/wire-scripts-and-backups/wrong-state-after-crossed-sign-offs.md)
 - [A buyer of zh-Hant got no zh-Hant-TW](bugs/wire-scripts-and-backups/zh-hant-left-out-zh-hant-tw.md)

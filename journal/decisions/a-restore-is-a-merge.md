@@ -66,7 +66,9 @@ The tests caught three planted bugs: no comparison of the tag, none of the secon
 A return is as slow as its history is deep. R6 lets an edit in only once what it needs of others is saved, so each
 turn between typists costs one save. An hour of a crowded story would take minutes, and that was not measured.
 
-A line that broke inside a large transaction left one gap, [since closed](../bugs/wire-scripts-and-backups/words-before-a-paste-had-no-receipt.md).
+We long believed in one more gap: that a laptop whose line breaks inside a large transaction has no receipt for that author's edits just before it.
+After an independent audit listed it, we had nodes send those edits in a chunk of their own. The test for that, `CatchUpReceiptsTest`, passed without the change too,
+so we took the change out. Pages and live batches already end before a transaction that they cannot hold, and a laptop applies each before it takes the next one's receipts.
 
 ## Wrong guesses
 

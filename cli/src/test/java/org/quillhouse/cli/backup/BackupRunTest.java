@@ -197,8 +197,10 @@ final class BackupRunTest {
         };
     desk.stories.addAll(List.of("absent", "ruined"));
 
-    new BackupRun(desk, Duration.ZERO).writeTo(path, new BackupOrigin(1, 1, path));
+    BackupRun.Written written =
+        new BackupRun(desk, Duration.ZERO).writeTo(path, new BackupOrigin(1, 1, path));
 
+    assertThat(written.damaged()).containsExactly("absent", "ruined");
     assertThat(path).hasBinaryContent(whole);
     var entries = new TreeMap<String, BackupEntry>();
     BackupFile.read(Path.of(path + ".partial"), _ -> {}, it -> entries.put(it.story(), it));

@@ -1,13 +1,8 @@
 package org.quillhouse.sync.node.replica;
 
-import java.util.HashMap;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.sync.EditLists;
 import org.quillhouse.sync.protocol.Reply;
-import org.quillhouse.text.codec.Batch;
-import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
@@ -44,59 +39,28 @@ public final class CatchUp {
   public Reply.Chunk next(int subscriptionId) {
     packedWeight = 0;
     while (nextPage < pages.size()) {
-      SnapshotPages.Page page = pages.get(nextPage);
+      SnapshotPages.Page page = pages.get(nextPage++);
       if (!has.covers(page.reach())) {
         lacksTail = true;
-        SnapshotPages.Page start = wholeStartOf(page);
-        nextPage += start == null ? 1 : 0;
-        return chunk(subscriptionId, start == null ? page : start, start == null);
+        return chunk(subscriptionId, page, true);
       }
-      nextPage++;
     }
     if (lacksTail) {
       lacksTail = false;
       SnapshotPages.Page tail = pages.recentTail();
       if (!has.covers(tail.reach())) {
-        return chunk(subscriptionId, Objects.requireNonNullElse(wholeStartOf(tail), tail), false);
+        return chunk(subscriptionId, tail, false);
       }
     }
     List<Edit> edits = saved.lacking(has, SnapshotPages.PAGE_WEIGHT);
     SnapshotPages.Page rest = SnapshotPages.Page.pack(edits);
     packedWeight = rest.weight();
-    return chunk(subscriptionId, Objects.requireNonNullElse(wholeStartOf(rest), rest), false);
+    return chunk(subscriptionId, rest, false);
   }
 
   /// How much work the last chunk was, which is none if it was packed already.
   public int packedWeight() {
     return packedWeight;
-  }
-
-  /// A receipt that ends inside a transaction proves nothing until all of that has come. If it
-  /// would be the only one for earlier steps of its author, this is the page up to the transaction,
-  /// which goes first. Otherwise it is null.
-  private SnapshotPages.@Nullable Page wholeStartOf(SnapshotPages.Page page) {
-    if (receipts == null) {
-      return null;
-    }
-    var starts = new HashMap<Author, Integer>();
-    page.reach()
-        .counts()
-        .forEach((author, count) -> {
-          int whole = saved.wholeStepsWithin(author, count);
-          if (has.count(author) < whole && whole < count) {
-            starts.put(author, whole);
-          }
-        });
-    if (starts.isEmpty()) {
-      return null;
-    }
-    List<Edit> edits =
-        Batch.decode(page.batch(), Integer.MAX_VALUE).stream()
-            .takeWhile(it -> it.end() <= starts.getOrDefault(it.author(), Integer.MAX_VALUE))
-            .filter(it -> it.end() > has.count(it.author()))
-            .toList();
-    packedWeight += EditLists.weight(edits);
-    return edits.isEmpty() ? null : SnapshotPages.Page.pack(edits);
   }
 
   private Reply.Chunk chunk(int subscriptionId, SnapshotPages.Page page, boolean sealed) {

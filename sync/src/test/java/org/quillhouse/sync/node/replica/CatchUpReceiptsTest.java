@@ -10,6 +10,7 @@ import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.Version;
 
 final class CatchUpReceiptsTest {
@@ -24,6 +25,8 @@ final class CatchUpReceiptsTest {
       home.addSaved(writer.insert(ANA, writer.length(), "Not guilty. ", 0));
       home.addSaved(writer.insert(ANA, 0, "a".repeat(200_000), 0));
     }
+    home.addSaved(writer.insert(ANA, 0, "Verdict: ", 0));
+    writer.replace(ANA, Section.BODY, "b".repeat(200_000), 0).forEach(home::addSaved);
     var pages = new SnapshotPages(home);
     while (pages.maySeal()) {
       pages.seal();
