@@ -1018,15 +1018,15 @@ The author of these changes had written none of the product that they check. Nob
 
 | Change | Why |
 | --- | --- |
-| `SignOffTest.signedWordsDoNotWait…` is now `SignedWordsFirstTest` | Over 10 of 150 readers had to be still waiting by luck. The node's thread for long stories is now held still, so none can be served before the signed words. |
+| `SignOffTest.signedWordsDoNotWait…` is now `SignedWordsFirstTest` | Over 10 of 150 readers had to be still waiting by luck. The node's thread for long stories is now held still, so none can be served before the signed words. It fails if they share a queue. |
 | `WholeSearchTest` waits until the other nodes have closed their connections to the paused one | It slept for 5 s, which is as long as a node itself waits. |
-| `ZooKeeperSecurityTest` waits for the excess to be closed, and then demands that most of the oldest 44 sockets are open | It counted after 5 s, and one open socket was enough. The order now tells the cap from the handshake's timeout. A stall of 10 s can still fail it. |
+| `ZooKeeperSecurityTest` waits for the excess to be closed, and then demands that most of the oldest 44 sockets are open | It counted after 5 s, and one open socket was enough. The order now tells the cap from the handshake's timeout. It fails with the caps doubled, and a stall of 10 s can still fail it. |
 | `TestConfigs` claims its ports with a UDP socket | Two processes could find the same ports free. |
 | `BadDisksTest.aNodeWhoseDiskFails…` | The test was right, and [the node is fixed](../bugs/membership/a-failed-node-stayed-in-helix.md). |
 | `SlowProcessorsTest.twentyBacklogs…` demands 3.5 to 4.5 s of every seed again | Forty seeds now take 4.02 to 4.22 s. |
 | `StandInTest.soItIsWhicheverPacketsItLoses`, expected to fail | Of 30 seeds, 27 took 45 to 85 ms, and the others 197, 243 and 254, against 200. So the gap is real. The test of seed 1 is unchanged, and a change of timing can still fail it. |
 | `Rules.NO_WITNESSES` | The scenes that need two isolated homes to save never ran with the access lease. Now every scripted scene does, and passes. They also run without it, since its wait can hide the lack of another rule. |
-| An acknowledgement on a closed subscription, in `LaptopFailsOverTest` and `standby.test.ts` | That check had gone. The Java test catches the new planted bug `believe-closed-subscription`. |
+| An acknowledgement on a closed subscription, in `LaptopFailsOverTest` and `standby.test.ts` | That check had gone. The Java test catches the new planted bug `believe-closed-subscription`, and the browser's failed with the same bug. |
 | `PledgeTest` | It now asserts that the cut-off home has the forged text. |
 | `ScriptFaultsTest` | Progress during a pause has its time limit again. |
 | `cards-oracle.test.ts` | It has 1,002 stories, where it had 452. |
