@@ -164,6 +164,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A new member could not return a restricted story](bugs/access/a-new-member-could-not-return-a-story.md)
 - [A removal's margin was less than a clock's slew](bugs/access/a-removals-margin-was-too-small.md)
 - [A removed user read later words](bugs/access/a-removed-user-read-later-words.md)
+- [A removal that was repeated after a restore stored nothing](bugs/access/a-repeated-removal-stored-nothing.md)
 - [A reporter blocked a kill](bugs/access/a-reporter-blocked-a-kill.md)
 - [A restore made a writer the manager](bugs/access/a-restore-made-a-writer-the-manager.md)
 - [An orderly stop lost the audit's latest reads](bugs/access/a-stop-lost-the-latest-reads.md)
@@ -178,6 +179,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The audit lacked comments](bugs/access/the-audit-lacked-comments.md)
 - [After a switch of users, the next one became the last](bugs/access/the-next-user-became-the-last.md)
 - [Two reads of sign-offs were missing from the audit](bugs/access/two-reads-of-sign-offs-were-not-audited.md)
+- [After trusted old copies, words came back before their list](bugs/access/words-came-back-before-their-list.md)
 
 ### Clients
 

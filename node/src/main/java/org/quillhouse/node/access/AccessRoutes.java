@@ -157,6 +157,7 @@ public final class AccessRoutes implements Feature {
     if (!namesTheList
         && !standing.isEmpty()
         && !access.hasStandIns()
+        && (!conditions.ifMatch().isEmpty() || wasMadeHere(standing.getFirst(), request))
         && standing.stream()
             .allMatch(it -> it.by().equals(request.user()) && it.lists().equals(wanted))) {
       return standing.getFirst();
@@ -169,13 +170,20 @@ public final class AccessRoutes implements Feature {
     } else if (!standing.isEmpty() && !namesTheList) {
       stalls.refuseIfHeldUp(request);
     }
-    byte[] asked =
-        Json.MAPPER.writeValueAsBytes(
-            List.of(request.name("story"), request.user(), tagOf(access), wanted));
-    long id =
-        AccessRecord.idOf(
-            ByteBuffer.wrap(ClusterSecret.hmac(idKey, asked)).getLong(), random.nextLong());
+    long id = AccessRecord.idOf(hashOf(request, tagOf(access), wanted), random.nextLong());
     return access.next(id, request.user(), core.epochMillis(), wanted);
+  }
+
+  /// A restored record may have a lost successor, which a removal that is repeated must overrule.
+  private boolean wasMadeHere(AccessRecord record, ApiRequest request) {
+    return AccessRecord.requestOf(record.id())
+        == AccessRecord.requestOf(hashOf(request, tagOf(record.replaces()), record.lists()));
+  }
+
+  private long hashOf(ApiRequest request, String tag, List<AccessList> wanted) {
+    byte[] asked =
+        Json.MAPPER.writeValueAsBytes(List.of(request.name("story"), request.user(), tag, wanted));
+    return ByteBuffer.wrap(ClusterSecret.hmac(idKey, asked)).getLong();
   }
 
   private static boolean onlyTightens(
@@ -186,13 +194,12 @@ public final class AccessRoutes implements Feature {
 
   /// It must not give the records' ids away, since after a restore those admit a laptop.
   private static String tagOf(StoryAccess access) {
+    return tagOf(access.standing().stream().map(AccessRecord::id).toList());
+  }
+
+  private static String tagOf(List<Long> ids) {
     return '"'
-        + TextHash.sha256(
-            access.standing().stream()
-                .map(it -> AccessRecord.requestOf(it.id()))
-                .distinct()
-                .toList()
-                .toString())
+        + TextHash.sha256(ids.stream().map(AccessRecord::requestOf).distinct().toList().toString())
         + '"';
   }
 

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +26,7 @@ class RestoredRestrictionTest {
         var desk = new SignOffFixture(old, dir)) {
       ApiUser ana = editor(old, "ana");
       ana.json("PUT", "/stories/source/text", "A source says so.");
+      ana.json("PUT", "/stories/kept/access", "{'users':{'ana':'manage'}}");
       ana.json("PUT", "/stories/rates/text", "Rates.");
       ana.json("PATCH", "/stories/rates/fields", "{'embargo':'2999-01-01T00:00:00Z'}");
       ApiUser.command(old, "backup", backup.toString());
@@ -46,6 +49,19 @@ class RestoredRestrictionTest {
       assertThat(mallory.status(path + "/sign-offs/" + embargoed + "/text")).isEqualTo(404);
       assertThat(mallory.status(path + "/sign-offs")).isEqualTo(404);
       assertThat(ana.json(path + "/access").get("restricted").asBoolean()).isTrue();
+      List<String> tags =
+          Stream.of("GET", "PUT", "PUT")
+              .map(it ->
+                  ana.send(
+                      it,
+                      "/stories/kept/access",
+                      it.equals("GET") ? "" : "{\"users\":{\"ana\":\"manage\"}}"))
+              .map(it -> it.headers().firstValue("ETag").orElseThrow())
+              .toList();
+      assertThat(tags.get(1))
+          .as("a repeated removal is recorded, once")
+          .isNotEqualTo(tags.get(0))
+          .isEqualTo(tags.get(2));
 
       try (var desk = new SignOffFixture(restored, dir)) {
         desk.write("source", " Truly.", Map.of());

@@ -139,6 +139,31 @@ class RemovedUserTest {
   }
 
   @Test
+  void soTheyDoIfAllDisksWentBackWithNoRestore() {
+    Laptop laptop = cluster.laptop("ana", cluster.servers.getFirst(), true);
+    OpenStory ana = laptop.open(STORY);
+    ana.insert(0, "Sources say");
+    cluster.pass(1_000);
+    List<byte[]> copy = cluster.savedBatches(STORY);
+    ana.insert(11, ".");
+    cluster.pass(1_000);
+    assertThat(restrictTo("ana")).isTrue();
+    ana.insert(0, "§");
+    cluster.pass(1_000);
+    laptop.machine.offline();
+
+    cluster.rollBack(STORY, copy);
+    cluster.pass(3_000);
+    List<Replica> outsiders = watchOnEveryNode("mallory");
+    laptop.machine.online();
+    cluster.pass(10_000);
+
+    assertThat(TextSnapshot.of(History.of(cluster.savedBatches(STORY))).text())
+        .isEqualTo("§Sources say.");
+    assertThat(outsiders).noneMatch(it -> it.text().contains("§"));
+  }
+
+  @Test
   void aMadeUpListLocksNobodyOutOfAClusterThatHasLostNothing() {
     write("ana", "Sources say");
     Laptop mallory = cluster.laptop("mallory", cluster.servers.getFirst(), true);

@@ -164,6 +164,12 @@ final class UncheckedCluster {
       receiptKeys.clear();
     }
     receiptKeys.addFirst(key);
+    rollBack(story, batches);
+  }
+
+  /// Every disk goes back to having only `batches`, and no node notices.
+  void rollBack(String story, List<byte[]> batches) {
+    ReceiptKey key = receiptKeys.getFirst();
     for (Server server : List.copyOf(servers)) {
       var disk = new DurableState();
       disk.apply(DiskLayout.firstCompletions(server.member.name(), SHARDS, members));

@@ -255,6 +255,11 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     return (isStandby() && !onlyOffers()) || access.mayTakeEdits();
   }
 
+  /// See [SubscriptionAccess#owesAList].
+  public boolean owesAList() {
+    return access != null && access.owesAList();
+  }
+
   /// Whether its story is known to be restricted.
   public boolean isRestricted() {
     return access != null && access.isRestricted();

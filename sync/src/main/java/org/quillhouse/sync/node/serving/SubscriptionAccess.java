@@ -84,6 +84,14 @@ final class SubscriptionAccess {
     return true;
   }
 
+  /// Whether the laptop has a list that the story lacks, and for which nothing stands in. It must
+  /// return that before any words.
+  boolean owesAList() {
+    return !held.isEmpty()
+        && !context.mayHaveLostEdits()
+        && held.stream().anyMatch(records.applied()::lacks);
+  }
+
   boolean isRestricted() {
     return isRestricted;
   }
