@@ -649,6 +649,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Commands knew only the nodes that they started with](bugs/wire-scripts-and-backups/commands-knew-only-their-first-nodes.md)
 - [`customer set` stored names that matched nothing](bugs/wire-scripts-and-backups/customer-set-misread-its-words.md)
 - [A node with a damaged `orders.json` forgot every revocation, and still vouched](bugs/wire-scripts-and-backups/damaged-orders-were-forgotten.md)
+- [After a takeover, each revision of a backlog waited 2.5 s](bugs/wire-scripts-and-backups/each-revision-of-a-backlog-waited.md)
 - [A followed folder could not be restored after an archiving](bugs/wire-scripts-and-backups/followed-folder-with-two-copies.md)
 - [The shipped balancer and units had gaps](bugs/wire-scripts-and-backups/gaps-in-the-shipped-configuration.md)
 - [A few stories full of heavy sign-offs could take a node's whole heap](bugs/wire-scripts-and-backups/heavy-sign-offs-ended-a-node.md)

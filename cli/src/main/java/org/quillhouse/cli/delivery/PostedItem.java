@@ -72,7 +72,8 @@ final class PostedItem {
       return Optional.of(new Outcome.LeftOut());
     }
     Last last = lastByCustomer.get(customer);
-    if (permit.rivalRevision() >= (last == null ? 1 : last.push.revision())) {
+    if (permit.rivalRevisions().getOrDefault(customer, 0)
+        >= (last == null ? 1 : last.push.revision())) {
       Claimed claimed =
           waitingByCustomer.merge(
               customer,

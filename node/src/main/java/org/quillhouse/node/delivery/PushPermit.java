@@ -10,14 +10,14 @@ import java.util.Set;
 /// @param overtaken the customers who can be posted a later revision
 /// @param unclaimed those who are owed it, and must ask again as [Claim#ready]
 /// @param isFinal whether all other customers are to go without it. Otherwise they must ask again.
-/// @param rivalRevision the highest earlier one that another deliverer has claimed, or 0. That
-///   one's permit may still be valid.
+/// @param rivalRevisions for each target, the highest earlier one that another deliverer has
+///   claimed, or 0. That one's permit may still be valid.
 public record PushPermit(
     Map<String, Target> targets,
     Set<String> overtaken,
     Set<String> unclaimed,
     boolean isFinal,
-    int rivalRevision) {
+    Map<String, Integer> rivalRevisions) {
   public static final long VALID_MILLIS = 2_000;
 
   /// @param deliverer drawn each time that one takes the turn

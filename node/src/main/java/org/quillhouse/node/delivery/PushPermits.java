@@ -46,7 +46,7 @@ public record PushPermits(SignOffStore store, Feed feed) {
     String id = claim.id();
     if (!signOffs.fateOf(id).equals(Optional.of(Fate.OUT))
         || (signOffs.isKilled(id) && signOffs.find(id).orElseThrow().kind().hasWords())) {
-      return new PushPermit(Map.of(), Set.of(), Set.of(), true, 0);
+      return new PushPermit(Map.of(), Set.of(), Set.of(), true, Map.of());
     }
     CustomerRecords records = customers.run();
     var entitlement = Entitlement.to(id, signOffs);
@@ -77,17 +77,21 @@ public record PushPermits(SignOffStore store, Feed feed) {
         targets.put(
             it.terms().name(),
             new PushPermit.Target(it.terms().push(), it.terms().format(), it.secret())));
-    int rivalRevision =
-        claims.stream()
-            .filter(it -> it.deliverer() != claim.deliverer())
-            .mapToInt(it -> signOffs.revisionIfBefore(id, it.id()))
-            .reduce(0, Math::max);
+    var rivalRevisions = new TreeMap<String, Integer>();
+    for (SavedClaim other : claims) {
+      int revision = signOffs.revisionIfBefore(id, other.id());
+      if (revision > 0 && other.deliverer() != claim.deliverer()) {
+        targets.keySet().stream()
+            .filter(other::isFor)
+            .forEach(it -> rivalRevisions.merge(it, revision, Math::max));
+      }
+    }
     return new PushPermit(
         targets,
         overtakenFor(id, signOffs, records),
         unclaimed,
         records.isConfirmed(),
-        rivalRevision);
+        rivalRevisions);
   }
 
   /// Takes out those who may have been posted a later revision.

@@ -83,6 +83,20 @@ class PushPermitsTest {
     assertThat(objectionTo("times", hold, 0)).isEmpty();
   }
 
+  @Test
+  void aCustomerThatWasBehindWaitsForNoPostToAnother() throws Exception {
+    SignOffSummary update =
+        wire.sign(wire.next(SignOffKind.UPDATE, wire.sign(wire.release("toll"))));
+    SignOffSummary correction = wire.sign(wire.next(SignOffKind.CORRECTION, update));
+    assertThat(objectionTo("post", update, 0)).isEmpty();
+
+    deliverer = new PostedItem(2, 2);
+
+    assertThat(objectionTo("post", correction, 0)).contains(new Outcome.NotYet(2_500));
+    assertThat(objectionTo("times", update, 0)).isEmpty();
+    assertThat(objectionTo("times", correction, 0)).isEmpty();
+  }
+
   private void buy(String name, Customer.Purchase purchase, Customer.Past... earlier) {
     var terms = new Customer.Terms(name, purchase, "http://" + name, "ninjs");
     records.put(name, new Customer(terms, "", new FeedPlace("", FakeWire.NOON), List.of(earlier)));
