@@ -489,7 +489,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A PUT that came a line at a time was cut off](bugs/quotas/streamed-put-was-cut-off.md)
 - [Opening one's own story many times killed a node](bugs/quotas/subscriptions-keep-uncounted-authors.md)
 - [Two offers of unfinished edits stopped a node's core for minutes](bugs/quotas/unfinished-edits-stop-the-core.md)
-- [Uploads that never end keep later ones out](bugs/quotas/unfinished-uploads-keep-others-out.md)
+- [Unfinished uploads kept others out](bugs/quotas/unfinished-uploads-keep-others-out.md)
 - [An address that nobody had verified could sign in](bugs/quotas/unverified-address-signed-in.md)
 - [Waiting reads of huge stories ended a node](bugs/quotas/waiting-reads-of-huge-stories-ended-a-node.md)
 

@@ -1058,3 +1058,7 @@ The author of these changes had written none of the product that they check. Nob
 
 - `own-suggestions.test.ts` expected no suggestion to be left after an early form was accepted, which was the bug. It now demands exactly the rest.
 - `chosen-places.test.ts` had Replace all change 10⁶ for 106, which was a bug too. That case now uses Replace, and Replace all has its own for links and bold.
+
+## A full node's uploads, again
+
+The rule was mended, and `PartialUploadsTest.aFullNodeTakesRoomFromWhoeverHasMost` is as it was in 0.2.0. `HoardedUploadsTest`, its copy, is gone.

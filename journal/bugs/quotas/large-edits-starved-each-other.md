@@ -8,10 +8,14 @@ A full node discarded the upload of the user with the most, which was the one ne
 
 ## The fix
 
-It discards one that has been silent for 5 s, or else the newest. So the oldest always ends.
-Reserving the whole of an upload's room at its start would waste less, but a node learns its size in bytes only as it comes.
-The cost is that two users who keep feeding the largest uploads can make others' large edits wait. One cannot, since a user may hold only 48 of 64 MB.
+A user who loses an upload joins a queue, and then gives way only to those ahead. An upload that has been silent for 5 s goes first.
+One that has taken two minutes loses its place, so a crowd on lines that slow can still starve.
+
+| Other option | Why not |
+| --- | --- |
+| Discard the newest | We built it, and it saved all forty in 18 s. But [two users could keep all others out](unfinished-uploads-keep-others-out.md). |
+| Reserve the whole of an upload's room at its start | A node learns its size in bytes only as it comes. |
 
 ## The test
 
-`PartialUploadsTest.theFirstOfACrowdEnd…`.
+`PartialUploadsTest.aCrowdsUploadsAllEndInTurn`.

@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node.saving;
 
+import static java.util.Comparator.comparing;
 import static java.util.Comparator.comparingLong;
 
 import java.util.Collections;
@@ -8,7 +9,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
@@ -27,8 +27,9 @@ import org.quillhouse.text.history.PartialTransaction;
 /// A laptop's upload outlives its subscription. A later subscription takes it up by offering the
 /// same first edit and fingerprint, so parts of two different transactions are never joined by
 /// accident. Uploads are bounded for each user and for the node. A full node gives up one that has
-/// gone silent, or else the newest, so the oldest always ends. That loses nothing: the sender has
-/// it. For the node's thread.
+/// gone silent, or else the largest. That loses nothing: the sender has it, and joins a queue.
+/// Those in the queue give way only to those ahead of them, so all end in turn. For the node's
+/// thread.
 public final class PartialUploads {
   /// A little more than the largest transaction that a laptop makes. Nothing larger is ever saved.
   static final long MAX_USER_BYTES = 48L << 20;
@@ -39,6 +40,11 @@ public final class PartialUploads {
   private static final int OBJECTS_BYTES = 1 << 10;
   private static final int KEPT_MILLIS = 10 * 60_000;
   private static final int SILENT_MILLIS = 5_000;
+
+  /// An upload that takes longer loses its user's place, so that nobody can keep the room.
+  private static final int TURN_MILLIS = 2 * 60_000;
+
+  private static final long NO_PLACE = Long.MAX_VALUE;
 
   /// A subscription on which parts are offered.
   interface Sender {
@@ -63,8 +69,10 @@ public final class PartialUploads {
     private final Set<Sender> senders = new LinkedHashSet<>();
     private long bytes;
     private long fedMillis;
+    private final long beganMillis;
 
-    private Upload(Key key, Checksum checksum) {
+    private Upload(Key key, Checksum checksum, long beganMillis) {
+      this.beganMillis = beganMillis;
       this.key = key;
       transaction = new PartialTransaction(key.first());
       parts = new MeasuredParts(transaction.parts(), checksum);
@@ -90,7 +98,12 @@ public final class PartialUploads {
   private final long maxBytes;
   private final Map<Owner, Account> accounts = new LinkedHashMap<>();
   private final Map<Sender, Map<Author, Upload>> bySender = new HashMap<>();
-  private final SequencedSet<Upload> oldestFirst = new LinkedHashSet<>();
+  private final Set<Upload> all = new LinkedHashSet<>();
+
+  /// The place of each user who has lost an upload, and finished none since.
+  private final Map<String, Long> queue = new HashMap<>();
+
+  private long lastPlace;
   private long bytes;
 
   public PartialUploads(Clock clock, Meters meters, Checksum checksum, HeapBudget heapBudget) {
@@ -121,9 +134,10 @@ public final class PartialUploads {
       detach(sender, before);
     }
     Account account = accounts.computeIfAbsent(ownerOf(key), _ -> new Account());
-    Upload upload = account.uploads.computeIfAbsent(key, _ -> new Upload(key, checksum));
+    Upload upload =
+        account.uploads.computeIfAbsent(key, _ -> new Upload(key, checksum, clock.nowMillis()));
     upload.senders.add(sender);
-    oldestFirst.add(upload);
+    all.add(upload);
     bySender.computeIfAbsent(sender, _ -> new LinkedHashMap<>()).put(first.author(), upload);
     return upload;
   }
@@ -157,24 +171,27 @@ public final class PartialUploads {
       }
     }
     while (bytes > maxBytes && (accounts.size() > 1 || upload.key.node() == null)) {
-      discard(firstToGo(), true, "this node is taking other large edits first");
+      displaceOne("this node is taking other large edits first");
     }
     while (upload.bytes > 0
         && !heapBudget.hasRoomForPaste(upload.bytes, upload.key.node() != null)) {
-      discard(firstToGo(), true, "this node is short of memory");
+      displaceOne("this node is short of memory");
     }
     return upload.bytes > 0;
   }
 
   /// The transaction has been taken in, or never will be.
   void finish(Upload upload) {
+    if (upload.transaction.isComplete()) {
+      queue.remove(upload.author().user());
+    }
     Owner owner = ownerOf(upload.key);
     Account account = accounts.get(owner);
     if (account == null || !account.uploads.remove(upload.key, upload)) {
       return;
     }
     resize(account, upload, 0);
-    oldestFirst.remove(upload);
+    all.remove(upload);
     if (account.uploads.isEmpty()) {
       accounts.remove(owner);
     }
@@ -196,13 +213,23 @@ public final class PartialUploads {
   }
 
   /// What a node passes on has had its turn there, so it goes last.
-  private Upload firstToGo() {
+  private void displaceOne(String reason) {
     long silentMillis = clock.nowMillis() - SILENT_MILLIS;
-    return oldestFirst.stream()
-        .filter(it -> it.senders.isEmpty() || it.fedMillis <= silentMillis)
-        .findFirst()
-        .or(() -> oldestFirst.reversed().stream().filter(it -> it.key.node() == null).findFirst())
-        .orElseGet(oldestFirst::getLast);
+    Upload victim =
+        Collections.max(
+            all,
+            comparing((Upload it) -> it.senders.isEmpty() || it.fedMillis <= silentMillis)
+                .thenComparing(it -> it.key.node() == null)
+                .thenComparingLong(this::placeOf)
+                .thenComparingLong(it -> it.bytes));
+    long place = placeOf(victim);
+    discard(victim, true, reason);
+    queue.put(victim.author().user(), place == NO_PLACE ? ++lastPlace : place);
+  }
+
+  private long placeOf(Upload upload) {
+    boolean isOverdue = clock.nowMillis() - upload.beganMillis >= TURN_MILLIS;
+    return isOverdue ? NO_PLACE : queue.getOrDefault(upload.author().user(), NO_PLACE);
   }
 
   /// Gives up an upload that nobody is sending, or else the smallest, so that the largest can end.

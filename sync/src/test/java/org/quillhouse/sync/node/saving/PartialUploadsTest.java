@@ -120,10 +120,9 @@ class PartialUploadsTest implements Clock {
   }
 
   @Test
-  void aFullNodeTakesRoomFromAnUploadThatHasGoneSilent() {
+  void aFullNodeTakesRoomFromWhoeverHasMost() {
     Laptop eve = new Laptop("eve", 1, "x").send(40);
     Laptop mallory = new Laptop("mallory", 1, "x").send(23);
-    nowMillis += 5_000;
 
     Laptop ana = new Laptop("ana", 1, "x").send(16);
 
@@ -133,21 +132,39 @@ class PartialUploadsTest implements Clock {
   }
 
   @Test
-  void theFirstOfACrowdEndWhileTheRestTryAgain() {
+  void aCrowdsUploadsAllEndInTurn() {
     var crowd = new ArrayList<Laptop>();
     for (int i = 0; i < 40; i++) {
       crowd.add(new Laptop("reporter-" + i, 1, "x"));
     }
-    List<Laptop> first = List.copyOf(crowd.subList(0, 7));
 
-    for (int part = 0; part < 8; part++) {
+    for (int round = 0; round < 100; round++) {
       crowd.replaceAll(
           it -> it.refusals.isEmpty() ? it : new Laptop(it.first.author().user(), 1, "x"));
-      crowd.forEach(it -> it.send(1));
+      for (Laptop each : List.copyOf(crowd)) {
+        each.send(1);
+        if (each.refusals.isEmpty() && each.upload.transaction.reached() > 8 * PART.length()) {
+          uploads.finish(each.upload);
+          crowd.remove(each);
+        }
+      }
     }
 
-    assertThat(first).allMatch(it -> it.refusals.isEmpty());
-    assertThat(meters.get(Meter.UPLOADS_BYTES)).isLessThanOrEqualTo(64 << 20);
+    assertThat(crowd).isEmpty();
+  }
+
+  @Test
+  void aPlaceInTheQueueIsNotKeptByAnUploadThatNeverEnds() {
+    new Laptop("eve", 1, "x").send(40);
+    uploads.finish(new Laptop("ben", 1, "x").send(30).upload);
+    Laptop eve = new Laptop("eve", 1, "x").send(40);
+    assertThat(new Laptop("ana", 1, "x").send(30).refusals).containsExactly(true);
+
+    nowMillis += 2 * 60_000;
+    eve.send(1);
+
+    assertThat(new Laptop("ana", 1, "x").send(30).refusals).isEmpty();
+    assertThat(eve.refusals).containsExactly(true);
   }
 
   @Test
