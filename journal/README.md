@@ -577,6 +577,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [After a restart, a former buyer never got a correction](bugs/wire-scripts-and-backups/a-former-buyer-lost-a-correction.md)
 - [With many delayed items, the feed withheld kills from healthy shards](bugs/wire-scripts-and-backups/a-full-cursor-withheld-kills.md)
 - [A story with too many sign-offs refused kills](bugs/wire-scripts-and-backups/a-full-story-refused-kills.md)
+- [A gap in a followed folder marked finished successors as unfinished](bugs/wire-scripts-and-backups/a-gap-unfinished-successors.md)
 - [A held-up request brought back an old purchase](bugs/wire-scripts-and-backups/a-held-up-request-brought-back-a-purchase.md)
 - [A hold waited behind words that could not be permitted](bugs/wire-scripts-and-backups/a-hold-waited-behind-delayed-words.md)
 - [A former buyer got a hold, and never its lifting](bugs/wire-scripts-and-backups/a-hold-was-never-lifted-for-a-former-buyer.md)
@@ -607,6 +608,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A restore listed a refused update, and renumbered a hold (partly open)](bugs/wire-scripts-and-backups/a-restore-listed-a-refused-update.md)
 - [After a restore, a refused sign-off went out, and one that had gone out was called withdrawn](bugs/wire-scripts-and-backups/a-restore-lost-the-votes.md)
 - [A restore undid `customer set`](bugs/wire-scripts-and-backups/a-restore-undid-customer-set.md)
+- [A restored story showed a list that was not enforced](bugs/wire-scripts-and-backups/a-restored-list-was-not-enforced.md)
 - [After an outage, a kill that was sent again got 503 for good](bugs/wire-scripts-and-backups/a-retried-kill-got-503-for-good.md)
 - [A disk that returned undid a later `customer set`](bugs/wire-scripts-and-backups/a-returned-disk-undid-customer-set.md)
 - [A script stripped a replaced figure](bugs/wire-scripts-and-backups/a-script-stripped-a-figure.md)

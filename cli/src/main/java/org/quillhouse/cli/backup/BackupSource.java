@@ -3,6 +3,7 @@ package org.quillhouse.cli.backup;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
@@ -58,5 +59,9 @@ interface BackupSource {
   /// For the operator, why a request last failed, or nothing.
   default String lastTrouble() {
     return "";
+  }
+
+  default boolean mayBeIn(Set<Integer> shards, String story) {
+    return !shards.isEmpty();
   }
 }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorCompletionService;
@@ -155,6 +156,11 @@ final class ChangeSources implements BackupSource {
     return entry.continues()
         ? !entry.isWithheld() && held.get().isContinuedBy(entry)
         : sources.isSound(entry);
+  }
+
+  @Override
+  public boolean mayBeIn(Set<Integer> shards, String story) {
+    return shards.contains(sources.sharding().of(story));
   }
 
   private String heldOf(String story) {

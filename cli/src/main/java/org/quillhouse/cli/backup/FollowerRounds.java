@@ -5,6 +5,8 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.backup.BackupRoutes;
 import org.quillhouse.node.config.SetupException;
 
@@ -79,15 +81,17 @@ final class FollowerRounds implements AutoCloseable {
     lack = lackAfter(outcome);
     Instant completeAt = arrears.completeAt();
     boolean staysEven = writer.stories() == 0 && !held.moment().isUneven();
+    // A restore must not open a successor without its text, so its line waits for a later round.
+    Set<String> lateLines =
+        outcome.archived().stream()
+            .filter(it ->
+                lateStories.contains(it.successor())
+                    || changes.mayBeIn(outcome.gaps().keySet(), it.successor()))
+            .map(ArchivedStories.Succession::origin)
+            .collect(Collectors.toSet());
     writer.finish(
         outcome.archived().stream()
-            .filter(it -> !held.has(it))
-            // The successor's text may have been left behind.
-            .map(it ->
-                outcome.gaps().isEmpty() && !lateStories.contains(it.successor())
-                    ? it
-                    : it.asUnfinished())
-            .filter(it -> !held.has(it))
+            .filter(it -> !held.has(it) && !lateLines.contains(it.origin()))
             .toList(),
         origin,
         new BackupMoment(completeAt, round.rebuild(), staysEven ? completeAt : round.began()));

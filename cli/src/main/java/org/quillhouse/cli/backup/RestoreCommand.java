@@ -77,6 +77,7 @@ public final class RestoreCommand implements Runnable {
   private final WireInBackup wire = new WireInBackup(Instant.now());
   private final Map<String, BulkLoader> disks = new HashMap<>();
   private final RestoredArchivings archivings = new RestoredArchivings();
+  private final CopiedLists lists = new CopiedLists();
 
   @Override
   public void run() {
@@ -107,7 +108,7 @@ public final class RestoreCommand implements Runnable {
       try {
         claimAll(folder, nodes, backup);
         // Read through once, so that a damaged file leaves the cluster as it was.
-        found = backup.read(archivings::add, _ -> {});
+        found = backup.read(archivings::add, lists::see);
         // Nodes usually run from copies of their folders, which leaves no sign of life in these.
         if (found.firstClusterId().equals(OptionalLong.of(folder.secret().issuer()))) {
           throw new SetupException(
@@ -235,8 +236,10 @@ public final class RestoreCommand implements Runnable {
                 .formatted(
                     Math.min(100, 100 * homes.storiesWritten() / Math.max(1, stories)),
                     Plurals.stories(stories)))) {
-      backup.read(_ -> {}, entry -> homes.add(wire.amend(archivings.complete(entry))));
-      archivings.newStories().forEach(homes::add);
+      backup.read(
+          _ -> {}, entry -> homes.add(wire.amend(lists.complete(archivings.complete(entry)))));
+      archivings.newStories().map(lists::complete).forEach(homes::add);
+      lists.newStories().forEach(homes::add);
       wire.newStories().forEach(homes::add);
       return homes.finish();
     }

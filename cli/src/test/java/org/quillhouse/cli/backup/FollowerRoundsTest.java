@@ -127,14 +127,15 @@ final class FollowerRoundsTest {
   }
 
   @Test
-  void aSuccessorStaysClosedUntilItsTextHasCome() throws Exception {
+  void anArchivingIsRecordedOnlyOnceItsSuccessorHasCome() throws Exception {
     desk.changed.add("large");
     desk.archived = List.of(new Succession("old", "large", "old", 7, "old", false));
 
     rounds.next();
-    assertThat(restoredArchivings().unfinished()).containsExactly("old");
+    assertThat(restoredArchivings().orders()).isEmpty();
 
     catchUp();
+    assertThat(restoredArchivings().names("old")).isTrue();
     assertThat(restoredArchivings().unfinished()).isEmpty();
   }
 

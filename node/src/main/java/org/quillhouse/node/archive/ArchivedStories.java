@@ -61,11 +61,6 @@ public record ArchivedStories(GossipMap orders) implements AccessPolicy.Archivin
       return new Succession(story, successor, origin, epochSeconds, replaces, false);
     }
 
-    /// For a backup that may lack the successor's text.
-    public Succession asUnfinished() {
-      return new Succession(story, successor, origin, epochSeconds, replaces, !replaces.isEmpty());
-    }
-
     public boolean isReplaced() {
       return epochSeconds == REPLACED;
     }
