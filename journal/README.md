@@ -185,6 +185,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 - [Inserting a Buffer stopped all saving](bugs/clients/a-buffer-stopped-all-saving.md)
 - [A catch-up started over each time its line broke](bugs/clients/a-catch-up-started-over.md)
+- [A copy was erased as its user got access again](bugs/clients/a-copy-was-erased-as-access-returned.md)
 - [A colleague's false copy made a laptop delete other words](bugs/clients/a-false-copy-deleted-other-words.md)
 - [A colleague's false note moved words that were made again](bugs/clients/a-false-note-moved-words.md)
 - [A story that had been fetched was not on the laptop](bugs/clients/a-fetched-story-was-not-stored.md)

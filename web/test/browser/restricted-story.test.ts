@@ -134,11 +134,15 @@ test("no node tells a removed user or an outsider who is in the story, or what t
   }
   for (const it of outsiders) expect(it.heard).not.toMatch(/early-visitor|Who says so/);
   // The same tabs do hear both once they may, so the silence was no fault of the recording.
+  const reloaded: string[] = [];
+  for (const { tab } of outsiders) tab.page.on("load", (page) => reloaded.push(page.url()));
   await restrict(ana, "Restricted", "ben", "cleo");
   for (const it of [...removed, ...outsiders]) {
     await expect.poll(() => it.heard).toContain("Vera does");
     await expect.poll(() => it.heard).toContain("silent-lawyer");
+    await it.tab.shows("A lead.");
   }
+  expect(reloaded, "tabs that erased what they were let in to").toEqual([]);
   forgive(/status of 404/);
 });
 
