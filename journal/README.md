@@ -171,6 +171,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [An expired token still heard edits](bugs/access/an-expired-token-still-heard-edits.md)
 - [An old list came back](bugs/access/an-old-list-came-back.md)
 - [`revoke` and `archive` succeeded while two homes were unaware](bugs/access/an-order-succeeded-with-a-quorum-unaware.md)
+- [An outsider reopened a restored story](bugs/access/an-outsider-reopened-a-restored-story.md)
 - [The names in refused JSON bodies ended a node](bugs/access/json-names-ended-a-node.md)
 - [One reader emptied the audit](bugs/access/one-reader-emptied-the-audit.md)
 - [One request ended a node](bugs/access/one-request-ended-a-node.md)
@@ -681,6 +682,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A PUT of the headline, or one that got 412, changed the text](bugs/wire-scripts-and-backups/refused-put-changed-the-text.md)
 - [The release after a late hold had a lower revision than older words](bugs/wire-scripts-and-backups/release-after-late-hold-ignored.md)
 - [`restore` guessed which earlier clusters were real](bugs/wire-scripts-and-backups/restore-guessed-at-earlier-clusters.md)
+- [`restore` mishandled damaged sign-offs and customers](bugs/wire-scripts-and-backups/restore-mishandled-damaged-wire-records.md)
 - [`restore` took the folder of a cluster that had run](bugs/wire-scripts-and-backups/restore-took-a-used-folder.md)
 - [A restricted story's successor began open](bugs/wire-scripts-and-backups/restricted-successor-began-open.md)
 - [Sending a sign-off again broke a new embargo](bugs/wire-scripts-and-backups/retry-broke-a-new-embargo.md)

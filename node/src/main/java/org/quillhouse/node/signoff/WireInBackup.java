@@ -5,8 +5,10 @@ import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -37,6 +39,7 @@ public final class WireInBackup {
   private final RandomGenerator random = new SecureRandom();
   private final RestoredLedgers ledgers;
   private final Map<String, GossipMap.Entry> orders = new HashMap<>();
+  private final Set<String> unreadable = new HashSet<>();
 
   private List<Customer> laterCustomers = List.of();
 
@@ -60,18 +63,24 @@ public final class WireInBackup {
   public BackupEntry amend(BackupEntry entry) {
     FeedLanes.spareOf(entry.story()).map(CoreSignOffStore::orderToOpen).ifPresent(orders::putAll);
     orders.putAll(CachedLedger.announcementOf(entry.story()));
+    try {
+      return withAdditions(entry);
+    } catch (RuntimeException e) {
+      warnOf(entry, e);
+      unreadable.add(entry.story());
+      return entry;
+    }
+  }
+
+  private BackupEntry withAdditions(BackupEntry entry) {
     if (entry.story().equals(Customers.STORED_AS) && !laterCustomers.isEmpty()) {
       return withLaterCustomers(entry);
     } else if (!ledgers.stories().contains(entry.story())) {
       return entry;
     }
     var batches = new ArrayList<>(entry.batches());
-    try {
-      List<String> added = ledgers.statementsFor(entry.story(), Backups.signOffsIn(batches));
-      batches.addAll(Backups.batchesOf(added, random.nextLong()));
-    } catch (RuntimeException e) {
-      warnOf(entry, e);
-    }
+    List<String> added = ledgers.statementsFor(entry.story(), Backups.signOffsIn(batches));
+    batches.addAll(Backups.batchesOf(added, random.nextLong()));
     return new BackupEntry(entry.story(), batches, entry.time());
   }
 
@@ -92,6 +101,7 @@ public final class WireInBackup {
     if (!laterCustomers.isEmpty()) {
       lacking.add(Customers.STORED_AS);
     }
+    lacking.removeAll(unreadable);
     return lacking.stream()
         .map(story -> amend(new BackupEntry(story, List.of())))
         .filter(entry -> !entry.batches().isEmpty())

@@ -12,6 +12,7 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.node.signoff.customer.Customers;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
@@ -78,6 +79,29 @@ final class DamagedBackupTest {
       assertThat(eve.status("/stories/ruined/text")).isEqualTo(404);
       assertThat(ApiUser.command(fresh, "backup", next.toString()))
           .contains("with all that was saved");
+    }
+  }
+
+  @Test
+  void damagedSignOffsAndCustomersAreNamedThoughTheRestoreWouldHaveAddedToThem()
+      throws IOException {
+    Path file = dir.resolve("desk.backup");
+    try (var old = small().in(dir.resolve("old")).start()) {
+      var eve = new ApiUser(old, old.node("n1"), old.token("eve", "editor"));
+      eve.json("PUT", "/stories/toll/text", "Forty dead.");
+      eve.sign("toll", "release", null);
+      ApiUser.command(old, "customer", "set", "herald", "--desk", "sport");
+      ApiUser.command(old, "backup", file.toString());
+      ApiUser.command(old, "customer", "set", "times", "--desk", "sport");
+    }
+    damage(file, "_signoffs@toll", Customers.STORED_AS);
+
+    try (var fresh = small().init()) {
+      Launcher.Result restored = fresh.restore(file);
+
+      assertThat(restored.status()).isOne();
+      assertThat(restored.stderr())
+          .contains("damaged in the backup: " + Customers.STORED_AS + ", _signoffs@toll.");
     }
   }
 

@@ -119,6 +119,35 @@ class RestoredRestrictionTest {
     }
   }
 
+  @Test
+  void anOutsiderCannotReturnTheRecordThatOnceOpenedAStoryToAll(@TempDir Path dir) {
+    Path backup = dir.resolve("backup");
+    try (var old = small().in(dir.resolve("old")).start();
+        var desk = new SignOffFixture(old, dir)) {
+      ApiUser ana = editor(old, "ana");
+      ana.json("PUT", "/stories/source/text", "A source says so.");
+      ana.share("source", "{'users':{'ana':'manage'}}");
+      ApiUser.command(old, "backup", backup.toString());
+      ana.share("source", "");
+      Story story = desk.laptopOf("ben", "reporter").open("source").join();
+      story.insert(0, "Who? ");
+      SignOffFixture.awaitSaved(story);
+    }
+
+    try (var restored = small().init()) {
+      restored.restore(backup).orThrow();
+      restored.nodes().forEach(restored::start);
+      restored.awaitReady();
+      try (var desk = new SignOffFixture(restored, dir)) {
+        Story story = desk.laptopOf("ben", "reporter").open("source").join();
+        Eventually.eventually(
+            () -> assertThat(story.isLive() || story.whyClosed().isPresent()).isTrue());
+
+        assertThat(editor(restored, "otto").status("/stories/source/text")).isEqualTo(404);
+      }
+    }
+  }
+
   private static LocalCluster.Options small() {
     return LocalCluster.brief(3).initOptions("--shards", "16");
   }

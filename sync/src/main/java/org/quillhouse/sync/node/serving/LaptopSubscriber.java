@@ -667,7 +667,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
       throw new MalformedException("a return came before the catch-up ended");
     }
     if (returning == null) {
-      returning = new ReturningLaptop(this, session, story, context, this::send);
+      returning = new ReturningLaptop(this, session, story, context, this::send, _ -> true);
     }
     return returning.edits();
   }

@@ -4,11 +4,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.quillhouse.sync.CoalescingTimer;
+import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.protocol.Receipt;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 
 /// Takes back, against receipts, the access records that a restore has lost from a laptop that the
@@ -36,7 +38,7 @@ final class LostListReturn {
     this.laptop = laptop;
     this.records = new LinkedHashSet<>(records);
     this.onEnded = onEnded;
-    returning = new ReturningLaptop(laptop, session, story, context, this::send);
+    returning = new ReturningLaptop(laptop, session, story, context, this::send, this::mayReturn);
     timeout = new CoalescingTimer(context.clock(), this::end);
   }
 
@@ -61,6 +63,15 @@ final class LostListReturn {
 
   void release() {
     returning.release();
+  }
+
+  /// Only a member may bring back a record that opens the story to everybody.
+  private boolean mayReturn(List<Edit> proven) {
+    boolean opens = proven.stream().anyMatch(it -> AccessRecord.in(it).lists().isEmpty());
+    if (opens) {
+      timeout.runSoon();
+    }
+    return !opens;
   }
 
   private void send(Reply reply) {

@@ -2,6 +2,7 @@ package org.quillhouse.sync.node.serving;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.replica.SenderChecksums;
 import org.quillhouse.sync.node.returns.EditReturn;
@@ -17,6 +18,7 @@ final class ReturningLaptop implements EditReturn.Laptop {
   private final LaptopSubscriber.LaptopCaller session;
   private final ServedStory story;
   private final Consumer<Reply> replies;
+  private final Predicate<List<Edit>> mayReturn;
   private long keptBytes;
 
   ReturningLaptop(
@@ -24,7 +26,9 @@ final class ReturningLaptop implements EditReturn.Laptop {
       LaptopSubscriber.LaptopCaller session,
       ServedStory story,
       NodeContext context,
-      Consumer<Reply> replies) {
+      Consumer<Reply> replies,
+      Predicate<List<Edit>> mayReturn) {
+    this.mayReturn = mayReturn;
     this.replies = replies;
     this.subscriber = subscriber;
     this.session = session;
@@ -57,7 +61,9 @@ final class ReturningLaptop implements EditReturn.Laptop {
 
   @Override
   public void offer(List<Edit> returned) {
-    story.saver().offer(subscriber, returned, new SenderChecksums());
+    if (mayReturn.test(returned)) {
+      story.saver().offer(subscriber, returned, new SenderChecksums());
+    }
   }
 
   @Override
