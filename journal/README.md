@@ -304,8 +304,10 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A restored sentence took the next one's new first word](bugs/editor/a-restored-sentence-took-a-replaced-word.md)
 - [After 256 contested cuts, a retyped sentence lost its mark when it was moved](bugs/editor/a-retyped-sentence-lost-its-mark-in-a-move.md)
 - [A PUT that reworded several sentences had the wrong one marked](bugs/editor/a-reworded-put-marked-the-wrong-sentence.md)
+- [A row that was pasted at a row's start joined two figures](bugs/editor/a-row-pasted-at-a-rows-start-joined-figures.md)
 - [A row's end still joined figures](bugs/editor/a-rows-end-still-joined-figures.md)
 - [A script's replacement of a fresh headline was refused, or replaced the wrong words](bugs/editor/a-scripts-fill-was-refused.md)
+- [A selection cannot end in two suggestions](bugs/editor/a-selection-cannot-end-in-two-suggestions.md)
 - [Sentences that were typed over a word or two lost a correction without a mark](bugs/editor/a-short-cut-hid-a-lost-correction.md)
 - [A sign-off did not list a comment that came meanwhile](bugs/editor/a-sign-off-missed-a-late-comment.md)
 - [A suggestion that was being typed undid a correction](bugs/editor/a-suggestion-undid-a-correction.md)
@@ -347,6 +349,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Words typed after the accepted wording were lost](bugs/editor/later-words-of-an-accepted-suggestion-were-lost.md)
 - [This laptop's rows ignored the filters](bugs/editor/local-rows-ignored-the-filters.md)
 - [A merged sentence had no mark if one of the two edits lay just outside it](bugs/editor/merged-sentences-without-a-mark.md)
+- [More keys missed suggested words](bugs/editor/more-keys-missed-suggested-words.md)
 - [A move that left the headline empty lost a colleague's correction, with no mark](bugs/editor/move-that-emptied-a-text-had-no-mark.md)
 - [A sentence that was moved to the headline lost a colleague's correction, with no mark](bugs/editor/move-to-the-headline-had-no-mark.md)
 - [The dialog said "Nothing was sent" of a sign-off that went out](bugs/editor/nothing-was-sent-after-a-second-try.md)
@@ -362,6 +365,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Replace all took 10⁶ for 106](bugs/editor/replace-all-took-a-raised-figure.md)
 - [Replace dropped a link on part of a match](bugs/editor/replace-dropped-a-link.md)
 - [Replace raised a figure](bugs/editor/replace-raised-a-figure.md)
+- [Replace raised a figure's thousands](bugs/editor/replace-raised-a-figures-thousands.md)
 - [A restore brought back what was deleted after History was opened](bugs/editor/restore-brought-back-a-later-delete.md)
 - [A restore deleted what was written after History was opened](bugs/editor/restore-deleted-unseen-words.md)
 - [A correction in the middle of a retyped passage marked the wrong sentence](bugs/editor/retyped-passage-is-marked-at-its-end.md)
@@ -378,9 +382,11 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The top bar's buttons moved under the pointer](bugs/editor/top-bar-buttons-moved.md)
 - [Words that came and went left a wording that nobody had seen, without a mark](bugs/editor/two-passing-words-hid-a-wording.md)
 - [Suggested words were joined, dropped or misplaced](bugs/editor/two-wordings-of-a-suggestion-were-joined.md)
+- [Typing over a whole row joins the next](bugs/editor/typing-over-a-row-joins-the-next.md)
 - [Other ways of moving a sentence still let an undo bring back its old wording](bugs/editor/undo-of-a-copy-brought-back-old-wording.md)
 - [Undoing a move took back a colleague's correction](bugs/editor/undo-of-a-move-reverted-a-correction.md)
 - [A move that was redone, or had another paste in it, is not known for a move](bugs/editor/undo-of-a-redone-move-brought-back-old-wording.md)
+- [Undo took off a colleague's own bold](bugs/editor/undo-took-a-colleagues-bold.md)
 - [Undone bold stayed on what a colleague had typed at its end](bugs/editor/undone-bold-stayed-on-later-words.md)
 - [A rolling upgrade left a browser with a blank page](bugs/editor/upgrade-left-a-blank-page.md)
 - [Words that arrived just before a selection was begun were deleted with it](bugs/editor/words-just-before-a-selection-were-deleted.md)

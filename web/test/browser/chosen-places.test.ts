@@ -361,3 +361,60 @@ test("a whole paragraph that is pasted at either end of a row joins none of its 
 
   await hasRows(`Out of 650\n${ROWS}\n2 to come`);
 });
+
+test("a row with no closing break stays apart from the row that it is pasted before", async () => {
+  const ana = await withTable();
+  await ana.caretAfter("210");
+  await ana.press("Home");
+  await ana.paste(copied("2022|1|5|6"));
+  await ana.editor.getByText("110").click({ clickCount: 3 });
+  await ana.paste(copied("2021|2|3|4"));
+
+  await hasRows("2021|2|3|4\n2022|1|5|6\nSouth|210||230\n|310|320|330");
+});
+
+test("deleting a word takes the spaces at a cell's edge, and the cell stays apart", async () => {
+  const ana = await withTable();
+  await ana.caretAfter("110");
+  for (const key of [
+    "Space",
+    "ArrowLeft",
+    "Control+Delete",
+    "Tab",
+    "Space",
+    "Control+Backspace",
+    "7",
+  ])
+    await ana.press(key);
+
+  await hasRows(ROWS.replace("12000", "712000"));
+});
+
+test("undoing and redoing bold leaves a colleague's own styles later in the line", async () => {
+  const [ana, ben] = await twoWith("one two");
+  await ana.select("two");
+  await ana.press("ControlOrMeta+b");
+  await styled(ben, "strong").toEqual(["two"]);
+  await ben.caretAfter("two");
+  await ben.type("s");
+  for (const words of [" plain ", "BEN"]) {
+    await ben.press("ControlOrMeta+b");
+    await ben.type(words);
+  }
+  await styled(ana, "strong").toEqual(["twos", "BEN"]);
+
+  await ana.press("ControlOrMeta+z");
+
+  await styled(ben, "strong").toEqual(["BEN"]);
+  await ana.button("Redo").click();
+  await styled(ben, "strong").toEqual(["twos", "BEN"]);
+});
+
+knownBug("a figure that is typed over a whole row stays out of the next", /joined/, async () => {
+  const ana = await withTable();
+  await ana.editor.getByText("110").click({ clickCount: 3 });
+  await ana.type("5");
+  await expect.poll(savedText).toMatch(/^5/);
+
+  expect(await savedText(), "joined").not.toContain("5South");
+});

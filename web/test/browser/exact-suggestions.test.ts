@@ -1,6 +1,7 @@
 import fc from "fast-check";
 import { expect, test } from "vitest";
 import { type Id, ON, spellId } from "../../src/laptop";
+import { knownBug } from "../known-bug";
 import { Machine } from "../laptop/support/machine";
 import { arrive, cluster, savedText, story, tokenOf } from "./support/fixtures";
 import { type Tab, UP_TO_DATE } from "./support/tab";
@@ -479,4 +480,80 @@ test("Replace all changes the user's suggested words, and none that they have st
   await acceptAll(dev);
 
   expect(await savedText()).toBe("40 were hurt at Gate 9 today. Police confirm 14.");
+});
+
+const BACK = "ArrowLeft ArrowLeft ArrowLeft";
+
+test.each([
+  ["Shift+Right", "00", `${BACK} ${"Shift+ArrowRight ".repeat(2)}5`, "Toll is 150 now"],
+  ["Shift+Right, on and out,", "00", `${BACK} ${"Shift+ArrowRight ".repeat(4)}5`, "Toll is 15now"],
+  ["Shift+Right and back", "00", `${BACK} Shift+ArrowRight Shift+ArrowLeft 5`, "Toll is 15200 now"],
+  ["Shift+Right and Shift+End", "00", `${BACK} Shift+ArrowRight Shift+End 5`, "Toll is 15"],
+  [
+    "a second word",
+    "0 or more",
+    `End ${"Control+Shift+ArrowLeft ".repeat(2)}9`,
+    "Toll is 120 or 9",
+  ],
+  ["Up", "\nOne 1\nTwo 2", "ArrowUp End 5", "Toll is 12\nOne 15\nTwo 2 now"],
+  ["Down", "\nOne 1\nTwo 2", "ArrowUp ArrowUp ArrowDown End 5", "Toll is 12\nOne 15\nTwo 2 now"],
+])("%s reaches into suggested words", async (_, words, keys, wanted) => {
+  const { dev } = await desk((tab) => tab.paste("Toll is 12 now"));
+  await dev.caretAfter("12");
+  await dev.type(words);
+  for (const key of keys.split(" ")) await dev.press(key);
+
+  await acceptAll(dev);
+
+  expect(await savedText()).toBe(wanted);
+});
+
+test("Ctrl+Home reaches the start of suggested words", async () => {
+  const { dev } = await desk((tab) => tab.paste("dead"));
+  for (const key of "Control+Home 2 0 Space Control+End Control+Home 1".split(" "))
+    await dev.press(key);
+
+  await acceptAll(dev);
+
+  expect(await savedText()).toBe("120 dead");
+});
+
+test("a double click on a figure's suggested half reaches all of it", async () => {
+  const { dev } = await desk((tab) => tab.paste("Toll is 12 now"));
+  await dev.caretAfter("12");
+  await dev.type("000");
+  await dev.editor.locator("ins.suggested").dblclick();
+  await dev.type("95");
+
+  await acceptAll(dev);
+
+  expect(await savedText()).toBe("Toll is 95 now");
+});
+
+test("Replace reaches no match that the user has reworded", async () => {
+  const { dev } = await desk((tab) => tab.paste("Toll is 15 now"));
+  await dev.caretAfter("15");
+  for (const key of ["ArrowLeft", "0", "Control+Home"]) await dev.press(key);
+  await dev.find("15", "16");
+  await dev.page.getByRole("textbox", { name: "Find" }).press("Enter");
+  await dev.button("Replace").click();
+
+  await acceptAll(dev);
+
+  expect(await savedText()).toBe("Toll is 105 now");
+});
+
+knownBug("a selection can run from inside one suggestion into another", /a 105b/, async () => {
+  const { dev } = await desk((tab) => tab.paste("a 1 2 b"));
+  for (const figure of ["2", "1"]) {
+    await dev.caretAfter(figure);
+    await dev.type("00");
+  }
+  await dev.press("ArrowLeft");
+  await dev.press("Shift+ArrowRight", 4);
+  await dev.type("5");
+
+  await acceptAll(dev);
+
+  expect(await savedText()).toBe("a 1050 b");
 });

@@ -94,7 +94,8 @@ export function carriedOver(formatting: Styles, doc: Text, old: Range, text: str
   const [changed, end] = [{ from: old.from + from, to: old.from + to }, from + insert.length];
   const { superscript, ...looks } = looksAt(formatting, doc, changed);
   // The 5 of "25th" does not stand for the raised letters of "2nd".
-  const figures = /^\P{Nd}+$/u.test(was.slice(from, to)) ? insert.search(/\P{Nd}|$/u) : 0;
+  const number = /^(?:[,.'’٫٬\p{Zs}]?\p{Nd})+/u.exec(insert)?.[0] ?? "";
+  const figures = /^\P{Nd}+$/u.test(was.slice(from, to)) ? number.length : 0;
   return [
     ...spansBetween(spans, old.from, changed.from, 0),
     ...spansOf(looks, from, end),

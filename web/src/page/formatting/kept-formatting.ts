@@ -74,6 +74,13 @@ function planOf(transaction: Transaction): EditPlan | undefined {
 /** Makes the marks for each of the user's patches and edits, and lets them be undone. */
 export function keptFormatting(story: Story): Extension {
   const mark = (each: Patch) => story.hasRoomForMark && story.mark(restyleOf(each));
+  // Their extent depends on the marks that they are about to cover, so it is found once.
+  const found = new WeakMap<Transaction, Patch[]>();
+  const patchesOf = (transaction: Transaction) => {
+    const patches = found.get(transaction) ?? patchesIn(transaction, story.formatting);
+    found.set(transaction, patches);
+    return patches;
+  };
   return [
     boundStory.of(story),
     pendingLooks,
@@ -83,7 +90,7 @@ export function keptFormatting(story: Story): Extension {
       return {
         before() {
           // Whatever a colleague has formatted otherwise meanwhile is not the user's to undo.
-          for (const wanted of patchesIn(transaction))
+          for (const wanted of patchesOf(transaction))
             for (const each of patchesGiving(
               story.formatting,
               transaction.startState.doc,
@@ -106,7 +113,7 @@ export function keptFormatting(story: Story): Extension {
     invertedEffects.of((transaction) => [
       ...(planOf(transaction)?.cuts ?? []).map((cut) => returns.of(cut)),
       ...StateEffect.mapEffects(
-        patchesIn(transaction).map((each) => patch.of({ ...each, was: each.is, is: each.was })),
+        patchesOf(transaction).map((each) => patch.of({ ...each, was: each.is, is: each.was })),
         transaction.changes,
       ),
     ]),

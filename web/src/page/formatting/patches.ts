@@ -37,14 +37,19 @@ export const patch = StateEffect.define<Patch>({
   },
 });
 
-/** Bold and italic grow over what is typed at their end, up to a line break, and so does their undoing. */
-export function patchesIn({ effects, startState: { doc } }: Transaction): Patch[] {
+/** Bold and italic grow over what is typed at their end, up to a line break or a colleague's mark, and so does their undoing. */
+export function patchesIn(
+  { effects, startState: { doc } }: Transaction,
+  formatting?: Formatting,
+): Patch[] {
   return effects.flatMap((effect) => {
     if (!effect.is(patch)) return [];
     const { reach = effect.value.to, ...own } = effect.value;
     const line = doc.lineAt(own.to);
     const grows = (own.layer === "bold" || own.layer === "italic") && line.from < own.to;
-    const to = grows ? Math.min(reach, line.to) : own.to;
+    const last = Math.max(own.from, own.to - 1);
+    const grown = grows && formatting?.endOfRun(own.layer, last, Math.min(reach, line.to));
+    const to = Math.max(own.to, grown || 0);
     return own.from < to ? { ...own, to } : [];
   });
 }

@@ -13,12 +13,12 @@ export function tableInput(story: Story): Extension {
         ? { doc: state.doc, from, to }
         : undefined;
     },
-    (view, { at, insert = "" }) =>
+    (view, { at, to = at, insert = "" }) =>
       view.dispatch({
-        changes: { from: at, insert },
+        changes: { from: at, to, insert },
         selection: { anchor: at + insert.length },
         scrollIntoView: true,
-        userEvent: insert ? "input" : "select",
+        userEvent: at < to ? "delete" : insert ? "input" : "select",
       }),
   );
 

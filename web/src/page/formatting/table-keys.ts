@@ -2,9 +2,10 @@ import type { Line, Text } from "@codemirror/state";
 import type { EditorView, KeyBinding } from "@codemirror/view";
 import type { Range } from "../anchored-range";
 
-/** The caret goes `at` this position, and then types any `insert`. */
+/** The caret goes `at` this position, and then types any `insert` over what is there up `to` another. */
 export interface RowMove {
   readonly at: number;
+  readonly to?: number;
   readonly insert?: string;
 }
 
@@ -28,9 +29,9 @@ export function tableKeys(
   };
   return [
     { key: "Backspace", run: by(passTab(-1)), shift: by(passTab(-1)) },
-    { key: "Mod-Backspace", mac: "Alt-Backspace", run: by(passTab(-1)) },
+    { key: "Mod-Backspace", mac: "Alt-Backspace", run: by(deleteWord(-1)) },
     { key: "Delete", run: by(passTab(1)) },
-    { key: "Mod-Delete", mac: "Alt-Delete", run: by(passTab(1)) },
+    { key: "Mod-Delete", mac: "Alt-Delete", run: by(deleteWord(1)) },
     { key: "Enter", run: by(addRow), shift: by(addRow) },
     { key: "Tab", run: by(nextCell), shift: by(previousCell) },
   ];
@@ -48,6 +49,19 @@ function passTab(way: -1 | 1): Rule {
     if (next) return row.from < to && next.from < endOf(next) ? { at: next.from } : undefined;
     const tab = Math.min(to, to + way);
     return row.text[tab - row.from] === "\t" && tab + 1 < endOf(row) ? { at: to + way } : undefined;
+  };
+}
+
+/** The editor would take the spaces at a cell's edge and the tab beyond them for one word. */
+function deleteWord(way: -1 | 1): Rule {
+  return (row, selection) => {
+    const { from, to } = selection;
+    const beyond = (at: number) => row.text.charAt(Math.min(at, at + way) - row.from);
+    let edge = to;
+    while (/[^\S\t]/.test(beyond(edge))) edge += way;
+    return from === to && edge !== to && beyond(edge) === "\t"
+      ? { at: Math.min(edge, to), to: Math.max(edge, to) }
+      : passTab(way)(row, selection);
   };
 }
 

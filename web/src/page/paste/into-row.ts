@@ -11,8 +11,10 @@ export function fittedToRow(
 ): FormattedText | undefined {
   // A spreadsheet ends even a single cell with a line break.
   const text = pasted.text.replace(/\n$/, "");
-  const fillsFirstCell = row.text.startsWith("\t") && !/[\t\n]/.test(text);
-  if (text === "" || (to === row.from && !fillsFirstCell)) return pasted;
+  const fillsFirstCell = from === to && row.text.startsWith("\t") && !/[\t\n]/.test(text);
+  if (text === "") return pasted;
+  if (to === row.from && !fillsFirstCell)
+    return from < to || /\t./.test(text) ? { ...pasted, text: `${text}\n` } : pasted;
   const isAfterLastCell = from === endOf(row) && row.text[from - row.from - 1] !== "\t";
   const isOwnLine = text.includes("\t") || text !== pasted.text;
   if (isOwnLine && isAfterLastCell && !/^[\t\n]/.test(text))

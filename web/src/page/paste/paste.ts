@@ -46,10 +46,14 @@ export function truthfulPaste({ onRefused, onDoubt }: PasteListener, story: Stor
         const whole = filtered(textOf(clipboardData), state);
         const { from, to } = state.selection.main;
         const row = state.doc.lineAt(to);
-        const isRow =
-          (isBody && story.formatting.paragraphStyle(row.from, row.to) === "row") ||
-          /<table/i.test(clipboardData.getData("text/html"));
-        const isInRow = isRow && row.text.includes("\t") && row.from <= from;
+        const isRow = (line: typeof row) =>
+          line.text.includes("\t") &&
+          ((isBody && story.formatting.paragraphStyle(line.from, line.to) === "row") ||
+            /<table/i.test(clipboardData.getData("text/html")));
+        const takesBreak = from < to && to === row.from && row.length > 0;
+        const isInRow = takesBreak
+          ? isRow(row) || isRow(state.doc.lineAt(to - 1))
+          : isRow(row) && row.from <= from;
         const pasted = isInRow ? fittedToRow(whole, row, { from, to }) : whole;
         const { text } = whole;
         // Some programs put a space or a line break beside a picture.

@@ -11,6 +11,8 @@ import type { SuggestedChange } from "./suggested-change";
 export interface Draft extends SuggestedChange {
   readonly anchor: number;
   readonly head: number;
+  /** The user began at the far end of the editor's selection, so this is the end that moves. */
+  readonly isReversed?: boolean;
   /** The styles for the next key. */
   readonly pending: Looks;
 }
@@ -25,7 +27,9 @@ export const draft = StateField.define<Draft | undefined>({
     if (set || !old) return set?.value;
     if (transaction.isUserEvent("select.pointer")) return undefined;
     if (!transaction.annotation(Transaction.remote))
-      return docChanged || (selection && selection.main.anchor !== old.to) ? undefined : old;
+      return docChanged || (selection && (old.isReversed || selection.main.anchor !== old.to))
+        ? undefined
+        : old;
     const to = transaction.newSelection.main.anchor;
     return { ...old, from: Math.min(to, changes.mapPos(old.from, 1)), to };
   },

@@ -11,14 +11,14 @@ import {
   Prec,
   type Transaction,
 } from "@codemirror/state";
-import { type Command, Direction, EditorView, keymap } from "@codemirror/view";
+import { type Command, Direction, EditorView, type KeyBinding, keymap } from "@codemirror/view";
 import type { Range } from "../anchored-range";
 import { copyOf, putOnClipboard } from "../formatting/formatted-copy";
-import { tableKeys } from "../formatting/table-keys";
+import { endOf, tableKeys } from "../formatting/table-keys";
 import { draft } from "./draft";
 import { offsetAt } from "./drawn-change";
 import type { Proposal } from "./proposal";
-import { selecting, wantedRange } from "./proposal-view";
+import { selecting, selectingAcross, wantedRange } from "./proposal-view";
 
 /**
  * Lets the keys, the pointer and the clipboard reach the user's own suggested words, which the editor
@@ -53,11 +53,14 @@ export function proposalInput(
     (isRight: boolean, extending: boolean, step = byCharacter) =>
     (view: EditorView) => {
       const [{ main }, own] = [view.state.selection, view.state.field(draft)];
-      const here = main.empty && selected(view);
+      const here = (main.empty || extending || own?.isReversed) && selected(view);
       if (!here) return false;
       const { proposal, from, to } = here;
       const isForward = isRight === (view.textDirectionAt(main.head) === Direction.LTR);
-      const [anchor, head] = own && own.head < own.anchor ? [to, from] : [from, to];
+      const isBackward = main.empty
+        ? own && own.head < own.anchor
+        : main.head < main.anchor !== !!own?.isReversed;
+      const [anchor, head] = isBackward ? [to, from] : [from, to];
       let next = step(proposal, head, isForward);
       if (!extending && from < to) next = isForward ? to : from;
       const passed = { from: Math.min(head, next), to: Math.max(head, next) };
@@ -66,16 +69,38 @@ export function proposalInput(
       const leavesStruckWords = left.change && left.change.from < left.change.to && !isForward;
       // The editor's own step knows of CRLF, and of words that run the other way.
       if (step === byCharacter && !reached.change && !leavesStruckWords) return false;
-      if (!extending || (left.change && reached.change === left.change))
-        view.dispatch(selecting(proposal, extending ? anchor : next, next));
-      else if (reached.change) return false;
-      else
-        view.dispatch({
-          ...selecting(proposal, anchor),
-          selection: { anchor: left.at, head: reached.at },
-        });
-      return true;
+      const selection = selectingAcross(proposal, extending ? anchor : next, next);
+      if (selection) view.dispatch(selection);
+      return !!selection;
     };
+
+  const toTextEdge = (isEnd: boolean) => (view: EditorView) => {
+    const proposal = proposalIn(view.state);
+    const at = proposal && isEnd ? proposal.doc.length : 0;
+    if (!proposal?.touches({ from: at, to: at })) return false;
+    view.dispatch(selecting(proposal, at));
+    return true;
+  };
+
+  /** The editor's own Up and Down pass all the suggested lines at once. */
+  const toNextLine = (isDown: boolean) => (view: EditorView) => {
+    const { main } = view.state.selection;
+    const here = main.empty && selected(view);
+    if (!here) return false;
+    const { proposal, to } = here;
+    const line = proposal.doc.lineAt(to);
+    const lineBreak = isDown ? line.to : line.from - 1;
+    const { change, offset = 0 } = proposal.placeOf(lineBreak);
+    if (change?.text[offset] !== "\n") return false;
+    const reached = proposal.wanted(view.moveVertically(main, isDown).head, isDown ? 1 : -1);
+    if (reached !== undefined && line.from <= reached && reached <= line.to) return false;
+    const next = proposal.doc.lineAt(lineBreak + Number(isDown));
+    const column = findClusterBreak(next.text, Math.min(to - line.from + 1, next.length), false);
+    view.dispatch(
+      selecting(proposal, to - line.from < next.length ? next.from + column : endOf(next)),
+    );
+    return true;
+  };
 
   /** The editor's own Home and End pass a suggested line break, and stop on the wrong side of new words at a paragraph's edge. */
   const toEdge =
@@ -115,7 +140,10 @@ export function proposalInput(
     const wider = detail > 2 ? all : detail === 2 && proposal.state(at).wordAt(at);
     const { from, to } = wider || { from: at, to: at };
     view.focus();
-    view.dispatch(selecting(proposal, Math.max(from, all.from), Math.min(to, all.to)));
+    view.dispatch(
+      selectingAcross(proposal, from, to) ??
+        selecting(proposal, Math.max(from, all.from), Math.min(to, all.to)),
+    );
     return true;
   };
 
@@ -138,8 +166,9 @@ export function proposalInput(
       const { from, to } = doc.lineAt(here.to);
       return here.proposal.paragraphStyle(from, to) === "row" ? { ...here, doc } : undefined;
     },
-    (view, { at, insert }) => {
-      if (insert) replace({ from: at, to: at }, insert, "input");
+    (view, { at, to = at, insert }) => {
+      if (insert) replace({ from: at, to }, insert, "input");
+      else if (at < to) remove({ from: at, to });
       else view.dispatch(selecting(proposalIn(view.state) as Proposal, at));
     },
   );
@@ -166,6 +195,15 @@ export function proposalInput(
       { key: "Mod-Delete", mac: "Alt-Delete", run: deleting(deleteGroupForward) },
       { key: "ArrowLeft", run: stepping(false, false), shift: stepping(false, true) },
       { key: "ArrowRight", run: stepping(true, false), shift: stepping(true, true) },
+      ...["Home", "End", "Mod-Home", "Mod-End", "ArrowUp", "ArrowDown", "PageUp", "PageDown"].map(
+        fromAnchor,
+      ),
+      { key: "ArrowUp", run: toNextLine(false) },
+      { key: "ArrowDown", run: toNextLine(true) },
+      { key: "Mod-Home", run: toTextEdge(false) },
+      { key: "Mod-End", run: toTextEdge(true) },
+      { mac: "Cmd-ArrowUp", run: toTextEdge(false) },
+      { mac: "Cmd-ArrowDown", run: toTextEdge(true) },
       { key: "Home", run: toEdge(false), shift: toEdge(false, true) },
       { key: "End", run: toEdge(true), shift: toEdge(true, true) },
       ...["ArrowLeft", "ArrowRight"].map((arrow, index) => ({
@@ -174,9 +212,23 @@ export function proposalInput(
         run: stepping(index > 0, false, byWord),
         shift: stepping(index > 0, true, byWord),
       })),
+      ...["", "Mod-", "Alt-"]
+        .flatMap((held) => [`${held}ArrowLeft`, `${held}ArrowRight`])
+        .map(fromAnchor),
     ]),
     EditorView.domEventHandlers({ mousedown, copy, cut: copy }),
   ]);
+}
+
+/** Turns a reversed selection round, so that Shift and this key go on to move the end that the user last moved. */
+function fromAnchor(key: string): KeyBinding {
+  const run = (view: EditorView) => {
+    const { anchor, head } = view.state.selection.main;
+    if (view.state.field(draft)?.isReversed)
+      view.dispatch({ selection: { anchor: head, head: anchor }, userEvent: "select" });
+    return false;
+  };
+  return { key: `Shift-${key}`, run };
 }
 
 /** The wanted range that a command would delete. */

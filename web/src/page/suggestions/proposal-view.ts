@@ -58,7 +58,7 @@ export function wantedRange(
     from = wantedEnd(proposal, state, range.from, -1);
     to = wantedEnd(proposal, state, range.to, 1);
   }
-  if (range.from === 0 && range.to === state.doc.length)
+  if (range.from === 0 && range.to === state.doc.length && !own?.isReversed)
     return { from: 0, to: proposal.doc.length };
   const change = own && proposal.changes.find((each) => each.to === own.to);
   if (change && isSelection) {
@@ -84,5 +84,22 @@ export function selecting(
     effects: setDraft.of(own),
     userEvent: "select",
     scrollIntoView: true,
+  };
+}
+
+/** Selects between two wanted positions. Undefined if they are in the new words of two suggestions. */
+export function selectingAcross(
+  proposal: Proposal,
+  anchor: number,
+  head: number,
+): TransactionSpec | undefined {
+  const [start, { at, change, offset = 0 }] = [proposal.placeOf(anchor), proposal.placeOf(head)];
+  if (!change) return { ...selecting(proposal, anchor), selection: { anchor: start.at, head: at } };
+  if (start.change) return start.change === change ? selecting(proposal, anchor, head) : undefined;
+  const edge = anchor < head ? 0 : change.text.length;
+  return {
+    ...selecting(proposal, head),
+    selection: { anchor: at, head: start.at },
+    effects: setDraft.of({ ...change, anchor: offset, head: edge, pending: {}, isReversed: true }),
   };
 }

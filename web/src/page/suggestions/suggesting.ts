@@ -193,13 +193,15 @@ export class Suggesting {
     const found: (Edit | undefined)[] = [];
     changes.iterChanges((from, to, start, end, text) => {
       const range = wantedRange(proposal, state, { from, to });
+      const isMatchGone =
+        range &&
+        transaction.isUserEvent("input.replace") &&
+        proposal.doc.sliceString(range.from, range.to) !== state.doc.sliceString(from, to);
       const spans = given && spansBetween(given, start, end, 0);
-      found.push(range && { ...range, text: text.toString(), spans });
+      found.push(range && !isMatchGone ? { ...range, text: text.toString(), spans } : undefined);
     });
     let edits = found.filter((each) => each !== undefined);
-    const isMatchGone =
-      transaction.isUserEvent("input.replace") && edits.some(({ from, to }) => from === to);
-    if (edits.length < found.length || isMatchGone) return this.#refuse(STRUCK_OUT);
+    if (edits.length < found.length) return this.#refuse(STRUCK_OUT);
     const dragged = transaction.isUserEvent("move") && edits.find(({ text }) => text === "");
     if (dragged) {
       const words = copyOf(proposal, proposal.doc, dragged);

@@ -86,6 +86,19 @@ export class Formatting {
     return spans;
   }
 
+  /** How far, up to `limit`, the character at `start` and those after it owe one look to one user's marks. */
+  endOfRun(layer: Layer, start: number, limit: number): number {
+    this.#catchUp();
+    let end = start;
+    let first: PlacedMark | undefined;
+    for (const { from, to, mark } of this.#layers.get(layer)?.runsIn(start, limit) ?? []) {
+      first ??= mark;
+      if (from > end || mark.value !== first.value || mark.author.user !== first.author.user) break;
+      end = to;
+    }
+    return end;
+  }
+
   /** Of the paragraph that is exactly this range. */
   paragraphStyle(from: number, to: number): ParagraphStyle | undefined {
     this.#catchUp();

@@ -11,6 +11,7 @@ import org.quillhouse.text.format.Style;
 /// `carriedOver` is its twin, and both pass `replaced-words.jsonl`.
 final class ReplacedWords {
   private static final Pattern PIECE = Pattern.compile("(?U)\\s+|\\S+");
+  private static final Pattern NUMBER = Pattern.compile("(?:[,.'’٫٬\\p{Zs}]?\\p{Nd})++");
 
   private ReplacedWords() {}
 
@@ -59,11 +60,12 @@ final class ReplacedWords {
     next.restyle(end - tail, end, old.spans(to - tail, to));
   }
 
-  /// How many figures start `words` if `old` has none. The 5 of "25th" is not raised as "nd" was.
+  /// The length of a number that starts `words` if `old` has none: the 5 of "25th" is not raised.
   private static int newFigures(String old, String words) {
-    return old.isEmpty() || old.codePoints().anyMatch(Character::isDigit)
+    var number = NUMBER.matcher(words);
+    return old.isEmpty() || old.codePoints().anyMatch(Character::isDigit) || !number.lookingAt()
         ? 0
-        : (int) words.codePoints().takeWhile(Character::isDigit).count();
+        : number.end();
   }
 
   /// What `length` characters get if they are typed in place of a range, or at a caret.
