@@ -605,6 +605,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A push dropped its password, tried one address, and ignored Retry-After](bugs/wire-scripts-and-backups/a-push-ignored-parts-of-http.md)
 - [A PUT dissolved a table and a ranking](bugs/wire-scripts-and-backups/a-put-dissolved-a-table.md)
 - [A PUT of new figures moved a colleague's note to another row (partly open)](bugs/wire-scripts-and-backups/a-put-moved-a-note-to-another-row.md)
+- [A PUT moved bold from a name onto a figure](bugs/wire-scripts-and-backups/a-put-moved-bold-onto-a-figure.md)
 - [A PUT of a few words could end a node (fixed)](bugs/wire-scripts-and-backups/a-put-took-memory-unasked.md)
 - [A kill that got 422 went out through an archived story's successor (open during an upgrade)](bugs/wire-scripts-and-backups/a-refused-kill-went-out-through-a-successor.md)
 - [A retry was refused for lack of room, although its first attempt went out](bugs/wire-scripts-and-backups/a-refused-retry-went-out.md)
@@ -677,6 +678,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A customer's made-up cursors slowed every key](bugs/wire-scripts-and-backups/made-up-cursors-slowed-every-key.md)
 - [Many heavy sign-offs of one story stopped the whole feed](bugs/wire-scripts-and-backups/many-sign-offs-stopped-the-feed.md)
 - [One bad story cost the whole backup](bugs/wire-scripts-and-backups/one-bad-story-cost-the-whole-backup.md)
+- [One bold word stopped the PATCHes of a long story](bugs/wire-scripts-and-backups/one-bold-word-stopped-patches.md)
 - [One editor could fill a story's sign-offs, and keep colleagues from correcting it](bugs/wire-scripts-and-backups/one-editor-filled-a-storys-sign-offs.md)
 - [One item that a customer could not take held back all its kills](bugs/wire-scripts-and-backups/one-item-held-back-all-kills.md)
 - [One item in NewsML-G2 ended node after node](bugs/wire-scripts-and-backups/one-newsml-item-ended-nodes.md)

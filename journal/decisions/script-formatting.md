@@ -24,7 +24,8 @@ A line between an introduction and a list should be plain, and a ranking's new l
 
 ## The costs
 
-A write to a story with any mark now reads its whole text, and borrows 24 bytes a character. So does a PATCH, which can thus get 413 in a formatted story of many millions of characters.
+A write to a story with any mark now reads its whole text, so a PATCH there is bounded by the length too. It also borrows 24 bytes a character for the lines that it touches.
+A table whose rows keep moving gains marks at each PUT.
 We did not time it. A story with no marks pays nothing.
 
 ## Wrong guesses

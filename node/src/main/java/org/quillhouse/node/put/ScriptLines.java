@@ -102,6 +102,7 @@ final class ScriptLines {
       Integer source = sources.get(index);
       if (source == null
           || !textOf(old, olds.get(source)).equals(textOf(next, news.get(index)))
+          || !isWhollyFrom(olds.get(source), news.get(index))
           || !changedOlds.remove(source)) {
         changedNews.add(index);
       }
@@ -119,14 +120,24 @@ final class ScriptLines {
               changedOlds.remove(namesakes.getFirst());
               changedNews.remove(lines.getFirst());
               heirs.put(namesakes.getFirst(), news.get(lines.getFirst()));
-              if (!namesakes
-                  .getFirst()
-                  .equals(sources.put(lines.getFirst(), namesakes.getFirst()))) {
+              sources.put(lines.getFirst(), namesakes.getFirst());
+              if (!isWhollyFrom(olds.get(namesakes.getFirst()), news.get(lines.getFirst()))) {
                 moves.put(news.get(lines.getFirst()), olds.get(namesakes.getFirst()));
               }
             }
           });
     }
+  }
+
+  private boolean isWhollyFrom(Line was, Line line) {
+    return positionsIn(line)
+        .allMatch(at ->
+            was.from <= spliced.originOf(at)
+                && (spliced.isKept(at)
+                    ? spliced.originOf(at) < was.to
+                    : spliced.spliceOf(at).splice().end() <= was.to
+                        && spliced.spliceOf(at).start() >= line.from
+                        && spliced.spliceOf(at).end() <= line.to));
   }
 
   private void findReplaced() {

@@ -30,18 +30,23 @@ record ScriptStyles(List<Splice> splices, List<Restyle> restyles) {
   private static final int BYTES_A_MARK = 1_600;
 
   /// @param isGuessed whether the splices come from a [TextDiff]
-  static ScriptStyles of(TextSnapshot story, List<Splice> given, boolean isGuessed, Author writer) {
+  static ScriptStyles of(
+      TextSnapshot story, List<Splice> inStory, boolean isGuessed, Author writer) {
     List<Edit.Field> marks = FormattedText.marksIn(story);
-    if (marks.isEmpty() || given.isEmpty()) {
-      return new ScriptStyles(given, List.of());
+    if (marks.isEmpty() || inStory.isEmpty()) {
+      return new ScriptStyles(inStory, List.of());
     }
-    FormattedText before = FormattedText.of(story);
+    FormattedText whole = FormattedText.of(story);
+    var touched = new TouchedLines(whole.text(), inStory);
+    FormattedText before = touched.with(whole.spans());
+    List<Splice> given = touched.splices();
     TextSnapshot reserved =
         story.reserving(
             (long) BYTES_A_MARK * marks.size()
+                + whole.sizeBytes()
                 + bytesFor(before.text())
                 + given.stream().mapToLong(it -> bytesFor(it.inserted())).sum());
-    List<Splice> splices = insideTheirMarks(given, before.spans());
+    List<Splice> splices = insideTheirMarks(inStory, whole.spans());
     var old = new StyledText(before.text(), before.spans());
     var spliced = new SplicedText(old, given);
     var wanted = new StyledText(spliced.text(), List.of());
@@ -71,11 +76,11 @@ record ScriptStyles(List<Splice> splices, List<Restyle> restyles) {
         .forEach(wanted::takeOff);
 
     List<Restyle> placed =
-        MarkPlacement.of(marks, it -> new SplicedText(old, splices).visit(reserved, writer, it));
-    List<Span> unaided = FormattedText.of(spliced.text(), placed, reserved).spans();
+        MarkPlacement.of(marks, it -> SplicedText.visit(reserved, splices, writer, it));
+    List<Span> unaided = FormattedText.of(spliced.text(), touched.narrow(placed), reserved).spans();
     var restyles = new ArrayList<>(new StyledText(spliced.text(), unaided).changesTo(wanted));
     restyles.addAll(lines.changesFrom(unaided));
-    return new ScriptStyles(splices, restyles);
+    return new ScriptStyles(splices, restyles.stream().map(touched::widen).toList());
   }
 
   private static long bytesFor(String text) {

@@ -70,20 +70,26 @@ final class SplicedText {
   }
 
   /// Visits the body as it will be. New words go straight after the character before them (R1).
-  void visit(TextSnapshot story, Author writer, TextSnapshot.CharactersVisitor visitor) {
-    var walk = new Walk(writer, visitor);
+  static void visit(
+      TextSnapshot story,
+      List<Splice> splices,
+      Author writer,
+      TextSnapshot.CharactersVisitor visitor) {
+    var walk = new Walk(splices.reversed(), writer, visitor);
     walk.insertHere();
     story.visitBody(story.version()::count, walk);
   }
 
-  private final class Walk implements TextSnapshot.CharactersVisitor {
+  private static final class Walk implements TextSnapshot.CharactersVisitor {
+    private final List<Splice> splices;
     private final Author writer;
     private final TextSnapshot.CharactersVisitor visitor;
     private int position;
     private int next;
     private int deletedUntil;
 
-    Walk(Author writer, TextSnapshot.CharactersVisitor visitor) {
+    Walk(List<Splice> splices, Author writer, TextSnapshot.CharactersVisitor visitor) {
+      this.splices = splices;
       this.writer = writer;
       this.visitor = visitor;
     }
@@ -100,7 +106,7 @@ final class SplicedText {
         int until =
             !stays
                 ? deletedUntil
-                : next < placed.size() ? placed.get(next).splice().at() : Integer.MAX_VALUE;
+                : next < splices.size() ? splices.get(next).at() : Integer.MAX_VALUE;
         int from = done;
         int count = Math.min(ids.length() - done, until - position);
         visitor.visit(
@@ -114,8 +120,8 @@ final class SplicedText {
     }
 
     void insertHere() {
-      while (next < placed.size() && placed.get(next).splice().at() == position) {
-        Splice splice = placed.get(next++).splice();
+      while (next < splices.size() && splices.get(next).at() == position) {
+        Splice splice = splices.get(next++);
         deletedUntil = position + splice.deleted();
         if (!splice.inserted().isEmpty()) {
           visitor.visit(new IdRange(writer, 0, splice.insertedLength()), true, splice::inserted);

@@ -124,6 +124,47 @@ class ScriptStylesTest {
   }
 
   @Test
+  void boldNamesStayBoldAndFiguresPlainHoweverARankingIsShuffled() {
+    var random = new Random(7);
+    var names =
+        new ArrayList<>(
+            IntStream.range(0, 26)
+                .mapToObj(it -> "Ward " + Character.toString('a' + it).repeat(6))
+                .toList());
+    Supplier<String> table =
+        () ->
+            names.stream()
+                .map(it -> it + "\t" + random.nextInt(1_000, 1_020) + "\n")
+                .collect(Collectors.joining());
+    write(table.get());
+    names.forEach(it -> style(it, Style.BOLD));
+    for (int round = 0; round < 200; round++) {
+      int from = random.nextInt(20);
+      Collections.shuffle(names.subList(from, random.nextInt(from, 27)), random);
+
+      put(table.get());
+
+      assertThat(styled()).isEqualTo(names.stream().map(it -> "bold " + it).toList());
+    }
+  }
+
+  @Test
+  void aPatchOfALongStoryBorrowsLittleMoreThanItsText() {
+    write("Dead: 10\n" + "Ward: Lee 1200, Kim 1100\n".repeat(40_000) + "Hurt: 7");
+    style("10", Style.BOLD);
+    style("7", Style.BOLD);
+    int length = desk.story.length();
+    var memory = new PutMemory(0, bytes -> assertThat(bytes).isLessThan(6L * length));
+    var body =
+        new PatchBody(
+            desk.version(), List.of(new Splice(6, 2, "110"), new Splice(length - 1, 1, "8")));
+
+    desk.statusOf(new Patch(body, new Planner(new Author("robot", 1), 0, memory)));
+
+    assertThat(styled()).containsExactly("bold 110", "bold 8");
+  }
+
+  @Test
   void aWhollyNewTextHasNoOldLink() {
     write("The city police said that twelve died.");
     style("city police said", Style.LINK);
