@@ -506,10 +506,12 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A backup that was taken during the repair of the wire let killed words out](bugs/replication/a-backup-missed-the-repair.md)
 - [A clone took its twin's words for its own](bugs/replication/a-clone-took-its-twins-words-for-its-own.md)
 - [A disk that is lost during a move can need an operator](bugs/replication/a-disk-lost-during-a-move.md)
+- [A former home keeps its copy after three nodes die together](bugs/replication/a-former-home-keeps-its-copy.md)
 - [A disk that was given up brought back a kill that customers never got](bugs/replication/a-given-up-disk-brings-half-a-kill.md)
 - [After `cluster recover`, a guest went on serving lost edits as saved](bugs/replication/a-guest-outlived-a-recovery.md)
 - [A command that had been given up was carried out later](bugs/replication/a-late-recovery-gave-up-disks.md)
 - [A late word on an earlier start stopped a refill](bugs/replication/a-late-word-on-an-earlier-start.md)
+- [A rack that is cut off just after a witness died can stop a shard](bugs/replication/a-rack-cut-off-just-after-a-witness-died.md)
 - [A home waited for a dead former home, and `--without` could not end that](bugs/replication/a-rebuilt-shard-waited-for-a-dead-former-home.md)
 - [After `cluster recover`, words that were killed under embargo went out](bugs/replication/a-recovery-undid-a-kill.md)
 - [A snapshot took a rival from a former home, and saved steps were dropped](bugs/replication/a-snapshot-took-a-rival-from-a-former-home.md)

@@ -15,6 +15,7 @@ never caused. We removed each, or kept it for the reason that is given here.
 | Give founders without marks no faults until they had met | Half of those runs have faults from the start. A missing mark counts as a lost disk. |
 | Compare copies by their versions, and count an honest author's steps on disk | At the end, every saved step on each home's disk is compared with what was typed. |
 | Let "not now" pass for as long as any fault lasted | In one run of eight, a rack stays cut off when all else is healed. After 5 s, two sound homes must answer. |
+| Start dead witnesses in that check, before it demanded the answer. This came after the review, and a second reader found it. | It starts none. It never asked how long a witness had been dead, so it would have excused one that is never replaced. The suite's seeds do not need it, but a search can meet [the stall](../bugs/replication/a-rack-cut-off-just-after-a-witness-died.md). |
 | Take a power cut for a restart | It is a reboot (R16). Runs have all three values of `restoresSnapshots`. |
 | Never run short of memory | In a quarter of the runs idle stories are evicted at once, and `FULL_MEMORY` leaves a node little or none. |
 | Paste three pages at most | One run in 100 pastes five to ten, which guests read while they are sealed. With `accept-page-after-gap.bug` planted, 10 of the first 17 such runs fail. |

@@ -210,11 +210,11 @@ All replay at b594d31b, but for 91000859, which needs 42f9f8a8.
 | --- | --- | --- |
 | 91010794, 91013593 | [A late word on an earlier start](../bugs/replication/a-late-word-on-an-earlier-start.md) | The product |
 | 70018035 | Two homes had pledged step 9, and all three had it on disk. Only a standby knew that, and its stream may begin anywhere. The oracle learns a clone's steps only from what is sent. | The oracle takes the earlier steps from that node, and checks them as if they had been sent. |
-| 91000531, 91000859, 91001672, 91002183 | A node dies for good, and the check cuts off another rack before a home has replaced it as a witness. The other two homes then get nothing witnessed. | The check does what the runbook says, and then demands the answer. |
+| 91000531, 91000859, 91001672, 91002183 | A node dies for good, and the check cuts off another rack before a home has replaced it as a witness. The other two homes then get nothing witnessed. | Nothing. It is [still open](../bugs/replication/a-rack-cut-off-just-after-a-witness-died.md). |
 
-The last is a stated limit of promise 14, and [no rule can lift it](../../docs/design.md#outside-the-promises). The final check already called the operator for it, and these runs count against the same cap.
+The last is a stated limit of promise 14, and [no rule can lift it](../../docs/design.md#outside-the-promises). For a while the check started the dead witness before it demanded the answer. [That allowance is gone](simulator-allowances.md#removed).
 
-With only those changes on top of b594d31b, five of its six seeds pass. 91002183 gets further, and meets [a witness that is a home](../bugs/disks/one-loss-took-a-home-and-its-witness.md) in the stricter check of a power cut.
+With only those changes and that allowance on top of b594d31b, five of its six seeds pass. 91002183 gets further, and meets [a witness that is a home](../bugs/disks/one-loss-took-a-home-and-its-witness.md) in the stricter check of a power cut.
 
-We then ran 5,000 new seeds from 92,000,000 and 6,000 from 93,000,000, at the commit "Keep retired founders from founding a second cluster". **93005661 fails**: a node that left a shard two moves ago never deletes its copy, though three homes are in sync.
+We then ran 5,000 new seeds from 92,000,000 and 6,000 from 93,000,000, at the commit "Keep retired founders from founding a second cluster". **93005661 [fails](../bugs/replication/a-former-home-keeps-its-copy.md)**: a node that left a shard two moves ago never deletes its copy, though three homes are in sync.
 Three nodes had died within 2.3 s, and the three homes had noted the placement. We think that a pair of its witnesses was dead, and so was the replaced home, which would have to stand in. Such a node claims nothing, so it may not need that witness. We have not tried it.

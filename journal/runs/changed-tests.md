@@ -1062,3 +1062,18 @@ The author of these changes had written none of the product that they check. Nob
 ## A full node's uploads, again
 
 The rule was mended, and `PartialUploadsTest.aFullNodeTakesRoomFromWhoeverHasMost` is as it was in 0.2.0. `HoardedUploadsTest`, its copy, is gone.
+
+## A second reading of the core's changed tests
+
+An independent tester read these changes, and had written none of them.
+
+| Change | Verdict | Since then |
+| --- | --- | --- |
+| The check of two racks in `FinalChecks` started dead witnesses | **Looser**: a new allowance. It never asked how long a witness had been dead, so it would excuse one that is never replaced. | The check is as it was before, and [the stall](../bugs/replication/a-rack-cut-off-just-after-a-witness-died.md) has a test that is expected to fail. |
+| `PartialUploadsTest` | **Looser** by 5 s. It no longer protected a smaller upload from two large ones that keep sending. | It is [as it was](#a-full-nodes-uploads-again). |
+| `SimulationTest` lost seed 70018035 | **Looser.** | The seed is pinned again, and must pass. It is now another run than the one that failed. |
+| `MessageTap` fills a clone's gaps from the tested node's own copy | **A little looser**, but reasonable. | Unchanged. |
+| `RevocationTest` and `localText` use tokens for one request | **Looser.** It follows a rule that changed on purpose, but the callers of `localText` now bypass the new guard. | Unchanged. |
+| `NewcomerRecordTest` and `StaleReportsTest` | **Looser** in their scenes, which save with one more witness in reach. The assertions are the same. | Unchanged. |
+| `OldDisksTest`, `HttpPutTest`, `LateWriteTest`, the tests of search, the expected rows of `misplaced-words.jsonl` and the model's invariants | As strict. | |
+| The simulator's check of a power cut | Stricter. | |

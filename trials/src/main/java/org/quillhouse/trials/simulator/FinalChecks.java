@@ -110,29 +110,10 @@ final class FinalChecks {
               .toList();
       if (sound.size() == 2) {
         world.coverage.count("checked: two racks answer without the third");
-        SimServer asked = random.pick(sound);
-        List<SimServer> dead = deadWitnessesOf(sound, inside);
-        if (!dead.isEmpty() && !isAnswer(read(asked, story))) {
-          world.coverage.count(Operator.BOTH_WITNESSES);
-          dead.forEach(SimServer::reinstallIfGone);
-          time.runFor(CONVERGE_MICROS);
-        }
-        ask(asked, story);
+        ask(random.pick(sound), story);
       }
     }
     cuts.forEach(world.network::mend);
-  }
-
-  /// The witnesses that are gone for good, and whose partners were cut off before they could be
-  /// replaced. No save is safe until an operator starts one (R18).
-  private List<SimServer> deadWitnessesOf(List<SimServer> homes, List<SimHost> cutOff) {
-    return homes.stream()
-        .flatMap(home -> home.witnessPairs().stream())
-        .map(pair ->
-            pair.stream().map(cluster::server).filter(it -> !cutOff.contains(it.host)).toList())
-        .filter(inReach -> inReach.stream().allMatch(SimServer::isGone))
-        .flatMap(List::stream)
-        .toList();
   }
 
   private static boolean isSound(SimServer home, Placement placement) {
@@ -435,21 +416,12 @@ final class FinalChecks {
     return differences;
   }
 
-  private List<ReadResult<List<byte[]>>> read(SimServer server, String story) {
+  private Version ask(SimServer server, String story) {
     var answers = new ArrayList<ReadResult<List<byte[]>>>();
     server.read(story, answers::add);
     time.runUntil(() -> !answers.isEmpty(), CONVERGE_MICROS);
-    return answers;
-  }
-
-  private static boolean isAnswer(List<ReadResult<List<byte[]>>> answers) {
-    return answers.size() == 1 && !(answers.getFirst() instanceof ReadResult.NotNow);
-  }
-
-  private Version ask(SimServer server, String story) {
-    List<ReadResult<List<byte[]>>> answers = read(server, story);
     Violation.unless(
-        isAnswer(answers),
+        answers.size() == 1 && !(answers.getFirst() instanceof ReadResult.NotNow),
         () ->
             server
                 + " of a healthy cluster answers a read of "

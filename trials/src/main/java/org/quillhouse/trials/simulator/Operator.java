@@ -27,8 +27,6 @@ import org.quillhouse.trials.simulator.world.FaultKind;
 /// Does what the runbook says for a shard that has stopped, once every fault is healed. It comes
 /// only for a [Cause], so a shard that has stopped for any other reason fails the run.
 final class Operator {
-  static final String BOTH_WITNESSES = "operator: both witnesses of a node died together";
-
   /// A shard that is merely moving or refilling has changed by then.
   private static final long WATCH_MICROS = 3 * EventQueue.SECOND;
 
@@ -158,7 +156,7 @@ final class Operator {
       }
     }
     if (!toStart.isEmpty()) {
-      world.coverage.count(BOTH_WITNESSES);
+      world.coverage.count("operator: both witnesses of a node died together");
       toStart.forEach(SimServer::reinstallIfGone);
       // Any other shard that has stopped is seen to at the next call.
       IntStream.range(0, cluster.shards.count())

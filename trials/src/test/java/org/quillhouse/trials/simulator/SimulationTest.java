@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.Trials;
 import org.quillhouse.trials.simulator.world.FaultKind;
 
@@ -23,6 +24,26 @@ class SimulationTest {
   @BeforeAll
   static void silenceLogs() {
     Simulation.silenceLogs();
+  }
+
+  @Test
+  void aClonesStepsArePublishedWithoutAGap() throws InterruptedException {
+    assertPasses(70_018_035);
+  }
+
+  @Test
+  @KnownBug("the shards do not settle: n2c has ShardStatus")
+  void aFormerHomeDeletesItsCopyThoughThreeNodesDiedTogether() throws InterruptedException {
+    assertPasses(93_005_661);
+  }
+
+  /// Any change to the protocol's messages or timers makes a seed another run.
+  private static void assertPasses(long pinned) throws InterruptedException {
+    var seedRunner = new SeedRunner(seed -> Simulation.run(seed, null), 1, _ -> {});
+
+    seedRunner.run(pinned, 1, 1);
+
+    assertThat(seedRunner.failures()).map(Simulation.Outcome::report).isEmpty();
   }
 
   @Test

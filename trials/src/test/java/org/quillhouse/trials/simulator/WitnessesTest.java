@@ -12,6 +12,7 @@ import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.DiskLayout.Fact;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.actors.HostileClient;
 import org.quillhouse.trials.simulator.actors.SimServer;
 import org.quillhouse.trials.simulator.oracle.DurableState;
@@ -214,6 +215,19 @@ class WitnessesTest {
 
     assertThat(nine.read(nine.b)).isEqualTo(NOT_NOW);
     assertThat(nine.a.witnesses()).contains(witness.name());
+  }
+
+  @Test
+  @KnownBug("the answer of two racks")
+  void twoRacksAnswerThoughAWitnessDiedJustBeforeTheThirdWasCutOff() {
+    besideC.crash(true);
+    scene.pass(1_000);
+    scene.partition(List.of(b, besideB));
+
+    scene.offer(a, "guilty");
+    scene.pass(5_000);
+
+    assertThat(scene.read(c)).as("the answer of two racks").isEqualTo("guilty");
   }
 
   /// If they saved, nobody could later tell a snapshot of one from a reboot.
