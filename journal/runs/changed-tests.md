@@ -1077,3 +1077,8 @@ An independent tester read these changes, and had written none of them.
 | `NewcomerRecordTest` and `StaleReportsTest` | **Looser** in their scenes, which save with one more witness in reach. The assertions are the same. | Unchanged. |
 | `OldDisksTest`, `HttpPutTest`, `LateWriteTest`, the tests of search, the expected rows of `misplaced-words.jsonl` and the model's invariants | As strict. | |
 | The simulator's check of a power cut | Stricter. | |
+
+## `UpTest`'s clean-up
+
+It killed `up`, and deleted the folder while the nodes were still stopping. A node now writes its audit's place as it stops, and the deleting failed once.
+The clean-up ends the nodes first. No assertion changes. It has had no second reader.

@@ -40,6 +40,11 @@ final class UpTest {
 
   @AfterEach
   void cleanUp() {
+    // Left to stop by themselves, nodes would write in the folder while it is being deleted.
+    for (ProcessHandle node : started.stream().flatMap(Process::children).toList()) {
+      node.destroyForcibly();
+      node.onExit().join();
+    }
     started.forEach(Launcher::kill);
     ports.forEach(PortBlock::close);
   }
