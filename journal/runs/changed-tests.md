@@ -1082,3 +1082,8 @@ An independent tester read these changes, and had written none of them.
 
 It killed `up`, and deleted the folder while the nodes were still stopping. A node now writes its audit's place as it stops, and the deleting failed once.
 The clean-up ends the nodes first. No assertion changes. It has had no second reader.
+
+## `CommandsTest.assertFails`
+
+`UpgradeTest.aReleaseWithNoFormatInCommon…` failed once, because its backup ran long enough to print a line of progress before its error.
+The check now leaves out that line, which goes by the clock, and still demands one line of error. It has had no second reader.

@@ -226,7 +226,9 @@ final class CommandsTest {
   }
 
   static void assertFails(Launcher.Result result, String... reason) {
-    assertThat(result.stderr()).startsWith("quillhouse: ").hasLineCount(1).contains(reason);
+    // On a slow machine, a backup has told of its progress by then.
+    String said = result.stderr().replaceAll("(?m)^Copied .*% of the shards[.]\n", "");
+    assertThat(said).startsWith("quillhouse: ").hasLineCount(1).contains(reason);
     assertThat(result.stdout()).isEmpty();
     assertThat(result.status()).isEqualTo(1);
   }
