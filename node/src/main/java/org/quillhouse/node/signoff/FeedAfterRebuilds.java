@@ -136,8 +136,9 @@ public final class FeedAfterRebuilds {
   private void repairAll(long rebuild) throws InterruptedException, CoreBusyException {
     var patient =
         new PatientStore(
+            rebuilds.begunBy(),
             () -> rebuild == rebuilds.latest() && !rebuilds.isFeedRepairedAfter(rebuild));
-    patient.retry(this::checkTurn);
+    patient.retry(this::checkOwnDisk);
     FeedRepair repair = repairWith(patient);
     int volume = repair.firstChangedVolume(rebuilds.firstTrustInDoubt());
     patient.retry(() -> {
@@ -157,7 +158,8 @@ public final class FeedAfterRebuilds {
     for (Map.Entry<String, String> leftOut : rebuilds.leftOut().entrySet()) {
       String story = leftOut.getKey();
       var patient =
-          new PatientStore(() -> rebuild == rebuilds.latest() && rebuilds.isLeftOut(story));
+          new PatientStore(
+              rebuilds.self(), () -> rebuild == rebuilds.latest() && rebuilds.isLeftOut(story));
       if (isToActFor(leftOut.getValue()) && patient.readOrGiveUp(story).isPresent()) {
         repairWith(patient).runFor(story);
         rebuilds.noteStoryRepairedAfter(rebuild, story);
@@ -175,16 +177,12 @@ public final class FeedAfterRebuilds {
             return found;
           });
         };
-    return new FeedRepair(patient, stories, rebuilds.clock());
+    return new FeedRepair(patient, stories, patient, rebuilds.clock());
   }
 
-  private boolean checkTurn() throws InterruptedException, CoreBusyException {
+  private boolean checkOwnDisk() throws InterruptedException, CoreBusyException {
     if (returnedDisk.isWorthWaitingFor()) {
       throw HttpProblem.notNow("The homes are still copying from this disk.");
-    }
-    String first = rebuilds.begunBy();
-    if (!isToActFor(first)) {
-      throw HttpProblem.notNow(first + " is repairing the feed.");
     }
     return true;
   }
@@ -279,12 +277,15 @@ public final class FeedAfterRebuilds {
     }
   }
 
-  /// Tries each step again after a 503, so that one slow read does not begin a long repair anew.
-  private final class PatientStore extends WrappedStore {
+  /// Waits before each step until the repair is this node's to do, and repeats a step that fails.
+  private final class PatientStore extends WrappedStore implements FeedRepair.Patience {
     private final BooleanSupplier isNeeded;
+    private final String first;
     private final AtomicInteger leftOut = new AtomicInteger();
 
-    PatientStore(BooleanSupplier isNeeded) {
+    /// @param first the node for which this one only stands in
+    PatientStore(String first, BooleanSupplier isNeeded) {
+      this.first = first;
       this.isNeeded = isNeeded;
     }
 
@@ -310,15 +311,27 @@ public final class FeedAfterRebuilds {
       });
     }
 
+    @Override
+    public void openLane(int number) throws InterruptedException {
+      retry(() -> {
+        store.openLane(number);
+        return true;
+      });
+    }
+
     /// It waits for homes that are not.
     @Override
     public boolean isInReach(String story) {
       return true;
     }
 
-    <T> T retry(ConcurrencyLimit.Work<T> step) throws InterruptedException {
+    @Override
+    public <T> T retry(ConcurrencyLimit.Work<T> step) throws InterruptedException {
       while (isNeeded.getAsBoolean()) {
         try {
+          if (!isToActFor(first)) {
+            throw HttpProblem.notNow(first + " is repairing the feed.");
+          }
           return step.run();
         } catch (HttpProblem | CoreBusyException e) {
           LOG.debug("The repair of the feed waits: {}", e.getMessage());

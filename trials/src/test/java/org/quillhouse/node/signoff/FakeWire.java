@@ -336,9 +336,14 @@ public final class FakeWire {
   }
 
   public FeedRepair newRepair() {
+    return newRepair(node(), ConcurrencyLimit.Work::run);
+  }
+
+  public FeedRepair newRepair(FakeNode node, FeedRepair.Patience patience) {
     return new FeedRepair(
-        node(),
+        node,
         prefix -> stories.keySet().stream().filter(it -> it.startsWith(prefix)).toList(),
+        patience,
         () -> now);
   }
 

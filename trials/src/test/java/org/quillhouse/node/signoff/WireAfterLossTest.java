@@ -15,12 +15,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.node.http.ConcurrencyLimit;
+import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.signoff.FakeWire.Ask;
 import org.quillhouse.node.signoff.FakeWire.Customer;
 import org.quillhouse.node.signoff.FakeWire.FakeNode;
@@ -380,6 +384,47 @@ class WireAfterLossTest {
             });
 
     assertThat(leftOut).isEmpty();
+  }
+
+  @Test
+  void aRepairGoesOnFromWhicheverWriteFailed() throws Exception {
+    var hasFailed = new AtomicBoolean(true);
+    for (int write = 0; hasFailed.getAndSet(false); write++) {
+      var rebuilt = new FakeWire();
+      SignOffSummary libel = rebuilt.sign(rebuilt.release("libel"));
+      var beforeKill = rebuilt.snapshot();
+      rebuilt.sign(rebuilt.next(KILL, libel));
+      assertThat(rebuilt.node().dyingAtWrite(1).statusOf(rebuilt.release("undecided")))
+          .isEqualTo(503);
+      var beforeLast = rebuilt.snapshot();
+      rebuilt.sign(rebuilt.release("unfiled"));
+      rebuilt.rebuildFrom(beforeKill, SignOffs.storedAs("libel"));
+      rebuilt.rebuildFrom(beforeLast, "_wire.");
+      FakeWire.FakeNode node =
+          rebuilt
+              .node()
+              .beforeWrite(
+                  write,
+                  () -> {
+                    hasFailed.set(true);
+                    throw HttpProblem.notNow("busy");
+                  });
+
+      rebuilt.newRepair(node, WireAfterLossTest::tryTwice).run(it -> Optional.of(node.read(it)));
+
+      assertThat(rebuilt.itemOf(libel).state()).isEqualTo(WireItem.State.KILLED);
+      assertThat(rebuilt.signOffsOf("undecided").ids()).hasSize(1);
+      assertThat(rebuilt.customer().storiesAt(FakeWire.NOON)).contains("undecided", "unfiled");
+    }
+  }
+
+  private static <T> T tryTwice(ConcurrencyLimit.Work<T> step)
+      throws InterruptedException, CoreBusyException {
+    try {
+      return step.run();
+    } catch (HttpProblem _) {
+      return step.run();
+    }
   }
 
   @Test

@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffs;
@@ -49,6 +50,12 @@ public final class FeedRepair {
     Optional<List<Edit.SignOff>> load(String stored) throws InterruptedException, CoreBusyException;
   }
 
+  /// Tries a step again after a 503, so that one slow step does not begin a long repair anew. The
+  /// store must do the same for its reads and writes.
+  public interface Patience {
+    <T> T retry(ConcurrencyLimit.Work<T> step) throws InterruptedException, CoreBusyException;
+  }
+
   private record Hour(int lane, Instant start) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(FeedRepair.class);
@@ -58,6 +65,7 @@ public final class FeedRepair {
 
   private final SignOffStore store;
   private final Listing listing;
+  private final Patience patience;
   private final InstantSource clock;
   private final FeedLanes lanes;
   private final Publisher publisher;
@@ -70,7 +78,8 @@ public final class FeedRepair {
   /// The stories for which step 4 may have something to do.
   private final Set<String> toSettle = new TreeSet<>();
 
-  public FeedRepair(SignOffStore store, Listing listing, InstantSource clock) {
+  public FeedRepair(SignOffStore store, Listing listing, Patience patience, InstantSource clock) {
+    this.patience = patience;
     this.clock = clock;
     this.store = store;
     this.listing = listing;
@@ -157,10 +166,10 @@ public final class FeedRepair {
       decideTheRest(volume.lane().log().entriesOf(volume.volume()), isWanted);
     }
     for (String story : new LinkedHashSet<>(unfiled.values())) {
-      SignOffs signOffs = publisher.signOffsOf(story);
+      SignOffs signOffs = patience.retry(() -> publisher.signOffsOf(story));
       for (String id : signOffs.ids()) {
         if (unfiled.containsKey(DecidedRequests.shortened(id))) {
-          publisher.publishAgain(signOffs, signOffs.find(id).orElseThrow(), clock.instant());
+          publishAgain(signOffs.find(id).orElseThrow());
         }
       }
     }
@@ -195,7 +204,8 @@ public final class FeedRepair {
 
   private void putBack(FeedLine.Verdict copy) throws InterruptedException, CoreBusyException {
     if (decided.add(copy.id())) {
-      publisher.enter(publisher.signOffsOf(copy.story()), copy.id(), copy.entry());
+      patience.retry(
+          () -> publisher.enter(publisher.signOffsOf(copy.story()), copy.id(), copy.entry()));
       unfiled.put(DecidedRequests.shortened(copy.id()), copy.story());
       toSettle.add(copy.story());
     }
@@ -211,21 +221,28 @@ public final class FeedRepair {
             .toList();
     for (SignOffRecord request : requests) {
       if (decided.add(request.id())) {
-        publisher.publishAgain(publisher.signOffsOf(request.story()), request, clock.instant());
+        publishAgain(request);
         toSettle.add(request.story());
       }
     }
   }
 
   private void settle(String story) throws InterruptedException, CoreBusyException {
-    SignOffs signOffs = publisher.keepIn(publisher.signOffsOf(story), clock.instant());
+    SignOffs signOffs =
+        patience.retry(() -> publisher.keepIn(publisher.signOffsOf(story), clock.instant()));
     for (SignOffRecord stop : WireRules.stopsToRepeat(signOffs)) {
-      signOffs = publisher.publishAgain(signOffs, stop, clock.instant());
+      signOffs = publishAgain(stop);
     }
     store.announce(story);
     for (SignOffRecord words : signOffs.heldAfterLoss()) {
       LOG.warn("The sign-off {} of {} is held until an editor releases it", words.id(), story);
     }
+  }
+
+  private SignOffs publishAgain(SignOffRecord signOff)
+      throws InterruptedException, CoreBusyException {
+    return patience.retry(() ->
+        publisher.publishAgain(publisher.signOffsOf(signOff.story()), signOff, clock.instant()));
   }
 
   private boolean lacksNote(FeedLane lane, SignOffRecord signOff)
