@@ -147,6 +147,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The figures of release 0.2.0](runs/final-figures.md)
 - [A first try at breaking scripts' writes, restores and the heap budget](runs/first-try-at-scripts-and-restores.md)
 - [A first try at breaking the editor](runs/first-try-at-the-editor.md)
+- [The full-size fault run at c5000d44 lost nothing, and failed](runs/full-size-in-0.3.0.md)
 - [The limits, checked](runs/limits-checked.md)
 - [Checks of the promises](runs/promise-checks.md)
 - [Questions for separate machines](runs/separate-machines.md)
@@ -588,6 +589,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [With many delayed items, the feed withheld kills from healthy shards](bugs/wire-scripts-and-backups/a-full-cursor-withheld-kills.md)
 - [A story with too many sign-offs refused kills](bugs/wire-scripts-and-backups/a-full-story-refused-kills.md)
 - [A gap in a followed folder marked finished successors as unfinished](bugs/wire-scripts-and-backups/a-gap-unfinished-successors.md)
+- [A PUT with a good tag gets 412 after 100 that changed nothing](bugs/wire-scripts-and-backups/a-good-tag-gets-412-after-many-repeats.md)
 - [A held-up request brought back an old purchase](bugs/wire-scripts-and-backups/a-held-up-request-brought-back-a-purchase.md)
 - [A hold waited behind words that could not be permitted](bugs/wire-scripts-and-backups/a-hold-waited-behind-delayed-words.md)
 - [A former buyer got a hold, and never its lifting](bugs/wire-scripts-and-backups/a-hold-was-never-lifted-for-a-former-buyer.md)
@@ -601,6 +603,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [After a restore, an item was "held" while customers used it](bugs/wire-scripts-and-backups/a-live-item-was-called-held.md)
 - [A long headline was cut when it was read](bugs/wire-scripts-and-backups/a-long-headline-was-cut-when-read.md)
 - [An item that was released after the backup could not be killed](bugs/wire-scripts-and-backups/a-lost-item-could-not-be-killed.md)
+- [A formatted table whose rows keep moving gains marks, until its PUTs get 413](bugs/wire-scripts-and-backups/a-moving-table-gains-marks.md)
 - [A script's new line became a bullet](bugs/wire-scripts-and-backups/a-new-line-became-a-bullet.md)
 - [A PUT put a note in the wrong row, though rows had names](bugs/wire-scripts-and-backups/a-note-in-the-wrong-named-row.md)
 - [A paused node took an expired token's edits](bugs/wire-scripts-and-backups/a-paused-node-took-an-expired-tokens-edits.md)
@@ -707,6 +710,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A cluster's first customer record did not bind nodes beyond a cut](bugs/wire-scripts-and-backups/the-first-record-did-not-cross-a-cut.md)
 - [The follower fell behind while shards moved](bugs/wire-scripts-and-backups/the-follower-fell-behind-in-a-move.md)
 - [The follower stopped behind one large story](bugs/wire-scripts-and-backups/the-follower-stopped-behind-one-story.md)
+- [On full processors, the repair after `cluster recover` began again for ever](bugs/wire-scripts-and-backups/the-repair-began-again-for-ever.md)
 - [The repair after `cluster recover` kept the wire closed for eight minutes](bugs/wire-scripts-and-backups/the-repair-kept-the-wire-closed-for-minutes.md)
 - [The turn was neither exclusive nor tied to delivering](bugs/wire-scripts-and-backups/the-turn-was-not-tied-to-delivering.md)
 - [`token` did not give an old folder its id](bugs/wire-scripts-and-backups/token-did-not-write-an-old-folders-id.md)

@@ -1087,3 +1087,11 @@ The clean-up ends the nodes first. No assertion changes. It has had no second re
 
 `UpgradeTest.aReleaseWithNoFormatInCommon…` failed once, because its backup ran long enough to print a line of progress before its error.
 The check now leaves out that line, which goes by the clock, and still demands one line of error. It has had no second reader.
+
+## Checks that were judged looser, restored
+
+- `EmptyMemberTest` again demands the replacement within 15 s, and so is `timed`.
+- `ArchivingOracleTest` runs every seed from a followed folder too. A new case backs up at each step of `archive`, restores, and demands that laptops can return their words to the successor.
+- `ArchiveTest.anUnfinishedSuccessor…` asks as an editor who is not on the list again. She gets the item that is out, and nothing of an embargoed one.
+- `CommandsTest.assertFails` leaves out a restore's line of progress, as it does a backup's.
+- Every test that waits five seconds in `SignOffFixture.poll` is `timed`.

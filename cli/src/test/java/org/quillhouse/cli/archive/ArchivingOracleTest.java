@@ -19,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.cli.backup.ClusterInMemory;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
@@ -58,9 +59,12 @@ final class ArchivingOracleTest {
   private ClusterInMemory cluster;
   private long epochSeconds = 1_000;
   private int depth;
+  private boolean isFollowed;
+  private Path lastBackup;
 
   ArchivingOracleTest(@TempDir Path dir) throws IOException {
     this.dir = dir;
+    lastBackup = dir.resolve("backup");
     cluster = new ClusterInMemory(dir);
   }
 
@@ -74,16 +78,56 @@ final class ArchivingOracleTest {
     random = new Random(seed);
     type();
     restrict();
-    backUp();
+    backUp(this::disturb);
     for (int step = 0; step < 14; step++) {
       switch (random.nextInt(7)) {
-        case 0 -> backUp();
-        case 1 -> restore();
+        case 0 -> backUp(this::disturb);
+        case 1 -> restore(random.nextBoolean());
         case 2 -> returnEdits();
         case 3 -> type();
         default -> archiveSomehow();
       }
       check();
+    }
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("seeds")
+  void soItHasIfItIsRestoredFromAFollowedFolder(int seed) throws Exception {
+    isFollowed = true;
+    aLineHasOneOpenStoryAndItsWordsKeepTheirPlaces(seed);
+  }
+
+  @ParameterizedTest(name = "followed: {0}")
+  @ValueSource(booleans = {false, true})
+  void laptopsReturnTheirWordsToASuccessorThatABackupCaughtAtAnyStep(boolean isFollowed)
+      throws Exception {
+    this.isFollowed = isFollowed;
+    var stepsLeft = new AtomicInteger(-1);
+    for (int caughtAt = 0; stepsLeft.get() < 0; caughtAt++) {
+      cluster = new ClusterInMemory(dir);
+      wordsBefore.clear();
+      onLaptops.clear();
+      type();
+      restrict();
+      backUp(() -> {});
+      stepsLeft.set(caughtAt);
+      archive(
+          () -> {
+            if (stepsLeft.getAndDecrement() == 0) {
+              backUp(() -> {});
+            }
+          },
+          false);
+      type();
+
+      restore(/* hasOldFolder= */ false);
+      returnEdits();
+      archive(this::checkGuards, false);
+      returnEdits();
+
+      check();
+      assertThat(wordsOf(open())).hasSize(2).containsAll(wordsBefore.keySet());
     }
   }
 
@@ -358,18 +402,26 @@ final class ArchivingOracleTest {
     }
   }
 
-  private void backUp() throws IOException, InterruptedException {
-    cluster.backUp(dir.resolve("backup"), this::disturb);
+  private void backUp(Runnable meanwhile) {
+    try {
+      if (isFollowed) {
+        lastBackup = cluster.followedFolder();
+        cluster.follow(lastBackup, meanwhile);
+      } else {
+        cluster.backUp(lastBackup, meanwhile);
+      }
+    } catch (IOException | InterruptedException e) {
+      throw new AssertionError(e);
+    }
     acknowledgedAtBackup = Set.copyOf(acknowledged);
   }
 
-  private void restore() throws IOException {
+  private void restore(boolean hasOldFolder) throws IOException {
     ClusterInMemory old = cluster;
     String wasOpen = open();
     onLaptops.put(wasOpen, old.editsOf(wasOpen));
-    boolean hasOldFolder = random.nextBoolean();
     cluster = new ClusterInMemory(dir);
-    cluster.restore(dir.resolve("backup"), Optional.of(old.records()).filter(_ -> hasOldFolder));
+    cluster.restore(lastBackup, Optional.of(old.records()).filter(_ -> hasOldFolder));
     if (!hasOldFolder) {
       acknowledged.retainAll(acknowledgedAtBackup);
     }

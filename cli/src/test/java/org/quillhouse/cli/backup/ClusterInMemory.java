@@ -1,5 +1,7 @@
 package org.quillhouse.cli.backup;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -14,6 +16,7 @@ import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.backup.BackupRoutes.Wanted;
 import org.quillhouse.node.net.peer.GossipMap;
+import org.quillhouse.text.Checksum;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
@@ -66,13 +69,38 @@ public final class ClusterInMemory implements BackupSource {
     new BackupRun(this, Duration.ZERO).writeTo(file, new BackupOrigin(1, 1, dir));
   }
 
+  /// As [#backUp], but one step of `backup --follow`: its first copy, or a later round.
+  public void follow(Path path, Runnable meanwhile) throws IOException, InterruptedException {
+    this.meanwhile = meanwhile;
+    var origin = new BackupOrigin(1, 1, dir);
+    try (var folder = new FollowedFolder(path, new Checksum(5), 1 << 20)) {
+      if (folder.held().isEmpty()) {
+        folder.replace(writer -> {
+          BackupRun.Outcome all = new BackupRun(this, Duration.ZERO).copyTo(writer);
+          writer.finish(all.archived(), origin, all.moment());
+        });
+      } else {
+        try (var rounds = new FollowerRounds(folder, this, origin)) {
+          assertThat(rounds.next()).as("what the round left behind").isEmpty();
+        }
+      }
+    }
+  }
+
+  /// Each cluster is followed into a folder of its own.
+  public Path followedFolder() {
+    return dir.resolve("followed");
+  }
+
   public void restore(Path file, Optional<ArchivingRecords> old) throws IOException {
     var archivings = new RestoredArchivings();
     if (old.isPresent()) {
       archivings.addAll(old.get());
       records().copyFrom(old.get());
     }
-    BackupFile.read(file, archivings::add, it -> load(archivings.complete(it)));
+    try (var backup = new OpenBackup(file)) {
+      backup.read(archivings::add, it -> load(archivings.complete(it)));
+    }
     archivings.newStories().forEach(this::load);
     order(archivings.orders());
   }

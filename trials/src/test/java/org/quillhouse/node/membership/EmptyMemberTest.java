@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,10 +20,13 @@ import org.quillhouse.trials.cluster.LocalCluster;
 /// n2 and n3, and n4 shares n1's rack.
 @SuppressWarnings("NullAway.Init")
 final class EmptyMemberTest {
+  private static final Duration REPLACEMENT = Duration.ofSeconds(15);
+
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path dir;
 
   @Test
+  @Tag("timed")
   void aDeadHostIsReplacedThoughAnotherMemberIsStillEmpty() throws IOException {
     try (var cluster =
         LocalCluster.brief(4)
@@ -39,10 +44,14 @@ final class EmptyMemberTest {
       FileTrees.empty(emptied.data().resolve("zookeeper"));
       cluster.start(emptied);
       cluster.awaitReady(emptied);
+      long readyNanos = System.nanoTime();
 
       ProcessWaits.until(
           "n1 to be replaced with no operator",
-          () -> operate("status").stdout().contains("All 16 shards have three copies"));
+          () -> {
+            assertThat(Duration.ofNanos(System.nanoTime() - readyNanos)).isLessThan(REPLACEMENT);
+            return operate("status").stdout().contains("All 16 shards have three copies");
+          });
 
       assertThat(operate("status").stdout()).contains("n1 hosts ZooKeeper, and does not answer");
       operate("cluster", "retire", "n1").orThrow();

@@ -3,8 +3,12 @@ package org.quillhouse.node.put;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.api.TextTag;
 import org.quillhouse.node.api.VersionName;
@@ -15,8 +19,11 @@ import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
 import org.quillhouse.text.edit.IdRange;
 import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.format.Mark;
+import org.quillhouse.text.format.Style;
 import org.quillhouse.trials.KnownBug;
 
 /// A story that is within one reporter's share should still take a PUT.
@@ -26,6 +33,7 @@ class HeavyStoryPutTest {
 
   private final Replica story = new Replica();
   private final Author mallory = new Author("mallory", 1);
+  private int writes;
 
   @Test
   void allTheLettersThatAUserCanTypeApartLeaveRoomForAPut() {
@@ -75,6 +83,42 @@ class HeavyStoryPutTest {
     assertThatThrownBy(() -> put("Two")).hasMessageContaining("needs more memory");
   }
 
+  @Test
+  @KnownBug("may have been put again")
+  void aTextThatWasPutOverAndOverTakesAChangeWithItsTag() {
+    story.insert(mallory, 0, "Dead: 12", 0);
+    for (int repeats = 0; repeats <= 100; repeats++) {
+      put("Dead: 12");
+    }
+
+    put("Dead: 13");
+  }
+
+  @Test
+  @KnownBug("needs more memory than this node gives one user")
+  void soDoesAFormattedTableWhoseRowsKeepMoving() {
+    List<String> rows = IntStream.range(0, 2_000).mapToObj("Ward %04d: 12\n"::formatted).toList();
+    story.insert(mallory, 0, String.join("", rows), 0);
+    for (int at = 0; at < story.length(); at += rows.getFirst().length()) {
+      var name =
+          new Mark(
+              Style.BOLD,
+              "+",
+              new Id(mallory, at + 5),
+              new Id(mallory, at + 7),
+              true,
+              new Id(mallory, at + 8));
+      story.setField(mallory, Mark.FIELD, name.spelled(), 0);
+    }
+
+    var random = new Random(1);
+    var shuffled = new ArrayList<>(rows);
+    for (int count = 0; count < 30; count++) {
+      Collections.shuffle(shuffled, random);
+      put(String.join("", shuffled));
+    }
+  }
+
   private void typeApart(int letters) {
     for (int pieces = 0; pieces < letters; pieces++) {
       story.insert(mallory, 0, "x", 0);
@@ -87,7 +131,8 @@ class HeavyStoryPutTest {
   }
 
   private void put(String wanted) {
-    String tag = TextTag.of(TextHash.sha256(story.text()), Section.BODY, List.of());
+    String tag =
+        TextTag.of(TextHash.sha256(story.text()), Section.BODY, story.history().fieldChanges());
     var conditions = new Conditions(List.of(tag), List.of());
 
     write(wanted, planner -> new Replacement(Section.BODY, wanted, conditions, false, planner));
@@ -97,13 +142,15 @@ class HeavyStoryPutTest {
   private void write(String wanted, Function<Planner, ScriptWrite> request) {
     var heap = new HeapBudget(HEAP_BYTES);
     assertThat(heap.tryBorrow(story.history().sizeBytes())).isTrue();
-    var eve = new Author("eve", 1);
+    var eve = new Author("eve", ++writes);
     try (var loan = new MemoryLoans(heap, HEAP_BYTES, () -> 0).open("eve")) {
       loan.keep(story.history().sizeBytes());
       var planner = new Planner(eve, 0, new PutMemory(wanted.length(), loan::growTo));
-      List<Edit> plan = request.apply(planner).planFor(story.history().frozen());
+      ScriptWrite write = request.apply(planner);
+      List<Edit> plan = write.planFor(story.history().frozen());
       story.setField(eve, PutField.NAME, "", 0);
       plan.forEach(story::apply);
+      write.onLanded();
     }
     assertThat(story.text()).isEqualTo(wanted);
   }

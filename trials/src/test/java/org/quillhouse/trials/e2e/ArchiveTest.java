@@ -145,6 +145,9 @@ class ArchiveTest {
       Node n1 = cluster.node("n1");
       Story story = desk.write("budget", "Taxes rise.", Map.of());
       String release = desk.sign(n1, "budget", SignOffFixture.release(story));
+      story.setField("embargo", "2091-05-02T06:00:00Z");
+      SignOffFixture.awaitSaved(story);
+      String embargoed = desk.sign(n1, "budget", SignOffFixture.release(story));
       String second = run(cluster, "archive budget").orThrow().strip();
       var list = BodyPublishers.ofString("{\"users\":{\"eve\":\"manage\"}}");
       var restricting = cluster.request(n1, "/api/stories/" + second + "/access").PUT(list);
@@ -159,6 +162,19 @@ class ArchiveTest {
       admin.order(ArchiveRoutes.PATH, order, 0, ArchiveRoutes.Outcome.class);
 
       assertThat(desk.get(n1, "/api/stories/budget/sign-offs", outsider).status()).isEqualTo(404);
+      // An editor who is not on the list gets the item that is out, to stop it, and no draft.
+      String otherEditor = cluster.token("olga", "editor");
+      assertThat(desk.get(n1, "/api/stories/budget/sign-offs", otherEditor).body())
+          .contains(release)
+          .doesNotContain(embargoed);
+      assertThat(
+              desk.get(n1, "/api/stories/budget/sign-offs/" + embargoed + "/text", otherEditor)
+                  .status())
+          .isEqualTo(404);
+      assertThat(
+              desk.get(n1, "/api/stories/budget/sign-offs/" + embargoed + "/text", desk.editorToken)
+                  .status())
+          .isEqualTo(200);
       var draft = cluster.request(n1, "/api/stories/budget.5181/text");
       assertThat(cluster.send(draft, desk.editorToken).join().status()).isEqualTo(503);
       draft.PUT(BodyPublishers.ofString("Too soon."));

@@ -226,8 +226,8 @@ final class CommandsTest {
   }
 
   static void assertFails(Launcher.Result result, String... reason) {
-    // On a slow machine, a backup has told of its progress by then.
-    String said = result.stderr().replaceAll("(?m)^Copied .*% of the shards[.]\n", "");
+    // On a slow machine, a backup or a restore has told of its progress by then.
+    String said = result.stderr().replaceAll("(?m)^(Copied .*, and|Wrote) \\d+% of .*[.]\n", "");
     assertThat(said).startsWith("quillhouse: ").hasLineCount(1).contains(reason);
     assertThat(result.stdout()).isEmpty();
     assertThat(result.status()).isEqualTo(1);
