@@ -259,6 +259,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [After a reboot, late news of an old rollback voided a good mark](bugs/disks/a-reboot-let-old-news-void-a-mark.md)
 - [A restored snapshot gave old text](bugs/disks/a-restored-snapshot-gave-old-text.md)
 - [A revert and a reboot fooled the witnesses](bugs/disks/a-revert-and-a-reboot-fooled-the-witnesses.md)
+- [A reverted machine that wrote for long enough fooled its witnesses](bugs/disks/a-revert-outran-the-trail.md)
 - [One slow fsync stopped a node that was catching up](bugs/disks/a-slow-fsync-stopped-a-node-that-was-catching-up.md)
 - [Two old disks gave old text, though the third home knew that one was old](bugs/disks/a-snapshot-relied-on-an-old-disk.md)
 - [A store with a hole stopped its node at every start](bugs/disks/a-store-with-a-hole-stopped-its-node.md)
@@ -272,6 +273,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A disk whose reads hung went unnoticed](bugs/disks/reads-that-hang-went-unnoticed.md)
 - [The check's suspensions missed the nodes' new clock](bugs/disks/the-checks-suspensions-missed-the-new-clock.md)
 - [Three damaged stores made an empty desk that called itself whole](bugs/disks/three-damaged-stores-made-an-empty-desk.md)
+- [Three readers of a disk skipped the story's digest](bugs/disks/three-readers-skipped-the-digest.md)
 - [Two restored homes lost saved edits in silence](bugs/disks/two-restored-homes-lost-edits-in-silence.md)
 - [Two snapshots that no peer can detect give old text](bugs/disks/two-snapshots-give-old-text.md)
 
@@ -507,7 +509,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A backup that was taken during the repair of the wire let killed words out](bugs/replication/a-backup-missed-the-repair.md)
 - [A clone took its twin's words for its own](bugs/replication/a-clone-took-its-twins-words-for-its-own.md)
 - [A disk that is lost during a move can need an operator](bugs/replication/a-disk-lost-during-a-move.md)
-- [A former home keeps its copy after three nodes die together](bugs/replication/a-former-home-keeps-its-copy.md)
+- [A former home kept its copy after three nodes died together](bugs/replication/a-former-home-keeps-its-copy.md)
 - [A disk that was given up brought back a kill that customers never got](bugs/replication/a-given-up-disk-brings-half-a-kill.md)
 - [After `cluster recover`, a guest went on serving lost edits as saved](bugs/replication/a-guest-outlived-a-recovery.md)
 - [A command that had been given up was carried out later](bugs/replication/a-late-recovery-gave-up-disks.md)

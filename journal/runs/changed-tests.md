@@ -1095,3 +1095,7 @@ The check now leaves out that line, which goes by the clock, and still demands o
 - `ArchiveTest.anUnfinishedSuccessor…` asks as an editor who is not on the list again. She gets the item that is out, and nothing of an embargoed one.
 - `CommandsTest.assertFails` leaves out a restore's line of progress, as it does a backup's.
 - Every test that waits five seconds in `SignOffFixture.poll` is `timed`.
+## Replication, in 0.3.0
+
+- `SimulationTest.aFormerHomeDeletesItsCopy…` pinned a seed as an expected failure. `WitnessesTest.aHomeThatLeftTwoMovesAgo…` stages the same stall, and must pass.
+- `IndexerTest`, `StalledIndexerTest` and `NeedlessPartialTest` wrote a counter as each story's digest. They write the true one, since the index now checks it. Their assertions are the same.

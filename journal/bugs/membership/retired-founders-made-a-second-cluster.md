@@ -18,6 +18,14 @@ An empty founder waits 2 s for that greeting. A node that meets a peer which is 
 
 **The cost.** After such a change of hardware, each node dials its rack's old addresses twice a second, for good.
 
-**Still open.** Three such founders that the cluster cannot reach in their first 2 s still answer by themselves until it does. To them it is exactly a first start.
+**Behind a cut.** An empty founder used to give each other member one second. So any three that shared a shard founded it again if they were cut off together, retired or not.
+It now waits for every member that it knows of, since any of them may remember it. `norDoThreeOfSixFounders…` gave an old read without that.
+The cost is that a first start without the data folders from `init` needs every founder.
+
+**Still open.** If *every* founder has been retired and erased, and all start where the cluster cannot reach them, they answer by themselves until it does.
+
+No rule closes that while a node writes only in its data folder, and needs nothing from there. Take a first start with empty data folders, which must come to answer.
+Each founder has the same files and gets the same messages in both runs, so it does the same. Only the date differs, and a first start may come at any date.
+To close it, a first start with empty folders would have to need an operator's word.
 
 **The test.** `RetiredFoundersTest`.

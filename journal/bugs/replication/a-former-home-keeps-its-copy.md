@@ -1,14 +1,15 @@
-# A former home keeps its copy after three nodes die together
+# A former home kept its copy after three nodes died together
 
-This is still open. The shard has three homes in sync, and the run shows no loss or wrong answer up to its failure.
+A node that left a shard two moves ago now needs only the three homes to witness a placement.
 
 **Found by** the simulator, in seed 93005661, which is one of 11,000 new ones.
 
-**How it shows.** A minute after every fault was healed, a node that left a shard two moves ago still stores it. Three nodes had died within 2.3 s.
+**How it showed.** A minute after every fault was healed, that node still stored the shard. Three nodes had died within 2.3 s. Nothing was lost.
 
-**The cause** is unconfirmed. We think that a pair of its witnesses is dead, and so is the replaced home, which would have to stand in.
+**The cause.** A node hands a shard over only once its placement is witnessed (R18). Both its witnesses were dead, so it needed the three homes and the last replaced home, which was the third dead node.
+The trace shows the three homes' answers, and no handover of that shard after them.
 
-**The fix that we did not try.** Such a node claims nothing, so it may not need that witness.
+**The fix.** The replaced home is asked because a snapshot of this node could answer a read together with it, under the last placement. A node that was no home under that placement could not.
+Needing no witness at all would also have worked. We kept the three homes, since a handover needs them anyway.
 
-**The test** is `SimulationTest.aFormerHomeDeletesItsCopyThoughThreeNodesDiedTogether`, which runs that seed and is expected to fail.
-Any change to the protocol's messages or timers makes the seed another run, so its passing would not by itself show a fix.
+**The test** is `WitnessesTest.aHomeThatLeftTwoMovesAgo…`, a staged scene that fails without the fix. It replaces the pinned seed, which any change of timing would have made another run.

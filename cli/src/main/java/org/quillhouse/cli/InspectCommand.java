@@ -8,7 +8,6 @@ import java.util.concurrent.Callable;
 import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.StoryExistence;
-import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.TextSnapshot;
 import picocli.CommandLine.Command;
@@ -33,9 +32,7 @@ final class InspectCommand implements Callable<Integer> {
     if (!Names.isValid(story)) {
       throw new ParameterException(spec.commandLine(), "a story's id is " + Names.RULE);
     }
-    List<byte[]> batches =
-        DataFolder.inspect(data, DiskLayout.storyPrefix(story), DiskLayout::batches)
-            .orElse(List.of());
+    List<byte[]> batches = DataFolder.inspectStory(data, story);
     Replica copy = Replica.load(batches);
     if (batches.isEmpty() || !StoryExistence.exists(TextSnapshot.of(copy.history()))) {
       System.err.println("no copy");

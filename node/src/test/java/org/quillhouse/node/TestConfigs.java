@@ -34,6 +34,10 @@ public final class TestConfigs {
 
   /// Founds three nodes in `dir`, each on a loopback address of its own.
   public static List<NodeConfig> found(Path dir, boolean tls) {
+    return found(dir, tls, Shards.DEFAULT);
+  }
+
+  public static List<NodeConfig> found(Path dir, boolean tls, Shards shards) {
     List<Member> members =
         IntStream.rangeClosed(1, 3)
             .mapToObj(i ->
@@ -41,7 +45,7 @@ public final class TestConfigs {
                     "n" + i, "r" + i, new NodeAddress("127.0.0." + i, claimPorts(i)).url(tls)))
             .toList();
     var folder = new ClusterFolder(dir);
-    folder.found(members, Shards.DEFAULT, Duration.ofMinutes(1), SnapshotRestores.OFFLINE, _ -> {});
+    folder.found(members, shards, Duration.ofMinutes(1), SnapshotRestores.OFFLINE, _ -> {});
     return folder.clusterFile().nodes().stream()
         .map(node -> NodeConfig.read(Path.of(node.config())))
         .toList();

@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node;
 
+import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -17,16 +18,20 @@ import org.quillhouse.sync.node.feature.StoryReads;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapLoan;
 import org.quillhouse.sync.node.replica.LastChangeTimes;
+import org.quillhouse.sync.node.storage.DigestCheck;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.story.HostedStory;
 import org.quillhouse.sync.node.story.StoryCache;
 import org.quillhouse.sync.protocol.Need;
 import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.history.History;
 
 /// Answers one-off reads of a story, such as those over HTTP, each exactly once and within 2.5 s.
 /// At most 10,000 may wait. For the node's thread.
 final class OneOffReads implements StoryReads {
+  private static final System.Logger LOG = System.getLogger(OneOffReads.class.getName());
+
   private static final int MAX_WAITING = 10_000;
 
   private final NodeContext context;
@@ -152,9 +157,19 @@ final class OneOffReads implements StoryReads {
       boolean exists = story.saved().weight() > 0 || story.hasUnsaved();
       read.give(resultOf(exists, story.allBatches()));
     } else if (shards.get(context.shards().of(id)).isStored()) {
-      context.read(DiskLayout.storyPrefix(id), this::batchesIfRoom, read::give);
+      context.read(disk -> batchesIfSound(disk, id), read::give);
     } else {
       read.give(new ReadResult.NoSuchStory<>());
+    }
+  }
+
+  private ReadResult<List<byte[]>> batchesIfSound(Disk.View disk, String id) {
+    try {
+      return new DigestCheck(context.shards(), context.checksum())
+          .read(disk, id, this::batchesIfRoom);
+    } catch (MalformedException e) {
+      LOG.log(Level.ERROR, "STORY {0} IS DAMAGED ON THIS DISK: {1}", id, e.getMessage());
+      return new ReadResult.NotNow<>();
     }
   }
 

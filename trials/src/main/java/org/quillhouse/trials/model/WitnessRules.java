@@ -261,7 +261,10 @@ final class WitnessRules {
 
   private int fellowsAndReplaced(ModelState state) {
     int placement = state.nodes[subject].placement;
-    boolean hasReplaced = placement > 0 && !scenario.has(Feature.FORGET_THE_REPLACED);
+    boolean hasReplaced =
+        placement > 0
+            && ((homesAt(placement) | setOf(replacedAt(placement))) & setOf(subject)) != 0
+            && !scenario.has(Feature.FORGET_THE_REPLACED);
     return (fellows(state) | (hasReplaced ? setOf(replacedAt(placement)) : 0)) & ~setOf(subject);
   }
 

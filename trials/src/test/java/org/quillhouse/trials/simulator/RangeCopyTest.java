@@ -144,6 +144,22 @@ class RangeCopyTest {
   }
 
   @Test
+  void norToAnAdminWhoAsksForThatVeryCopy() {
+    var scene = new Scene(1);
+    Server damaged = scene.cluster.servers.getFirst();
+    String story = STORIES.get(7);
+    damaged.disk.apply(entriesOf(story, textOf("another", 1_500)).subList(0, 1));
+    var answers = new ArrayList<ReadResult<List<byte[]>>>();
+
+    damaged.node.reads().readLocal(story, answers::add);
+    scene.cluster.pass(1_000);
+    damaged.node.reads().readLocal(STORIES.get(8), answers::add);
+    scene.cluster.pass(1_000);
+
+    assertThat(answers).hasExactlyElementsOfTypes(ReadResult.NotNow.class, ReadResult.Found.class);
+  }
+
+  @Test
   void norIsItGivenToABackup() {
     var scene = new Scene(1);
     Server damaged = scene.cluster.servers.getFirst();

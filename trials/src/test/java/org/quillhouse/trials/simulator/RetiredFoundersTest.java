@@ -8,6 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.actors.SimServer;
+import org.quillhouse.trials.simulator.oracle.DurableState;
 import org.quillhouse.trials.simulator.world.EventQueue;
 
 class RetiredFoundersTest {
@@ -22,6 +23,21 @@ class RetiredFoundersTest {
   @KnownBug("lacks what was saved before")
   void norDoTheyIfTheClusterCannotReachThem() {
     assertNoOldReadWhenTheyStartAgain(List.of(scene.a, scene.b, scene.c));
+  }
+
+  @Test
+  void norDoThreeOfSixFoundersThatLoseTheirDisksBehindACut() {
+    var six = new ScriptedCluster(6, 1);
+    List<SimServer> homes = List.of(six.a, six.b, six.c);
+    Author author = six.offer(six.a, "guilty");
+    six.passUntil(() -> six.isSaved(author));
+    six.hangUp();
+
+    six.partition(homes);
+    homes.forEach(home -> six.restartWith(home, new DurableState()));
+    six.pass(10_000);
+
+    assertThat(six.read(six.a)).isEqualTo(NOT_NOW);
   }
 
   private void assertNoOldReadWhenTheyStartAgain(List<SimServer> cutOff) {

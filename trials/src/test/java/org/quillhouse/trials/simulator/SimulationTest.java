@@ -12,7 +12,6 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.Trials;
 import org.quillhouse.trials.simulator.world.FaultKind;
 
@@ -29,12 +28,6 @@ class SimulationTest {
   @Test
   void aClonesStepsArePublishedWithoutAGap() throws InterruptedException {
     assertPasses(70_018_035);
-  }
-
-  @Test
-  @KnownBug("the shards do not settle: n2c has ShardStatus")
-  void aFormerHomeDeletesItsCopyThoughThreeNodesDiedTogether() throws InterruptedException {
-    assertPasses(93_005_661);
   }
 
   /// Any change to the protocol's messages or timers makes a seed another run.

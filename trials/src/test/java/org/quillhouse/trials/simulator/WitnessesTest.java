@@ -7,6 +7,11 @@ import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.quillhouse.sync.Placement;
+import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.storage.DiskLayout;
@@ -143,8 +148,9 @@ class WitnessesTest {
 
   /// A run with the same seed is the same machine with the same memory. There `a` is cut off, and
   /// goes on writing until it has made more writes than its witnesses have noted here.
-  @Test
-  void aWitnessFindsOutAMachineThatWasRevertedWithItsMemoryAndThenRebooted() {
+  @ParameterizedTest
+  @ValueSource(ints = {50, 17_000})
+  void aWitnessFindsOutAMachineThatWasRevertedWithItsMemoryAndThenRebooted(int writes) {
     var reverted = new ScriptedCluster(6, 1);
     reverted.partition(List.of(reverted.a));
     reverted.offer(reverted.b, "guilty");
@@ -152,6 +158,7 @@ class WitnessesTest {
       reverted.offer(reverted.a, "exempt");
       reverted.pass(10);
     }
+    writeUntil(reverted, writes);
     DurableState disk = reverted.a.durableState().copy();
 
     saveUnseenByBesideBAndStop();
@@ -359,6 +366,45 @@ class WitnessesTest {
     scene.pass(5_000);
 
     assertThat(scene.read(besideC)).isEqualTo(NOT_NOW);
+  }
+
+  @Test
+  void aHomeThatLeftTwoMovesAgoDeletesItsCopyWithoutItsWitnessesOrTheLastToLeave() {
+    var nine = new ScriptedCluster(9, 1);
+    Author author = nine.offer(nine.c, "guilty");
+    nine.passUntil(() -> nine.isSaved(author));
+    SimServer[] witnesses =
+        nine.c.witnesses().stream().map(nine.world.cluster::server).toArray(SimServer[]::new);
+    nine.partition(List.of(nine.c));
+    for (SimServer leaving : List.of(nine.c, nine.b)) {
+      SimServer newcomer = nine.spareBeside(leaving, witnesses);
+      nine.world.cluster.assign(ScriptedWorld.SHARDS.of(STORY), newcomer.member);
+      nine.join(newcomer, leaving);
+      assertThat(nine.awaitInSync(newcomer, 5_000)).isTrue();
+    }
+
+    nine.b.crash(true);
+    List.of(witnesses).forEach(witness -> witness.crash(true));
+    nine.partition();
+    nine.pass(5_000);
+
+    assertThat(nine.isOnDisk(nine.c, author)).isFalse();
+  }
+
+  /// An isolated node takes few edits, so each of these writes is another shard's placement.
+  private static void writeUntil(ScriptedCluster isolated, int writes) {
+    Node node = nodeOf(isolated.a);
+    Placement other =
+        node.shards().stream()
+            .filter(it -> !it.stored())
+            .map(ShardStatus::placement)
+            .findFirst()
+            .orElseThrow();
+    while (node.meter(Meter.DISK_WRITES_TOTAL) < writes) {
+      other = other.renumber();
+      node.learn(other);
+      isolated.pass(1);
+    }
   }
 
   private void saveWithoutB() {

@@ -13,7 +13,6 @@ import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapLoan;
-import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.TextSnapshot;
 
 /// A story as the story list reads it off this node's disk: with all that is durable there, which
@@ -77,8 +76,7 @@ record IndexInput(
       SavedTexts savedTexts,
       User user)
       throws IOException, InterruptedException {
-    StoryScan scan =
-        disk.readNow(DiskLayout.storyPrefix(id), all -> new StoryScan(all, maxBuildBytes));
+    StoryScan scan = disk.readStoryNow(id, all -> new StoryScan(all, maxBuildBytes));
     for (int tries = 0; scan.isCut() && tries < TRIES_FOR_A_COPY; tries++) {
       TextSnapshot copy = savedTexts.of(id).filter(scan::isCoveredBy).orElse(null);
       if (copy != null) {
@@ -104,8 +102,7 @@ record IndexInput(
   /// Never waits. Empty if the story is too large or not on the disk, or if `tryBorrow` refuses the
   /// memory to index it.
   static Optional<IndexInput> readIfSmall(String id, RocksDisk disk, LongPredicate tryBorrow) {
-    return disk.readNow(
-            DiskLayout.storyPrefix(id), all -> StoryScan.ifAtMost(all, MAX_SMALL_BUILD_BYTES))
+    return disk.readStoryNow(id, all -> StoryScan.ifAtMost(all, MAX_SMALL_BUILD_BYTES))
         .filter(
             scan -> scan.bytesToBuild() > 0 && tryBorrow.test(bytesToIndex(scan.bytesToBuild())))
         .map(scan -> scan.build(id));

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +31,7 @@ import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.text.Checksum;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
@@ -58,6 +61,8 @@ final class IndexerTest {
         }
       };
 
+  private final Map<String, Long> digests = new HashMap<>();
+
   @Test
   @Timeout(60)
   void newWordsAreIndexedAfterTheClockIsSetBack(@TempDir Path dir)
@@ -80,11 +85,11 @@ final class IndexerTest {
               _ -> {});
       Thread thread = indexer.start(0);
       try {
-        write(watched, 0, "Budget. ");
+        write(config, watched, 0, "Budget. ");
         awaitFound(indexer, "budget");
 
         setBackMillis.set(3_600_000);
-        write(watched, 1, "Earthquake. ");
+        write(config, watched, 1, "Earthquake. ");
 
         awaitFound(indexer, "earthquake");
       } finally {
@@ -150,7 +155,7 @@ final class IndexerTest {
       PendingChanges changes = watched.changes();
       for (int i = 0; i < stories; i++) {
         var written = new Semaphore(0);
-        write(watched, "story-" + i, 0, "Budget. ", written::release);
+        write(config, watched, "story-" + i, 0, "Budget. ", written::release);
         written.acquire();
       }
       var firstShown = new CompletableFuture<Long>();
@@ -192,7 +197,7 @@ final class IndexerTest {
         var disk = new RocksDisk(folder, Runnable::run, _ -> {}, _ -> {})) {
       var written = new Semaphore(0);
       for (int i = 0; i < 9; i++) {
-        write(disk, "story-" + i, 0, "Budget. ", written::release);
+        write(config, disk, "story-" + i, 0, "Budget. ", written::release);
         written.acquire();
       }
       var millis = new AtomicLong();
@@ -267,17 +272,19 @@ final class IndexerTest {
     }
   }
 
-  private static void write(Disk disk, int index, String words) {
-    write(disk, "story", index, words, () -> {});
+  private void write(NodeConfig config, Disk disk, int index, String words) {
+    write(config, disk, "story", index, words, () -> {});
   }
 
-  private static void write(Disk disk, String story, int index, String words, Runnable onDurable) {
+  private void write(
+      NodeConfig config, Disk disk, String story, int index, String words, Runnable onDurable) {
     var edit = new Replica().insert(new Author("ana", index + 1), 0, words, 100);
+    long sum = new Checksum(config.secret().checksumKey()).of(edit);
     byte[] key = DiskLayout.batch(story, DiskLayout.Section.LOG, index);
     disk.write(
         List.of(
             new Disk.Put(key, Batch.encode(List.of(edit))),
-            DiskLayout.digest(Shards.DEFAULT, story, index + 1)),
+            DiskLayout.digest(Shards.DEFAULT, story, digests.merge(story, sum, Long::sum))),
         onDurable);
   }
 

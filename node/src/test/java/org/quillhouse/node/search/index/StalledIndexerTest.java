@@ -1,6 +1,7 @@
 package org.quillhouse.node.search.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.TestConfigs;
+import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.disk.DataFolder;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.sync.ChangeTime;
@@ -29,6 +31,7 @@ import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.text.Checksum;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.codec.Batch;
@@ -46,6 +49,9 @@ final class StalledIndexerTest implements Clock {
 
   private final HeapBudget heap = new HeapBudget(HEAP_BYTES);
   private final Map<String, Replica> replicas = new HashMap<>();
+  private final Map<String, Long> digests = new HashMap<>();
+  private final Checksum checksum;
+  private final Path data;
   private final DataFolder folder;
   private final RocksDisk disk;
   private final WatchedDisk watched;
@@ -55,7 +61,10 @@ final class StalledIndexerTest implements Clock {
   private int writes;
 
   StalledIndexerTest(@TempDir Path dir) throws IOException, InterruptedException {
-    folder = DataFolder.claim(TestConfigs.found(dir, false).getFirst());
+    NodeConfig config = TestConfigs.found(dir, false, SHARDS).getFirst();
+    checksum = new Checksum(config.secret().checksumKey());
+    data = config.data();
+    folder = DataFolder.claim(config);
     disk = new RocksDisk(folder, Runnable::run, _ -> {}, _ -> {});
     watched = new WatchedDisk(SHARDS, disk, this);
     changes = watched.changes();
@@ -94,6 +103,25 @@ final class StalledIndexerTest implements Clock {
 
     assertThat(answer.summaries()).hasSize(1);
     assertThat(answer.covered().get(SHARDS.of("verdict"))).isFalse();
+  }
+
+  @Test
+  void damageThatStillDecodesIsNeitherListedNorIndexedNorInspected() throws IOException {
+    write("verdict", story -> story.insert(ANA, 0, "Not ", 1));
+    assertThat(Replica.load(DataFolder.inspectStory(data, "verdict")).text()).startsWith("Not ");
+    Edit damaged = new Replica().insert(new Author("ana", 2), 0, "Now ", 1);
+    byte[] key = DiskLayout.batch("verdict", DiskLayout.Section.LOG, writes);
+    disk.write(List.of(new Disk.Put(key, Batch.encode(List.of(damaged)))), () -> {});
+    write("appeal", story -> story.insert(ANA, 0, "Appeal lodged.", 1));
+
+    Lookup.Answer answer = ask(PLAIN_LIST);
+
+    assertThat(answer.summaries()).noneMatch(row -> row.excerpt().contains("Now"));
+    assertThat(answer.covered().get(SHARDS.of("verdict"))).isFalse();
+    assertThatThrownBy(() -> indexVerdict(IndexInput.MAX_BUILD_BYTES, _ -> Optional.empty()))
+        .hasMessageContaining("does not match its digest");
+    assertThatThrownBy(() -> DataFolder.inspectStory(data, "verdict"))
+        .hasMessageContaining("is damaged");
   }
 
   @Test
@@ -279,7 +307,7 @@ final class StalledIndexerTest implements Clock {
     watched.write(
         List.of(
             new Disk.Put(key, Batch.encode(List.of(edit))),
-            DiskLayout.digest(SHARDS, story, writes)),
+            DiskLayout.digest(SHARDS, story, digests.merge(story, checksum.of(edit), Long::sum))),
         () -> {});
     // The changes hear of a write after its writer does, and before the next write's.
     watched.write(List.of(), done::release);

@@ -30,15 +30,22 @@ record Homes(String self, Placement placement, long fingerprint, int slot, List<
     return self.equals(placement.replaced());
   }
 
+  boolean isLongGone() {
+    return !isHome() && !wasLastReplaced();
+  }
+
   String newest() {
     return placement.newest().name();
   }
 
-  /// The other nodes that are homes, or were before the last move.
-  List<String> othersAndReplaced() {
-    return Stream.concat(others.stream(), Stream.ofNullable(placement.replaced()))
-        .filter(name -> !name.equals(self))
-        .toList();
+  /// Who can witness this placement on this node's disk in the witnesses' place (R18). The replaced
+  /// home is among them if the two could still answer a read together under the last placement.
+  List<String> standInsForAMove() {
+    return isLongGone()
+        ? others
+        : Stream.concat(others.stream(), Stream.ofNullable(placement.replaced()))
+            .filter(name -> !name.equals(self))
+            .toList();
   }
 
   int slotOf(String name) {

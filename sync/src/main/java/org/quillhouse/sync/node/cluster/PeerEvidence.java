@@ -25,7 +25,7 @@ record PeerEvidence(Cluster cluster) implements SourceRule.Evidence {
   @Override
   public boolean showsFirstDisk() {
     return !cluster.shards().hasLostDisk()
-        && cluster.peers().haveConnectedOrTimedOut()
+        && cluster.peers().haveAllGreeted()
         && cluster.peers().runningMillis() >= RetiredFounders.AWAITED_MILLIS;
   }
 

@@ -212,6 +212,10 @@ public final class Peers {
     return peers.values().stream().allMatch(Peer::hasConnectedOrTimedOut);
   }
 
+  boolean haveAllGreeted() {
+    return peers.values().stream().filter(Peer::hasAddress).allMatch(Peer::hasGreeted);
+  }
+
   long runningMillis() {
     return runningMillis;
   }

@@ -159,6 +159,11 @@ public final class ShardTable {
   /// just when another home has lost its disk.
   public void checkDisk(String peer, DiskProgress remembered) {
     if (diskHistory.includes(remembered, cluster.peer(peer).toldProgress())) {
+      if (commit.trail().hasForgotten(remembered) && cluster.witnesses().mayClear(peer)) {
+        // This disk may never have been there, and its first heartbeat would replace that memory.
+        cluster.witnesses().dismiss();
+        withholdProgressUntilDurable();
+      }
       return;
     }
     long lost = remembered.incarnation();
@@ -166,8 +171,7 @@ public final class ShardTable {
     if (!hasLostDisk || !voided.isEmpty()) {
       LOG.log(Level.WARNING, "The disk is older than {0} remembers it, and will be refilled", peer);
       context.meters().count(Meter.OLD_DISKS_TOTAL);
-      rollbacksBeingRecorded++;
-      commit.after(() -> rollbacksBeingRecorded--);
+      withholdProgressUntilDurable();
       noteLostDisk();
       // Peers forget what they believed of this node when their connection ends.
       cluster.owner().closeNodes();
@@ -203,6 +207,11 @@ public final class ShardTable {
     diskHistory.endIncarnation();
     commit.beginIncarnation(
         DiskHistory.nextAfter(commit.incarnation(), context), () -> rollbacksBeingRecorded--);
+  }
+
+  private void withholdProgressUntilDurable() {
+    rollbacksBeingRecorded++;
+    commit.after(() -> rollbacksBeingRecorded--);
   }
 
   private void noteLostDisk() {

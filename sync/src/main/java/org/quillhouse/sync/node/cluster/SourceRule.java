@@ -44,7 +44,7 @@ record SourceRule(
     /// Whether it has fsynced this node's incarnation, and passed it on to the other nodes (R15).
     boolean knowsThisIncarnation(String node);
 
-    /// Whether nobody in reach remembers this node on another disk.
+    /// Whether every member has answered, and none remembers this node on another disk.
     boolean showsFirstDisk();
 
     /// Whether all its [Witnesses] have seen this disk, and remember no write that it lacks.

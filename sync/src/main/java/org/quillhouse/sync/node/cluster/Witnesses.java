@@ -130,6 +130,11 @@ public final class Witnesses {
     return clearedIncarnation == commit.incarnation();
   }
 
+  /// Whether this disk is waiting to be cleared, and `node` has a say in that.
+  boolean mayClear(String node) {
+    return present().contains(node) && !haveCleared() && !isVerified();
+  }
+
   long millisSinceCleared() {
     return haveCleared() ? context.clock().nowMillis() - clearedAtMillis : 0;
   }

@@ -1,10 +1,8 @@
 package org.quillhouse.sync.node.storage;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -17,15 +15,8 @@ import org.quillhouse.sync.node.storage.DiskLayout.Section;
 import org.quillhouse.sync.protocol.PackedStory;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.Checksum;
-import org.quillhouse.text.codec.AuthorTable;
-import org.quillhouse.text.codec.Batch;
-import org.quillhouse.text.codec.EditReader;
 import org.quillhouse.text.codec.MalformedException;
-import org.quillhouse.text.edit.ApplyResult;
-import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.text.edit.KnownSteps;
-import org.quillhouse.text.edit.Prerequisites;
 
 /// Takes [PackedStory]s off a disk, checks them and puts them on another. None of that builds a
 /// history or packs anything again. Any thread may call it.
@@ -84,9 +75,8 @@ public final class PackedStories {
   /// @throws MalformedException if one does not decode, or an edit comes before what it needs
   public static long digestOf(List<byte[]> batches, Checksum checksum, Consumer<Edit> each) {
     var sum = new RunningDigest(checksum, each);
-    // A tail that was written in the middle of large pastes can have any weight.
-    batches.forEach(batch -> Batch.decode(batch, new AuthorTable(), Integer.MAX_VALUE, sum));
-    return sum.digest;
+    batches.forEach(sum::add);
+    return sum.digest();
   }
 
   /// The story's entries, for a disk that has none of it.
@@ -173,45 +163,6 @@ public final class PackedStories {
 
     private void advance() {
       ahead = entries.hasNext() ? entries.next() : null;
-    }
-  }
-
-  /// Adds up a story's edits, and keeps only how far each author has got.
-  private static final class RunningDigest implements Batch.Taker, KnownSteps {
-    private final Checksum checksum;
-    private final Map<Author, int[]> counts = new HashMap<>();
-    private final Consumer<Edit> each;
-    private long digest;
-
-    RunningDigest(Checksum checksum, Consumer<Edit> each) {
-      this.each = each;
-      this.checksum = checksum;
-    }
-
-    @Override
-    public int take(EditReader in) {
-      Edit edit = in.edit();
-      ApplyResult result = Prerequisites.check(edit, this);
-      if (result instanceof ApplyResult.Applied(Edit fresh)) {
-        digest += checksum.of(fresh);
-        each.accept(fresh);
-        counts.computeIfAbsent(edit.author(), _ -> new int[1])[0] = edit.end();
-      } else if (!(result instanceof ApplyResult.Duplicate)) {
-        throw new MalformedException("an edit comes before what it needs");
-      }
-      return edit.weight();
-    }
-
-    @Override
-    public int count(Author author) {
-      int[] count = counts.get(author);
-      return count == null ? 0 : count[0];
-    }
-
-    /// The digest covers what kind each step is.
-    @Override
-    public boolean areCharacters(Author author, int from, int to) {
-      return true;
     }
   }
 }

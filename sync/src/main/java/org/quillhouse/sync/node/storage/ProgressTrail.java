@@ -7,14 +7,14 @@ import java.util.zip.CRC32C;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.protocol.DiskProgress;
 
-/// The last few thousand values that a disk's progress has had (R11). For the node's thread.
+/// The latest values that a disk's progress has had (R11). For the node's thread.
 ///
 /// A machine that is reverted with its memory goes on writing under the same incarnation, so a
 /// count of its writes can pass what its peers remember. Each write therefore advances the progress
 /// by a hash of what it holds. Once two lives of a disk differ, each steps over the other's values.
 public final class ProgressTrail {
-  /// A node that hears from no peer takes no edits after two seconds, and then writes little.
-  private static final int PLACES = 4_096;
+  /// More than a busy node writes in the five seconds for which it keeps a silent witness.
+  private static final int PLACES = 16_384;
 
   /// Leaves room for 10^12 writes in one incarnation.
   private static final int STEP_MASK = (1 << 24) - 1;
@@ -34,6 +34,13 @@ public final class ProgressTrail {
     return earlier.lowerKey(progress) != null
         && earlier.higherKey(progress) != null
         && !earlier.containsKey(progress);
+  }
+
+  /// Whether `progress` is too old for [#hasSteppedOver] to tell.
+  public boolean hasForgotten(DiskProgress progress) {
+    return earlier.size() >= PLACES
+        && !progress.equals(DiskProgress.NONE)
+        && earlier.floorKey(progress) == null;
   }
 
   /// The record of the next value, which takes the place of the oldest.

@@ -21,6 +21,7 @@ import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.storage.DiskLayout;
+import org.quillhouse.text.Checksum;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
@@ -53,7 +54,8 @@ final class NeedlessPartialTest implements Clock {
   }
 
   private void assertIsListedWhole(Path dir, int words, boolean isCompared) throws IOException {
-    try (DataFolder folder = DataFolder.claim(found(dir));
+    NodeConfig config = found(dir);
+    try (DataFolder folder = DataFolder.claim(config);
         var disk = new RocksDisk(folder, Runnable::run, _ -> {}, _ -> {});
         StoryIndex index = StoryIndex.inMemory(SHARDS)) {
       var watched = new WatchedDisk(SHARDS, disk, this);
@@ -62,7 +64,10 @@ final class NeedlessPartialTest implements Clock {
       if (isCompared) {
         changes.onCompared(shard, changes.doubtsAbout(shard));
       }
-      write(watched, new Replica().insert(new Author("ana", 1), 0, "Order. ".repeat(words), 0));
+      write(
+          config,
+          watched,
+          new Replica().insert(new Author("ana", 1), 0, "Order. ".repeat(words), 0));
       var list = new SearchQuery("", "", null, 0, 10);
       var heap = new HeapBudget(1 << 30);
 
@@ -74,10 +79,11 @@ final class NeedlessPartialTest implements Clock {
     }
   }
 
-  private static void write(Disk disk, Edit edit) {
+  private static void write(NodeConfig config, Disk disk, Edit edit) {
+    long digest = new Checksum(config.secret().checksumKey()).of(edit);
     byte[] key = DiskLayout.batch(STORY, DiskLayout.Section.LOG, 0);
     var put = new Disk.Put(key, Batch.encode(List.of(edit)));
-    disk.write(List.of(put, DiskLayout.digest(SHARDS, STORY, 1)), () -> {});
+    disk.write(List.of(put, DiskLayout.digest(SHARDS, STORY, digest)), () -> {});
     // The changes hear of a write after its writer does, and before the next write's.
     var done = new Semaphore(0);
     disk.write(List.of(), done::release);

@@ -1,0 +1,68 @@
+package org.quillhouse.sync.node.storage;
+
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.quillhouse.text.Checksum;
+import org.quillhouse.text.codec.AuthorTable;
+import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.EditReader;
+import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.ApplyResult;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.KnownSteps;
+import org.quillhouse.text.edit.Prerequisites;
+
+/// Adds up a story's edits, and keeps only how far each author has got.
+final class RunningDigest implements Batch.Taker, KnownSteps {
+  private final Checksum checksum;
+  private final Map<Author, int[]> counts = new HashMap<>();
+  private final Consumer<Edit> each;
+  private long digest;
+
+  RunningDigest(Checksum checksum, Consumer<Edit> each) {
+    this.each = each;
+    this.checksum = checksum;
+  }
+
+  /// @throws MalformedException if it does not decode, or an edit comes before what it needs
+  void add(byte[] batch) {
+    // A tail that was written in the middle of large pastes can have any weight.
+    Batch.decode(batch, new AuthorTable(), Integer.MAX_VALUE, this);
+  }
+
+  void addQuarantine(Author author) {
+    digest += checksum.of(author);
+  }
+
+  long digest() {
+    return digest;
+  }
+
+  @Override
+  public int take(EditReader in) {
+    Edit edit = in.edit();
+    ApplyResult result = Prerequisites.check(edit, this);
+    if (result instanceof ApplyResult.Applied(Edit fresh)) {
+      digest += checksum.of(fresh);
+      each.accept(fresh);
+      counts.computeIfAbsent(edit.author(), _ -> new int[1])[0] = edit.end();
+    } else if (!(result instanceof ApplyResult.Duplicate)) {
+      throw new MalformedException("an edit comes before what it needs");
+    }
+    return edit.weight();
+  }
+
+  @Override
+  public int count(Author author) {
+    int[] count = counts.get(author);
+    return count == null ? 0 : count[0];
+  }
+
+  /// The digest covers what kind each step is.
+  @Override
+  public boolean areCharacters(Author author, int from, int to) {
+    return true;
+  }
+}
