@@ -41,6 +41,8 @@ final class PlanBuilder {
   /// Of the words that are inserted at each old position.
   private final Map<Integer, Integer> firstSteps = new HashMap<>();
 
+  private long markUnits;
+
   PlanBuilder(FrozenStory story, WriteRecord record, Planner planner) {
     this.story = story;
     this.record = record;
@@ -169,8 +171,11 @@ final class PlanBuilder {
       throw new HttpProblem(413, "One write changes at most 300,000 separately typed pieces.");
     }
     edits.add(edit);
-    if (edits.size() % CHARACTERS_A_LOOK == 0) {
-      memory.reserveForEdits(edits.size());
+    if (edit instanceof Edit.Field field) {
+      markUnits += field.value().length();
+    }
+    if (edit instanceof Edit.Field || edits.size() % CHARACTERS_A_LOOK == 0) {
+      memory.reserveForEdits(edits.size(), markUnits);
     }
   }
 

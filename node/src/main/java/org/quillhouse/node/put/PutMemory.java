@@ -48,8 +48,9 @@ final class PutMemory {
     reserveMore(0);
   }
 
-  void reserveForEdits(int edits) {
-    reserveMore((long) BYTES_PER_EDIT * edits);
+  /// @param markUnits the length of their marks, each of which may have a copy of a long address
+  void reserveForEdits(int edits, long markUnits) {
+    reserveMore((long) BYTES_PER_EDIT * edits + BYTES_PER_UNIT * markUnits);
   }
 
   /// Covers `bytes` beside the input, the order and the last comparison.

@@ -65,6 +65,19 @@ final class ScriptLines {
     return moves;
   }
 
+  /// The new and old positions of each line break between two lines that have moved together.
+  Map<Integer, Integer> movedBreaks() {
+    var breaks = new HashMap<Integer, Integer>();
+    for (int index = 1; index < news.size(); index++) {
+      Line above = moves.get(news.get(index - 1));
+      Line below = moves.get(news.get(index));
+      if (above != null && below != null && above.to + 1 == below.from) {
+        breaks.put(news.get(index - 1).to, above.to);
+      }
+    }
+    return breaks;
+  }
+
   /// Whether the old character at `origin` is in a line for which one stands that lacks `position`.
   boolean livesElsewhere(int origin, int position) {
     Line heir = heirs.get(oldLineAt(origin));

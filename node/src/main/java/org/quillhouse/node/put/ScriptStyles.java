@@ -29,6 +29,9 @@ record ScriptStyles(List<Splice> splices, List<Restyle> restyles) {
   private static final int BYTES_A_LINE = 400;
   private static final int BYTES_A_MARK = 1_600;
 
+  /// A line that moves can need a span and a change of its own for each inline style.
+  private static final int BYTES_A_LINE_AND_STYLE = 200;
+
   /// @param isGuessed whether the splices come from a [TextDiff]
   static ScriptStyles of(
       TextSnapshot story, List<Splice> inStory, boolean isGuessed, Author writer) {
@@ -40,12 +43,18 @@ record ScriptStyles(List<Splice> splices, List<Restyle> restyles) {
     var touched = new TouchedLines(whole.text(), inStory);
     FormattedText before = touched.with(whole.spans());
     List<Splice> given = touched.splices();
+    long styles =
+        before.spans().stream()
+            .map(Span::style)
+            .filter(StyledText.INLINE::contains)
+            .distinct()
+            .count();
     TextSnapshot reserved =
         story.reserving(
             (long) BYTES_A_MARK * marks.size()
                 + whole.sizeBytes()
-                + bytesFor(before.text())
-                + given.stream().mapToLong(it -> bytesFor(it.inserted())).sum());
+                + bytesFor(before.text(), styles)
+                + given.stream().mapToLong(it -> bytesFor(it.inserted(), 0)).sum());
     List<Splice> splices = insideTheirMarks(inStory, whole.spans());
     var old = new StyledText(before.text(), before.spans());
     var spliced = new SplicedText(old, given);
@@ -67,6 +76,8 @@ record ScriptStyles(List<Splice> splices, List<Restyle> restyles) {
                 line.to(),
                 ReplacedWords.stylesOf(
                     old, was.from(), was.to(), wanted.text(line.from(), line.to()))));
+    // Otherwise a style that runs over many lines would need a mark for each.
+    lines.movedBreaks().forEach((at, was) -> wanted.restyle(at, at + 1, old.spans(was, was + 1)));
 
     // A diff keeps the spaces between the words that it replaces.
     wanted.spans(0, wanted.length()).stream()
@@ -83,9 +94,10 @@ record ScriptStyles(List<Splice> splices, List<Restyle> restyles) {
     return new ScriptStyles(splices, restyles.stream().map(touched::widen).toList());
   }
 
-  private static long bytesFor(String text) {
+  private static long bytesFor(String text, long styles) {
     return (long) BYTES_A_CHARACTER * text.length()
-        + BYTES_A_LINE * text.chars().filter(it -> it == '\n').count();
+        + (BYTES_A_LINE + BYTES_A_LINE_AND_STYLE * styles)
+            * text.chars().filter(it -> it == '\n').count();
   }
 
   /// Words that replace the start of a style go after its first old character, where its mark

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -18,6 +19,7 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.format.FormattedText;
 import org.quillhouse.text.format.Formatter;
 import org.quillhouse.text.format.Restyle;
@@ -222,6 +224,41 @@ class ScriptStylesTest {
         .filter(it -> Character.isLetter(styled.at(it)))
         .boxed()
         .collect(Collectors.toMap(now.text()::charAt, it -> styled.spans(it, it + 1)));
+  }
+
+  @Test
+  void linesThatMoveTogetherNeedOneMarkForTheirOneLink() {
+    write("Ash\nBeech\nCedar\nTHE END\n");
+    style("Ash\nBeech\nCedar", Style.LINK);
+
+    assertThat(desk.statusOf(moving("Ash\nBeech\nCedar\n", desk.plannerFor("robot"))))
+        .isEqualTo(200);
+
+    assertThat(styled()).containsExactly("link Ash\nBeech\nCedar");
+    assertThat(FormattedText.marksIn(TextSnapshot.of(desk.read()))).hasSize(2);
+  }
+
+  @Test
+  void aWriteBorrowsForEachCopyOfAnAddress() {
+    List<String> lines = IntStream.range(0, 500).mapToObj(it -> it + "\n").toList();
+    String list = String.join("", lines);
+    write(list + "THE END\n");
+    new Formatter(desk.story, ANA, 0)
+        .format(new Restyle(0, list.length() - 1, Style.LINK, ADDRESS + "x".repeat(1_900)));
+    var borrowed = new LongAccumulator(Math::max, 0);
+    var planner = new Planner(new Author("robot", 1), 0, new PutMemory(0, borrowed::accumulate));
+
+    List<Edit> plan = moving(String.join("", lines.reversed()), planner).planFor(desk.read());
+
+    assertThat(plan).hasSizeGreaterThan(lines.size());
+    assertThat(borrowed.get()).isGreaterThan(2L * plan.stream().mapToLong(Edit::weight).sum());
+  }
+
+  /// Replaces the start of the text by `words` at its end.
+  private Patch moving(String words, Planner planner) {
+    List<Splice> changes =
+        List.of(new Splice(0, words.length(), ""), new Splice(desk.story.length(), 0, words));
+    return new Patch(new PatchBody(desk.version(), changes), planner);
   }
 
   private void write(String text) {
