@@ -26,6 +26,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [One journal record for each commit](decisions/commit-journal.md)
 - [What the compiler costs](decisions/compiling.md)
 - [Copied data folders](decisions/copied-folders.md)
+- [A clone copies its steps one for one](decisions/copied-steps.md)
 - [Cost follows characters and pieces, not steps](decisions/cost.md)
 - [A refill is covered after its first round](decisions/covered-refills.md)
 - [A node that is cut off must not trap people](decisions/cut-off-nodes.md)
@@ -202,7 +203,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [After a restore, a lost value came back over a colleague's correction](bugs/clients/a-remade-field-undid-a-correction.md)
 - [After a restore, a reply was shown to nobody](bugs/clients/a-reply-was-lost-with-its-comment.md)
 - [A reporter's shorter embargo was called saved](bugs/clients/a-reporters-shorter-embargo-was-called-saved.md)
-- [A restored clone saves its words twice](bugs/clients/a-restored-clone-saves-its-words-twice.md)
+- [A restored clone saved its words twice](bugs/clients/a-restored-clone-saves-its-words-twice.md)
 - [A restored node without `desk.id` named a new desk](bugs/clients/a-restored-node-named-a-new-desk.md)
 - [An edit of many pieces was slow, because each described its author's own neighbours](bugs/clients/a-stamp-described-its-authors-own-pieces.md)
 - [A tab that stopped in the middle of a write kept the others from storing (partly open)](bugs/clients/a-stopped-tab-kept-others-from-storing.md)

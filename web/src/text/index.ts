@@ -7,9 +7,15 @@ export { ByteWriter } from "./codec/byte-writer";
 export { Author, compareAuthors } from "./edit/author";
 export {
   type Annotation,
+  annotationEdit,
   arePrerequisitesMet,
+  type CausalStamp,
+  deleteEdit,
   type Edit,
   type Field,
+  fieldEdit,
+  type Insert,
+  insertEdit,
   MAX_SAW,
   referencesOf,
   slice,
@@ -23,7 +29,7 @@ export { SECTIONS, type Section } from "./edit/section";
 export { Formatting } from "./format/formatting";
 export type { PastBody } from "./format/gaps";
 export { htmlOf } from "./format/html";
-export { MARK_FIELD, markFor, spellMark } from "./format/mark";
+export { MARK_FIELD, markFor, parseMark, spellMark } from "./format/mark";
 export * from "./format/style";
 export { overWholeParagraphs } from "./format/whole-paragraphs";
 export { firstPassing, firstWhere } from "./history/bisection";

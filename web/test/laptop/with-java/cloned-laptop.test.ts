@@ -59,6 +59,40 @@ test("a clone is not told that its words are saved until they are, beside its tw
   expect(clone.story.positionOf(caret)).toBe(text.indexOf("exempt") + 3);
 });
 
+test.each([
+  ["", ""],
+  [" for now", ""],
+  ["", "not "],
+  [" for now", "not "],
+])(
+  "a restored clone's words are saved once, with '%s' after the backup and '%s' after the restore",
+  async (afterBackup, afterRestore) => {
+    const backup = machine();
+    const [tab, backedUp] = [await machine().offlineTab(), await backup.offlineTab()];
+    const [clone, copy] = [await openAsClone(tab), await openAsClone(backedUp)];
+    const stopped = vi.spyOn(Date, "now").mockReturnValue(Date.now());
+    for (const each of [clone, copy]) each.type("is exempt");
+    stopped.mockRestore();
+    await until(() => expect(copy.story.unstored).toBe(0));
+    await backedUp.crash();
+    if (afterBackup) clone.type(afterBackup);
+    await twinSaves("guilty");
+    tab.line.mend();
+    await saved(clone);
+
+    const later = await backup.offlineTab();
+    const restored = await later.open(id);
+    if (afterRestore) restored.type(afterRestore, 3);
+    later.line.mend();
+    await saved(restored);
+
+    const words = `is ${afterRestore}exempt${afterBackup}`;
+    const text = await savedText();
+    expect([`guilty${words}`, `${words}guilty`]).toContain(text);
+    await until(() => expect([clone.shown, restored.shown]).toEqual([text, text]));
+  },
+);
+
 test("words typed inside a saved run stay where they were typed", async () => {
   const ben = await (await new Machine(tokens.ben, cluster.node(1).url).tab()).open(id);
   ben.type("He is guilty. Really.");

@@ -291,6 +291,12 @@ public final class Replica {
     return ranges;
   }
 
+  /// Where a character that `author` typed at position `at` would hang (R1).
+  public TextOrder.Anchor anchorAt(Author author, Section section, int at) {
+    checkRange(section, at, at);
+    return order.anchorAt(author, section, at);
+  }
+
   public Caret caretAt(int position) {
     return position == 0 ? Caret.START : new Caret(idAt(position - 1));
   }

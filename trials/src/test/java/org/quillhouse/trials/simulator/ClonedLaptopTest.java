@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.node.Node;
@@ -66,21 +67,54 @@ class ClonedLaptopTest {
     assertEverybodyHasOneOf("Verdict: guiltyexempt", "Verdict: exemptguilty");
   }
 
-  @Test
-  @KnownBug("only once")
-  void soAreAClonesWordsThoughItsFolderIsRestoredAfterTheyWereRemade() {
+  @ParameterizedTest
+  @CsvSource({"'', ''", "' for now', ''", "'', 'not '", "' for now', 'not '"})
+  void soAreAClonesWordsThoughItsFolderIsRestoredAfterTheyWereRemade(
+      String afterTheBackup, String afterTheRestore) {
     ClonedLaptop restored = startOffline();
-    List.of(clone, restored).forEach(laptop -> laptop.story().insert(0, "exempt"));
+    List.of(clone, restored).forEach(laptop -> laptop.story().insert(0, "is exempt"));
     scene.pass(1_000);
     restored.crash(true);
+    if (!afterTheBackup.isEmpty()) {
+      clone.story().insert(9, afterTheBackup);
+    }
     save(twin, "guilty");
     clone.online();
     scene.pass(1_000);
 
-    restored.start(SAME_AUTHORS + 1, false);
+    restored.start(SAME_AUTHORS + 1, true);
+    scene.pass(1_000);
+    if (!afterTheRestore.isEmpty()) {
+      restored.story().insert(3, afterTheRestore);
+    }
+    restored.online();
     scene.pass(2_000);
 
-    assertThat(twin.story().replica().text()).containsOnlyOnce("exempt");
+    String words = "is " + afterTheRestore + "exempt" + afterTheBackup;
+    assertEverybodyHasOneOf("guilty" + words, words + "guilty");
+    restored.checkSettled();
+  }
+
+  @Test
+  @KnownBug("only once")
+  void soAreTheyIfTheRestoredLaptopGetsTheirCopiesBeforeItHearsOfTheFork() {
+    ClonedLaptop restored = startOffline();
+    ClonedLaptop atA = scene.startCloneAt(scene.a);
+    ClonedLaptop atB = scene.startCloneAt(scene.b);
+    scene.pass(5_000);
+    scene.partition(List.of(scene.a), List.of(scene.b));
+    List.of(atA, restored).forEach(laptop -> laptop.story().insert(0, "exempt"));
+    atB.story().insert(0, "guilty");
+    scene.pass(300);
+    scene.partition(List.of(scene.c));
+    scene.pass(5_000);
+    scene.partition();
+    scene.pass(10_000);
+
+    restored.online();
+    scene.pass(5_000);
+
+    assertThat(atB.story().replica().text()).containsOnlyOnce("exempt");
   }
 
   @Test

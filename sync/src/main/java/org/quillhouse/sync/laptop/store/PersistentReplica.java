@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
@@ -148,12 +149,16 @@ public final class PersistentReplica {
     return null;
   }
 
-  /// Withdraws the edit that took `step` and all later ones, and has `author` make them again.
-  public void rebase(Id step, Author author, Runnable onDurable) {
+  /// Withdraws the edit that took `step` and all later ones, and makes them again.
+  ///
+  /// @param spare a new author, for edits that cannot be copied step for step
+  public void rebase(Id step, Author spare, Runnable onDurable) {
     long edit = unsavedEdits.editWith(step);
-    var rebase = new Rebase(replica, unsavedEdits.stepsFrom(edit));
-    List<Edit> edits = rebase.redoAs(author, Math.max(0, clock.epochMillis() / 1000));
-    adopt(rebase.replica(), edit, author);
+    var copy = new StepCopy(replica, unsavedEdits.stepsFrom(edit));
+    Optional<Replica> copied = copy.make();
+    Author author = copied.isPresent() ? copy.author() : spare;
+    adoptRebased(copied.orElseGet(() -> retype(edit, spare)), edit, author);
+    List<Edit> edits = replica.history().editsOf(author, 0, Integer.MAX_VALUE);
     record(new StoryFileEntry.Rebased(edit, author, Batch.encode(edits)), 0);
     commitRebases(onDurable);
   }
@@ -332,11 +337,26 @@ public final class PersistentReplica {
     }
   }
 
-  private void adopt(Replica rebased, long edit, Author author) {
+  private Replica retype(long edit, Author author) {
+    var rebase = new Rebase(replica, unsavedEdits.stepsFrom(edit));
+    rebase.redoAs(author, Math.max(0, clock.epochMillis() / 1000));
+    return rebase.replica();
+  }
+
+  /// Each copied edit keeps steps of its own, so that a later fork withdraws none before it.
+  private void adoptRebased(Replica rebased, long edit, Author author) {
+    var copy = new StepCopy(replica, unsavedEdits.stepsFrom(edit));
+    adopt(rebased, edit, copy.author().equals(author) ? copy::copyOf : allOf(rebased, author));
+  }
+
+  private static UnaryOperator<UnsavedEdits.Steps> allOf(Replica rebased, Author author) {
+    return _ -> new UnsavedEdits.Steps(author, 0, rebased.history().count(author));
+  }
+
+  private void adopt(Replica rebased, long edit, UnaryOperator<UnsavedEdits.Steps> remade) {
     replica = rebased;
     assembler = new TransactionAssembler(replica.history());
-    unsavedEdits.replaceFrom(
-        edit, new UnsavedEdits.Steps(author, 0, replica.history().count(author)));
+    unsavedEdits.replaceFrom(edit, remade);
     rebases++;
   }
 
@@ -348,7 +368,7 @@ public final class PersistentReplica {
       owed.put(author, recovered.history().count(author));
     }
     unsavedEdits.owe(Version.of(owed));
-    adopt(recovered, edit, author);
+    adopt(recovered, edit, allOf(recovered, author));
   }
 
   private void commitRebases(Runnable onDurable) {
@@ -471,7 +491,7 @@ public final class PersistentReplica {
       case StoryFileEntry.Rebased(long edit, Author author, byte[] batch) -> {
         Replica rebased = new Rebase(replica, unsavedEdits.stepsFrom(edit)).replica();
         Batch.decode(batch, Integer.MAX_VALUE).forEach(rebased::apply);
-        adopt(rebased, edit, author);
+        adoptRebased(rebased, edit, author);
         return SLICE_WEIGHT;
       }
       case StoryFileEntry.Recovered(var withdrawn, Author author, byte[] batch) -> {

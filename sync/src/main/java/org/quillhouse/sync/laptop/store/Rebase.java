@@ -20,9 +20,9 @@ import org.quillhouse.text.history.Version;
 /// Takes a laptop's unsaved steps out of its replica and makes their effect again under a new
 /// author, because a clone of the laptop has used their ids (R8).
 ///
-/// Changing only the ids would move words, since where a character goes depends on who typed it
-/// (R2). So the edits are made afresh from the difference between the two texts, and the text on
-/// the screen does not change. Annotations are not made again: they may name the ids. An
+/// It is for the steps whose [StepCopy] would move words, since where a character goes depends on
+/// who typed it (R2). The edits are made afresh from the difference between the two texts, and the
+/// text on the screen does not change. Annotations are not made again: they may name the ids. An
 /// [UnseenClaim] keeps merged sentences marked. It costs O(story).
 final class Rebase {
   private final Replica before;

@@ -5,6 +5,8 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.UnaryOperator;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
@@ -176,28 +178,27 @@ public final class UnsavedEdits {
   }
 
   /// For each author of `edit` or of a later one, the first step that those edits took.
-  Map<Author, Integer> stepsFrom(long edit) {
-    var first = new HashMap<Author, Integer>();
+  SequencedMap<Author, Integer> stepsFrom(long edit) {
+    var first = new LinkedHashMap<Author, Integer>();
     unsaved.stream()
         .skip(edit - saved - 1)
         .forEach(it -> first.putIfAbsent(it.author(), it.from()));
     return first;
   }
 
-  /// `edit` and all later ones have been made again, together, as `steps`. They keep their numbers.
-  void replaceFrom(long edit, Steps steps) {
-    long count = last() - edit + 1;
-    for (long i = 0; i < count; i++) {
+  /// `edit` and all later ones have been made again, as `remade` says. They keep their numbers.
+  void replaceFrom(long edit, UnaryOperator<Steps> remade) {
+    var replacements = new ArrayDeque<Steps>();
+    while (last() >= edit) {
       Steps withdrawn = unsaved.removeLast();
+      replacements.addFirst(remade.apply(withdrawn));
       if (unsaved.isEmpty() || !unsaved.getLast().author().equals(withdrawn.author())) {
         countsByAuthor.remove(withdrawn.author());
       } else {
         countsOf(withdrawn).made = withdrawn.from();
       }
     }
-    for (long i = 0; i < count; i++) {
-      add(steps);
-    }
+    replacements.forEach(this::add);
     durable = Math.min(durable, edit - 1);
   }
 

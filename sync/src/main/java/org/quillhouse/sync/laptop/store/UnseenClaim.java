@@ -63,6 +63,13 @@ final class UnseenClaim {
             + ",\"reason\":\"too-soon\"}");
   }
 
+  /// The claim that `edit` is, if it is one.
+  static Optional<String> in(Edit edit) {
+    return edit instanceof Edit.Annotation it && it.body().startsWith(PREFIX)
+        ? Optional.of(it.body())
+        : Optional.empty();
+  }
+
   private static String spell(Author author, int from, int to) {
     var user = new StringBuilder();
     for (int i = 0; i < author.user().length(); i++) {

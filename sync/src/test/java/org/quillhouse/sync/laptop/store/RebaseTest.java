@@ -2,6 +2,8 @@ package org.quillhouse.sync.laptop.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -70,11 +72,11 @@ class RebaseTest {
   void whateverWasDoneTheClusterEndsWithTheLaptopsTextAndFields(int seed) {
     var random = new SplittableRandom(seed);
     for (int i = 0; i < 60; i++) {
-      edit(random.nextBoolean() ? CLONED : BEN, random);
+      edit(laptop, random.nextBoolean() ? CLONED : BEN, random);
     }
     Replica cluster = Replica.load(List.of(laptop.snapshot()));
     for (int i = 0; i < 30; i++) {
-      edit(CLONED, random);
+      edit(laptop, CLONED, random);
     }
 
     redoInto(cluster);
@@ -85,12 +87,58 @@ class RebaseTest {
     assertThat(cluster.history().fields()).isEqualTo(laptop.history().fields());
   }
 
+  @Test
+  void aBackupFromAnyMomentCopiesItsStepsJustAsTheLaptopDid() {
+    for (int seed = 0; seed < 300; seed++) {
+      var random = new SplittableRandom(seed);
+      var typed = new Replica();
+      for (int i = 0; i < 20; i++) {
+        edit(typed, random.nextBoolean() ? CLONED : BEN, random);
+      }
+      var withdrawn = new LinkedHashMap<>(Map.of(CLONED, typed.history().count(CLONED)));
+      var copies = new ArrayList<List<Edit>>();
+      for (int i = 0; i < 20; i++) {
+        Author author = i < 12 ? CLONED : SUCCESSOR;
+        withdrawn.putIfAbsent(author, 0);
+        edit(typed, author, random);
+
+        var copy = new StepCopy(Replica.load(List.of(typed.snapshot())), withdrawn);
+        Replica copied = copy.make().orElseThrow();
+
+        assertThat(copied.text()).as("seed %d", seed).isEqualTo(typed.text());
+        copies.add(copied.history().editsOf(copy.author(), 0, Integer.MAX_VALUE));
+        for (List<Edit> earlier : copies) {
+          assertThat(copied.history().editsOf(copy.author(), 0, earlier.getLast().end()))
+              .as("seed %d", seed)
+              .isEqualTo(earlier);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aCopyKeepsFormattingAndABackspaceAcrossTheFork() {
+    laptop.insert(CLONED, 0, "He is gu", 0);
+    laptop.insert(CLONED, 8, "il", 0);
+    for (int end = 10; end > 6; end--) {
+      laptop.delete(CLONED, end - 1, end, 0);
+    }
+    laptop.insert(CLONED, 6, "free.", 0);
+    new Formatter(laptop, CLONED, 0).format(new Restyle(3, 10, Style.BOLD, Style.ON));
+
+    Replica copied =
+        new StepCopy(laptop, new LinkedHashMap<>(Map.of(CLONED, 8))).make().orElseThrow();
+
+    assertThat(Html.of(FormattedText.of(TextSnapshot.of(copied.history()))))
+        .isEqualTo("<p>He <strong>is free</strong>.</p>");
+  }
+
   private void redoInto(Replica cluster) {
     var rebase = new Rebase(laptop, Map.of(CLONED, cluster.history().count(CLONED)));
     rebase.redoAs(SUCCESSOR, 0).forEach(cluster::apply);
   }
 
-  private void edit(Author author, SplittableRandom random) {
+  private static void edit(Replica laptop, Author author, SplittableRandom random) {
     Section section = Section.values()[random.nextInt(Section.values().length)];
     int at = random.nextInt(laptop.length(section) + 1);
     int choice = random.nextInt(10);
