@@ -492,6 +492,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A flood through the balancer closed honest new connections](bugs/quotas/honest-new-connection-closed.md)
 - [Large edits starved each other](bugs/quotas/large-edits-starved-each-other.md)
 - [Reads with `?copy=local` kept uncounted copies of a story](bugs/quotas/local-copies-were-not-counted.md)
+- [A PATCH that moved many linked lines ended a node](bugs/quotas/moving-linked-lines-ended-a-node.md)
 - [The ninjs of millions of control characters ended a node](bugs/quotas/ninjs-of-control-characters-ended-a-node.md)
 - [Pipelined requests of tiny headers killed a node](bugs/quotas/pipelined-headers-kill-a-node.md)
 - [Bodies sent a byte at a time used up a node's direct memory](bugs/quotas/slow-bodies-keep-their-buffers.md)
@@ -547,6 +548,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 - [A slow clock still hid a story that was saved just after a blackout](bugs/search/a-slow-clock-hid-a-story-after-a-blackout.md)
 - [A slow clock hid the newest story from the desk's list](bugs/search/a-slow-clock-hid-the-newest-story.md)
+- [A word straight after a colon or a full stop was not found](bugs/search/a-word-after-a-colon-was-not-found.md)
 - [Archived stories used up the limit of a list](bugs/search/archived-stories-used-up-the-limit.md)
 - [A whole answer could have a big story in its old state](bugs/search/big-story-listed-in-its-old-state.md)
 - [A busy desk's answers were partial without need](bugs/search/busy-search-was-partial-without-need.md)

@@ -49,9 +49,9 @@ export function ruledOutIn(searched: string): string[] {
 /** `text` cut into its words and what lies between them. */
 export function segmentsOf(text: string): string[] {
   words ??= new Intl.Segmenter(undefined, { granularity: "word" });
-  // The segmenter takes an underscore or a narrow no-break space for part of a word.
+  // The segmenter takes an underscore, a colon, a full stop or a narrow no-break space for part of a word.
   return Array.from(words.segment(text), ({ segment }) =>
-    segment.split(/([\p{Pc}\u202f])/u),
+    segment.split(/([\p{Pc}\u202f:]|(?<=(?:\p{L}\p{M}*){2})\.)/u),
   ).flat();
 }
 

@@ -8,18 +8,23 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 
-/// Cuts what Unicode's rules take for one word and a reader does not. An underscore ends a word,
-/// and so does a narrow no-break space, as in French punctuation. Scripts that join words without
-/// spaces are cut into letters, as Chinese is, so that a word is found as a phrase.
+/// Cuts what Unicode's rules take for one word and a reader does not. An underscore, a colon or a
+/// full stop ends a word, and so does a narrow no-break space, as in French punctuation. Scripts
+/// that join words without spaces are cut into letters, as Chinese is, so that a word is found as a
+/// phrase.
 final class WordSplitter extends TokenFilter {
   private static final String UNSPACED = "\\p{sc=Thai}\\p{sc=Lao}\\p{sc=Khmer}\\p{sc=Myanmar}";
 
   /// Their letters can be spelled as one code point or as several.
   private static final String SYLLABIC = "\\p{sc=Katakana}\\p{sc=Hangul}";
 
+  /// One that does not follow an initial.
+  private static final String FULL_STOP = "(?<=\\p{L}\\p{M}{0,3}\\p{L}\\p{M}{0,3})[.]";
+
   private static final Pattern PART =
       Pattern.compile(
-          "[%1$s]|(?=[%2$s])\\X|[^\\x{202f}\\p{Pc}%1$s%2$s]+".formatted(UNSPACED, SYLLABIC));
+          "[%1$s]|(?=[%2$s])\\X|(?:(?!%3$s)[^:\\x{202f}\\p{Pc}%1$s%2$s])++"
+              .formatted(UNSPACED, SYLLABIC, FULL_STOP));
   private static final char FIRST_THAI = 0xe00;
 
   private final CharTermAttribute word = addAttribute(CharTermAttribute.class);
@@ -60,7 +65,7 @@ final class WordSplitter extends TokenFilter {
 
   private boolean mayHaveParts() {
     for (int i = 0; i < word.length(); i++) {
-      if (word.charAt(i) >= FIRST_THAI || word.charAt(i) == '_') {
+      if (word.charAt(i) >= FIRST_THAI || "_:.".indexOf(word.charAt(i)) >= 0) {
         return true;
       }
     }
