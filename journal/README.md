@@ -69,6 +69,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Speed changes that were left out of 0.3.0](decisions/left-out-of-0.3.0.md)
 - [The editor adapts to a paragraph's line end and direction](decisions/line-ends-and-direction.md)
 - [Winning back the cost of transactions](decisions/loading.md)
+- [Lists that a restore has lost](decisions/lost-lists.md)
 - [A machine with many cores](decisions/many-cores.md)
 - [What a key costs on many nodes](decisions/many-nodes.md)
 - [Keeping a node inside its heap](decisions/memory.md)
@@ -162,10 +163,14 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 ### Access
 
 - [A lone node showed a revoked admin its copies](bugs/access/a-lone-node-showed-a-revoked-admin-its-copies.md)
+- [After a restore without keys, a lost list's reader could write](bugs/access/a-lost-lists-reader-could-write.md)
+- [After a restore without keys, a removal was missed](bugs/access/a-lost-removal-was-missed.md)
+- [A made-up list locked people out after a loss (partly open)](bugs/access/a-made-up-list-after-a-loss.md)
 - [A made-up list locked everybody out](bugs/access/a-made-up-list-locked-everybody-out.md)
 - [A new member could not return a restricted story](bugs/access/a-new-member-could-not-return-a-story.md)
 - [A removal's margin was less than a clock's slew](bugs/access/a-removals-margin-was-too-small.md)
 - [A removed user read later words](bugs/access/a-removed-user-read-later-words.md)
+- [A removed user returned his grant, and read new words](bugs/access/a-removed-user-returned-his-grant.md)
 - [A removal that was repeated after a restore stored nothing](bugs/access/a-repeated-removal-stored-nothing.md)
 - [A reporter blocked a kill](bugs/access/a-reporter-blocked-a-kill.md)
 - [A restore made a writer the manager](bugs/access/a-restore-made-a-writer-the-manager.md)
@@ -177,6 +182,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The names in refused JSON bodies ended a node](bugs/access/json-names-ended-a-node.md)
 - [One reader emptied the audit](bugs/access/one-reader-emptied-the-audit.md)
 - [One request ended a node](bugs/access/one-request-ended-a-node.md)
+- [`cluster recover` left a damaged restricted story open](bugs/access/recover-opened-a-damaged-story.md)
 - [Signing out on an error page erased nothing](bugs/access/sign-out-on-an-error-page.md)
 - [Stopped clocks kept a list's lease alive](bugs/access/stopped-clocks-kept-a-lease.md)
 - [The audit lacked comments](bugs/access/the-audit-lacked-comments.md)
@@ -402,6 +408,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A date that a reporter only passed through became the embargo](bugs/embargoes/a-date-on-the-way-became-the-embargo.md)
 - [One node's fast clock let a reporter clear an embargo](bugs/embargoes/a-fast-clock-let-a-reporter-clear-an-embargo.md)
 - [A held-up PATCH cleared a later embargo](bugs/embargoes/a-held-up-patch-cleared-a-later-embargo.md)
+- [A node asked its own rack for the time](bugs/embargoes/a-node-asked-its-own-rack-for-the-time.md)
 - [A reporter lifted an embargo that an editor had begun to retype](bugs/embargoes/a-reporter-lifted-a-half-typed-embargo.md)
 - [An abandoned clearing landed after its sender had kept the embargo](bugs/embargoes/an-abandoned-clearing-landed-late.md)
 - [An undo saved a mistyped embargo](bugs/embargoes/an-undo-saved-the-mistake.md)
@@ -574,6 +581,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ### Wire scripts and backups
 
+- [Words that always got 504 kept their hold back](bugs/wire-scripts-and-backups/a-504-kept-a-hold-back.md)
 - [A backlog froze a customer's saved place](bugs/wire-scripts-and-backups/a-backlog-froze-a-checkpoint.md)
 - [Every backup to some shares failed at its last step](bugs/wire-scripts-and-backups/a-backup-failed-on-a-share.md)
 - [A backup had a successor, and not its archiving (partly open)](bugs/wire-scripts-and-backups/a-backup-spanned-an-archiving.md)
@@ -591,6 +599,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A node that started with a fast clock broke an embargo](bugs/wire-scripts-and-backups/a-fast-clock-broke-an-embargo.md)
 - [A story's first PUT showed as an empty story](bugs/wire-scripts-and-backups/a-first-put-showed-as-an-empty-story.md)
 - [After a restart, a former buyer never got a correction](bugs/wire-scripts-and-backups/a-former-buyer-lost-a-correction.md)
+- [A dead former home made `revoke` and `archive` fail](bugs/wire-scripts-and-backups/a-former-home-failed-every-order.md)
 - [With many delayed items, the feed withheld kills from healthy shards](bugs/wire-scripts-and-backups/a-full-cursor-withheld-kills.md)
 - [A story with too many sign-offs refused kills](bugs/wire-scripts-and-backups/a-full-story-refused-kills.md)
 - [A gap in a followed folder marked finished successors as unfinished](bugs/wire-scripts-and-backups/a-gap-unfinished-successors.md)
@@ -611,6 +620,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A formatted table whose rows keep moving gains marks, until its PUTs get 413](bugs/wire-scripts-and-backups/a-moving-table-gains-marks.md)
 - [A script's new line became a bullet](bugs/wire-scripts-and-backups/a-new-line-became-a-bullet.md)
 - [A PUT put a note in the wrong row, though rows had names](bugs/wire-scripts-and-backups/a-note-in-the-wrong-named-row.md)
+- [A paused `archive` hung](bugs/wire-scripts-and-backups/a-paused-archive-hung.md)
 - [A paused node took an expired token's edits](bugs/wire-scripts-and-backups/a-paused-node-took-an-expired-tokens-edits.md)
 - [A push dropped its password, tried one address, and ignored Retry-After](bugs/wire-scripts-and-backups/a-push-ignored-parts-of-http.md)
 - [A PUT dissolved a table and a ranking](bugs/wire-scripts-and-backups/a-put-dissolved-a-table.md)
@@ -660,6 +670,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [After the upgrade, a release was pushed again after its hold](bugs/wire-scripts-and-backups/an-upgrade-pushed-held-words-again.md)
 - [`archive` abandoned a successor in which people had saved words](bugs/wire-scripts-and-backups/archive-abandoned-saved-words.md)
 - [`archive --again` dropped an embargo](bugs/wire-scripts-and-backups/archive-again-dropped-an-embargo.md)
+- [`archive` dropped a half-typed embargo's block](bugs/wire-scripts-and-backups/archive-dropped-a-half-typed-embargo.md)
 - [`archive` ran out at 1,000 stories](bugs/wire-scripts-and-backups/archive-ran-out.md)
 - [Archiving can open a restricted story](bugs/wire-scripts-and-backups/archiving-opens-a-restricted-story.md)
 - [A backup exited with 0 and lacked every archiving](bugs/wire-scripts-and-backups/backup-lacked-every-archiving.md)
@@ -683,6 +694,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [An item that was killed as its embargo ended reached only some customers](bugs/wire-scripts-and-backups/late-kill-reaches-only-some.md)
 - [A late PUT replaced a later one that had changed nothing](bugs/wire-scripts-and-backups/late-put-replaced-an-unchanged-text.md)
 - [A PUT that was held up before its node replaces a later text (partly open)](bugs/wire-scripts-and-backups/late-put-still-replaces.md)
+- [Customers whose records were lost got every item](bugs/wire-scripts-and-backups/lost-customers-got-everything.md)
 - [A lost purchase or mark hid kills](bugs/wire-scripts-and-backups/lost-purchases-hid-kills.md)
 - [After a loss, a kill had a lower version than the words that it killed](bugs/wire-scripts-and-backups/lost-revisions-were-used-again.md)
 - [A customer's made-up cursors slowed every key](bugs/wire-scripts-and-backups/made-up-cursors-slowed-every-key.md)
@@ -696,6 +708,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [After a rebuild, one story that did not load kept the whole wire closed](bugs/wire-scripts-and-backups/one-story-kept-the-wire-closed.md)
 - [Three things that the operations guide said were not so](bugs/wire-scripts-and-backups/operations-guide-was-untrue.md)
 - [A new customer got words, and never their hold](bugs/wire-scripts-and-backups/recent-words-came-without-their-hold.md)
+- [`cluster recover` missed damage that nobody had asked for](bugs/wire-scripts-and-backups/recover-missed-unasked-damage.md)
 - [A kill that a customer did not take stopped all its words](bugs/wire-scripts-and-backups/refused-kills-starved-all-words.md)
 - [A PUT of the headline, or one that got 412, changed the text](bugs/wire-scripts-and-backups/refused-put-changed-the-text.md)
 - [The release after a late hold had a lower revision than older words](bugs/wire-scripts-and-backups/release-after-late-hold-ignored.md)

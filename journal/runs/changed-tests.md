@@ -1099,3 +1099,7 @@ The check now leaves out that line, which goes by the clock, and still demands o
 
 - `SimulationTest.aFormerHomeDeletesItsCopy…` pinned a seed as an expected failure. `WitnessesTest.aHomeThatLeftTwoMovesAgo…` stages the same stall, and must pass.
 - `IndexerTest`, `StalledIndexerTest` and `NeedlessPartialTest` wrote a counter as each story's digest. They write the true one, since the index now checks it. Their assertions are the same.
+
+`OutboxTest.wordsThatAlwaysGet504…` is no longer expected to fail. It gives a 504 as `TIMED_OUT`, as `Webhooks` now does.
+
+`RestoredRestrictionTest.aSuccessorsSignOffsStayClosed…` now restores without receipt keys. It demands a stand-in's line in the audit, and with keys the list itself now comes back, with no stand-in.

@@ -16,6 +16,9 @@ public final class Names {
   /// The user under whose name nodes write a story's access records.
   public static final String ACCESS_USER = "(access)";
 
+  /// The user of the statements that nodes put in internal stories.
+  public static final String STATEMENT_USER = "(sign-off)";
+
   /// In an internal id, comes before the id of the story that it is attached to.
   private static final char ATTACHED = '@';
 

@@ -115,7 +115,11 @@ record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
         Stream.of(List.of(story), closed, replaced)
             .flatMap(List::stream)
             .sorted()
-            .map(id -> Embargoes.standingAmong(read.apply(id).fieldChanges()))
+            .map(id -> read.apply(id).fieldChanges())
+            .flatMap(it ->
+                Stream.of(
+                    Embargoes.standingAmong(it),
+                    Embargoes.isUnfinishedAmong(it) ? Embargoes.HALF_TYPED : ""))
             .toList();
     return SuccessorText.of(
         story,

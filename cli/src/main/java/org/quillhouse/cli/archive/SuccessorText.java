@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.EmbargoTime;
+import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.AccessList;
@@ -35,13 +36,15 @@ import org.quillhouse.text.history.History;
 /// @param story the archived story
 /// @param epochSeconds the time of the successor's first edits
 /// @param access whose lists a user of the successor must all be on
+/// @param isEmbargoHalfTyped whether releases are stopped, though `fields` does not show it
 record SuccessorText(
     String story,
     long epochSeconds,
     Map<Section, String> texts,
     Map<String, String> fields,
     List<Span> spans,
-    List<AccessRecord> access) {
+    List<AccessRecord> access,
+    boolean isEmbargoHalfTyped) {
   private static final Set<String> FIELDS =
       Set.of("slug", "byline", "dateline", "urgency", "embargo");
   private static final int EDIT_CHARACTERS = 500_000;
@@ -49,7 +52,8 @@ record SuccessorText(
   private static final int MAX_STEM_LENGTH = 116;
   private static final long FIRST_NUMBER = 1_000_000_000;
 
-  /// @param embargoes those in force in all the stories that the successor closes
+  /// @param embargoes those in force in all the stories that the successor closes, and
+  ///   [Embargoes#HALF_TYPED] if one is unfinished
   static SuccessorText of(
       String id,
       History history,
@@ -81,7 +85,15 @@ record SuccessorText(
         texts,
         fields,
         FormattedText.keeping(story, keptSteps).spans(),
-        access);
+        access,
+        embargoes.contains(Embargoes.HALF_TYPED)
+            && !stopsReleases(fields.getOrDefault("embargo", "")));
+  }
+
+  private static boolean stopsReleases(String embargo) {
+    var author = new Author(AccessPolicy.ARCHIVE_USER, 1);
+    return Embargoes.isUnfinishedAmong(
+        List.of(new Edit.Field(author, 0, null, Embargoes.FIELD, embargo)));
   }
 
   /// An embargo that is not a time still stops a sign-off, so it counts for more than none.
@@ -114,6 +126,7 @@ record SuccessorText(
         spelled.append(
             " %s %s %s %s".formatted(it.from(), it.to(), it.style(), Shards.hash(it.value()))));
     access.forEach(it -> spelled.append(' ').append(it.id()));
+    spelled.append(isEmbargoHalfTyped ? Embargoes.HALF_TYPED : "");
     return new Author(AccessPolicy.ARCHIVE_USER, Shards.hash(spelled.toString()));
   }
 
@@ -143,6 +156,9 @@ record SuccessorText(
     edits.add(draft.setField(author, "slug", "", epochSeconds));
     // The embargo comes before the words that it holds back.
     fields.forEach((name, value) -> edits.add(draft.setField(author, name, value, epochSeconds)));
+    if (isEmbargoHalfTyped) {
+      edits.add(draft.setField(author, Embargoes.FIELD, Embargoes.HALF_TYPED, epochSeconds));
+    }
     // The old story's open cards stay behind, so the editor opens one card for the whole text.
     String alert =
         "{\"alert\":\"successor\",\"of\":\"%s\",\"at\":%s}".formatted(story, 1000 * epochSeconds);
@@ -167,12 +183,13 @@ record SuccessorText(
     var lists = new ArrayList<AccessList>();
     var standIns = new TreeMap<Long, Map<String, AccessLevel>>();
     for (AccessRecord record : access) {
-      for (AccessList list : record.lists()) {
-        if (record.standsFor() == 0) {
-          lists.add(list);
-        } else {
-          standIns.computeIfAbsent(record.standsFor(), _ -> new TreeMap<>()).putAll(list.users());
-        }
+      record.bindingLists().stream()
+          .filter(it -> record.standsFor() == 0 || !lists.contains(it))
+          .forEach(lists::add);
+      if (record.standsFor() != 0) {
+        standIns
+            .computeIfAbsent(record.standsFor(), _ -> new TreeMap<>())
+            .putAll(record.lists().getFirst().users());
       }
     }
     standIns.values().forEach(users -> lists.add(new AccessList(users, Map.of())));

@@ -8,6 +8,7 @@ import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.replica.SnapshotPages;
 import org.quillhouse.sync.node.storage.PackedStories;
+import org.quillhouse.sync.node.storage.ShardDigests;
 import org.quillhouse.sync.protocol.PackedStory;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.codec.Batch;
@@ -39,9 +40,11 @@ final class StoryOnDisk {
 
   /// Its bytes as they are, for which nodes answer 503.
   static List<Disk.Change> entriesOfDamaged(BackupEntry story, Shards shards) {
-    // Any digest will do but 0, which would mean that there is no such story.
+
     return PackedStories.changes(
-        shards, new PackedStory(story.story(), 1, story.time(), story.markedDamaged().batches()));
+        shards,
+        new PackedStory(
+            story.story(), ShardDigests.OF_DAMAGED, story.time(), story.markedDamaged().batches()));
   }
 
   /// Whether a whole story can be restored.

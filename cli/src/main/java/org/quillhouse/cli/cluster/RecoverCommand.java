@@ -119,6 +119,7 @@ final class RecoverCommand implements Callable<Integer> {
         awaitWire(nodes, progress);
         nameLostSuccessors(lost, nodes, progress);
         progress.say("Repeat any revocation or archiving that only the lost disks may have had.");
+        progress.say("Repeat `customer set` for any customer that `customer list` now lacks.");
       }
       if (lost.size() < stranded.size()) {
         throw new SetupException(

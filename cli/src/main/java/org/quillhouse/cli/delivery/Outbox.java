@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.TreeSet;
 import org.quillhouse.node.signoff.FeedRoutes.Push;
+import org.quillhouse.node.signoff.item.SignOffKind;
 
 /// What one customer is owed, and which of it is to be tried next. Each item's revisions go one at
 /// a time and in order, and no item waits long for another. A hold or a kill goes first, but its
@@ -41,6 +42,7 @@ final class Outbox {
     long dueMillis;
     int failures;
     int refusals;
+    int timeouts;
     long takenAtLastFailure;
 
     /// Whether its last failure was the customer's as a whole.
@@ -52,6 +54,12 @@ final class Outbox {
     Item(long nowMillis) {
       owedSinceMillis = nowMillis;
       dueMillis = nowMillis;
+    }
+
+    /// Words that time out look like a customer that is down, so only a hold passes those.
+    boolean givesWay() {
+      boolean isHeld = revisions.getLast().kind() == SignOffKind.HOLD;
+      return Math.max(refusals, isHeld ? timeouts : 0) >= REFUSALS_BEFORE_GIVING_WAY;
     }
 
     boolean endsWithWords() {
@@ -111,9 +119,7 @@ final class Outbox {
         nextRetryMillis = nowMillis + pauseMillisAfter(item.failures) / 2;
       }
     });
-    return next.map(it ->
-        new Attempt(
-            it.revisions.getFirst(), it.refusals >= REFUSALS_BEFORE_GIVING_WAY, it.listedMillis));
+    return next.map(it -> new Attempt(it.revisions.getFirst(), it.givesWay(), it.listedMillis));
   }
 
   void end(Push push, Outcome outcome, long nowMillis) {
@@ -134,6 +140,7 @@ final class Outbox {
         boolean tookOthers = item.failures > 0 && taken > item.takenAtLastFailure;
         item.awaitsCustomer = it.fault() != Outcome.Fault.REFUSED && !tookOthers;
         item.refusals += item.awaitsCustomer ? 0 : 1;
+        item.timeouts += it.fault() == Outcome.Fault.TIMED_OUT ? 1 : 0;
         item.takenAtLastFailure = taken;
         long askedMillis = Math.min(it.retryAfterMillis(), LONGEST_RETRY_MILLIS);
         item.dueMillis = nowMillis + Math.max(askedMillis, pauseMillisAfter(++item.failures));
@@ -156,6 +163,7 @@ final class Outbox {
     item.failures = 0;
     item.isTried = false;
     item.refusals = 0;
+    item.timeouts = 0;
     item.awaitsCustomer = false;
     if (item.revisions.isEmpty()) {
       byUri.remove(push.uri());

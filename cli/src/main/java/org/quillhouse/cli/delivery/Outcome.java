@@ -17,6 +17,9 @@ sealed interface Outcome {
   enum Fault {
     /// No answer came. Another deliverer might get one.
     UNREACHED,
+    /// Its gateway had the post, and got no answer to it. The item may be the cause.
+    TIMED_OUT,
+
     /// The customer takes nothing just now.
     BUSY,
     /// The customer may never take this item.

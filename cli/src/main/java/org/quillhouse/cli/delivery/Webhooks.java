@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Base64;
-import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
@@ -46,8 +45,6 @@ final class Webhooks {
   private static final long MOST_BUFFERED_BYTES = 8 << 20;
 
   private static final long SLOWEST_BYTES_A_MILLI = 32;
-
-  private static final Set<Integer> BUSY = Set.of(429, 502, 503, 504);
 
   private final InstantSource clock;
   private final CloseableHttpClient http =
@@ -139,7 +136,11 @@ final class Webhooks {
     }
     Header retryAfter = answer.getFirstHeader("Retry-After");
     return new Outcome.Failed(
-        BUSY.contains(status) ? Outcome.Fault.BUSY : Outcome.Fault.REFUSED,
+        switch (status) {
+          case 429, 502, 503 -> Outcome.Fault.BUSY;
+          case 504 -> Outcome.Fault.TIMED_OUT;
+          default -> Outcome.Fault.REFUSED;
+        },
         "it answered " + status,
         retryAfter == null ? 0 : millisIn(retryAfter.getValue()));
   }

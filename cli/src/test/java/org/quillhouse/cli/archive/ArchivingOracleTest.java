@@ -251,6 +251,19 @@ final class ArchivingOracleTest {
   }
 
   @Test
+  void aHalfTypedEmbargoStopsTheSuccessorsReleasesToo() throws Exception {
+    type();
+    var eve = new Author("eve", 1);
+    cluster.story(ORIGIN).apply(new Edit.Field(eve, 0, null, "embargo", "2999-01-01T00:00:00Z"));
+    cluster.story(ORIGIN).apply(new Edit.Field(eve, 1, null, "embargo", Embargoes.HALF_TYPED));
+
+    List<Edit.Field> changes = cluster.story(archive(() -> {}, false)).fieldChanges();
+
+    assertThat(Embargoes.standingAmong(changes)).isEqualTo("2999-01-01T00:00:00Z");
+    assertThat(Embargoes.isUnfinishedAmong(changes)).isTrue();
+  }
+
+  @Test
   void allWhoStandInForOneLostListMayWriteInTheSuccessor() throws Exception {
     type();
     cluster.story(ORIGIN).apply(AccessRecord.standIn(1, "ana", 0, 9).asEdit());

@@ -7,8 +7,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.quillhouse.node.http.ClockCheck;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
@@ -17,9 +15,7 @@ import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.net.peer.GossipMap;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Member;
-import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.access.UserAction;
-import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.feature.ClusterView;
 
@@ -84,22 +80,7 @@ public record AdminWriteQuorum(CoreLoop core, ClusterView node, GossipMap orders
     return unconfirmed;
   }
 
-  /// The shards in which two homes may still be working on, unaware of an order. A shard's last
-  /// former home counts too, since the move may be unfinished.
-  ///
-  /// @param unconfirmed from [#save]
-  public Set<Integer> shardsLeftTo(List<String> unconfirmed)
-      throws InterruptedException, CoreBusyException {
-    return core.ask(node::shards).stream()
-        .map(ShardStatus::placement)
-        .filter(it ->
-            Stream.of(it.names(), it.namesBefore())
-                .anyMatch(homes -> homes.stream().filter(unconfirmed::contains).count() >= 2))
-        .map(Placement::shard)
-        .collect(Collectors.toSet());
-  }
-
-  /// What to tell an admin if [#shardsLeftTo] has any.
+  /// What to tell an admin if there are [UnawareShards].
   public static String notEverywhere(Collection<String> unconfirmed) {
     return IN_FORCE
         + ", but two homes of a shard may be working on without it. Repeat it once more of these nodes are back or retired: "

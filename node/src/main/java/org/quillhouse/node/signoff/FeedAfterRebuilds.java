@@ -15,6 +15,7 @@ import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.orders.Rebuilds;
+import org.quillhouse.node.signoff.customer.Customers;
 import org.quillhouse.node.signoff.feed.Feed;
 import org.quillhouse.node.signoff.feed.FeedCursor;
 import org.quillhouse.node.signoff.feed.FeedRepair;
@@ -60,6 +61,7 @@ public final class FeedAfterRebuilds {
   private final ClusterListing listing;
   private final ReturnedDisk returnedDisk;
   private final Rebuilds rebuilds;
+  private final Customers customers;
   private Current current;
 
   public FeedAfterRebuilds(
@@ -70,7 +72,9 @@ public final class FeedAfterRebuilds {
       WriteQuota quota,
       HeapBudget heapBudget,
       NodeClient others,
-      Rebuilds rebuilds) {
+      Rebuilds rebuilds,
+      Customers customers) {
+    this.customers = customers;
     this.core = core;
     this.node = node;
     this.rebuilds = rebuilds;
@@ -146,6 +150,13 @@ public final class FeedAfterRebuilds {
       return true;
     });
     Set<String> leftOut = repair.run(patient::readOrGiveUp);
+    if (!rebuilds.isFeedRepairedAfter(store.lastLossOf(Customers.STORED_AS).rebuild())
+        && patient.readOrGiveUp(Customers.STORED_AS).isPresent()) {
+      patient.retry(() -> {
+        customers.noteIfLost();
+        return true;
+      });
+    }
     patient.retry(() -> {
       rebuilds.noteFeedRepairedAfter(rebuild, leftOut);
       return true;

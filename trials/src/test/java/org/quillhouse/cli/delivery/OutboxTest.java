@@ -12,7 +12,6 @@ import org.quillhouse.node.delivery.DeliveryProgress.Checkpoint;
 import org.quillhouse.node.signoff.FeedRoutes.Push;
 import org.quillhouse.node.signoff.customer.FeedPlace;
 import org.quillhouse.node.signoff.item.SignOffKind;
-import org.quillhouse.trials.KnownBug;
 
 class OutboxTest {
   private final Outbox outbox = new Outbox();
@@ -74,13 +73,12 @@ class OutboxTest {
   }
 
   @Test
-  @KnownBug("attempts that let the hold pass")
   void wordsThatAlwaysGet504GiveWayToTheirHoldThoughNothingElseIsSent() {
     owe("results", 2, SignOffKind.UPDATE);
     owe("results", 3, SignOffKind.HOLD);
 
     assertThat(
-            Stream.generate(() -> attempt(new Outcome.Failed(Outcome.Fault.BUSY, "504", 0)))
+            Stream.generate(() -> attempt(new Outcome.Failed(Outcome.Fault.TIMED_OUT, "504", 0)))
                 .limit(100))
         .as("attempts that let the hold pass")
         .anyMatch(Outbox.Attempt::givesWay);

@@ -49,6 +49,25 @@ class SilentFormerHomeTest {
     }
   }
 
+  @Test
+  void anOrderSucceedsWithoutOneHomeAndAFormerHomeWhoseMoveIsComplete() throws Exception {
+    try (var cluster =
+        LocalCluster.brief(4).initOptions("--shards", "16", "--replace-after", "3").init()) {
+      cluster.nodes().forEach(cluster::start);
+      for (Node node : cluster.nodes()) {
+        ProcessWaits.until(node.name() + " to join", () -> hasJoined(cluster, node));
+      }
+      cluster.kill(cluster.node("n4"));
+      ProcessWaits.until(
+          "n1 to hold all of r1", () -> fitShards(cluster, cluster.node("n1")) == 16);
+      cluster.kill(cluster.node("n2"));
+
+      cluster.token("eve", "editor");
+      assertThat(Launcher.run("revoke", "eve", "--dir", cluster.dir().toString()).orThrow())
+          .contains("when they are back", "n2", "n4");
+    }
+  }
+
   private static Launcher.Result recover(LocalCluster cluster, String... arguments) {
     var start = Stream.of("cluster", "recover", "--dir", cluster.dir().toString());
     return Launcher.run(Stream.concat(start, Stream.of(arguments)).toArray(String[]::new));

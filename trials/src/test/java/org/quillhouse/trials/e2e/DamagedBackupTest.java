@@ -17,6 +17,7 @@ import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
+import tools.jackson.databind.JsonNode;
 
 /// A backup whose checksum is right has stories that do not decode, as a bug in a node would leave
 /// it.
@@ -103,6 +104,100 @@ final class DamagedBackupTest {
       assertThat(restored.stderr())
           .contains("damaged in the backup: " + Customers.STORED_AS + ", _signoffs@toll.");
     }
+  }
+
+  @Test
+  void aRestrictedStoryThatIsGivenUpStaysRestricted() throws IOException {
+    Path file = dir.resolve("desk.backup");
+    List<String> stories = List.of("secret", "listless");
+    try (var old = small().start();
+        var desk = new SignOffFixture(old, dir)) {
+      var eve = new ApiUser(old, old.node("n1"), old.token("eve", "editor"));
+
+      for (String story : stories) {
+        eve.share(story, "{'users':{'eve':'manage'}}");
+        desk.write(story, "It is Vera.", Map.of());
+      }
+      ApiUser.command(old, "backup", file.toString());
+    }
+    damage(file, "secret", "listless", AccessRecord.copiesOf("listless"));
+
+    try (var fresh = startedFrom(file)) {
+      Node node = fresh.node("n2");
+      var root = new ApiUser(fresh, node, fresh.token("root", "admin"));
+      var eve = new ApiUser(fresh, node, fresh.token("eve", "editor"));
+      var otto = new ApiUser(fresh, node, fresh.token("otto", "reporter"));
+      assertThat(ApiUser.command(fresh, "cluster", "recover")).contains("Rebuilt");
+
+      for (String story : stories) {
+        root.json("PUT", "/stories/" + story + "/text", "She has fled.");
+        for (String part : List.of("text", "access", "sign-offs")) {
+          assertThat(otto.status("/stories/" + story + "/" + part))
+              .as(story + "/" + part)
+              .isEqualTo(404);
+        }
+      }
+      assertThat(eve.status("/stories/secret/text")).isEqualTo(200);
+
+      try (var _ = new SignOffFixture(fresh, dir)) {
+        Eventually.eventually(() ->
+            assertThat(stories)
+                .map(it -> root.send("GET", "/stories/" + it + "/text", "").body())
+                .allMatch(it -> it.contains("It is Vera.")));
+      }
+      root.share("listless", "{'users':{'otto':'read'}}");
+      assertThat(otto.status("/stories/listless/text")).isEqualTo(200);
+      assertThat(otto.status("/stories/listless/sign-offs")).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void customersWhoseRecordsAreGivenUpGetOnlyHoldsAndKillsUntilTheyAreSetAgain()
+      throws IOException {
+    Path file = dir.resolve("desk.backup");
+    String toll;
+    String libel;
+    try (var old = small().start()) {
+      var eve = new ApiUser(old, old.node("n1"), old.token("eve", "editor"));
+      ApiUser.command(old, "customer", "set", "herald", "--desk", "sport");
+      eve.json("PUT", "/stories/toll/text", "Forty dead.");
+      eve.json("PUT", "/stories/libel/text", "He lied.");
+      toll = eve.sign("toll", "release", null);
+      libel = eve.sign("libel", "release", null);
+      ApiUser.command(old, "backup", file.toString());
+    }
+    damage(file, Customers.STORED_AS);
+
+    Path next = dir.resolve("next.backup");
+    try (var fresh = startedFrom(file)) {
+      Node node = fresh.node("n2");
+      var herald = new ApiUser(fresh, node, fresh.token("herald", "wire"));
+      var times = new ApiUser(fresh, node, fresh.token("times", "wire"));
+      assertThat(ApiUser.command(fresh, "cluster", "recover")).contains("Rebuilt");
+      ApiUser.command(fresh, "backup", next.toString());
+      String kill =
+          new ApiUser(fresh, node, fresh.token("eve", "editor")).sign("libel", "kill", libel);
+
+      JsonNode page = times.json("/wire");
+      assertThat(page.get("items").findValuesAsString("id")).containsExactly(kill);
+      ApiUser.command(fresh, "customer", "set", "times");
+      assertThat(
+              times.json("/wire?cursor=" + page.get("cursor").asString()).findValuesAsString("id"))
+          .contains(toll);
+      assertThat(herald.json("/wire").get("items").findValuesAsString("id")).containsExactly(kill);
+    }
+    try (var again = startedFrom(next)) {
+      var herald = new ApiUser(again, again.node("n1"), again.token("herald", "wire"));
+      assertThat(herald.json("/wire").get("items")).isEmpty();
+    }
+  }
+
+  private static LocalCluster startedFrom(Path backup) {
+    LocalCluster cluster = small().init();
+    cluster.restore(backup);
+    cluster.nodes().forEach(cluster::start);
+    cluster.awaitReady();
+    return cluster;
   }
 
   /// Overwrites the form of each story's first batch, which follows its id and two numbers.

@@ -19,7 +19,8 @@ import tools.jackson.databind.json.JsonMapper;
 @Timeout(300)
 class RestoredRestrictionTest {
   @Test
-  void aSuccessorsSignOffsStayClosedAndTheAuditBlamesNobodyForALostList(@TempDir Path dir) {
+  void aSuccessorsSignOffsStayClosedAndTheAuditBlamesNobodyForALostList(@TempDir Path dir)
+      throws IOException {
     Path backup = dir.resolve("backup");
     String successor;
     try (var old = small().in(dir.resolve("old")).start();
@@ -38,7 +39,9 @@ class RestoredRestrictionTest {
     }
 
     try (var restored = small().init()) {
-      restored.restore(backup).orThrow();
+      restored
+          .restore(backup, "--receipt-keys=" + Files.createFile(dir.resolve("no.keys")))
+          .orThrow();
       restored.nodes().forEach(restored::start);
       restored.awaitReady();
       ApiUser ana = editor(restored, "ana");

@@ -66,6 +66,24 @@ class MedianClockTest {
     assertThat(lagAsARequestFindsIt(cluster, server)).isBetween(0L, 20L);
   }
 
+  @Test
+  void aNodeWhoseFellowsAreOutOfReachAsksAnotherRackAndNotItsOwn() {
+    var cluster = new UncheckedCluster(12, 64 << 20);
+    cluster.pass(5_000);
+    Server server = cluster.servers.getFirst();
+    cluster.servers.subList(0, 11).stream()
+        .filter(it -> !it.member.rack().equals(server.member.rack()))
+        .forEach(cluster::cutOff);
+    cluster.pass(10_000);
+
+    for (int turn = 0; turn < 10; turn++) {
+      long askedMillis = server.process().nowMillis();
+      server.node.checkClocks();
+      cluster.pass(30);
+      assertThat(server.node.clusterTime().isReadSince(askedMillis)).isTrue();
+    }
+  }
+
   private static UncheckedCluster sixWithHalfOutOfReach() {
     var cluster = new UncheckedCluster(6, 64 << 20);
     cluster.pass(5_000);

@@ -29,6 +29,7 @@ import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.history.History;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 import org.quillhouse.trials.simulator.world.SimHost;
@@ -136,6 +137,112 @@ class RemovedUserTest {
     assertThat(access.hasStandIns()).isEqualTo(!hasKeys);
     assertThat(access.levelOf(new Authenticator.Pass(returner, UserRole.EDITOR, 0)))
         .isEqualTo(AccessLevel.WRITE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ana", "rui"})
+  void withoutReceiptKeysSomebodyWhomTheLostListLetReadCannotWrite(String first) {
+    Laptop ana = laptopThatWrote("ana", "Sources say");
+    Laptop rui = laptopThatWrote("rui", "");
+    List<byte[]> backup = cluster.savedBatches(STORY);
+    share(Map.of("ana", AccessLevel.MANAGE, "rui", AccessLevel.READ));
+    ana.open(STORY).insert(0, "§");
+    restore(backup, false, ana, rui);
+    rui.open(STORY).insert(12, " not");
+
+    connect(first.equals("ana") ? ana : rui);
+    connect(first.equals("ana") ? rui : ana);
+
+    assertThat(savedText()).isEqualTo("§Sources say");
+    assertThat(savedLevelOf("rui")).isEqualTo(AccessLevel.READ);
+    assertThat(savedLevelOf("ana")).isEqualTo(AccessLevel.WRITE);
+  }
+
+  @Test
+  void norByMakingUpALaterList() {
+    Laptop ana = laptopThatWrote("ana", "Sources say");
+    Laptop rui = laptopThatWrote("rui", "");
+    List<byte[]> backup = cluster.savedBatches(STORY);
+    share(Map.of("ana", AccessLevel.MANAGE, "rui", AccessLevel.READ));
+    var list = new AccessList(Map.of("rui", AccessLevel.WRITE), Map.of());
+    AccessRecord madeUp = savedAccess().next(7, "ana", 0, List.of(list));
+    restore(backup, false, ana, rui);
+    rui.open(STORY).replica().apply(madeUp.asEdit());
+
+    connect(ana);
+    connect(rui);
+
+    assertThat(savedLevelOf("rui")).isLessThan(AccessLevel.WRITE);
+    assertThat(savedLevelOf("ana")).isEqualTo(AccessLevel.WRITE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ana", "ben"})
+  void andARemovalCountsHoweverManyChangesWereLost(String first) {
+    Laptop ben = laptopThatWrote("ben", "Sources say");
+    Replica his = ben.open(STORY).replica();
+    List<byte[]> backup = cluster.savedBatches(STORY);
+    IntStream.range(0, 40).forEach(_ -> share(Map.of("ben", AccessLevel.WRITE)));
+    ben.machine.offline();
+    share(Map.of("ana", AccessLevel.WRITE));
+    Laptop ana = laptopThatWrote("ana", "§");
+    restore(backup, false, ana);
+
+    connect(first.equals("ana") ? ana : ben);
+    connect(first.equals("ana") ? ben : ana);
+
+    assertThat(savedText()).isEqualTo("§Sources say");
+    assertThat(his.text()).doesNotContain("§");
+    assertThat(savedLevelOf("ben")).isEqualTo(AccessLevel.NONE);
+  }
+
+  @Test
+  void oneWhoWasAddedAndRemovedSinceTheBackupReturnsHisWordsButReadsNoNewOnes() {
+    laptopThatWrote("ana", "Sources say").machine.offline();
+    share(Map.of("ana", AccessLevel.MANAGE, "carl", AccessLevel.WRITE));
+    List<byte[]> backup = cluster.savedBatches(STORY);
+    share(Map.of("ana", AccessLevel.MANAGE, "ben", AccessLevel.WRITE));
+    Laptop ben = laptopThatWrote("ben", "Two ");
+    Replica his = ben.open(STORY).replica();
+    ben.machine.offline();
+    share(Map.of("ana", AccessLevel.MANAGE));
+    restore(backup, true);
+    write("ana", "").insert(11, "§");
+    cluster.pass(1_000);
+
+    connect(ben);
+
+    assertThat(his.text()).doesNotContain("§");
+    assertThat(savedText()).isEqualTo("Two Sources say§");
+    assertThat(Stream.of("ana", "ben", "carl").map(this::savedLevelOf))
+        .containsExactly(AccessLevel.MANAGE, AccessLevel.NONE, AccessLevel.NONE);
+  }
+
+  @Test
+  void aMadeUpListLocksNobodyOutOfARebuiltCluster() {
+    Laptop mallory = laptopThatWrote("mallory", "Sources say");
+    mallory.machine.offline();
+    cluster.servers.forEach(it -> it.node.onRebuild());
+
+    assertThat(levelOfAnaAfterAListMadeUpBy(mallory)).isEqualTo(AccessLevel.WRITE);
+  }
+
+  @Test
+  @KnownBug("what a colleague may do")
+  void norOutOfARestoredOne() {
+    Laptop mallory = laptopThatWrote("mallory", "Sources say");
+    restore(cluster.savedBatches(STORY), true, mallory);
+
+    assertThat(levelOfAnaAfterAListMadeUpBy(mallory))
+        .as("what a colleague may do")
+        .isEqualTo(AccessLevel.WRITE);
+  }
+
+  private AccessLevel levelOfAnaAfterAListMadeUpBy(Laptop mallory) {
+    var list = new AccessList(Map.of("mallory", AccessLevel.WRITE), Map.of());
+    mallory.open(STORY).replica().apply(StoryAccess.OPEN.next(7, "ana", 0, List.of(list)).asEdit());
+    connect(mallory);
+    return savedLevelOf("ana");
   }
 
   @Test
@@ -369,15 +476,57 @@ class RemovedUserTest {
     return story;
   }
 
+  private Laptop laptopThatWrote(String user, String text) {
+    Laptop laptop = cluster.laptop(user, cluster.servers.getFirst(), true);
+    OpenStory story = laptop.open(STORY);
+    if (!text.isEmpty()) {
+      story.insert(0, text);
+    }
+    cluster.pass(1_000);
+    return laptop;
+  }
+
+  private void share(Map<String, AccessLevel> users) {
+    assertThat(shareThrough(cluster.servers.getFirst().node, users)).isTrue();
+    cluster.pass(1_000);
+  }
+
+  private void restore(List<byte[]> backup, boolean hasKeys, Laptop... toDisconnect) {
+    cluster.pass(1_000);
+    Stream.of(toDisconnect).forEach(it -> it.machine.offline());
+    cluster.restore(STORY, backup, hasKeys);
+    cluster.pass(3_000);
+  }
+
+  private void connect(Laptop laptop) {
+    laptop.machine.online();
+    cluster.pass(15_000);
+  }
+
+  private String savedText() {
+    return TextSnapshot.of(History.of(cluster.savedBatches(STORY))).text();
+  }
+
+  private StoryAccess savedAccess() {
+    return StoryAccess.in(STORY, History.of(cluster.savedBatches(STORY)));
+  }
+
+  private AccessLevel savedLevelOf(String user) {
+    return savedAccess().levelOf(new Authenticator.Pass(user, UserRole.EDITOR, 0));
+  }
+
   /// Says whether that was saved, and returns in that very millisecond.
   private boolean restrictTo(String... users) {
     return restrictThrough(cluster.servers.get(cluster.random.nextInt(6)).node, users);
   }
 
   private boolean restrictThrough(Node node, String... users) {
-    var list =
-        new AccessList(
-            Stream.of(users).collect(Collectors.toMap(it -> it, _ -> AccessLevel.WRITE)), Map.of());
+    return shareThrough(
+        node, Stream.of(users).collect(Collectors.toMap(it -> it, _ -> AccessLevel.WRITE)));
+  }
+
+  private boolean shareThrough(Node node, Map<String, AccessLevel> users) {
+    var list = new AccessList(users, Map.of());
     var answers = new ArrayList<Boolean>();
     node.reads()
         .readAccess(

@@ -12,8 +12,13 @@ import org.quillhouse.node.signoff.item.SignOffs;
 /// @param isConfirmed whether they have every change that was acknowledged before they were asked
 ///   for. Otherwise they are the last that this node has stored.
 /// @param lostAt when a restore or a rebuild may last have taken changes from them
+/// @param lacksSome whether a user with no record may have had one
 public record CustomerRecords(
-    SortedMap<String, Customer> byName, boolean isConfirmed, Instant lostAt) {
+    SortedMap<String, Customer> byName, boolean isConfirmed, Instant lostAt, boolean lacksSome) {
+  public CustomerRecords(SortedMap<String, Customer> byName, boolean isConfirmed, Instant lostAt) {
+    this(byName, isConfirmed, lostAt, false);
+  }
+
   public Readership.Rule ruleFor(String user) {
     return new Readership.Rule() {
       @Override
@@ -39,6 +44,11 @@ public record CustomerRecords(
   /// Records that may be old give only holds and kills, and leave nothing out.
   public Readership.Share shareOf(String user, Entitlement entitlement) {
     Customer customer = byName.get(user);
+    if (customer == null && lacksSome) {
+      return entitlement.signOff().kind().hasWords()
+          ? Readership.Share.DELAYED
+          : Readership.Share.GIVEN;
+    }
     // A node that has stored no records cannot tell who has none.
     boolean isIncluded =
         customer == null

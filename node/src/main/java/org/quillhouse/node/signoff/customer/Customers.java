@@ -31,10 +31,13 @@ import org.quillhouse.node.topics.MediaTopics;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.ledger.Ledger;
 import org.quillhouse.sync.node.access.UserAction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /// The customers' records, and the agency's name as its items give it. For any thread but the
 /// core's.
 public final class Customers {
+  private static final Logger LOG = LoggerFactory.getLogger(Customers.class);
   private static final String LEDGER = "customers";
 
   /// The internal story that has the records.
@@ -42,12 +45,16 @@ public final class Customers {
 
   private static final int SECRET_BYTES = 32;
 
-  /// One of the two is set.
+  /// One of the two is set, or neither if all earlier entries were lost.
   private record Entry(@Nullable Customer customer, @Nullable String provider) {}
 
   /// @param tags change whenever a customer's terms or secret do, and never come back
   private record Records(
-      SortedMap<String, Customer> byName, Map<String, String> tags, String provider) {
+      SortedMap<String, Customer> byName,
+      Map<String, String> tags,
+      String provider,
+      boolean isEmpty,
+      boolean wereLost) {
     Tagged tagged(String name) {
       return new Tagged(
           Objects.requireNonNull(byName.get(name)), Objects.requireNonNull(tags.get(name)));
@@ -113,7 +120,8 @@ public final class Customers {
     return new CustomerRecords(
         records.byName,
         read.isPresent() || (records.byName.isEmpty() && !isBehind && !areAnnounced),
-        rebuilds.lastLoss().at());
+        rebuilds.lastLoss().at(),
+        records.wereLost);
   }
 
   List<String> namesWithOpenPurchases() throws InterruptedException, CoreBusyException {
@@ -122,6 +130,18 @@ public final class Customers {
             .filter(it -> it.customer.earlier().stream().anyMatch(Customer.Past::isOpen))
             .map(it -> it.customer.terms().name())
             .toList();
+  }
+
+  /// Records it if a rebuild has left no records where there were some. From then on, a user with
+  /// no record may be one whose record was lost.
+  public void noteIfLost() throws InterruptedException, CoreBusyException {
+    if (rebuilds.latest() != Rebuilds.NONE
+        && ledger.isAnnounced()
+        && ledger.readFrom(statements).isEmpty) {
+      String note = Json.MAPPER.writeValueAsString(new Entry(null, null));
+      ledger.change(it -> Optional.of(note).filter(_ -> it.isEmpty));
+      LOG.error("The customers' records are lost. Each gets no words until its `customer set`");
+    }
   }
 
   /// How many have a URL, as last read.
@@ -146,6 +166,7 @@ public final class Customers {
     CustomerRecords records = current(inReach);
     if (records.byName().containsKey(user)
         || !records.isConfirmed()
+        || records.lacksSome()
         || unrecorded.hasMarked(user)) {
       return records;
     }
@@ -182,6 +203,7 @@ public final class Customers {
   public Tagged set(
       Customer.Terms terms, boolean hasNewSecret, FeedPlace present, Consumer<String> check)
       throws InterruptedException, CoreBusyException {
+    noteIfLost();
     if (ledger.readFrom(statements).byName.isEmpty()) {
       unrecorded.announceRecords();
     }
@@ -235,6 +257,7 @@ public final class Customers {
 
   public void setProvider(String name, Runnable check)
       throws InterruptedException, CoreBusyException {
+    noteIfLost();
     ledger.change(it -> {
       if (it.provider.equals(name)) {
         return Optional.empty();
@@ -263,9 +286,11 @@ public final class Customers {
   private static Records recordsIn(List<String> entries) {
     var byName = new TreeMap<String, Customer>();
     String provider = "";
+    boolean wereLost = false;
     var tags = new HashMap<String, String>();
     for (int place = 0; place < entries.size(); place++) {
       Entry entry = Json.MAPPER.readValue(entries.get(place), Entry.class);
+      wereLost |= entry.customer == null && entry.provider == null;
       provider = Objects.requireNonNullElse(entry.provider, provider);
       if (entry.customer != null) {
         Customer next = entry.customer;
@@ -277,6 +302,6 @@ public final class Customers {
         }
       }
     }
-    return new Records(byName, tags, provider);
+    return new Records(byName, tags, provider, entries.isEmpty(), wereLost);
   }
 }

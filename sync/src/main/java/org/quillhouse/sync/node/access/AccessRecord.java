@@ -34,6 +34,12 @@ public record AccessRecord(
   /// each slewed by a twelfth, as chrony may.
   public static final int IN_FORCE_MILLIS = LEASE_MILLIS + 400;
 
+  /// Shuts everybody but admins out of a story whose list could not be read. Every home that gives
+  /// one up makes this same record.
+  public static final AccessRecord FOR_UNREADABLE_LIST =
+      new AccessRecord(
+          1, Names.ACCESS_USER, 0, List.of(), 0, List.of(new AccessList(Map.of(), Map.of())));
+
   /// Tries at one request make records whose ids differ only in these last bits.
   private static final long TRY_BITS = 0xffff;
 
@@ -53,6 +59,19 @@ public record AccessRecord(
   public static AccessRecord standIn(long id, String user, long epochMillis, long lost) {
     var list = new AccessList(Map.of(user, AccessLevel.WRITE), Map.of());
     return new AccessRecord(id, user, epochMillis, List.of(), lost, List.of(list));
+  }
+
+  /// This stand-in, with the lists of the lost record after its own.
+  ///
+  /// @param earlier the other lost records that have been replaced
+  public AccessRecord quoting(AccessRecord lost, List<Long> earlier) {
+    List<AccessList> all = Stream.concat(lists.stream(), lost.bindingLists().stream()).toList();
+    return new AccessRecord(id, by, epochMillis, earlier, standsFor, all);
+  }
+
+  /// The lists that bind every user: all but a stand-in's own.
+  public List<AccessList> bindingLists() {
+    return standsFor == 0 ? lists : lists.stream().skip(1).toList();
   }
 
   /// The internal story that has copies of a story's records.

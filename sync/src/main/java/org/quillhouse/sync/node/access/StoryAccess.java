@@ -3,10 +3,14 @@ package org.quillhouse.sync.node.access;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.quillhouse.sync.Names;
 import org.quillhouse.sync.PrivateIds;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.env.Authenticator;
@@ -19,8 +23,8 @@ import org.quillhouse.text.history.History;
 /// unless it has one of the [PrivateIds].
 ///
 /// The stand-ins for one lost record count as one, which admits all their users and any laptop that
-/// has the lost record. They may write, to return their words, and never manage. The stand-ins end
-/// when that record is back.
+/// has the lost record. Nobody gets more than `write`, or than any of those laptops said that it
+/// gave them. The stand-ins end when that record is back.
 public final class StoryAccess {
   public static final StoryAccess OPEN = new StoryAccess(Optional.empty(), List.of());
 
@@ -86,6 +90,27 @@ public final class StoryAccess {
     return new AccessRecord(id, by, epochMillis, replaces, 0, lists);
   }
 
+  /// A record that gives nobody more than now, whatever replaces those that stand. Empty if one
+  /// stands already, or only stand-ins do.
+  ///
+  /// @param users among whom a private story's owner is looked for
+  public Optional<AccessRecord> keeper(long id, long epochMillis, Stream<String> users) {
+    var lists = new LinkedHashSet<AccessList>();
+    standing.stream().filter(it -> it.standsFor() == 0).forEach(it -> lists.addAll(it.lists()));
+    ownerTag.ifPresent(tag ->
+        lists.add(
+            new AccessList(
+                users
+                    .distinct()
+                    .filter(it -> PrivateIds.ownerTagOf(it).equals(tag))
+                    .collect(Collectors.toMap(it -> it, _ -> AccessLevel.MANAGE)),
+                Map.of())));
+    return lists.isEmpty() || standing.stream().anyMatch(it -> it.by().equals(Names.ACCESS_USER))
+        ? Optional.empty()
+        : Optional.of(
+            new AccessRecord(id, Names.ACCESS_USER, epochMillis, List.of(), 0, List.copyOf(lists)));
+  }
+
   /// Whether the record with this id is neither here nor replaced.
   public boolean lacks(long id) {
     return !accountedFor.contains(id);
@@ -118,9 +143,25 @@ public final class StoryAccess {
         .flatMap(it ->
             it.standsFor() != 0
                     && (held.contains(it.standsFor()) || hasStandIn(it.standsFor(), pass.user()))
-                ? Stream.of(AccessLevel.WRITE)
-                : it.lists().stream().map(list -> list.levelOf(pass)))
+                ? Stream.concat(Stream.of(AccessLevel.WRITE), levelsOf(pass, it.bindingLists()))
+                : levelsOf(pass, it.lists()))
         .min(Comparator.naturalOrder())
         .orElse(AccessLevel.MANAGE);
+  }
+
+  /// Whether the user may be a writer by the records that their laptop has. One who has a lost
+  /// record that does not name them was added by a later one.
+  public boolean mayBeWriter(Authenticator.Pass pass, List<Long> held) {
+    List<AccessRecord> others =
+        standing.stream()
+            .filter(it ->
+                !held.contains(it.standsFor())
+                    || levelsOf(pass, it.bindingLists()).noneMatch(AccessLevel.NONE::equals))
+            .toList();
+    return new StoryAccess(ownerTag, others).levelOf(pass, held).includes(AccessLevel.WRITE);
+  }
+
+  private static Stream<AccessLevel> levelsOf(Authenticator.Pass pass, List<AccessList> lists) {
+    return lists.stream().map(it -> it.levelOf(pass));
   }
 }

@@ -98,11 +98,13 @@ public final class Peers {
     return cluster.clusterTime();
   }
 
-  /// Two, so that one that has just stopped delays nothing.
+  /// Two, so that one that has just stopped delays nothing. Only another rack's clock settles the
+  /// time.
   private void askTwoForClocks() {
     Stream.concat(fellows().stream().map(this::get).toList().stream(), peers.values().stream())
         .filter(Peer::isAnswering)
         .distinct()
+        .sorted(Comparator.comparing(it -> it.rack().equals(self.rack())))
         .limit(2)
         .forEach(Peer::askForClocks);
   }

@@ -3,6 +3,7 @@ package org.quillhouse.sync.node.feature;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.quillhouse.sync.Names;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 
@@ -14,7 +15,7 @@ import org.quillhouse.text.history.History;
 /// the core's thread.
 public interface StatementLog {
   /// The author of every statement.
-  String USER = "(sign-off)";
+  String USER = Names.STATEMENT_USER;
 
   /// Gives the [#statementsIn] a story, with all that was saved anywhere before this call (R10).
   void read(String story, Consumer<ReadResult<List<Edit.SignOff>>> asker);

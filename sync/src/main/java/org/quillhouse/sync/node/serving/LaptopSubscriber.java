@@ -73,6 +73,8 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     /// Says whether the edits may be taken in, and if not refuses them on `subscriber`.
     boolean mayOffer(LaptopSubscriber subscriber, List<Edit> edits);
 
+    boolean mayReturnEdits(LaptopSubscriber subscriber);
+
     /// Whether this much more may wait for the caller to read it.
     boolean hasRoomFor(long bytes);
 
@@ -258,6 +260,10 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
   /// See [SubscriptionAccess#owesAList].
   public boolean owesAList() {
     return access != null && access.owesAList();
+  }
+
+  public void refuseForList() {
+    Objects.requireNonNull(access).refuseForList();
   }
 
   /// Whether its story is known to be restricted.

@@ -2,6 +2,7 @@ package org.quillhouse.sync.node.serving;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.node.access.AccessLevel;
@@ -14,14 +15,13 @@ import org.quillhouse.sync.node.env.OpenRecorder;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
 
 /// Applies a story's access list to one laptop's subscription (R20). It decides when the
 /// subscription opens, and has it opened again if the answer would change. So a keystroke costs
 /// only a check that the node has heard from the homes lately.
 final class SubscriptionAccess {
-  /// A laptop that names more lost records is not believed about the rest.
-  private static final int MAX_STAND_INS = 8;
-
+  private static final String LIST_IS_OWED = "the story's access list has yet to come back";
   private static final long NOTHING = Long.MIN_VALUE;
 
   private final LaptopSubscriber laptop;
@@ -87,9 +87,21 @@ final class SubscriptionAccess {
   /// Whether the laptop has a list that the story lacks, and for which nothing stands in. It must
   /// return that before any words.
   boolean owesAList() {
-    return !held.isEmpty()
-        && !context.mayHaveLostEdits()
-        && held.stream().anyMatch(records.applied()::lacks);
+    if (held.isEmpty()) {
+      return false;
+    }
+    StoryAccess access = records.applied();
+    return held.stream()
+        .anyMatch(it -> access.lacks(it) && !access.hasStandIn(it, laptop.caller()));
+  }
+
+  /// Refuses the edits of a laptop that [#owesAList]. Only an opening can take its word for that.
+  void refuseForList() {
+    if (isBelieved() && mayReturn()) {
+      laptop.decline(LIST_IS_OWED);
+    } else {
+      laptop.refuse(true, LIST_IS_OWED);
+    }
   }
 
   boolean isRestricted() {
@@ -103,15 +115,14 @@ final class SubscriptionAccess {
   /// Runs `serve`, or ends the subscription. Call it with a read quorum (R10).
   void admit(Runnable serve) {
     StoryAccess access = records.applied();
-    if (access.levelOf(session.pass(), held) == AccessLevel.NONE) {
-      askForLostListOrTurnAway(access);
-      return;
-    }
     level = access.levelOf(session.pass(), held);
     isRestricted = access.isRestricted();
-    standInForLostRecords(access);
-    if (!laptop.isOpen()) {
+    if (level == AccessLevel.NONE || (owesAList() && isBelieved() && mayReturn())) {
+      askForWhatIsLost();
       return;
+    }
+    if (level == AccessLevel.READ) {
+      joinStandIns(access);
     }
     OpenRecorder recorder =
         laptop.isStandby() && !isRestricted ? OpenRecorder.NONE : context.openRecorder();
@@ -163,21 +174,97 @@ final class SubscriptionAccess {
     }
   }
 
-  /// If a returned record admits the user, [#recheck] has the subscription opened again.
-  private void askForLostListOrTurnAway(StoryAccess access) {
-    List<Author> lost =
-        held.stream()
-            .filter(access::lacks)
-            .limit(Protocol.RECEIPTS_PER_MESSAGE)
-            .map(id -> new Author(Names.ACCESS_USER, id))
-            .toList();
-    if (lost.isEmpty() || !context.mayHaveLostEdits() || laptop.isStandby()) {
+  /// Lets a reader whose laptop has a lost record read over HTTP too. It changes nobody else's
+  /// level.
+  private void joinStandIns(StoryAccess access) {
+    access.standing().stream()
+        .map(AccessRecord::standsFor)
+        .filter(lost -> held.contains(lost) && !access.hasStandIn(lost, laptop.caller()))
+        .distinct()
+        .map(lost ->
+            AccessRecord.standIn(
+                context.random().nextLong(), laptop.caller(), context.clock().epochMillis(), lost))
+        .forEach(it -> story.saver().addOwn(it.asEdit()));
+  }
+
+  /// Records come first, and the words of an outsider's laptop only at a later opening.
+  private void askForWhatIsLost() {
+    StoryAccess access = records.applied();
+    boolean hasLostRecords = held.stream().anyMatch(access::lacks);
+    Stream<Author> all =
+        hasLostRecords
+            ? held.stream().filter(access::lacks).map(id -> new Author(Names.ACCESS_USER, id))
+            : laptop.versionAtOpening().stream()
+                .filter(it -> it.getValue() > story.replica().saved().count(it.getKey()))
+                .map(Map.Entry::getKey);
+    List<Author> lost = all.limit(Protocol.RECEIPTS_PER_MESSAGE).toList();
+    if (lost.isEmpty() || !context.mayHaveLostEdits() || !mayReturn()) {
       turnAway(access);
+      return;
+    }
+    lostList =
+        new LostListReturn(
+            laptop,
+            session,
+            story,
+            context,
+            lost,
+            owesAList() && isBelieved(),
+            this::prepareFor,
+            this::onReturnEnded);
+    lostList.begin();
+  }
+
+  private boolean mayReturn() {
+    return !laptop.isStandby() && session.mayReturnEdits(laptop);
+  }
+
+  /// Whether the laptop's word is taken for a list, since a restore may lack the key to its
+  /// receipt. A reader could close any story by lying about that. But all that a reader brings has
+  /// receipts, and comes in the order in which it was saved, the list first.
+  private boolean isBelieved() {
+    return context.identity().isRestored()
+        && session.pass().role().includes(UserAction.EDIT.leastRole())
+        && records.applied().mayBeWriter(session.pass(), held);
+  }
+
+  /// A later record that removed an outsider may be lost too. So if theirs would open the story, or
+  /// show them words that they have not had, the present lists are first made to stand beside it.
+  private boolean prepareFor(List<Edit> proven) {
+    List<AccessRecord> returned =
+        proven.stream()
+            .filter(AccessRecord::isOne)
+            .map(AccessRecord::in)
+            .filter(it -> records.applied().lacks(it.id()) || replacesAny(it))
+            .toList();
+    if (level == AccessLevel.NONE
+        && !returned.isEmpty()
+        && (returned.stream().anyMatch(it -> it.lists().isEmpty())
+            || !laptop.versionAtOpening().covers(story.replica().saved().version()))) {
+      Stream<String> users =
+          Stream.concat(
+              returned.stream().map(AccessRecord::by),
+              story.replica().saved().version().stream().map(it -> it.getKey().user()));
+      records
+          .applied()
+          .keeper(context.random().nextLong(), context.clock().epochMillis(), users)
+          .ifPresent(it -> story.saver().addOwn(it.asEdit()));
+    }
+    return laptop.isOpen();
+  }
+
+  private boolean replacesAny(AccessRecord record) {
+    return records.applied().standing().stream()
+        .anyMatch(it -> record.replaces().contains(it.id()));
+  }
+
+  private void onReturnEnded() {
+    if (level == AccessLevel.NONE) {
+      turnAway(records.applied());
+    } else if (owesAList()) {
+      laptop.decline(LIST_IS_OWED);
     } else {
-      lostList =
-          new LostListReturn(
-              laptop, session, story, context, lost, () -> turnAway(records.applied()));
-      lostList.begin();
+      laptop.reopen();
     }
   }
 
@@ -191,33 +278,5 @@ final class SubscriptionAccess {
     } else {
       laptop.decline("who may use the story is being changed");
     }
-  }
-
-  /// Restricts the story before the laptop can bring back what was written under a lost list. A
-  /// reader could close any story by lying about that. But all that a reader brings has receipts,
-  /// and comes in the order in which it was saved, the list first. Nobody is believed in a cluster
-  /// that has lost nothing.
-  private void standInForLostRecords(StoryAccess access) {
-    if (!context.mayHaveLostEdits()
-        || !session.pass().role().includes(UserAction.EDIT.leastRole())
-        || !mayWrite()) {
-      return;
-    }
-    held.stream()
-        .filter(access::lacks)
-        .limit(MAX_STAND_INS)
-        .filter(lost -> !access.hasStandIn(lost, laptop.caller()))
-        .map(lost ->
-            AccessRecord.standIn(
-                    context.random().nextLong(),
-                    laptop.caller(),
-                    context.clock().epochMillis(),
-                    lost)
-                .asEdit())
-        .forEach(edit -> {
-          session.charge(edit.weight());
-          session.chargeWritten(edit.weight());
-          story.saver().addOwn(edit);
-        });
   }
 }

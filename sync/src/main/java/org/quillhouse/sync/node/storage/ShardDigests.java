@@ -15,12 +15,16 @@ import org.quillhouse.sync.protocol.ClusterReply.StoryDigest;
 /// Sums can be kept up to date by adding each change, so comparing two shards costs one number when
 /// they are equal, however many stories they have.
 public final class ShardDigests {
+  /// The digest that `restore` gives a story which is damaged in its backup.
+  public static final long OF_DAMAGED = 1;
+
   /// So many are quicker to read than to seek past.
   private static final int FEW_STORIES = 128;
 
   private final Shards shards;
   private final long[] buckets;
   private final Set<String> unsettled = new HashSet<>();
+  private final List<String> restoredAsDamaged = new ArrayList<>(0);
   private final RecentDigests recent = new RecentDigests();
   private long total;
   private int stories;
@@ -76,9 +80,17 @@ public final class ShardDigests {
     entries.forEachRemaining(entry -> {
       ShardDigests shard = sums.get(DiskLayout.shardOf(entry.key()));
       shard.change(DiskLayout.storyOf(entry), 0, DiskLayout.digestOf(entry));
+      if (DiskLayout.digestOf(entry) == OF_DAMAGED) {
+        shard.restoredAsDamaged.add(DiskLayout.storyOf(entry));
+      }
       shard.setUnsettled(DiskLayout.storyOf(entry), DiskLayout.isUnsettled(entry));
     });
     return sums;
+  }
+
+  /// As the disk was at the start.
+  public List<String> restoredAsDamaged() {
+    return restoredAsDamaged;
   }
 
   public long total() {

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -15,7 +16,9 @@ import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.storage.GroupCommit;
+import org.quillhouse.sync.node.storage.PackedStories;
 import org.quillhouse.sync.protocol.Completeness;
+import org.quillhouse.sync.protocol.PackedStory;
 
 /// The stories that are on this node's disk and do not load (R4). For the node's thread.
 ///
@@ -25,6 +28,9 @@ import org.quillhouse.sync.protocol.Completeness;
 /// homes share, it costs only that story, and a later release may load it.
 public final class UnreadableStories {
   private static final System.Logger LOG = System.getLogger(UnreadableStories.class.getName());
+
+  /// @param remains takes the story's place
+  private record Stored(List<Disk.Entry> entries, long digest, Optional<PackedStory> remains) {}
 
   private final NodeContext context;
   private final GroupCommit commit;
@@ -65,7 +71,13 @@ public final class UnreadableStories {
     stories.keySet().stream()
         .filter(story -> shardOf(story) == shard)
         .toList()
-        .forEach(this::moveAside);
+        .forEach(story -> moveAside(story, true));
+  }
+
+  /// At a start, so that `status` and `cluster recover` know of one that nobody has asked for.
+  public void addRestoredAsDamaged(String story) {
+    LOG.log(Level.ERROR, "STORY {0} WAS DAMAGED IN THE BACKUP", story);
+    stories.putLast(story, new HashSet<>());
   }
 
   boolean contains(String story) {
@@ -101,48 +113,55 @@ public final class UnreadableStories {
   private void onLoadedBy(String home, String story) {
     Set<String> homes = stories.get(story);
     if (homes != null && homes.add(home) && homes.size() >= 2) {
-      moveAside(story);
+      moveAside(story, false);
     }
   }
 
-  private void moveAside(String story) {
+  /// @param isGivenUp whether no other home may have it
+  private void moveAside(String story, boolean isGivenUp) {
     if (stories.containsKey(story) && beingMoved.add(story)) {
-      readAndMove(story);
+      readAndMove(story, isGivenUp);
     }
   }
 
   /// It starts again if the shard changes meanwhile, since that may have been its deletion.
-  private void readAndMove(String story) {
+  private void readAndMove(String story, boolean isGivenUp) {
     Shard shard = shardOf(story);
     if (!shard.isSettled()) {
-      commit.after(() -> readAndMove(story));
+      commit.after(() -> readAndMove(story, isGivenUp));
       return;
     }
     int generation = shard.generation();
     context.read(
-        DiskLayout.digestKey(context.shards(), story),
-        entries -> DiskLayout.digests(entries).getOrDefault(story, 0L),
-        digest ->
-            context.read(
-                DiskLayout.storyPrefix(story),
-                UnreadableStories::listOf,
-                entries -> {
-                  if (shard.generation() == generation) {
-                    move(story, entries, digest);
-                  } else {
-                    readAndMove(story);
-                  }
-                }));
+        disk ->
+            new Stored(
+                disk.read(
+                    DiskLayout.storyPrefix(story),
+                    DiskLayout.keyAfter(story),
+                    UnreadableStories::listOf),
+                PackedStories.digestOf(disk, context.shards(), story),
+                isGivenUp ? SalvagedList.of(story, disk, context.checksum()) : Optional.empty()),
+        stored -> {
+          if (shard.generation() == generation) {
+            move(story, stored);
+          } else {
+            readAndMove(story, isGivenUp);
+          }
+        });
   }
 
-  private void move(String story, List<Disk.Entry> entries, long digest) {
+  private void move(String story, Stored stored) {
     Shard shard = shardOf(story);
     LOG.log(Level.WARNING, "Story {0} is moved aside, and its shard will be copied again", story);
     // One write does both, so no restart finds the story gone and the shard still complete.
     cluster.shards().onStoryLost(shard);
-    DiskLayout.moveAside(entries, context.clock().epochMillis()).forEach(commit::add);
+    DiskLayout.moveAside(stored.entries, context.clock().epochMillis()).forEach(commit::add);
     commit.add(new Disk.Delete(DiskLayout.digestKey(context.shards(), story)));
-    shard.digests().change(story, digest, 0);
+    stored.remains.ifPresent(
+        it -> PackedStories.changes(context.shards(), it).forEach(commit::add));
+    shard
+        .digests()
+        .change(story, stored.digest, stored.remains.map(PackedStory::digest).orElse(0L));
     commit.after(() -> {
       stories.remove(story);
       beingMoved.remove(story);
