@@ -162,12 +162,14 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ### Access
 
+- [A story's list stopped a kill that named its item by `uri`](bugs/access/a-list-stopped-a-kill-by-uri.md)
 - [A lone node showed a revoked admin its copies](bugs/access/a-lone-node-showed-a-revoked-admin-its-copies.md)
 - [After a restore without keys, a lost list's reader could write](bugs/access/a-lost-lists-reader-could-write.md)
 - [After a restore without keys, a removal was missed](bugs/access/a-lost-removal-was-missed.md)
 - [A made-up list locked people out after a loss (partly open)](bugs/access/a-made-up-list-after-a-loss.md)
 - [A made-up list locked everybody out](bugs/access/a-made-up-list-locked-everybody-out.md)
 - [A new member could not return a restricted story](bugs/access/a-new-member-could-not-return-a-story.md)
+- [A story that had been open for a while was not returned](bugs/access/a-once-opened-story-was-not-returned.md)
 - [A removal's margin was less than a clock's slew](bugs/access/a-removals-margin-was-too-small.md)
 - [A removed user read later words](bugs/access/a-removed-user-read-later-words.md)
 - [A removed user returned his grant, and read new words](bugs/access/a-removed-user-returned-his-grant.md)
@@ -588,6 +590,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A request got 200 for a sign-off with another revision](bugs/wire-scripts-and-backups/a-body-got-another-revisions-answer.md)
 - [A clock that was set back shut admins out of a node](bugs/wire-scripts-and-backups/a-clock-set-back-shut-admins-out.md)
 - [`restore` and `up` in a copied cluster folder changed the original](bugs/wire-scripts-and-backups/a-copied-folder-changed-the-original.md)
+- [A correction gave way to an update that was never pushed](bugs/wire-scripts-and-backups/a-correction-gave-way-to-nothing.md)
 - [A customer got the correction of an item that it never could have had](bugs/wire-scripts-and-backups/a-customer-got-an-item-it-never-could-have-had.md)
 - [A customer had everything unnoted, and then missed its kills](bugs/wire-scripts-and-backups/a-customer-had-everything-unnoted.md)
 - [A node that was cut off searched for revoked users](bugs/wire-scripts-and-backups/a-cut-off-node-searched-for-revoked-users.md)
@@ -606,11 +609,13 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A PUT with a good tag gets 412 after 100 that changed nothing](bugs/wire-scripts-and-backups/a-good-tag-gets-412-after-many-repeats.md)
 - [A held-up request brought back an old purchase](bugs/wire-scripts-and-backups/a-held-up-request-brought-back-a-purchase.md)
 - [A hold waited behind words that could not be permitted](bugs/wire-scripts-and-backups/a-hold-waited-behind-delayed-words.md)
+- [A hold waited behind delayed words if a correction followed it](bugs/wire-scripts-and-backups/a-hold-waited-behind-its-correction.md)
 - [A former buyer got a hold, and never its lifting](bugs/wire-scripts-and-backups/a-hold-was-never-lifted-for-a-former-buyer.md)
 - [After a restore, a kill missed a customer who had the item](bugs/wire-scripts-and-backups/a-kill-after-a-restore-missed-a-buyer.md)
 - [It took a request to find that homes had stalled](bugs/wire-scripts-and-backups/a-kill-found-out-about-a-stall.md)
 - [A kill in a heavy story waited behind its readers, and got 503](bugs/wire-scripts-and-backups/a-kill-waited-behind-readers.md)
 - [A story in "English" went to no buyer of en](bugs/wire-scripts-and-backups/a-language-that-was-no-tag.md)
+- [A backlog of over 2,000 revised items all but stopped](bugs/wire-scripts-and-backups/a-large-backlog-was-never-pushed.md)
 - [A late buyer got old words, and not their correction](bugs/wire-scripts-and-backups/a-late-buyer-got-words-without-their-correction.md)
 - [An editor was not told that her kill was too late](bugs/wire-scripts-and-backups/a-late-kill-was-not-reported.md)
 - [A kill that was filed late was never pushed](bugs/wire-scripts-and-backups/a-late-kill-was-passed-over.md)
@@ -641,6 +646,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [After an outage, a kill that was sent again got 503 for good](bugs/wire-scripts-and-backups/a-retried-kill-got-503-for-good.md)
 - [A disk that returned undid a later `customer set`](bugs/wire-scripts-and-backups/a-returned-disk-undid-customer-set.md)
 - [A script stripped a replaced figure](bugs/wire-scripts-and-backups/a-script-stripped-a-figure.md)
+- [A second restore of one backup undid `customer set`](bugs/wire-scripts-and-backups/a-second-restore-undid-customer-set.md)
 - [One poll at a node with a slow clock made the feed miss an item for good](bugs/wire-scripts-and-backups/a-slow-clock-lost-a-delayed-item.md)
 - [A slow handshake made an old PUT look new](bugs/wire-scripts-and-backups/a-slow-handshake-made-an-old-put-new.md)
 - [A node that was only slow refused honest edits](bugs/wire-scripts-and-backups/a-slow-node-refused-honest-edits.md)
@@ -709,6 +715,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Three things that the operations guide said were not so](bugs/wire-scripts-and-backups/operations-guide-was-untrue.md)
 - [A new customer got words, and never their hold](bugs/wire-scripts-and-backups/recent-words-came-without-their-hold.md)
 - [`cluster recover` missed damage that nobody had asked for](bugs/wire-scripts-and-backups/recover-missed-unasked-damage.md)
+- [Nine refused items freeze a customer's place (open)](bugs/wire-scripts-and-backups/refused-items-freeze-a-place.md)
 - [A kill that a customer did not take stopped all its words](bugs/wire-scripts-and-backups/refused-kills-starved-all-words.md)
 - [A PUT of the headline, or one that got 412, changed the text](bugs/wire-scripts-and-backups/refused-put-changed-the-text.md)
 - [The release after a late hold had a lower revision than older words](bugs/wire-scripts-and-backups/release-after-late-hold-ignored.md)

@@ -2,6 +2,7 @@ package org.quillhouse.cli.backup;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -11,9 +12,11 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.quillhouse.cli.common.CustomerNotes;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.sync.node.env.ReceiptKey;
 
 /// The clusters that a restored one carries on: the one that made the backup, those that the
@@ -22,6 +25,7 @@ import org.quillhouse.sync.node.env.ReceiptKey;
 final class EarlierClusters {
   private final Path backup;
   private final Optional<BackupOrigin> origin;
+  private final Instant began;
   private final List<ClusterFolder> named;
   private final List<Path> rehearsals;
   private final Consumer<String> warn;
@@ -38,6 +42,7 @@ final class EarlierClusters {
       throws IOException {
     this.backup = backup;
     this.origin = summary.origin();
+    began = summary.moment().map(BackupMoment::began).orElse(Instant.MIN);
     this.named = named;
     this.rehearsals = rehearsals;
     this.warn = warn;
@@ -87,8 +92,21 @@ final class EarlierClusters {
     return found.stream().filter(this::isReal).map(EarlierClusters::recordsIn).toList();
   }
 
-  /// Throws if another cluster has archived more. Only the operator knows whether that was a
-  /// rehearsal, and either wrong guess does harm.
+  /// The records that those clusters have set since the backup, earliest first.
+  List<Customer> laterCustomers() throws IOException {
+    return CustomerNotes.setSince(began, realFolders());
+  }
+
+  void copyLaterCustomersTo(ClusterFolder restored) throws IOException {
+    new CustomerNotes(restored.path()).copyFrom(began, realFolders());
+  }
+
+  private List<Path> realFolders() {
+    return found.stream().filter(this::isReal).map(ClusterFolder::path).toList();
+  }
+
+  /// Throws if another cluster has archived more, or set customers. Only the operator knows whether
+  /// that was a rehearsal, and either wrong guess does harm.
   ///
   /// @param isKnown whether the restored cluster will have an archiving anyway
   void requireNoDoubt(Predicate<Succession> isKnown) throws IOException {
@@ -102,10 +120,19 @@ final class EarlierClusters {
               .map(Succession::story)
               .distinct()
               .toList();
+      List<String> customers =
+          new CustomerNotes(folder.path()).namesNewerThanIn(began, realFolders());
+      var deeds = new ArrayList<String>();
       if (!stories.isEmpty()) {
+        deeds.add("archived " + String.join(", ", stories));
+      }
+      if (!customers.isEmpty()) {
+        deeds.add("run `customer set` for " + String.join(", ", customers));
+      }
+      if (!deeds.isEmpty()) {
         throw new SetupException(
-            "the restored cluster in %1$s has archived %2$s. To repeat that, add --old-dir %1$s. If it was only a trial, add --rehearsal %1$s"
-                .formatted(folder.path(), String.join(", ", stories)));
+            "the restored cluster in %1$s has %2$s. To repeat that, add --old-dir %1$s. If it was only a trial, add --rehearsal %1$s"
+                .formatted(folder.path(), String.join(", and ", deeds)));
       }
     }
   }

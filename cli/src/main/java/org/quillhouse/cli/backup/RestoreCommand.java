@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.cli.common.CustomerNotes;
 import org.quillhouse.cli.common.Plurals;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
@@ -62,7 +61,8 @@ public final class RestoreCommand implements Runnable {
   @Option(
       names = "--rehearsal",
       paramLabel = "TRIAL",
-      description = "The folder of a trial restore, whose archivings are not to be repeated.")
+      description =
+          "The folder of a trial restore, whose archivings and customers are not to be repeated.")
   List<Path> rehearsals = new ArrayList<>();
 
   @Parameters(paramLabel = "FILE", description = "From backup, or its folder with --follow.")
@@ -130,10 +130,7 @@ public final class RestoreCommand implements Runnable {
         }
         earlier.requireNoDoubt(archivings::has);
         earlierKeys = earlier.receiptKeys(givenKeys);
-        wire.repeatCustomers(
-            CustomerNotes.setSince(
-                found.moment().map(BackupMoment::began).orElse(Instant.MIN),
-                earlier.archivings().stream().map(it -> it.cluster().folder()).toList()));
+        wire.repeatCustomers(earlier.laterCustomers());
       } catch (IOException | RuntimeException e) {
         for (ClusterFile.Entry node : startable) {
           DurableFiles.move(hidden(node), Path.of(node.config()));
@@ -152,6 +149,7 @@ public final class RestoreCommand implements Runnable {
             "Repeated any later archivings of the cluster in %s. Repeat any that were run from another copy of that folder.%n",
             records.cluster().folder());
       }
+      earlier.copyLaterCustomersTo(folder);
       earlier.leadTo(folder);
       if (earlier.firstClusterId().isEmpty()) {
         System.err.println(

@@ -19,27 +19,55 @@ import tools.jackson.core.JacksonException;
 public record CustomerNotes(Path clusterFolder) {
   private static final String SUFFIX = ".json";
 
-  private record Note(Instant at, Customer customer) {}
+  private record Note(Instant at, Customer customer) {
+    String name() {
+      return customer.terms().name();
+    }
+  }
 
   public void save(Customer customer, Instant now) throws IOException {
-    DurableFiles.createPrivateFolder(folder());
-    DurableFiles.writeSecret(
-        folder().resolve(SignedText.sha256Of(customer.terms().name()) + SUFFIX),
-        Json.pretty(new Note(now, customer.withPastEndedAt(now))));
+    write(new Note(now, customer.withPastEndedAt(now)));
+  }
+
+  /// Keeps what a restore repeats, for a later restore of the same backup.
+  public void copyFrom(Instant time, List<Path> clusterFolders) throws IOException {
+    for (Note note : since(time, clusterFolders)) {
+      write(note);
+    }
   }
 
   /// The records that were set in any of these folders since `time`, earliest first.
   public static List<Customer> setSince(Instant time, List<Path> clusterFolders)
       throws IOException {
+    return since(time, clusterFolders).stream().map(Note::customer).toList();
+  }
+
+  /// The customers that were set here since `time`, and later than in any of the other folders.
+  public List<String> namesNewerThanIn(Instant time, List<Path> others) throws IOException {
+    List<Note> known = since(time, others);
+    return since(time, List.of(clusterFolder)).stream()
+        .filter(own ->
+            known.stream().noneMatch(it -> it.name().equals(own.name()) && !it.at.isBefore(own.at)))
+        .map(Note::name)
+        .toList();
+  }
+
+  private static List<Note> since(Instant time, List<Path> clusterFolders) throws IOException {
     var notes = new ArrayList<Note>();
     for (Path each : clusterFolders) {
       notes.addAll(new CustomerNotes(each).all());
     }
     return notes.stream()
         .filter(it -> !it.at.isBefore(time))
+        .distinct()
         .sorted(Comparator.comparing(Note::at))
-        .map(Note::customer)
         .toList();
+  }
+
+  private void write(Note note) throws IOException {
+    DurableFiles.createPrivateFolder(folder());
+    DurableFiles.writeSecret(
+        folder().resolve(SignedText.sha256Of(note.name()) + SUFFIX), Json.pretty(note));
   }
 
   private List<Note> all() throws IOException {

@@ -131,7 +131,8 @@ final class Outbox {
         nextRetryMillis = Long.MIN_VALUE;
         remove(push, item);
       }
-      case Outcome.LeftOut _ -> {
+      case Outcome.LeftOut it -> {
+        it.instead().ifPresent(item.revisions::add);
         nextRetryMillis = Long.MIN_VALUE;
         remove(push, item);
       }

@@ -1,12 +1,21 @@
 package org.quillhouse.cli.delivery;
 
+import java.util.Optional;
+import org.quillhouse.node.signoff.FeedRoutes;
+
 /// How one attempt to post a revision to a customer ended.
 sealed interface Outcome {
   /// The customer answered with a 2xx.
   record Taken() implements Outcome {}
 
   /// It is not to be posted, now or later.
-  record LeftOut() implements Outcome {}
+  ///
+  /// @param instead is owed in its place, since the feed may have listed that by an older purchase
+  record LeftOut(Optional<FeedRoutes.Push> instead) implements Outcome {
+    LeftOut() {
+      this(Optional.empty());
+    }
+  }
 
   /// The cluster does not permit it yet.
   record NotYet(long waitMillis) implements Outcome {}

@@ -61,15 +61,15 @@ final class PostedItem {
     if (!permit.targets().containsKey(customer)) {
       // Records that are out of reach permit no words, but a hold must not wait behind those.
       boolean holdsUpAHold =
-          permit.overtaken().contains(customer)
+          permit.nextFor(customer).isPresent()
               && nowMillis - attempt.listedMillis() >= HOLD_WAIT_MILLIS;
       return Optional.of(
           permit.isFinal() || holdsUpAHold
-              ? new Outcome.LeftOut()
+              ? new Outcome.LeftOut(permit.nextFor(customer))
               : new Outcome.NotYet(PushPermit.VALID_MILLIS));
     } else if (isPast(customer, push)
-        || (attempt.givesWay() && permit.overtaken().contains(customer))) {
-      return Optional.of(new Outcome.LeftOut());
+        || (attempt.givesWay() && permit.nextFor(customer).isPresent())) {
+      return Optional.of(new Outcome.LeftOut(permit.nextFor(customer)));
     }
     Last last = lastByCustomer.get(customer);
     if (permit.rivalRevisions().getOrDefault(customer, 0)

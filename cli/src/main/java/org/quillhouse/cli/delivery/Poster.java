@@ -1,14 +1,10 @@
 package org.quillhouse.cli.delivery;
 
-import java.security.SecureRandom;
 import java.time.Duration;
-import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
-import java.util.random.RandomGenerator;
 import org.quillhouse.node.delivery.PushPermit;
 import org.quillhouse.node.http.HttpAnswer;
 import org.quillhouse.node.signoff.FeedRoutes.Push;
@@ -16,7 +12,7 @@ import org.quillhouse.node.signoff.FeedRoutes.Push;
 /// Makes the attempts of one turn. It posts a revision only while it has a valid [PushPermit]. For
 /// any thread.
 final class Poster {
-  private static final int REMEMBERED_ITEMS = 2_000;
+
   private static final Duration RENEWAL_TIME = Duration.ofMillis(250);
 
   /// An upload that has taken this long gives way to a later revision.
@@ -27,9 +23,7 @@ final class Poster {
   private final DeliverySource source;
   private final Webhooks webhooks;
   private final BooleanSupplier hasTurn;
-  private final RandomGenerator random = new SecureRandom();
-  private final long deliverer = random.nextLong();
-  private final SequencedMap<String, PostedItem> byUri = new LinkedHashMap<>();
+  private final PostedItems items = new PostedItems();
 
   Poster(DeliverySource source, Webhooks webhooks, BooleanSupplier hasTurn) {
     this.source = source;
@@ -38,8 +32,17 @@ final class Poster {
   }
 
   Outcome attempt(String customer, Outbox.Attempt attempt) throws InterruptedException {
+    String uri = attempt.push().uri();
+    Outcome outcome = attempt(customer, attempt, items.openFor(customer, uri));
+    if (outcome instanceof Outcome.Taken || outcome instanceof Outcome.LeftOut) {
+      items.closeFor(customer, uri);
+    }
+    return outcome;
+  }
+
+  private Outcome attempt(String customer, Outbox.Attempt attempt, PostedItem item)
+      throws InterruptedException {
     Push push = attempt.push();
-    PostedItem item = memoryOf(push.uri());
     if (item.isPast(customer, push)) {
       return new Outcome.LeftOut();
     }
@@ -89,17 +92,6 @@ final class Poster {
     }
   }
 
-  private synchronized PostedItem memoryOf(String uri) {
-    PostedItem item =
-        Objects.requireNonNullElseGet(
-            byUri.get(uri), () -> new PostedItem(deliverer, random.nextLong()));
-    byUri.putLast(uri, item);
-    if (byUri.size() > REMEMBERED_ITEMS) {
-      byUri.pollFirstEntry();
-    }
-    return item;
-  }
-
   /// How long one post may go on.
   private final class Lease {
     private final String customer;
@@ -123,7 +115,7 @@ final class Poster {
       source
           .permit(customer, () -> claim)
           .filter(it -> target.equals(it.permit().targets().get(customer)))
-          .filter(it -> !(isLong && it.permit().overtaken().contains(customer)))
+          .filter(it -> !(isLong && it.permit().nextFor(customer).isPresent()))
           .ifPresent(it -> endMillis = it.askedMillis() + PushPermit.VALID_MILLIS);
     }
   }

@@ -1,24 +1,34 @@
 package org.quillhouse.node.delivery;
 
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.quillhouse.node.signoff.FeedRoutes;
 
 /// Says to whom a revision is to be posted now. A deliverer needs one for each post, and sends
 /// nothing more of that post once [#VALID_MILLIS] have passed since it asked.
 ///
 /// @param targets by the customers' names
-/// @param overtaken the customers who can be posted a later revision
+/// @param next the later revisions that are some customers' next, and can be posted now
 /// @param unclaimed those who are owed it, and must ask again as [Claim#ready]
 /// @param isFinal whether all other customers are to go without it. Otherwise they must ask again.
 /// @param rivalRevisions for each target, the highest earlier one that another deliverer has
 ///   claimed, or 0. That one's permit may still be valid.
 public record PushPermit(
     Map<String, Target> targets,
-    Set<String> overtaken,
+    List<FeedRoutes.Push> next,
     Set<String> unclaimed,
     boolean isFinal,
     Map<String, Integer> rivalRevisions) {
   public static final long VALID_MILLIS = 2_000;
+
+  public Optional<FeedRoutes.Push> nextFor(String customer) {
+    return next.stream()
+        .filter(it -> it.customers().contains(customer))
+        .findFirst()
+        .map(FeedRoutes.Push::withoutCustomers);
+  }
 
   /// @param deliverer drawn each time that one takes the turn
   /// @param memory drawn each time that it begins to remember what it has posted of this item

@@ -1,6 +1,5 @@
 package org.quillhouse.node.delivery;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +13,7 @@ import java.util.stream.Stream;
 import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.orders.Rebuilds;
+import org.quillhouse.node.signoff.FeedRoutes;
 import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.node.signoff.customer.CustomerRecords;
 import org.quillhouse.node.signoff.customer.Entitlement;
@@ -21,6 +21,7 @@ import org.quillhouse.node.signoff.feed.Feed;
 import org.quillhouse.node.signoff.feed.SignOffStore;
 import org.quillhouse.node.signoff.item.Fate;
 import org.quillhouse.node.signoff.item.SignOffRecord;
+import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.sync.Names;
 
@@ -46,7 +47,7 @@ public record PushPermits(SignOffStore store, Feed feed) {
     String id = claim.id();
     if (!signOffs.fateOf(id).equals(Optional.of(Fate.OUT))
         || (signOffs.isKilled(id) && signOffs.find(id).orElseThrow().kind().hasWords())) {
-      return new PushPermit(Map.of(), Set.of(), Set.of(), true, Map.of());
+      return new PushPermit(Map.of(), List.of(), Set.of(), true, Map.of());
     }
     CustomerRecords records = customers.run();
     var entitlement = Entitlement.to(id, signOffs);
@@ -60,13 +61,15 @@ public record PushPermits(SignOffStore store, Feed feed) {
             .filter(it -> entitlement.signOff().revision() == 1 || claim.ready().contains(it))
             .toList();
     if (!ready.isEmpty()) {
+      // One who has not bought it yet is behind too, but a first release has nothing before it.
       List<String> behind =
-          namesOf(records.pushed().stream().filter(entitlement::hasIncluded)).stream()
-              .filter(it -> !ready.contains(it))
+          namesOf(records.pushed().stream()).stream()
+              .filter(it -> entitlement.signOff().revision() > 1 && !ready.contains(it))
               .toList();
+      boolean isAllBut = own.isEmpty() && behind.size() <= ready.size();
       var next =
           new SavedClaim(
-              id, claim.deliverer(), claim.memory(), own.isEmpty(), own.isEmpty() ? behind : ready);
+              id, claim.deliverer(), claim.memory(), isAllBut, isAllBut ? behind : ready);
       feed.statementsInReach().enter(stored, next.encode());
       return grant(claim, () -> records);
     }
@@ -88,7 +91,7 @@ public record PushPermits(SignOffStore store, Feed feed) {
     }
     return new PushPermit(
         targets,
-        overtakenFor(id, signOffs, records),
+        nextAfter(entitlement, signOffs, records),
         unclaimed,
         records.isConfirmed(),
         rivalRevisions);
@@ -118,12 +121,23 @@ public record PushPermits(SignOffStore store, Feed feed) {
     }
   }
 
-  /// Those who can be given a later revision now. Whoever gets any amendment gets the last.
-  private static Set<String> overtakenFor(String id, SignOffs signOffs, CustomerRecords records) {
-    return namesOf(
-        signOffs
-            .standingAfter(id, Instant.MAX)
-            .flatMap(it -> records.pushedWith(Entitlement.to(it.id(), signOffs)).stream()));
+  /// For each customer that may be owed a revision, the first later one that it can be given now.
+  private static List<FeedRoutes.Push> nextAfter(
+      Entitlement owed, SignOffs signOffs, CustomerRecords records) {
+    Set<String> left = namesOf(records.pushed().stream().filter(owed::hasIncluded));
+    var next = new ArrayList<FeedRoutes.Push>();
+    for (String id : signOffs.outAfter(owed.signOff().id()).reversed()) {
+      if (left.isEmpty()) {
+        break;
+      }
+      Set<String> names = namesOf(records.pushedWith(Entitlement.to(id, signOffs)).stream());
+      names.retainAll(left);
+      if (left.removeAll(names)) {
+        SignOffSummary it = signOffs.summaryOf(id);
+        next.add(new FeedRoutes.Push(id, it.story(), it.uri(), it.revision(), it.kind(), names));
+      }
+    }
+    return next;
   }
 
   private static Set<String> namesOf(Stream<Customer> customers) {

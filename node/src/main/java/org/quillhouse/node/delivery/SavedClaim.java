@@ -7,8 +7,8 @@ import java.net.URLEncoder;
 import java.util.List;
 import java.util.StringJoiner;
 
-/// Says that a deliverer may post a revision to some customers. It is one line, which names nobody
-/// unless a customer was behind.
+/// Says that a deliverer may post a revision to some customers. It is one line, which names either
+/// them or all the others.
 ///
 /// @param isForAllBut whether `names` are those that it leaves out
 record SavedClaim(String id, long deliverer, long memory, boolean isForAllBut, List<String> names) {

@@ -3,6 +3,7 @@ package org.quillhouse.node.signoff;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.item.Fate;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
@@ -15,6 +16,18 @@ record OutsidersView(SignOffs signOffs, String user) {
   /// Whether they may stop the item of this sign-off.
   boolean mayFollow(String id) {
     return signOffs.find(id).filter(it -> it.by().equals(user) || mayBeOut(id)).isPresent();
+  }
+
+  /// The same for a request, which may give an item's `uri`. One that is lost may have been out.
+  boolean mayStop(SignOffRequest request, Rebuilds.Loss loss) {
+    String id = request.followedIdIn(signOffs).orElse(null);
+    if (id == null || id.equals(request.follows())) {
+      return id != null && mayFollow(id);
+    }
+    List<String> known = signOffs.idsInItem(id);
+    return known.isEmpty()
+        ? !loss.equals(Rebuilds.Loss.NEVER)
+        : known.stream().anyMatch(this::mayFollow);
   }
 
   /// Each item is shown by the last sign-off that they may see, and says whether it is stopped.

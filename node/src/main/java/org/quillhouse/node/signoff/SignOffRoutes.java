@@ -160,8 +160,8 @@ public final class SignOffRoutes implements Feature {
       clock.catchUp(request.raw().arrivedNanos());
     }
 
-    String follows = signOffRequest.follows();
-    if (follows == null || !new OutsidersView(known, user).mayFollow(follows)) {
+    if (!new OutsidersView(known, user)
+        .mayStop(signOffRequest, wire.store().lastLossOf(known.story()))) {
       request.require(UserAction.SIGN_OFF);
     }
 

@@ -12,6 +12,7 @@ import org.quillhouse.node.delivery.DeliveryProgress.Checkpoint;
 import org.quillhouse.node.signoff.FeedRoutes.Push;
 import org.quillhouse.node.signoff.customer.FeedPlace;
 import org.quillhouse.node.signoff.item.SignOffKind;
+import org.quillhouse.trials.KnownBug;
 
 class OutboxTest {
   private final Outbox outbox = new Outbox();
@@ -100,6 +101,21 @@ class OutboxTest {
     Checkpoint latest = checkpoints.latest().orElseThrow();
     assertThat(latest.place().cursor()).isEqualTo("after 57");
     assertThat(latest.owed()).hasSize(8).contains(refused);
+  }
+
+  @Test
+  @KnownBug("the saved place")
+  void andPastNineItemsThatAreAlwaysRefused() {
+    var checkpoints = new Checkpoints(outbox::owes);
+    for (int page = 1; page <= 100; page++) {
+      List<Push> refused =
+          page <= 9 ? List.of(owe("result" + page, 1, SignOffKind.RELEASE)) : List.of();
+      checkpoints.add(new Checkpoint(new FeedPlace("after " + page, Instant.EPOCH), refused));
+    }
+
+    assertThat(checkpoints.latest().orElseThrow().place().cursor())
+        .as("the saved place")
+        .isEqualTo("after 100");
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.delivery.PushPermit;
 import org.quillhouse.node.delivery.PushPermits;
@@ -49,7 +50,7 @@ class PushPermitsTest {
     deliverer = new PostedItem(2, 2);
 
     assertThat(objectionTo("times", correction, 0)).isEmpty();
-    assertThat(objectionTo("post", correction, 0)).contains(new Outcome.LeftOut());
+    assertThat(objectionTo("post", correction, 0)).containsInstanceOf(Outcome.LeftOut.class);
   }
 
   @Test
@@ -63,7 +64,7 @@ class PushPermitsTest {
     SignOffSummary hold = wire.sign(wire.next(SignOffKind.HOLD, correction));
 
     assertThat(objectionTo("times", update, 4_999)).containsInstanceOf(Outcome.NotYet.class);
-    assertThat(objectionTo("times", update, 5_000)).contains(new Outcome.LeftOut());
+    assertThat(objectionTo("times", update, 5_000)).containsInstanceOf(Outcome.LeftOut.class);
     assertThat(objectionTo("times", hold, 5_000)).isEmpty();
   }
 
@@ -79,7 +80,7 @@ class PushPermitsTest {
     wire.stories.remove(SignOffs.storedAs("toll"));
     wire.node().enterAll(SignOffs.storedAs("toll"), statements);
 
-    assertThat(objectionTo("times", first, 0)).contains(new Outcome.LeftOut());
+    assertThat(objectionTo("times", first, 0)).containsInstanceOf(Outcome.LeftOut.class);
     assertThat(objectionTo("times", hold, 0)).isEmpty();
   }
 
@@ -97,6 +98,68 @@ class PushPermitsTest {
     assertThat(objectionTo("times", correction, 0)).isEmpty();
   }
 
+  @Test
+  void aCustomerThatBuysMoreGetsACorrectionThoughOthersHaveHadALaterUpdate() throws Exception {
+    SignOffSummary correction =
+        wire.sign(wire.next(SignOffKind.CORRECTION, wire.sign(wire.release("toll"))));
+    SignOffSummary update = wire.sign(wire.next(SignOffKind.UPDATE, correction));
+    buy("times", new Customer.Purchase(List.of("arts"), List.of(), List.of()));
+    assertThat(objectionTo("post", update, 0)).isEmpty();
+    buy("times", Customer.Purchase.EVERYTHING);
+
+    deliverer = new PostedItem(2, 2);
+
+    assertThat(objectionTo("times", correction, 0)).isEmpty();
+  }
+
+  @Test
+  void aRevisionThatGivesWayPutsTheNextInTheOutboxThoughTheFeedDidNot() throws Exception {
+    SignOffSummary correction =
+        wire.sign(wire.next(SignOffKind.CORRECTION, wire.sign(wire.release("toll"))));
+    SignOffSummary update = wire.sign(wire.next(SignOffKind.UPDATE, correction));
+    var outbox = new Outbox();
+    outbox.add(pushOf(correction), 0);
+    var refusedThrice = new Outbox.Attempt(outbox.begin(0).orElseThrow().push(), true, 0);
+
+    outbox.end(refusedThrice.push(), objectionTo("times", refusedThrice, 0).orElseThrow(), 0);
+
+    assertThat(outbox.begin(0).map(Outbox.Attempt::push)).contains(pushOf(update));
+  }
+
+  @Test
+  void wordsThatCannotBePermittedGiveWayToAHoldThatACorrectionFollows() throws Exception {
+    SignOffSummary update =
+        wire.sign(wire.next(SignOffKind.UPDATE, wire.sign(wire.release("toll"))));
+    wire.sign(wire.next(SignOffKind.CORRECTION, wire.sign(wire.next(SignOffKind.HOLD, update))));
+    areRecordsInReach = false;
+
+    assertThat(objectionTo("times", update, 5_000)).containsInstanceOf(Outcome.LeftOut.class);
+  }
+
+  @Test
+  void anItemThatWaitsIsRememberedThroughAnyBacklogAndThenForgotten() {
+    var items = new PostedItems();
+    PostedItem waiting = items.openFor("times", "toll");
+    Runnable backlog =
+        () ->
+            IntStream.range(0, 5_000)
+                .mapToObj(Integer::toString)
+                .forEach(uri -> {
+                  items.openFor("times", uri);
+                  items.closeFor("times", uri);
+                });
+
+    backlog.run();
+    assertThat(items.openFor("times", "toll")).isSameAs(waiting);
+    items.closeFor("times", "toll");
+    backlog.run();
+    assertThat(items.openFor("times", "toll")).isNotSameAs(waiting);
+  }
+
+  private static FeedRoutes.Push pushOf(SignOffSummary it) {
+    return new FeedRoutes.Push(it.id(), it.story(), it.uri(), it.revision(), it.kind(), Set.of());
+  }
+
   private void buy(String name, Customer.Purchase purchase, Customer.Past... earlier) {
     var terms = new Customer.Terms(name, purchase, "http://" + name, "ninjs");
     records.put(name, new Customer(terms, "", new FeedPlace("", FakeWire.NOON), List.of(earlier)));
@@ -104,14 +167,17 @@ class PushPermitsTest {
 
   private Optional<Outcome> objectionTo(String customer, SignOffSummary it, long waitedMillis)
       throws Exception {
-    var push =
-        new FeedRoutes.Push(it.id(), it.story(), it.uri(), it.revision(), it.kind(), Set.of());
+    return objectionTo(customer, new Outbox.Attempt(pushOf(it), false, 0), waitedMillis);
+  }
+
+  private Optional<Outcome> objectionTo(String customer, Outbox.Attempt attempt, long waitedMillis)
+      throws Exception {
     FakeWire.FakeNode node = wire.node();
     PushPermit permit =
         new PushPermits(node, node.feed)
             .grant(
-                deliverer.claimOf(customer, push),
+                deliverer.claimOf(customer, attempt.push()),
                 () -> new CustomerRecords(records, areRecordsInReach, Instant.MIN));
-    return deliverer.tryBegin(customer, new Outbox.Attempt(push, false, 0), permit, waitedMillis);
+    return deliverer.tryBegin(customer, attempt, permit, waitedMillis);
   }
 }

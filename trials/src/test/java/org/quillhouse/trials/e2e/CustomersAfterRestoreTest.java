@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.cli.common.CustomerNotes;
+import org.quillhouse.node.disk.FileTrees;
 import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.trials.cluster.LocalCluster;
 
@@ -41,6 +42,59 @@ final class CustomersAfterRestoreTest {
       assertThat(times.json("/stories/libel/sign-offs/" + kill + "/ninjs").toString())
           .contains(uri, "canceled");
     }
+  }
+
+  @Test
+  void anEditorWhoIsNotOnTheListStopsAnItemByItsUriBeforeAndAfter(@TempDir Path dir) {
+    Path backup = dir.resolve("desk.backup");
+    try (var old = small().start();
+        var fresh = small().init()) {
+      var eve = new ApiUser(old, old.node("n1"), old.token("eve", "editor"));
+      eve.json("PUT", "/stories/libel/text", "Untrue.");
+      eve.share("libel", "{'users':{'eve':'manage'}}");
+      ApiUser.command(old, "backup", backup.toString());
+      eve.sign("libel", "release", null);
+      String uri = eve.json("/wire").at("/items/0/uri").asString();
+
+      new ApiUser(old, old.node("n1"), old.token("otto", "editor")).sign("libel", "hold", uri);
+
+      old.kill(old.nodes());
+      fresh.restore(backup).orThrow();
+      fresh.nodes().forEach(fresh::start);
+      fresh.awaitReady();
+      var otto = new ApiUser(fresh, fresh.node("n1"), fresh.token("otto", "editor"));
+      otto.sign("libel", "kill", uri);
+      assertThat(otto.json("/wire").at("/items/0/uri").asString()).isEqualTo(uri);
+    }
+  }
+
+  @Test
+  void aSecondRestoreKeepsTheRecordsOfTheFirst(@TempDir Path dir) throws IOException {
+    Path backup = dir.resolve("desk.backup");
+    try (var first = small().init();
+        var second = small().init()) {
+      try (var old = small().start()) {
+        ApiUser.command(old, "backup", backup.toString());
+        ApiUser.command(old, "customer", "set", "times", "--desk", "sport");
+        first.restore(backup).orThrow();
+        FileTrees.delete(old.dir().resolve("customers"));
+      }
+      first.nodes().forEach(first::start);
+      first.awaitReady();
+      ApiUser.command(first, "customer", "set", "herald", "--desk", "arts");
+      first.kill(first.nodes());
+
+      assertThat(second.restore(backup).stderr()).contains("herald", "--old-dir");
+      second.restore(backup, "--old-dir=" + first.dir()).orThrow();
+
+      second.nodes().forEach(second::start);
+      second.awaitReady();
+      assertThat(ApiUser.command(second, "customer", "list")).contains("times", "herald");
+    }
+  }
+
+  private static LocalCluster.Options small() {
+    return LocalCluster.brief(3).initOptions("--shards", "16");
   }
 
   /// A restore is the one way to stage, with no race, a record whose node died while changing it.

@@ -219,6 +219,25 @@ class RemovedUserTest {
   }
 
   @Test
+  void aNewMemberReturnsAStoryThatWasOpenForAWhile() {
+    laptopThatWrote("ana", "Sources say").machine.offline();
+    share(Map.of("ana", AccessLevel.MANAGE, "mallory", AccessLevel.WRITE));
+    List<byte[]> backup = cluster.savedBatches(STORY);
+    share(Map.of());
+    share(Map.of("ana", AccessLevel.MANAGE, "ben", AccessLevel.WRITE));
+    Laptop ben = laptopThatWrote("ben", "§");
+    restore(backup, true, ben);
+    List<Replica> outsiders = watchOnEveryNode("mallory");
+
+    connect(ben);
+
+    assertThat(savedText()).isEqualTo("§Sources say");
+    assertThat(outsiders).noneMatch(it -> it.text().contains("§"));
+    assertThat(Stream.of("ben", "mallory").map(this::savedLevelOf))
+        .containsExactly(AccessLevel.WRITE, AccessLevel.NONE);
+  }
+
+  @Test
   void aMadeUpListLocksNobodyOutOfARebuiltCluster() {
     Laptop mallory = laptopThatWrote("mallory", "Sources say");
     mallory.machine.offline();
@@ -526,7 +545,7 @@ class RemovedUserTest {
   }
 
   private boolean shareThrough(Node node, Map<String, AccessLevel> users) {
-    var list = new AccessList(users, Map.of());
+    List<AccessList> lists = users.isEmpty() ? List.of() : List.of(new AccessList(users, Map.of()));
     var answers = new ArrayList<Boolean>();
     node.reads()
         .readAccess(
@@ -536,7 +555,7 @@ class RemovedUserTest {
                 node.statements()
                     .add(
                         STORY,
-                        access.next(cluster.random.nextLong(), "ana", 0, List.of(list)).asEdit(),
+                        access.next(cluster.random.nextLong(), "ana", 0, lists).asEdit(),
                         answers::add);
               }
             });

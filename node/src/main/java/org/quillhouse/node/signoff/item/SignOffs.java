@@ -235,6 +235,11 @@ public final class SignOffs {
     return history(byId.containsKey(id) ? taken(id).item() : id).stateAt(story, now);
   }
 
+  /// The sign-offs of the item that began with this release, which may be lost.
+  public List<String> idsInItem(String firstRelease) {
+    return history(firstRelease).all().stream().map(Taken::id).toList();
+  }
+
   /// The id of the first release that `uri` names, if that can be an item of this story.
   public Optional<String> firstReleaseIn(String uri) {
     String id = uri.substring(uri.lastIndexOf(':') + 1);

@@ -673,7 +673,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
       throw new MalformedException("a return came before the catch-up ended");
     }
     if (returning == null) {
-      returning = new ReturningLaptop(this, session, story, context, this::send, _ -> true);
+      returning = new ReturningLaptop(this, session, story, context, this::send, it -> it);
     }
     return returning.edits();
   }

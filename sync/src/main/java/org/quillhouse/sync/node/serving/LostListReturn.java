@@ -3,7 +3,7 @@ package org.quillhouse.sync.node.serving;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.EditLists;
@@ -42,7 +42,7 @@ final class LostListReturn {
 
   /// @param authors of steps that the laptop has, and the story lacks
   /// @param isBelieved whether they are records, and those that it cannot prove get stand-ins
-  /// @param mayReturn is asked before any proven edits are taken
+  /// @param prepare gets proven edits before they are taken, and gives their order
   /// @param onEnded must end the subscription. It is not run if that has ended already.
   LostListReturn(
       LaptopSubscriber laptop,
@@ -51,7 +51,7 @@ final class LostListReturn {
       NodeContext context,
       List<Author> authors,
       boolean isBelieved,
-      Predicate<List<Edit>> mayReturn,
+      UnaryOperator<List<Edit>> prepare,
       Runnable onEnded) {
     this.laptop = laptop;
     this.story = story;
@@ -59,7 +59,7 @@ final class LostListReturn {
     this.authors = new LinkedHashSet<>(authors);
     this.isBelieved = isBelieved;
     this.onEnded = onEnded;
-    returning = new ReturningLaptop(laptop, session, story, context, this::send, mayReturn);
+    returning = new ReturningLaptop(laptop, session, story, context, this::send, prepare);
     timeout = new CoalescingTimer(context.clock(), this::endIfSilent);
   }
 

@@ -2,7 +2,7 @@ package org.quillhouse.sync.node.serving;
 
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.replica.SenderChecksums;
 import org.quillhouse.sync.node.returns.EditReturn;
@@ -18,7 +18,7 @@ final class ReturningLaptop implements EditReturn.Laptop {
   private final LaptopSubscriber.LaptopCaller session;
   private final ServedStory story;
   private final Consumer<Reply> replies;
-  private final Predicate<List<Edit>> mayReturn;
+  private final UnaryOperator<List<Edit>> prepare;
   private long keptBytes;
 
   ReturningLaptop(
@@ -27,8 +27,8 @@ final class ReturningLaptop implements EditReturn.Laptop {
       ServedStory story,
       NodeContext context,
       Consumer<Reply> replies,
-      Predicate<List<Edit>> mayReturn) {
-    this.mayReturn = mayReturn;
+      UnaryOperator<List<Edit>> prepare) {
+    this.prepare = prepare;
     this.replies = replies;
     this.subscriber = subscriber;
     this.session = session;
@@ -61,8 +61,9 @@ final class ReturningLaptop implements EditReturn.Laptop {
 
   @Override
   public void offer(List<Edit> returned) {
-    if (mayReturn.test(returned)) {
-      story.saver().offer(subscriber, returned, new SenderChecksums());
+    List<Edit> prepared = prepare.apply(returned);
+    if (subscriber.isOpen()) {
+      story.saver().offer(subscriber, prepared, new SenderChecksums());
     }
   }
 

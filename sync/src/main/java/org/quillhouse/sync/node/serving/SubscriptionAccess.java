@@ -1,7 +1,9 @@
 package org.quillhouse.sync.node.serving;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Names;
@@ -230,16 +232,20 @@ final class SubscriptionAccess {
 
   /// A later record that removed an outsider may be lost too. So if theirs would open the story, or
   /// show them words that they have not had, the present lists are first made to stand beside it.
-  private boolean prepareFor(List<Edit> proven) {
+  private List<Edit> prepareFor(List<Edit> proven) {
     List<AccessRecord> returned =
         proven.stream()
             .filter(AccessRecord::isOne)
             .map(AccessRecord::in)
             .filter(it -> records.applied().lacks(it.id()) || replacesAny(it))
             .toList();
+    StoryAccess after =
+        StoryAccess.of(
+            laptop.storyId(),
+            Stream.concat(records.applied().standing().stream(), returned.stream()).toList());
     if (level == AccessLevel.NONE
         && !returned.isEmpty()
-        && (returned.stream().anyMatch(it -> it.lists().isEmpty())
+        && (!after.isRestricted()
             || !laptop.versionAtOpening().covers(story.replica().saved().version()))) {
       Stream<String> users =
           Stream.concat(
@@ -250,7 +256,13 @@ final class SubscriptionAccess {
           .keeper(context.random().nextLong(), context.clock().epochMillis(), users)
           .ifPresent(it -> story.saver().addOwn(it.asEdit()));
     }
-    return laptop.isOpen();
+    // Or the story would be open between one record that opened it and the next.
+    Predicate<Edit> restricts =
+        it ->
+            AccessRecord.isOne(it)
+                && after.standing().contains(AccessRecord.in(it))
+                && !AccessRecord.in(it).lists().isEmpty();
+    return proven.stream().sorted(Comparator.comparing(restricts.negate()::test)).toList();
   }
 
   private boolean replacesAny(AccessRecord record) {

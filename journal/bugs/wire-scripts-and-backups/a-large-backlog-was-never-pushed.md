@@ -1,0 +1,11 @@
+# A backlog of over 2,000 revised items all but stopped
+
+**Found by** an independent tester.
+
+**How it showed.** After a deliverer's restart, 121 of 2,100 corrections came in 150 s.
+
+**Cause.** Each waits 2.5 s for its rival's permit. The deliverer remembered 2,000 items, so each was forgotten before its retry, and waited anew.
+
+**Fix.** An item is kept for as long as any customer is to be tried with it again.
+
+**Tests.** `PushPermitsTest.anItemThatWaitsIsRemembered…`.
