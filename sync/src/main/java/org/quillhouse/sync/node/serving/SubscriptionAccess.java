@@ -213,7 +213,7 @@ final class SubscriptionAccess {
             lost,
             owesAList() && isBelieved(),
             this::prepareFor,
-            this::onReturnEnded);
+            () -> onReturnEnded(hasLostRecords));
     lostList.begin();
   }
 
@@ -270,8 +270,10 @@ final class SubscriptionAccess {
         .anyMatch(it -> record.replaces().contains(it.id()));
   }
 
-  private void onReturnEnded() {
-    if (level == AccessLevel.NONE) {
+  /// A laptop that is denied may not come back, so one whose words are still to come is not.
+  private void onReturnEnded(boolean wasOfRecords) {
+    if (level == AccessLevel.NONE
+        && (!wasOfRecords || held.stream().anyMatch(records.applied()::lacks))) {
       turnAway(records.applied());
     } else if (owesAList()) {
       laptop.decline(LIST_IS_OWED);
