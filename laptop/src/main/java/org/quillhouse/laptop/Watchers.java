@@ -3,6 +3,9 @@ package org.quillhouse.laptop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.laptop.StoryWatcher;
 import org.quillhouse.sync.protocol.Presence;
 import org.quillhouse.text.edit.Edit;
@@ -11,13 +14,41 @@ import org.quillhouse.text.history.Version;
 
 /// The watchers of all who have opened one story. Called on the laptop's thread.
 final class Watchers implements StoryWatcher {
-  private final List<StoryWatcher> all = new ArrayList<>(1);
+  /// One for each [Story] that is not closed, or null if that has no watcher.
+  private final List<@Nullable StoryWatcher> byOpener = new ArrayList<>(1);
 
-  /// One that is here already still hears of each change once.
-  void add(StoryWatcher watcher) {
-    if (!all.contains(watcher)) {
-      all.add(watcher);
+  /// One that was given twice still hears of each change once.
+  private List<StoryWatcher> all = List.of();
+
+  private final OpenStory story;
+
+  Watchers(OpenStory story) {
+    this.story = story;
+  }
+
+  boolean areOf(OpenStory other) {
+    return story.equals(other);
+  }
+
+  void onOpened(@Nullable StoryWatcher watcher) {
+    byOpener.add(watcher);
+    watch();
+  }
+
+  /// Closes the story if that was its last opener, and says whether it was.
+  boolean onClosed(@Nullable StoryWatcher watcher) {
+    byOpener.remove(watcher);
+    if (byOpener.isEmpty()) {
+      story.close();
+    } else if (!story.isClosed()) {
+      watch();
     }
+    return byOpener.isEmpty();
+  }
+
+  private void watch() {
+    all = byOpener.stream().<StoryWatcher>flatMap(Stream::ofNullable).distinct().toList();
+    story.watch(all.isEmpty() ? null : this);
   }
 
   @Override

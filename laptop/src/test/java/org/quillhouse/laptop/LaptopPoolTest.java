@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.sync.StoryState;
@@ -79,9 +81,31 @@ class LaptopPoolTest {
 
         story.setField("state", state.toString());
 
-        assertThat(story.fields().get("state")).matches("ready|draft \\w{16}:0:ana");
+        assertThat(story.fields().get("state")).isEqualTo(state.toString());
         assertThatThrownBy(() -> story.setField("state", "spiked")).hasMessageContaining("spike");
       }
+    }
+  }
+
+  @Test
+  void oneOpenersCloseEndsNobodyElsesStory() {
+    try (var pool = new LaptopPool()) {
+      Laptop laptop = pool.start(folder, ANA, NOBODY).join();
+      Supplier<CompletableFuture<Story>> openTwice =
+          () -> {
+            var _ = laptop.open("verdict").thenAccept(Story::close);
+            return laptop.open("verdict");
+          };
+
+      CompletableFuture<Story> second =
+          CompletableFuture.supplyAsync(openTwice, laptop.thread()).join();
+
+      assertThat(second).succeedsWithin(Duration.ofSeconds(20));
+      Story third = laptop.open("verdict").join();
+      third.close();
+      third.close();
+      assertThat(second.join().type("Guilty")).isOne();
+      assertThatThrownBy(third::text).hasMessage("the story is closed");
     }
   }
 

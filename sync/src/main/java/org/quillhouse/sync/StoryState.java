@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
+import org.quillhouse.text.history.History;
 
 /// Where a story stands in the newsroom, which is apart from what the wire shows of it.
 ///
@@ -36,6 +37,14 @@ public enum StoryState {
   @Override
   public String toString() {
     return name().toLowerCase(Locale.ROOT);
+  }
+
+  /// O(non-text edits).
+  public static StoryState of(History story) {
+    var reader = new Reader();
+    story.fieldChanges().forEach(reader::add);
+    story.nonTextEdits.annotations().forEach(reader::add);
+    return reader.state();
   }
 
   /// Whether the edit may change the state, or otherwise which desks' lists have the story.

@@ -131,7 +131,10 @@ final class HostedLaptop implements LaptopListener {
           if (printer != null) {
             watched.put(id, printer);
           }
-          stories.put(id, story);
+          Story earlier = stories.put(id, story);
+          if (earlier != null) {
+            earlier.close();
+          }
           return request.reply().put("length", story.length());
         });
   }

@@ -76,7 +76,7 @@ public final class TextAnswers {
     if (longReaders.size() == MAX_LONG_READERS
         || longReaders.containsKey(user)
         || othersBytes + keptBytes > heapBudget.mostSlowlyReadBytes()
-        || !loan.tryKeep(text.origin(), keptBytes)
+        || !loan.tryKeep(text.frozenLogs(), keptBytes)
         || !loan.tryGrowTo(text.piecesBytes())) {
       loan.close();
       return Optional.empty();

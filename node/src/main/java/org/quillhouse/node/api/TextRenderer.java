@@ -99,7 +99,7 @@ public final class TextRenderer {
   private <T> T read(TextSnapshot story, Function<TextSnapshot, T> reader)
       throws InterruptedException {
     try (var kept = new HeapLoan(heapBudget)) {
-      if (!kept.tryKeep(story.origin(), story.keptBytes())) {
+      if (!kept.tryKeep(story.frozenLogs(), story.keptBytes())) {
         throw shortOfMemory();
       }
       return run(

@@ -178,6 +178,10 @@ public final class OpenStory {
     closeBecause("the story is closed");
   }
 
+  public boolean isClosed() {
+    return closedBecause != null;
+  }
+
   void closeBecause(String reason) {
     if (closedBecause == null) {
       closedBecause = reason;

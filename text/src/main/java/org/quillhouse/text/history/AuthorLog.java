@@ -95,6 +95,12 @@ public final class AuthorLog {
         + bytesElsewhere;
   }
 
+  void findOutgrown(AuthorLog original, OutgrownArrays outgrown) {
+    outgrown.add(spans, original.spans, (long) Integer.BYTES * spans.length);
+    slots.findOutgrown(original.slots, outgrown);
+    characters.findOutgrown(original.characters, outgrown);
+  }
+
   long bytesElsewhere() {
     return bytesElsewhere;
   }

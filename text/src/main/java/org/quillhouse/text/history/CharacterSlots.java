@@ -75,6 +75,12 @@ public final class CharacterSlots {
         + (long) Integer.BYTES * (gaps.length + longRuns.length);
   }
 
+  void findOutgrown(CharacterSlots original, OutgrownArrays outgrown) {
+    outgrown.add(holes, original.holes, (long) Long.BYTES * holes.length);
+    outgrown.add(gaps, original.gaps, (long) Integer.BYTES * gaps.length);
+    outgrown.add(longRuns, original.longRuns, (long) Integer.BYTES * longRuns.length);
+  }
+
   /// Gives slots to `length` characters from `step` on, and returns the first. The steps since the
   /// last character are holes.
   int add(int step, int length) {

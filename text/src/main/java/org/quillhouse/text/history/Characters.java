@@ -136,6 +136,10 @@ public final class Characters {
     return fullBytes + last.length;
   }
 
+  void findOutgrown(Characters original, OutgrownArrays outgrown) {
+    outgrown.add(last, original.chunk(fullCount << CHUNK_BITS), last.length);
+  }
+
   /// Whether the chunk that holds `slot` has only Latin-1 characters.
   boolean isLatin1(int slot) {
     return width(slot) == 1;

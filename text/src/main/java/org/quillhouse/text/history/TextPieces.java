@@ -68,9 +68,9 @@ public final class TextPieces {
     return utf8Length;
   }
 
-  /// Stands for the history whose memory this shares.
-  public Object origin() {
-    return logs.origin();
+  /// They share the memory of the history that they were frozen from.
+  public AuthorLogs frozenLogs() {
+    return logs;
   }
 
   /// The memory that this keeps alive, if its story has left memory. O(authors).

@@ -11,6 +11,7 @@ import org.quillhouse.text.Replica;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Section;
+import org.quillhouse.text.history.AuthorLogs;
 
 /// What reads of the largest stories do to a node's memory.
 class LongReadsTest {
@@ -44,10 +45,10 @@ class LongReadsTest {
     assertThat(heap.tryBorrow(restBytes)).isTrue();
     var first = new HeapLoan(heap);
     var second = new HeapLoan(heap);
-    assertThat(first.tryKeep(story.origin(), story.keptBytes()))
+    assertThat(first.tryKeep(story.frozenLogs(), story.keptBytes()))
         .as("a read in a full heap")
         .isTrue();
-    assertThat(second.tryKeep(story.origin(), story.keptBytes())).isTrue();
+    assertThat(second.tryKeep(story.frozenLogs(), story.keptBytes())).isTrue();
 
     drop(story);
     heap.giveBack(restBytes);
@@ -64,24 +65,25 @@ class LongReadsTest {
 
   @Test
   void aReadOfAStoryThatHasLeftMemoryAlreadyNeedsRoom() {
-    assertThat(new HeapLoan(heap).tryKeep("a", 170L * UNIT)).isTrue();
-    assertThat(new HeapLoan(heap).tryKeep("b", 170L * UNIT)).isTrue();
+    var readTwice = new AuthorLogs();
+    assertThat(new HeapLoan(heap).tryKeep(new AuthorLogs(), 170L * UNIT)).isTrue();
+    assertThat(new HeapLoan(heap).tryKeep(readTwice, 170L * UNIT)).isTrue();
 
-    assertThat(new HeapLoan(heap).tryKeep("c", 170L * UNIT)).isFalse();
-    assertThat(new HeapLoan(heap).tryKeep("b", 170L * UNIT)).isTrue();
-    assertThat(new HeapLoan(heap).tryKeep("ordinary", 32L * UNIT)).isTrue();
+    assertThat(new HeapLoan(heap).tryKeep(new AuthorLogs(), 170L * UNIT)).isFalse();
+    assertThat(new HeapLoan(heap).tryKeep(readTwice, 170L * UNIT)).isTrue();
+    assertThat(new HeapLoan(heap).tryKeep(new AuthorLogs(), 32L * UNIT)).isTrue();
   }
 
   /// A loan stands for the story's reservation.
   private TextSnapshot loaded(int units) {
     TextSnapshot text = textOf(units * UNIT);
     assertThat(heap.tryBorrow(text.keptBytes())).isTrue();
-    heap.readers().onLoaded(text.origin());
+    heap.readers().onLoaded(text.frozenLogs().origin());
     return text;
   }
 
   private void drop(TextSnapshot text) {
-    heap.readers().onDropped(text.origin());
+    heap.readers().onDropped(text.frozenLogs().origin());
     heap.giveBack(text.keptBytes());
   }
 

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
+import org.quillhouse.node.net.peer.GossipMap;
+import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.text.Replica;
@@ -120,6 +122,20 @@ final class LiveHeapTest {
       if (i % 4 == 3) {
         assertThatAllIsCounted();
       }
+    }
+  }
+
+  @Test
+  void theRecordOfArchivedStoriesIsCounted() throws IOException {
+    try (var other = LocalCluster.brief(3).wrapper(LiveHeapTest::fromThisClassPath).init()) {
+      Node alone = other.node("n1");
+      GossipMap.write(alone.data(), ManyArchivingsTest.ordersFor(50_000, "budget-of-the-city-"));
+      other.start(alone);
+
+      eventually(() ->
+          assertThat(other.metric(alone, "quillhouse_heap_counted_bytes"))
+              .as("the base, and 150,000 entries of over 200 bytes")
+              .isGreaterThan((double) HeapBudget.BASE_BYTES + 30 * MEGABYTE));
     }
   }
 

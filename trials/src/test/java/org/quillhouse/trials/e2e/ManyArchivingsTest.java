@@ -43,7 +43,7 @@ final class ManyArchivingsTest {
     assertThat(orders.isHalfFull()).as("nodes refuse another archiving").isFalse();
   }
 
-  private static Map<String, GossipMap.Entry> ordersFor(int archivings, String stem) {
+  static Map<String, GossipMap.Entry> ordersFor(int archivings, String stem) {
     var orders = new HashMap<String, GossipMap.Entry>();
     for (int number = 0; number < archivings; number++) {
       String story = stem + number;

@@ -50,7 +50,7 @@ class DroppedStoriesTest {
     HeapBudget budget = guest.node.heapBudget();
 
     try (var read = new HeapLoan(budget)) {
-      assertThat(read.tryKeep(text.origin(), text.keptBytes())).isTrue();
+      assertThat(read.tryKeep(text.frozenLogs(), text.keptBytes())).isTrue();
       cluster.pass(30_000);
       assertThat(budget.storiesBytes()).as("the story, kept for other readers").isPositive();
       guest.node.onRebuild();
@@ -59,6 +59,36 @@ class DroppedStoriesTest {
       assertThat(budget.countedBytes() - HeapBudget.BASE_BYTES).isGreaterThan(600_000);
     }
     assertThat(budget.countedBytes() - HeapBudget.BASE_BYTES).isLessThan(10_000);
+  }
+
+  @Test
+  void soAreTheArraysThatAStoryOutgrowsWhileItIsRead() {
+    OpenStory story = cluster.laptop("ana", guest, true).open(STORY);
+    typeSeparateLetters(story);
+    HeapBudget budget = guest.node.heapBudget();
+
+    try (var reads = new HeapLoan(budget)) {
+      for (int reader = 0; reader < 3; reader++) {
+        TextSnapshot text = guest.node.reads().localText(STORY).orElseThrow();
+        assertThat(reads.tryKeep(text.frozenLogs(), text.keptBytes())).isTrue();
+      }
+
+      typeSeparateLetters(story);
+
+      assertThat(budget.countedBytes() - HeapBudget.BASE_BYTES - budget.storiesBytes())
+          .as("50,000 spans of 20 bytes, counted once")
+          .isBetween(1_000_000L, 1_400_000L);
+    }
+    assertThat(budget.countedBytes() - HeapBudget.BASE_BYTES - budget.storiesBytes())
+        .isBetween(0L, 20_000L);
+  }
+
+  private void typeSeparateLetters(OpenStory story) {
+    for (int letter = 0; letter < 50_000; letter++) {
+      story.insert(0, "x");
+    }
+    cluster.millisUntil(() -> story.unsaved() == 0);
+    cluster.pass(2_000);
   }
 
   private WeakReference<byte[]> firstPage() {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.replica.HeapBudget;
@@ -82,6 +84,47 @@ class MemoryInTransitTest {
     assertThat(budget.storiesBytes()).isLessThan(2L * MEGABYTE);
     budget.giveBack(lentBytes);
     assertThat(cluster.millisUntil(() -> copy.replica().length() > 0)).isLessThan(5_000);
+  }
+
+  /// Each fits in one offer, so none is ever unfinished.
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void soDoManySmallPastes(int lender) {
+    HeapBudget budget = cluster.servers.get(lender).node.heapBudget();
+    long lentBytes = HEAP_BYTES / 4 * 3 - budget.storiesBytes() - MEGABYTE;
+    assertThat(budget.tryBorrow(lentBytes)).isTrue();
+    OpenStory copy = cluster.laptop("ben", receiver, true).open("verdict");
+    OpenStory other = cluster.laptop("cleo", cluster.servers.get(lender), true).open("weather");
+
+    for (int paste = 0; paste < 1_500; paste++) {
+      story.insert(0, "Not guilty".repeat(1_000));
+    }
+    cluster.pass(20_000);
+
+    assertThat(budget.storiesBytes() + lentBytes).isLessThan(HEAP_BYTES / 16 * 13 + MEGABYTE);
+    other.insert(0, "k");
+    assertThat(cluster.millisUntil(() -> other.unsaved() == 0)).isLessThan(100);
+    budget.giveBack(lentBytes);
+    assertThat(cluster.millisUntil(() -> copy.replica().length() == 15_000_000)).isLessThan(5_000);
+  }
+
+  @Test
+  void aSlowDisksQueueTakesNoMoreThanIsFree() {
+    receiver.stallWritesFor(30_000);
+    receiver.node.heapBudget().buffers().add("readers", HEAP_BYTES / 4);
+
+    for (int user = 0; user < 5; user++) {
+      OpenStory own = cluster.laptop("u" + user, sender, true).open("s" + user);
+      for (int at = 0; at < PASTE.length(); at += 6_000) {
+        own.insert(0, PASTE.substring(at, at + 6_000));
+      }
+    }
+
+    for (int tick = 0; tick < 100; tick++) {
+      cluster.pass(100);
+      assertThat(receiver.node.heapBudget().countedBytes() - HeapBudget.BASE_BYTES)
+          .isLessThan(HEAP_BYTES / 8 * 7);
+    }
   }
 
   private void assertThatAMegabyteIsKeptBackUntil(Server server, Runnable mend) {

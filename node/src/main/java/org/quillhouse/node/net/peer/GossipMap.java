@@ -45,6 +45,7 @@ public final class GossipMap {
   /// Each has the whole map. A node that forgot it would still count in quorums.
   private static final List<String> FILES = List.of("orders.json", "orders-copy.json");
 
+  private static final int ENTRY_BYTES = 200;
   private static final String REQUEST = "request/";
   private static final Comparator<Entry> EARLIEST_FIRST =
       Comparator.comparingLong(Entry::epochSeconds).thenComparing(Entry::value);
@@ -151,6 +152,13 @@ public final class GossipMap {
       }
     });
     return found;
+  }
+
+  /// About the memory that it takes, with its message and what is derived from it. O(entries).
+  public long heapBytes() {
+    return entries.entrySet().stream()
+        .mapToLong(it -> ENTRY_BYTES + 4L * (it.getKey().length() + it.getValue().value().length()))
+        .sum();
   }
 
   /// Whether the map takes half of the one message that must carry it. O(entries).

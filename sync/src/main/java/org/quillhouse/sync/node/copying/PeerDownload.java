@@ -24,6 +24,9 @@ public final class PeerDownload {
   /// one would give them all more to do.
   private static final int BUSY_MILLIS = 2_000;
 
+  /// A batch that takes no more than this is people typing, who will not fill the memory.
+  private static final int TYPING_BYTES = 32 << 10;
+
   /// The subscription that carries the stream.
   public interface Link {
     void askForMore();
@@ -79,6 +82,7 @@ public final class PeerDownload {
   public void onChunk(Reply.Chunk chunk) {
     if (isParked()
         || story.isDiskBehind()
+        || awaitsLoans(chunk.batch())
         || (chunk.remainingWeight() > 0 && !mayDownload(chunk.remainingWeight()))) {
       park();
       return;
@@ -111,13 +115,13 @@ public final class PeerDownload {
   }
 
   public void onEdits(byte[] batch) {
-    if (takesLiveEdits()) {
+    if (takesLiveEdits(batch)) {
       afterStream(story.addSaved(Batch.decode(batch, authors, Protocol.MAX_BATCH_WEIGHT)));
     }
   }
 
   public void onPage(Vote end, byte[] batch) {
-    if (takesLiveEdits()) {
+    if (takesLiveEdits(batch)) {
       afterStream(
           story.isHome()
               ? story.replica().addSavedPage(end, batch)
@@ -125,8 +129,14 @@ public final class PeerDownload {
     }
   }
 
-  private boolean takesLiveEdits() {
-    if (story.isDiskBehind() || !story.reservation().hasRoomForArriving(story.replica())) {
+  private boolean awaitsLoans(byte[] batch) {
+    return story.reservation().budget().awaitsLoans() && Batch.bytesToBuild(batch) > TYPING_BYTES;
+  }
+
+  private boolean takesLiveEdits(byte[] batch) {
+    if (story.isDiskBehind()
+        || awaitsLoans(batch)
+        || !story.reservation().hasRoomForArriving(story.replica())) {
       park();
     }
     return !isParked();
@@ -153,7 +163,10 @@ public final class PeerDownload {
   }
 
   void resumeIfParked() {
-    if (isParked() && !downloads.lacksRoom() && !story.isDiskBehind()) {
+    if (isParked()
+        && !downloads.lacksRoom()
+        && !story.isDiskBehind()
+        && !story.reservation().budget().awaitsLoans()) {
       link.reopen();
     }
   }

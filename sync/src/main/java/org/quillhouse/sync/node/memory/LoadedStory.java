@@ -192,7 +192,9 @@ public final class LoadedStory {
 
   /// Whether more edits would only pile up in front of this home's disk.
   public boolean isDiskBehind() {
-    return isHome() && commit.isBehind();
+    return isHome()
+        && (commit.isBehind()
+            || !reservation.budget().hasRoomForQueue(context.meters().get(Meter.UNWRITTEN_BYTES)));
   }
 
   public void logApplied(MeasuredParts parts) {
@@ -256,6 +258,10 @@ public final class LoadedStory {
   /// Whether another thread is reading the history, so that dropping the story would free little.
   public boolean isBeingRead() {
     return reservation.readers().isBeingRead(origin());
+  }
+
+  public void countOutgrownArrays() {
+    reservation.readers().countOutgrown(replica.saved().logs);
   }
 
   /// The story has begun to leave memory. [#release] ends that.

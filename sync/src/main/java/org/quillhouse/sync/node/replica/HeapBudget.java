@@ -10,8 +10,9 @@ import org.quillhouse.sync.quota.Quota;
 /// | Loans | Jobs such as building a text, and dropped stories that are still read | |
 /// | Buffers | Users' connections, subscriptions and queues | 5/16 |
 /// | Transit | Unfinished pastes, and what waits for a peer or the disk | |
+/// | Orders | The revocations and the archived stories | |
 ///
-/// Large work, which is a big story, a big loan or a paste, starts only while the four together
+/// Large work, which is a big story, a big loan or a paste, starts only while the five together
 /// stay within three quarters of the heap. Buffers and small work may use a sixteenth more, and
 /// keys never wait for them. The rest is for [#BASE_BYTES] and garbage.
 ///
@@ -35,6 +36,7 @@ public final class HeapBudget {
   private long storiesBytes;
   private long lentBytes;
   private long transitBytes;
+  private long ordersBytes;
 
   public HeapBudget(long heapBytes) {
     this.heapBytes = heapBytes;
@@ -74,6 +76,21 @@ public final class HeapBudget {
   /// Whether an unfinished paste of this size, which is counted already, may go on.
   public synchronized boolean hasRoomForPaste(long bytes, boolean isFromPeer) {
     return fitsTotal(0, bytes) || (isFromPeer && !isMuchLent());
+  }
+
+  /// Whether only typing may be taken in, from anybody, until a loan has come back.
+  public synchronized boolean awaitsLoans() {
+    return isMuchLent() && !fitsTotal(0, 0);
+  }
+
+  /// Whether a queue that drains by itself, and is counted already, may grow beyond this size.
+  public boolean hasRoomForQueue(long bytes) {
+    return bytes <= SMALL_BYTES || hasRoomForPaste(bytes, false);
+  }
+
+  /// What admins have ordered, of which a node must keep all.
+  public synchronized void setOrdersBytes(long bytes) {
+    ordersBytes = bytes;
   }
 
   public synchronized void giveBack(long bytes) {
@@ -183,7 +200,7 @@ public final class HeapBudget {
   }
 
   private long totalBytes() {
-    return storiesBytes + lentBytes + transitBytes + buffers.heldByAll();
+    return storiesBytes + lentBytes + transitBytes + ordersBytes + buffers.heldByAll();
   }
 
   /// @param workBytes the size of all of the work that wants `moreBytes`

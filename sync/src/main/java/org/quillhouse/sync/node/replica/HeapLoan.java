@@ -3,6 +3,7 @@ package org.quillhouse.sync.node.replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.quillhouse.text.history.AuthorLogs;
 
 /// What one job has borrowed from the [HeapBudget]. It grows as the job finds out what it needs.
 /// One thread at a time calls it.
@@ -24,8 +25,8 @@ public final class HeapLoan implements AutoCloseable {
   }
 
   /// Says whether the job may keep a story's history alive: see [HistoryReaders].
-  public boolean tryKeep(Object origin, long keptBytes) {
-    Optional<Runnable> leave = heapBudget.readers().tryJoin(origin, keptBytes);
+  public boolean tryKeep(AuthorLogs frozen, long keptBytes) {
+    Optional<Runnable> leave = heapBudget.readers().tryJoin(frozen, keptBytes);
     leave.ifPresent(histories::add);
     return leave.isPresent();
   }

@@ -66,6 +66,10 @@ public final class HeapReservation {
         || heapBudget.hasRoomForPaste(replica.arrivingBytes(), true);
   }
 
+  public HeapBudget budget() {
+    return heapBudget;
+  }
+
   /// A weight only hints at a size. A story that was admitted fits in what one story can be given,
   /// so the hint stops there, unless what has arrived shows that this one does not.
   private long bytesAfter(long backlogWeight) {

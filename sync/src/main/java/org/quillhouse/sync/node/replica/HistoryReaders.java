@@ -1,19 +1,25 @@
 package org.quillhouse.sync.node.replica;
 
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.quillhouse.text.history.AuthorLogs;
+import org.quillhouse.text.history.OutgrownArrays;
 
 /// Counts a story's history until its last reader leaves, and counts it once.
 ///
 /// Other threads read a snapshot that shares the history's memory. That costs nothing while the
 /// story is in memory. If the story is dropped first, what they keep alive becomes a loan from the
-/// [HeapBudget]. A history is known by its `origin`. Any thread may call this.
+/// [HeapBudget]. So do the arrays that the story outgrows meanwhile. A history is known by its
+/// `origin`. Any thread may call this.
 public final class HistoryReaders {
   private static final class Readers {
-    int count;
+    final List<AuthorLogs> copies = new ArrayList<>(1);
+    long outgrownBytes;
     long keptBytes;
   }
 
@@ -42,24 +48,38 @@ public final class HistoryReaders {
     return byOrigin.containsKey(origin);
   }
 
+  /// For the thread that adds to `original`.
+  public synchronized void countOutgrown(AuthorLogs original) {
+    Readers readers = byOrigin.get(original.origin());
+    if (readers != null) {
+      long bytes = OutgrownArrays.bytesKeptBy(readers.copies, original);
+      heapBudget.borrowRegardless(bytes - readers.outgrownBytes);
+      readers.outgrownBytes = bytes;
+    }
+  }
+
   /// Returns what to run, once, when the read has ended. Returns nothing if the history is not a
   /// loaded story's and there is no room for it. The caller must then let go of it.
-  synchronized Optional<Runnable> tryJoin(Object origin, long keptBytes) {
+  synchronized Optional<Runnable> tryJoin(AuthorLogs frozen, long keptBytes) {
+    Object origin = frozen.origin();
     Readers readers = byOrigin.getOrDefault(origin, new Readers());
     long moreBytes = Math.max(0, keptBytes - readers.keptBytes);
     if (moreBytes > 0 && !loaded.contains(origin) && !heapBudget.tryBorrow(moreBytes)) {
       return Optional.empty();
     }
-    readers.count++;
+    readers.copies.add(frozen);
     readers.keptBytes += moreBytes;
     byOrigin.put(origin, readers);
-    return Optional.of(() -> leave(origin, readers));
+    return Optional.of(() -> leave(frozen, readers));
   }
 
-  private synchronized void leave(Object origin, Readers readers) {
-    if (--readers.count == 0) {
+  private synchronized void leave(AuthorLogs frozen, Readers readers) {
+    Object origin = frozen.origin();
+    readers.copies.remove(frozen);
+    if (readers.copies.isEmpty()) {
       byOrigin.remove(origin);
-      heapBudget.giveBack(loaded.contains(origin) ? 0 : readers.keptBytes);
+      heapBudget.giveBack(
+          readers.outgrownBytes + (loaded.contains(origin) ? 0 : readers.keptBytes));
     }
   }
 }

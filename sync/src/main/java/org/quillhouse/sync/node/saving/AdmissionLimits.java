@@ -64,8 +64,10 @@ final class AdmissionLimits {
   }
 
   boolean lacksMemoryFor(EditSender sender, List<Edit> edits) {
-    return !sender.isFromStorer()
-        && (isTyping(edits) ? heapBudget.isOverfull() : heapBudget.isExhausted());
+    if (isTyping(edits)) {
+      return !sender.isFromStorer() && heapBudget.isOverfull();
+    }
+    return heapBudget.awaitsLoans() || (!sender.isFromStorer() && heapBudget.isExhausted());
   }
 
   boolean isDiskBehindFor(List<Edit> edits) {

@@ -27,9 +27,8 @@ import org.quillhouse.text.history.PartialTransaction;
 /// A laptop's upload outlives its subscription. A later subscription takes it up by offering the
 /// same first edit and fingerprint, so parts of two different transactions are never joined by
 /// accident. Uploads are bounded for each user and for the node. A full node gives up one that has
-/// gone silent, or else the largest. That loses nothing: the sender has it, and joins a queue.
-/// Those in the queue give way only to those ahead of them, so all end in turn. For the node's
-/// thread.
+/// gone silent, or else the largest of those that are last by [UploadPriorities]. That loses
+/// nothing, since the sender has it. For the node's thread.
 public final class PartialUploads {
   /// A little more than the largest transaction that a laptop makes. Nothing larger is ever saved.
   static final long MAX_USER_BYTES = 48L << 20;
@@ -40,11 +39,6 @@ public final class PartialUploads {
   private static final int OBJECTS_BYTES = 1 << 10;
   private static final int KEPT_MILLIS = 10 * 60_000;
   private static final int SILENT_MILLIS = 5_000;
-
-  /// An upload that takes longer loses its user's place, so that nobody can keep the room.
-  private static final int TURN_MILLIS = 2 * 60_000;
-
-  private static final long NO_PLACE = Long.MAX_VALUE;
 
   /// A subscription on which parts are offered.
   interface Sender {
@@ -69,10 +63,8 @@ public final class PartialUploads {
     private final Set<Sender> senders = new LinkedHashSet<>();
     private long bytes;
     private long fedMillis;
-    private final long beganMillis;
 
-    private Upload(Key key, Checksum checksum, long beganMillis) {
-      this.beganMillis = beganMillis;
+    private Upload(Key key, Checksum checksum) {
       this.key = key;
       transaction = new PartialTransaction(key.first());
       parts = new MeasuredParts(transaction.parts(), checksum);
@@ -100,10 +92,7 @@ public final class PartialUploads {
   private final Map<Sender, Map<Author, Upload>> bySender = new HashMap<>();
   private final Set<Upload> all = new LinkedHashSet<>();
 
-  /// The place of each user who has lost an upload, and finished none since.
-  private final Map<String, Long> queue = new HashMap<>();
-
-  private long lastPlace;
+  private final UploadPriorities priorities;
   private long bytes;
 
   public PartialUploads(Clock clock, Meters meters, Checksum checksum, HeapBudget heapBudget) {
@@ -111,6 +100,7 @@ public final class PartialUploads {
     this.meters = meters;
     this.checksum = checksum;
     this.heapBudget = heapBudget;
+    priorities = new UploadPriorities(clock);
     maxBytes = Math.max(heapBudget.heapBytes() / 8, MAX_USER_BYTES);
   }
 
@@ -134,8 +124,7 @@ public final class PartialUploads {
       detach(sender, before);
     }
     Account account = accounts.computeIfAbsent(ownerOf(key), _ -> new Account());
-    Upload upload =
-        account.uploads.computeIfAbsent(key, _ -> new Upload(key, checksum, clock.nowMillis()));
+    Upload upload = account.uploads.computeIfAbsent(key, _ -> new Upload(key, checksum));
     upload.senders.add(sender);
     all.add(upload);
     bySender.computeIfAbsent(sender, _ -> new LinkedHashMap<>()).put(first.author(), upload);
@@ -183,7 +172,7 @@ public final class PartialUploads {
   /// The transaction has been taken in, or never will be.
   void finish(Upload upload) {
     if (upload.transaction.isComplete()) {
-      queue.remove(upload.author().user());
+      priorities.onCompleted(upload.author().user());
     }
     Owner owner = ownerOf(upload.key);
     Account account = accounts.get(owner);
@@ -210,6 +199,7 @@ public final class PartialUploads {
         .filter(upload -> upload.fedMillis < staleMillis)
         .toList()
         .forEach(upload -> discard(upload, true, "the rest of a large edit did not come"));
+    priorities.forgetThoseIdleSince(staleMillis);
   }
 
   /// What a node passes on has had its turn there, so it goes last.
@@ -220,16 +210,10 @@ public final class PartialUploads {
             all,
             comparing((Upload it) -> it.senders.isEmpty() || it.fedMillis <= silentMillis)
                 .thenComparing(it -> it.key.node() == null)
-                .thenComparingLong(this::placeOf)
+                .thenComparing(it -> it.author().user(), priorities.order())
                 .thenComparingLong(it -> it.bytes));
-    long place = placeOf(victim);
     discard(victim, true, reason);
-    queue.put(victim.author().user(), place == NO_PLACE ? ++lastPlace : place);
-  }
-
-  private long placeOf(Upload upload) {
-    boolean isOverdue = clock.nowMillis() - upload.beganMillis >= TURN_MILLIS;
-    return isOverdue ? NO_PLACE : queue.getOrDefault(upload.author().user(), NO_PLACE);
+    priorities.onDisplaced(victim.author().user());
   }
 
   /// Gives up an upload that nobody is sending, or else the smallest, so that the largest can end.
@@ -261,6 +245,7 @@ public final class PartialUploads {
     upload.bytes = newBytes;
     account.bytes += more;
     bytes += more;
+    priorities.onResized(upload.author().user(), more);
     heapBudget.addTransit(more);
     meters.add(Meter.UPLOADS_BYTES, more);
   }

@@ -42,11 +42,15 @@ class PartialUploadsTest implements Clock {
     }
 
     Laptop send(int parts) {
+      return send(parts, PART);
+    }
+
+    Laptop send(int parts, String text) {
       for (int sent = 0; sent < parts && refusals.isEmpty(); sent++) {
         int next = upload.transaction.reached();
         Id parent = new Id(first.author(), next - 1);
         uploads.add(
-            upload, List.of(new Edit.Insert(first.author(), next, null, parent, Side.RIGHT, PART)));
+            upload, List.of(new Edit.Insert(first.author(), next, null, parent, Side.RIGHT, text)));
       }
       return this;
     }
@@ -153,6 +157,43 @@ class PartialUploadsTest implements Clock {
     assertThat(crowd).isEmpty();
   }
 
+  /// Each paste takes 1,024 s to send and seven fit at once, so the work is about 6,000 s.
+  @Test
+  void soDoTheyOnSlowLines() {
+    var crowd = new ArrayList<Laptop>();
+    for (int i = 0; i < 40; i++) {
+      crowd.add(new Laptop("reporter-" + i, 1, "x"));
+    }
+
+    for (; nowMillis < 12_000_000; nowMillis += 4_000) {
+      crowd.replaceAll(
+          it -> it.refusals.isEmpty() ? it : new Laptop(it.first.author().user(), 1, "x"));
+      for (Laptop each : List.copyOf(crowd)) {
+        each.send(1, "x".repeat(16 << 10));
+        if (each.refusals.isEmpty() && each.upload.transaction.reached() > 8 * PART.length()) {
+          uploads.finish(each.upload);
+          crowd.remove(each);
+        }
+      }
+      uploads.sweep();
+    }
+
+    assertThat(crowd).map(it -> it.first.author().user()).isEmpty();
+  }
+
+  @Test
+  void aSlowUploadEndsThoughAnotherUserKeepsFillingTheNodeWithQuickOnes() {
+    var ana = new Laptop("ana", 1, "x");
+
+    for (; ana.upload.transaction.reached() < 20 * PART.length(); ana.send(1)) {
+      assertThat(nowMillis).as("the wait for 80 s of sending").isLessThan(200_000);
+      Laptop eve = new Laptop("eve", nowMillis, "x").send(47);
+      nowMillis += 4_000;
+      uploads.finish(eve.upload);
+      ana = ana.refusals.isEmpty() ? ana : new Laptop("ana", 1, "x");
+    }
+  }
+
   @Test
   void aPlaceInTheQueueIsNotKeptByAnUploadThatNeverEnds() {
     new Laptop("eve", 1, "x").send(40);
@@ -160,7 +201,7 @@ class PartialUploadsTest implements Clock {
     Laptop eve = new Laptop("eve", 1, "x").send(40);
     assertThat(new Laptop("ana", 1, "x").send(30).refusals).containsExactly(true);
 
-    nowMillis += 2 * 60_000;
+    nowMillis += 3_000;
     eve.send(1);
 
     assertThat(new Laptop("ana", 1, "x").send(30).refusals).isEmpty();
