@@ -124,6 +124,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Each user has a share of a story, and the homes judge it](decisions/story-shares.md)
 - [A suggestion is a comment, and accepting it is a script's write](decisions/suggestions.md)
 - [The suite on two cores](decisions/suite.md)
+- [One rule keeps a table's cells](decisions/table-rule.md)
 - [The tail of a key's wait on a full node](decisions/the-tail.md)
 - [Threads](decisions/threads.md)
 - [The tie rule: own-first Fugue](decisions/tie-rule.md)
@@ -319,6 +320,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A row that was pasted at a row's start joined two figures](bugs/editor/a-row-pasted-at-a-rows-start-joined-figures.md)
 - [A row's end still joined figures](bugs/editor/a-rows-end-still-joined-figures.md)
 - [A script's replacement of a fresh headline was refused, or replaced the wrong words](bugs/editor/a-scripts-fill-was-refused.md)
+- [A second Backspace joined two rows](bugs/editor/a-second-backspace-joined-two-rows.md)
 - [A selection cannot end in two suggestions](bugs/editor/a-selection-cannot-end-in-two-suggestions.md)
 - [Sentences that were typed over a word or two lost a correction without a mark](bugs/editor/a-short-cut-hid-a-lost-correction.md)
 - [A sign-off did not list a comment that came meanwhile](bugs/editor/a-sign-off-missed-a-late-comment.md)
@@ -367,6 +369,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The dialog said "Nothing was sent" of a sign-off that went out](bugs/editor/nothing-was-sent-after-a-second-try.md)
 - [Notices said that edits were on the laptop when its storage had failed](bugs/editor/notices-said-edits-were-on-the-laptop.md)
 - [The page loaded itself again every second, for ever](bugs/editor/page-loaded-itself-for-ever.md)
+- [Pasted cells shifted the columns](bugs/editor/pasted-cells-shifted-the-columns.md)
 - [The test of two rival contents expected a winner](bugs/editor/race-test-expected-a-winner.md)
 - [A clone's merged sentence, and those of a large edit, were not marked](bugs/editor/remade-edits-lost-their-marks.md)
 - [Removing invisible characters from a headline could block the sign-off](bugs/editor/removing-invisible-characters-blocked-a-sign-off.md)

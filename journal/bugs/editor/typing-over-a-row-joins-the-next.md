@@ -6,6 +6,6 @@
 
 **Cause.** A triple click selects the row's line break, and the key replaces that too.
 
-**Fix.** None yet. Typing should keep the break, as a paste does.
+**Fix.** [The one rule for tables](../../decisions/table-rule.md) spares that line break, also for an input method.
 
-**Test.** `chosen-places.test.ts`, "a figure that is typed over a whole row", which is expected to fail.
+**Test.** `tables.test.ts`, "a figure that is typed over a whole row", and "composed".

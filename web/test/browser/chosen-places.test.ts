@@ -1,6 +1,7 @@
 import { afterEach, expect, test } from "vitest";
 import { knownBug } from "../known-bug";
 import { arrive, forgive, savedText } from "./support/fixtures";
+import { copied, hasRows } from "./support/spreadsheet";
 import type { Tab } from "./support/tab";
 import { apartWith, replace, twoWith, warnings } from "./support/two-writers";
 
@@ -8,15 +9,6 @@ import { apartWith, replace, twoWith, warnings } from "./support/two-writers";
 afterEach(() => forgive(/inline style/));
 
 const ROWS = "North|110|12000|130\nSouth|210||230\n|310|320|330";
-
-/** As a spreadsheet copies it. */
-function copied(rows: string, end = "") {
-  const cells = rows.replaceAll("|", "<td>").replaceAll("\n", "<tr><td>");
-  return {
-    "text/plain": rows.replaceAll("|", "\t") + end,
-    "text/html": `<table><tr><td>${cells}</table>`,
-  };
-}
 
 async function withTable() {
   const ana = await arrive("ana");
@@ -28,10 +20,6 @@ async function twoWithTable() {
   const ana = await withTable();
   await hasRows(ROWS);
   return [ana, await arrive("ben", 1)] as const;
-}
-
-async function hasRows(rows: string): Promise<void> {
-  await expect.poll(savedText).toBe(rows.replaceAll("|", "\t"));
 }
 
 function styled(tab: Tab, selector: string) {
@@ -408,13 +396,4 @@ test("undoing and redoing bold leaves a colleague's own styles later in the line
   await styled(ben, "strong").toEqual(["BEN"]);
   await ana.button("Redo").click();
   await styled(ben, "strong").toEqual(["twos", "BEN"]);
-});
-
-knownBug("a figure that is typed over a whole row stays out of the next", /joined/, async () => {
-  const ana = await withTable();
-  await ana.editor.getByText("110").click({ clickCount: 3 });
-  await ana.type("5");
-  await expect.poll(savedText).toMatch(/^5/);
-
-  expect(await savedText(), "joined").not.toContain("5South");
 });

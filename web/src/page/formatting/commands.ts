@@ -1,5 +1,5 @@
 import { isolateHistory } from "@codemirror/commands";
-import type { EditorState } from "@codemirror/state";
+import type { EditorState, Line } from "@codemirror/state";
 import type { EditorView, KeyBinding } from "@codemirror/view";
 import { type Layer, layerOf, ON, type Story, type Style } from "../../laptop";
 import type { Range } from "../review/sentences";
@@ -57,6 +57,11 @@ export function toggle(story: Story, view: EditorView, style: Style): boolean {
   return setLook(story, view, view.state.selection.main, layer, isOn ? undefined : look);
 }
 
+/** Whether a key may take this style off. A row's cells would be left with nothing to keep them apart. */
+export function comesOffByKey(style: Look, { text }: Line): boolean {
+  return !!style && !(style === "row" && text.includes("\t"));
+}
+
 /** Backspace at a paragraph's start takes its style off, and so does Enter in an empty one. */
 export function paragraphKeys(story: Story): KeyBinding[] {
   const makePlain = (mustBeEmpty: boolean) => (view: EditorView) => {
@@ -64,7 +69,7 @@ export function paragraphKeys(story: Story): KeyBinding[] {
     const line = view.state.doc.lineAt(main.from);
     if (main.to > line.from || (mustBeEmpty && line.length > 0)) return false;
     return (
-      !!selectedLooks(story, view.state).paragraph &&
+      comesOffByKey(selectedLooks(story, view.state).paragraph, line) &&
       setLook(story, view, main, "paragraph", undefined)
     );
   };

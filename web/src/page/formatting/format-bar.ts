@@ -39,7 +39,13 @@ export class FormatBar {
   });
 
   /** @param editor is not called before the editor is mounted */
-  constructor(bar: HTMLElement, story: Story, readOnly: boolean, editor: () => EditorView) {
+  constructor(
+    bar: HTMLElement,
+    story: Story,
+    readOnly: boolean,
+    editor: () => EditorView,
+    onRefused: (reason: string) => void,
+  ) {
     const apply = (style: Style) =>
       style === "link" ? askForLink(story, editor()) : toggle(story, editor(), style);
     for (const { style, label, key } of readOnly ? [] : TOOLS) {
@@ -73,7 +79,7 @@ export class FormatBar {
     this.extension = [
       keptFormatting(story),
       formattedCopy(story),
-      tableInput(story),
+      tableInput(story, onRefused),
       styledText(styles, (state) => state.field(pendingLooks).paragraph),
       keymap.of([
         ...TOOLS.map(({ style, key }) => ({ key, run: () => apply(style) })),

@@ -12,6 +12,7 @@ import {
 } from "../../laptop";
 import type { Range } from "../review/sentences";
 import { type Styles, spansIn } from "./patches";
+import type { Edit } from "./table-rule";
 
 /** HTML would lose blank lines and exact spaces, so a copy also has the text and its spans. */
 const OWN_TYPE = "application/x-quillhouse+json";
@@ -74,4 +75,12 @@ export function copyOf(formatting: Styles, doc: Text, { from, to }: Range): Form
       text.includes("\n"),
   );
   return { text, spans: spansBetween(spans, from, to, 0).sort((a, b) => a.from - b.from) };
+}
+
+/** Gives the words that a drag inserts the formatting of those that it deletes. */
+export function asMoved(formatting: Styles, doc: Text, edits: Edit[]): Edit[] {
+  const dragged = edits.find(({ text }) => text === "");
+  if (!dragged) return edits;
+  const words = copyOf(formatting, doc, dragged);
+  return edits.map((each) => (each === dragged ? each : { ...each, ...words }));
 }

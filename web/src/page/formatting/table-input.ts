@@ -1,11 +1,22 @@
-import { EditorSelection, type Extension } from "@codemirror/state";
+import {
+  EditorSelection,
+  EditorState,
+  type Extension,
+  Prec,
+  Transaction,
+  type TransactionSpec,
+} from "@codemirror/state";
 import { EditorView, keymap } from "@codemirror/view";
-import type { Story } from "../../laptop";
+import { type Story, spansBetween } from "../../laptop";
+import { alreadyChosen, chosenBefore } from "../editor/exact-deletes";
 import { selectedLooks } from "./commands";
+import { formattedAs } from "./edit-plan";
+import { asMoved } from "./formatted-copy";
 import { tableKeys } from "./table-keys";
+import { type Edit, keepingCells } from "./table-rule";
 
 /** Keeps keys in the cell that the user pointed at, and each figure in its own cell and row. */
-export function tableInput(story: Story): Extension {
+export function tableInput(story: Story, onRefused: (reason: string) => void): Extension {
   const keys = tableKeys(
     ({ state }) => {
       const { from, to } = state.selection.main;
@@ -13,12 +24,12 @@ export function tableInput(story: Story): Extension {
         ? { doc: state.doc, from, to }
         : undefined;
     },
-    (view, { at, to = at, insert = "" }) =>
+    (view, { at, insert = "" }) =>
       view.dispatch({
-        changes: { from: at, to, insert },
+        changes: { from: at, insert },
         selection: { anchor: at + insert.length },
         scrollIntoView: true,
-        userEvent: at < to ? "delete" : insert ? "input" : "select",
+        userEvent: insert ? "input" : "select",
       }),
   );
 
@@ -42,7 +53,51 @@ export function tableInput(story: Story): Extension {
     return false;
   };
 
+  const keepCells = (transaction: Transaction): TransactionSpec | TransactionSpec[] => {
+    const { doc, selection } = transaction.startState;
+    const userEvent = transaction.annotation(Transaction.userEvent);
+    // Keep and the restores bring back a wording that the user has been shown.
+    const isExact = transaction.annotation(alreadyChosen) && !transaction.isUserEvent("delete");
+    if (!transaction.docChanged || !userEvent || isExact) return transaction;
+    const kept = keepingCells(doc, story.formatting, editsOf(story, transaction), selection.main);
+    if (!kept) return transaction;
+    if (typeof kept === "string") {
+      onRefused(kept);
+      return [];
+    }
+    const styled = kept.edits.find(({ text }) => text !== "");
+    const start = kept.caret - (styled?.text.length ?? 0);
+    const isUnseen = transaction.annotation(chosenBefore);
+    return {
+      changes: kept.edits.map(({ from, to, text }) => ({ from, to, insert: text })),
+      selection: { anchor: kept.caret },
+      scrollIntoView: true,
+      // A move's formatting would be taken from its first delete, which may now be only a part.
+      userEvent: userEvent.replace(/^move/, "input"),
+      annotations: [
+        styled?.spans && formattedAs.of({ spans: spansBetween(styled.spans, 0, Infinity, start) }),
+        isUnseen && chosenBefore.of(isUnseen),
+      ].filter((each) => each !== undefined),
+    };
+  };
+
   return [
+    // It runs last, on what is really to change. An edit that has become a suggestion has met the rule there.
+    Prec.highest(EditorState.transactionFilter.of(keepCells)),
+    EditorView.domEventObservers({
+      // An input method replaces the selection in the DOM, and would lose its place if tabs came back.
+      compositionstart(_, view) {
+        const { state } = view;
+        const { from, to } = state.selection.main;
+        const typed = [{ from, to, text: "x" }];
+        if (!state.readOnly && keepingCells(state.doc, story.formatting, typed, undefined))
+          view.dispatch({
+            changes: { from, to: to - Number(state.doc.lineAt(to).from === to) },
+            selection: { anchor: from },
+            userEvent: "delete.selection",
+          });
+      },
+    }),
     keymap.of([
       ...keys,
       { key: "ArrowDown", run: moveVertically(true) },
@@ -67,4 +122,20 @@ export function tableInput(story: Story): Extension {
       };
     }),
   ];
+}
+
+function editsOf({ formatting }: Story, transaction: Transaction): Edit[] {
+  const given = transaction.annotation(formattedAs)?.spans;
+  const edits: Edit[] = [];
+  transaction.changes.iterChanges((from, to, start, end, text) =>
+    edits.push({
+      from,
+      to,
+      text: String(text),
+      spans: given && spansBetween(given, start, end, 0),
+    }),
+  );
+  return transaction.isUserEvent("move")
+    ? asMoved(formatting, transaction.startState.doc, edits)
+    : edits;
 }

@@ -1,11 +1,11 @@
 import type { Line, Text } from "@codemirror/state";
 import type { EditorView, KeyBinding } from "@codemirror/view";
 import type { Range } from "../anchored-range";
+import { endOf } from "./table-rule";
 
-/** The caret goes `at` this position, and then types any `insert` over what is there up `to` another. */
+/** The caret goes `at` this position, and then types any `insert`. */
 export interface RowMove {
   readonly at: number;
-  readonly to?: number;
   readonly insert?: string;
 }
 
@@ -13,7 +13,7 @@ type Selection = Range & { doc: Text };
 type Rule = (row: Line, selection: Selection) => RowMove | undefined;
 
 /**
- * The keys that keep each figure in its own cell and row, whether it is typed or suggested.
+ * The keys that go from cell to cell, whether those are typed or suggested.
  *
  * @param selectionInRow gives the user's text and selection, if that is in a table
  */
@@ -27,51 +27,8 @@ export function tableKeys(
     if (wanted) move(view, wanted);
     return !!wanted;
   };
-  return [
-    { key: "Backspace", run: by(passTab(-1)), shift: by(passTab(-1)) },
-    { key: "Mod-Backspace", mac: "Alt-Backspace", run: by(deleteWord(-1)) },
-    { key: "Delete", run: by(passTab(1)) },
-    { key: "Mod-Delete", mac: "Alt-Delete", run: by(deleteWord(1)) },
-    { key: "Enter", run: by(addRow), shift: by(addRow) },
-    { key: "Tab", run: by(nextCell), shift: by(previousCell) },
-  ];
+  return [{ key: "Tab", run: by(nextCell), shift: by(previousCell) }];
 }
-
-export function endOf(row: Line): number {
-  return row.to - Number(row.text.endsWith("\r"));
-}
-
-/** The caret passes whatever keeps two cells apart: a tab, unless it ends the row, and the break after the row. */
-function passTab(way: -1 | 1): Rule {
-  return (row, { from, to, doc }) => {
-    if (from < to) return undefined;
-    const next = way > 0 && to === endOf(row) && row.number < doc.lines && doc.line(row.number + 1);
-    if (next) return row.from < to && next.from < endOf(next) ? { at: next.from } : undefined;
-    const tab = Math.min(to, to + way);
-    return row.text[tab - row.from] === "\t" && tab + 1 < endOf(row) ? { at: to + way } : undefined;
-  };
-}
-
-/** The editor would take the spaces at a cell's edge and the tab beyond them for one word. */
-function deleteWord(way: -1 | 1): Rule {
-  return (row, selection) => {
-    const { from, to } = selection;
-    const beyond = (at: number) => row.text.charAt(Math.min(at, at + way) - row.from);
-    let edge = to;
-    while (/[^\S\t]/.test(beyond(edge))) edge += way;
-    return from === to && edge !== to && beyond(edge) === "\t"
-      ? { at: Math.min(edge, to), to: Math.max(edge, to) }
-      : passTab(way)(row, selection);
-  };
-}
-
-/** Enter does as usual only where that leaves no part of a row behind. */
-const addRow: Rule = (row, { from, to }) => {
-  const isInside = (at: number) => row.from < at && at < endOf(row);
-  return row.from <= from && [from, to].some(isInside)
-    ? { at: endOf(row), insert: "\n" }
-    : undefined;
-};
 
 const nextCell: Rule = (row, { to }) => {
   const tab = row.text.indexOf("\t", to - row.from);

@@ -1,7 +1,8 @@
 import type { EditorState, TransactionSpec } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
-import { type FormattedText, layerOf, spansBetween } from "../../laptop";
+import { type FormattedText, layerOf, type Story, spansBetween } from "../../laptop";
 import { formattedAs } from "../formatting/edit-plan";
+import { isRow } from "../formatting/table-rule";
 import type { Range } from "../review/sentences";
 
 /** A filter must see these together: a CRLF, the halves of a character, and a control with its neighbours. */
@@ -34,9 +35,10 @@ export function filtered({ text, spans }: FormattedText, state: EditorState): Fo
 
 /**
  * Puts text in place of a range. A pasted list or table is kept apart from the words beside it, or its
- * first item would join their paragraph, and its second be numbered 1.
+ * first item would join their paragraph, and its second be numbered 1. In a row, `keepingCells` decides.
  */
 export function insertion(
+  { formatting }: Story,
   { doc }: EditorState,
   { from, to }: Range,
   { text, spans }: FormattedText,
@@ -46,9 +48,10 @@ export function insertion(
     .filter(({ style }) => layerOf(style) === "paragraph")
     .map((span) => span.from);
   const [firstEnd, lastStart] = [text.indexOf("\n"), text.lastIndexOf("\n")];
-  const before = from > doc.lineAt(from).from && starts.some((at) => at < firstEnd) ? "\n" : "";
-  const after =
-    to < doc.lineAt(to).to && lastStart >= 0 && starts.some((at) => at > lastStart) ? "\n" : "";
+  const apart = (at: number, edge: "from" | "to") =>
+    at === doc.lineAt(at)[edge] || isRow(formatting, doc.lineAt(at), spans) ? "" : "\n";
+  const before = starts.some((at) => at < firstEnd) ? apart(from, "from") : "";
+  const after = lastStart >= 0 && starts.some((at) => at > lastStart) ? apart(to, "to") : "";
   const insert = before + text + after;
   const head = from + insert.length;
   return {

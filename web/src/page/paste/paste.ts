@@ -2,13 +2,12 @@ import type { Extension } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 import type { FormattedText, Story } from "../../laptop";
 import { ownCopyIn } from "../formatting/formatted-copy";
+import { isRow } from "../formatting/table-rule";
 import { filtered, insertion } from "./insertion";
-import { fittedToRow } from "./into-row";
 import { spellOut } from "./spell-out";
 import { readTextFiles } from "./text-files";
 
 const NO_TEXT = "The clipboard has no text. A story cannot hold a picture or a file.";
-const SPLITS_ROW = "Those rows would split this one. Paste one row at a time, or between two rows.";
 
 export interface PasteListener {
   onRefused(reason: string): void;
@@ -43,24 +42,17 @@ export function truthfulPaste({ onRefused, onDoubt }: PasteListener, story: Stor
       paste({ clipboardData }, view) {
         const { state } = view;
         if (!clipboardData || state.readOnly) return false;
-        const whole = filtered(textOf(clipboardData), state);
-        const { from, to } = state.selection.main;
-        const row = state.doc.lineAt(to);
-        const isRow = (line: typeof row) =>
-          line.text.includes("\t") &&
-          ((isBody && story.formatting.paragraphStyle(line.from, line.to) === "row") ||
-            /<table/i.test(clipboardData.getData("text/html")));
-        const takesBreak = from < to && to === row.from && row.length > 0;
-        const isInRow = takesBreak
-          ? isRow(row) || isRow(state.doc.lineAt(to - 1))
-          : isRow(row) && row.from <= from;
-        const pasted = isInRow ? fittedToRow(whole, row, { from, to }) : whole;
-        const { text } = whole;
+        const pasted = filtered(textOf(clipboardData), state);
+        const line = state.doc.lineAt(state.selection.main.to);
+        // One cell is no table, so outside a row nothing else would take off the line break that ends it.
+        const isLoneCell =
+          /<table/i.test(clipboardData.getData("text/html")) &&
+          !(isBody && isRow(story.formatting, line));
+        const text = isLoneCell ? pasted.text.replace(/^([^\t\n]+)\n$/, "$1") : pasted.text;
         // Some programs put a space or a line break beside a picture.
         if ((clipboardData.files.length > 0 ? text.trim() : text) === "") onRefused(NO_TEXT);
-        else if (!pasted) onRefused(SPLITS_ROW);
         else
-          view.dispatch(insertion(state, state.selection.main, pasted, false), {
+          view.dispatch(insertion(story, state, state.selection.main, { ...pasted, text }, false), {
             userEvent: "input.paste",
             scrollIntoView: true,
           });
@@ -71,7 +63,7 @@ export function truthfulPaste({ onRefused, onDoubt }: PasteListener, story: Stor
         if (!dataTransfer || view.state.readOnly) return false;
         if (dataTransfer.files.length > 0) {
           readTextFiles([...dataTransfer.files]).then(
-            (text) => dropText({ text, spans: [] }, event, view),
+            (text) => dropText(story, { text, spans: [] }, event, view),
             (refusal: Error) => onRefused(refusal.message),
           );
           return true;
@@ -80,7 +72,7 @@ export function truthfulPaste({ onRefused, onDoubt }: PasteListener, story: Stor
         // CodeMirror knows whether it is a passage of this text, which is to be moved.
         if (dropped.spans.length === 0 && dropped.text === dataTransfer.getData("text/plain"))
           return false;
-        dropText(dropped, event, view);
+        dropText(story, dropped, event, view);
         return true;
       },
     }),
@@ -122,10 +114,18 @@ function withoutControls(text: string): string {
     .toWellFormed();
 }
 
-function dropText(text: FormattedText, { clientX, clientY }: DragEvent, view: EditorView): void {
+function dropText(
+  story: Story,
+  text: FormattedText,
+  { clientX, clientY }: DragEvent,
+  view: EditorView,
+): void {
   const from = view.posAtCoords({ x: clientX, y: clientY }, false);
   view.focus();
-  view.dispatch(insertion(view.state, { from, to: from }, filtered(text, view.state), true), {
-    userEvent: "input.drop",
-  });
+  view.dispatch(
+    insertion(story, view.state, { from, to: from }, filtered(text, view.state), true),
+    {
+      userEvent: "input.drop",
+    },
+  );
 }

@@ -141,10 +141,11 @@ const undo: Feature = ({ member, undoOrder, places }) => ({
   },
 });
 
-const formatting: Feature = ({ story, member, places, views }) => ({
+const formatting: Feature = ({ story, member, places, views, onRefused }) => ({
   extensionFor: (text) =>
     text === story
-      ? new FormatBar(places.formatBar, story, !member.mayWrite, () => views().body).extension
+      ? new FormatBar(places.formatBar, story, !member.mayWrite, () => views().body, onRefused)
+          .extension
       : [],
 });
 

@@ -13,8 +13,10 @@ import {
 } from "@codemirror/state";
 import { type Command, Direction, EditorView, type KeyBinding, keymap } from "@codemirror/view";
 import type { Range } from "../anchored-range";
+import { comesOffByKey } from "../formatting/commands";
 import { copyOf, putOnClipboard } from "../formatting/formatted-copy";
-import { endOf, tableKeys } from "../formatting/table-keys";
+import { tableKeys } from "../formatting/table-keys";
+import { endOf } from "../formatting/table-rule";
 import { draft } from "./draft";
 import { offsetAt } from "./drawn-change";
 import type { Proposal } from "./proposal";
@@ -166,9 +168,8 @@ export function proposalInput(
       const { from, to } = doc.lineAt(here.to);
       return here.proposal.paragraphStyle(from, to) === "row" ? { ...here, doc } : undefined;
     },
-    (view, { at, to = at, insert }) => {
-      if (insert) replace({ from: at, to }, insert, "input");
-      else if (at < to) remove({ from: at, to });
+    (view, { at, insert }) => {
+      if (insert) replace({ from: at, to: at }, insert, "input");
       else view.dispatch(selecting(proposalIn(view.state) as Proposal, at));
     },
   );
@@ -176,9 +177,10 @@ export function proposalInput(
   const makePlain = (mustBeEmpty: boolean) => (view: EditorView) => {
     const here = selected(view);
     if (!here || here.from < here.to) return false;
-    const { from, to } = here.proposal.doc.lineAt(here.to);
-    if (from < here.to || (mustBeEmpty && from < to) || !here.proposal.paragraphStyle(from, to))
-      return false;
+    const line = here.proposal.doc.lineAt(here.to);
+    const { from, to } = line;
+    if (from < here.to || (mustBeEmpty && from < to)) return false;
+    if (!comesOffByKey(here.proposal.paragraphStyle(from, to), line)) return false;
     unstyle(from);
     return true;
   };

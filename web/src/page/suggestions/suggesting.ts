@@ -7,7 +7,7 @@ import {
   type TransactionSpec,
 } from "@codemirror/state";
 import { EditorView, ViewPlugin, type ViewUpdate } from "@codemirror/view";
-import { fitsAnnotation, type Id, type Span, type Story, spansBetween } from "../../laptop";
+import { fitsAnnotation, type Id, type Story, spansBetween } from "../../laptop";
 import type { Range } from "../anchored-range";
 import { alreadyChosen } from "../editor/exact-deletes";
 import { divertedChanges, type WantedText, wantedText } from "../editor/joint-edit";
@@ -17,8 +17,9 @@ import type { Direction, UndoOrder, UndoStep } from "../editor/undo-order";
 import { readFinalSelection } from "../editor/unreported-selection";
 import { button, element } from "../element";
 import { formattedAs } from "../formatting/edit-plan";
-import { copyOf } from "../formatting/formatted-copy";
+import { asMoved } from "../formatting/formatted-copy";
 import { pendingLooks } from "../formatting/kept-formatting";
+import { type Edit, keepingCells } from "../formatting/table-rule";
 import { icon } from "../icons";
 import { draft, setDraft } from "./draft";
 import { OwnSuggestions } from "./own-suggestions";
@@ -40,13 +41,6 @@ const STALE = "A colleague has changed the words under your suggestion.";
 
 /** An action that has become suggestions. */
 const propose = StateEffect.define<{ old: Proposal; next: Proposal; isKey: boolean }>();
-
-/** A change to a wanted range. */
-interface Edit extends Range {
-  readonly text: string;
-  /** From the start of `text`, if it brings its own formatting. */
-  readonly spans?: readonly Span[] | undefined;
-}
 
 export interface SuggestingOptions {
   user: string;
@@ -202,11 +196,7 @@ export class Suggesting {
     });
     let edits = found.filter((each) => each !== undefined);
     if (edits.length < found.length) return this.#refuse(STRUCK_OUT);
-    const dragged = transaction.isUserEvent("move") && edits.find(({ text }) => text === "");
-    if (dragged) {
-      const words = copyOf(proposal, proposal.doc, dragged);
-      edits = edits.map((each) => (each === dragged ? each : { ...each, ...words }));
-    }
+    if (transaction.isUserEvent("move")) edits = asMoved(proposal, proposal.doc, edits);
     const userEvent = transaction.annotation(Transaction.userEvent) ?? "input";
     return this.#proposing(state, proposal, edits, userEvent);
   }
@@ -232,11 +222,15 @@ export class Suggesting {
   #proposing(
     state: EditorState,
     old: Proposal,
-    edits: Edit[],
+    asked: Edit[],
     userEvent: string,
   ): TransactionSpec[] {
     if (state.doc.length === 0)
       return this.#refuse("An empty story has nothing to suggest a change to.");
+    const kept = keepingCells(old.doc, old, asked, wantedRange(old, state));
+    if (typeof kept === "string") return this.#refuse(kept);
+    if (kept?.edits.length === 0) return [selecting(old, kept.caret)];
+    const edits = kept?.edits ?? asked;
     if (edits.length > MAX_AT_ONCE || edits.some(({ text }) => isTooLong({ from: 0, to: 0, text })))
       return this.#refuse(TOO_LARGE);
     const own = state.field(draft);
@@ -258,10 +252,10 @@ export class Suggesting {
 
     const leading = edits.slice(0, Math.max(1, edits.findIndex(({ text }) => text !== "") + 1));
     const grown = leading.reduce((sum, { from, to, text }) => sum + text.length - (to - from), 0);
-    const caret = (leading.at(-1)?.to ?? 0) + grown;
+    const caret = kept?.caret ?? (leading.at(-1)?.to ?? 0) + grown;
     return [
       selecting(next, caret, caret, pending),
-      { effects: propose.of({ old, next, isKey: edits.length === 1 }) },
+      { effects: propose.of({ old, next, isKey: asked.length === 1 }) },
     ];
   }
 

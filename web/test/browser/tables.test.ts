@@ -1,0 +1,132 @@
+import fc from "fast-check";
+import { afterEach, expect, test } from "vitest";
+import { CLIPBOARDS, expectCellsKept, freshLetters } from "../page/support/table-oracle";
+import { arrive, forgive, savedText } from "./support/fixtures";
+import { copied, hasRows } from "./support/spreadsheet";
+import type { Tab } from "./support/tab";
+
+// Chromium reports the styles in pasted HTML, though that is only parsed.
+afterEach(() => forgive(/inline style/));
+
+const ROWS = "2023|110|130\n2024|210|230";
+
+async function withTable(rows = ROWS) {
+  const ana = await arrive("ana");
+  await ana.paste(copied(rows));
+  return ana;
+}
+
+test.each([
+  ["typed", (tab: Tab) => tab.type("5")],
+  ["composed", (tab: Tab) => tab.compose("g", "go").then(() => tab.page.keyboard.insertText("5"))],
+])(
+  "a figure that is %s over a whole row, or two cells, stays out of the next",
+  async (_, write) => {
+    const ana = await withTable();
+    await ana.editor.getByText("110").click({ clickCount: 3 });
+    await write(ana);
+    await ana.select("2024");
+    await ana.press("Shift+ArrowRight", 4);
+    await write(ana);
+
+    await hasRows("5\n5||230");
+  },
+);
+
+test("Backspace twice at a row's start joins it neither to a row nor to a paragraph", async () => {
+  const ana = await arrive("ana");
+  await ana.paste("Out of 650\n");
+  await ana.paste(copied(ROWS));
+  for (const year of ["2024", "2023"]) {
+    await ana.caretAfter(year);
+    await ana.press("Home");
+    await ana.press("Backspace", 2);
+  }
+
+  await hasRows("Out of 65\n2023|110|13\n2024|210|230");
+  expect(await ana.editor.locator(".style-row").count()).toBe(2);
+});
+
+test("two cells are refused in place of one, and one in place of two leaves an empty cell", async () => {
+  const ana = await withTable();
+  await ana.select("110");
+  await ana.paste(copied("1|2", "\r\n"));
+  await ana.select("2024");
+  await ana.press("Shift+ArrowRight", 4);
+  await ana.paste(copied("7", "\r\n"));
+
+  await hasRows("2023|110|130\n7||230");
+  await ana.page.getByText("Select as many whole cells first.").waitFor();
+});
+
+test("a spreadsheet's cell leaves a line of plain tabs whole", async () => {
+  const ana = await arrive("ana");
+  await ana.paste(ROWS.replaceAll("|", "\t"));
+  await ana.select("110");
+  await ana.paste(copied("7", "\r\n"));
+
+  await hasRows(ROWS.replace("110", "7"));
+});
+
+test("a row that is dragged to another's end becomes the row below it", async () => {
+  const ana = await withTable();
+  await ana.editor.getByText("110").click({ clickCount: 3 });
+  const end = ana.editor.getByText("230");
+  const position = { x: ((await end.boundingBox())?.width ?? 0) - 2, y: 8 };
+  await ana.read();
+
+  await ana.editor.getByText("2023").hover({ position: { x: 9, y: 12 } });
+  await ana.page.mouse.down();
+  for (const cell of [ana.editor.getByText("210"), end, end]) await cell.hover({ position });
+  await ana.page.mouse.up();
+
+  await hasRows("2024|210|230\n2023|110|130");
+  expect(await ana.editor.locator(".style-row").count()).toBe(2);
+});
+
+const MOVES = ["ArrowLeft", "ArrowRight", "ArrowUp", "ArrowDown", "Home", "End", "Tab"];
+const KEYS = ["Backspace", "Delete", "Control+Backspace", "Control+Delete", "Control+x", "Enter"];
+
+/** The text with the suggestions that are drawn in it made. */
+function wanted(tab: Tab): Promise<string> {
+  return tab.editor.evaluate((editor) => {
+    const copy = editor.cloneNode(true) as Element;
+    for (const each of copy.querySelectorAll("del, .cm-placeholder")) each.remove();
+    const lines = [...copy.querySelectorAll(".cm-line")].map((line) => line.textContent);
+    return lines.join("\n").replaceAll("¶", "\n");
+  });
+}
+
+test.each(["made", "suggested"])("random actions that are %s keep every cell", async (how) => {
+  const action = fc.record({
+    moves: fc.array(fc.constantFrom(...MOVES), { maxLength: 3 }),
+    extensions: fc.array(fc.constantFrom(...MOVES), { maxLength: 2 }),
+    deed: fc.constantFrom(...KEYS, ...KEYS, "type", "type", "type", ...CLIPBOARDS),
+  });
+  const fresh = freshLetters();
+  const ana = await withTable(
+    fresh("xx|xx|xx\nxx||xx\n|xx|xx\n".repeat(5).trim()).replaceAll("\t", "|"),
+  );
+  await ana.press("ArrowUp", 7);
+  if (how === "suggested") await ana.button("Suggest").click();
+
+  let before = await wanted(ana);
+  const original = new Set(before.replace(/\s/g, ""));
+  // A pasted line may be prose, which has no columns to keep.
+  const followed = (text: string, brought: string) =>
+    text.replace(/\S/g, (it) => (original.has(it) || brought.includes(it) ? it : ""));
+  for (const { moves, extensions, deed } of fc.sample(action, 80)) {
+    const keys = [...moves, ...extensions.map((key) => `Shift+${key}`)];
+    for (const key of keys) await ana.press(key);
+    const brought = KEYS.includes(deed) ? "" : fresh(deed === "type" ? "x" : deed);
+    if (brought === "") await ana.press(deed);
+    else if (deed === "type") await ana.type(brought);
+    else await ana.paste(brought);
+
+    const after = await wanted(ana);
+    expectCellsKept(followed(before, ""), followed(after, brought), brought, `${keys} ${deed}`);
+    before = after;
+  }
+  expect([...before].filter((it) => /\S/.test(it) && !original.has(it))).not.toEqual([]);
+  if (how === "made") await expect.poll(savedText).toBe(before);
+});
