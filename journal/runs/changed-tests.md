@@ -1106,3 +1106,8 @@ The check now leaves out that line, which goes by the clock, and still demands o
 ## `PartialUploadsTest.aPlaceInTheQueue…` and `LaptopPoolTest.aDraftTakesBack…`
 
 Both are stricter. The first waits 3 s, where it waited two minutes. The second no longer allows a state's stored value. Neither has had a second reader.
+## The browser's loosened checks
+
+- `offline.test.ts` again crashes a browser while a foreign script holds the lock, and demands the keys. It no longer expects the page to call them "on this laptop" first.
+- `logs.test.ts` demanded that the database of spare writes be deleted. Live tabs use it again, so the test demands that it be empty.
+- `true-messages.test.ts` expected a hint where a writer's name had other capitals. It now demands the story.

@@ -38,6 +38,10 @@ export class MemoryStorage implements Storage {
     return headers.filter(({ unsaved }) => which === "all" || unsaved > 0);
   }
 
+  async keepSpareWrite(): Promise<void> {}
+
+  async dropSpareWrites(): Promise<void> {}
+
   watch(): void {}
 
   async members(): Promise<Member[]> {

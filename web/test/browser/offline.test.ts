@@ -196,7 +196,8 @@ test("a tab that asks whether to leave does not keep another from storing", () =
 
 test("nor does one that stops without warning", () => typeBesideAStoppedTab("alert"));
 
-test("typing stops while storage is held up, goes on only at a click, and then outlives a crash", async () => {
+/** Ana has saved "He is ", and is offline. */
+async function withLockedStorage() {
   const profile = newProfile();
   const doomed = await Machine.start({}, profile);
   const before = await doomed.open(tokenOf("ana"));
@@ -220,6 +221,37 @@ test("typing stops while storage is held up, goes on only at a click, and then o
     });
   });
   await before.page.bringToFront();
+  return { profile, doomed, before, other };
+}
+
+test("keys that are typed offline beside a tab that has stopped mid-write outlive a crash", async () => {
+  const { profile, doomed, before } = await withLockedStorage();
+  // The page's own timers fire in order, so it has had 250 ms however slow the machine is.
+  await before.page.evaluate(async () => {
+    for (const words of ["not", " guilty"]) {
+      document.execCommand("insertText", false, words);
+      await Promise.resolve();
+      await new Promise((resolve) => setTimeout(resolve, 250));
+      const name = "quillhouse.spare/ana";
+      if (!(await indexedDB.databases()).some((it) => it.name === name)) continue;
+      // A read waits for the writes that have begun.
+      const opening = indexedDB.open(name);
+      await new Promise((resolve) => opening.addEventListener("success", resolve));
+      const reading = opening.result.transaction("writes").objectStore("writes").count();
+      await new Promise((resolve) => reading.addEventListener("success", resolve));
+      document.querySelector<HTMLDialogElement>("dialog[open]")?.close();
+    }
+  });
+
+  await doomed.crash();
+
+  const after = await (await Machine.start({}, profile)).open(tokenOf("ana"));
+  await after.shows("He is not guilty");
+  await expect.poll(() => savedText()).toBe("He is not guilty");
+});
+
+test("typing stops while storage is held up, goes on only at a click, and then outlives a crash", async () => {
+  const { profile, doomed, before, other } = await withLockedStorage();
   await before.type("not");
   await before.page.getByRole("alertdialog").waitFor();
   await expectNothingFromAxe(before);

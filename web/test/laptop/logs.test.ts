@@ -93,7 +93,7 @@ test("however long tabs stop between transactions, a log has each write once, an
   );
 });
 
-test("keys that browser storage 1 had only in spare writes are kept, and that database goes", async () => {
+test("keys that browser storage 1 had only in spare writes are kept, and leave that database", async () => {
   const machine = new Machine();
   const ana = Author.of("ana", "5".repeat(16));
   const replica = new Replica();
@@ -132,9 +132,9 @@ test("keys that browser storage 1 had only in spare writes are kept, and that da
 
   for (const { story } of editors)
     expect([story.text(), story.unsaved]).toEqual(["He is not guilty", 16]);
-  await vi.waitFor(async () =>
-    expect(
-      (await indexedDB.databases()).filter(({ name }) => name?.endsWith(machine.storageName)),
-    ).toHaveLength(1),
-  );
+  const spares = new Database(`quillhouse.spare/${machine.storageName}`, {
+    stores: ["writes"],
+    upgrade() {},
+  });
+  expect((await spares.transact("readonly", (store) => store("writes").count())).result).toBe(0);
 });

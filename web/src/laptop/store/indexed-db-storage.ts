@@ -1,8 +1,15 @@
 import type { ClusterIdentity, Member } from "../protocol/reply";
 import { Database, type Schema } from "./database";
-import { importSpareWrites, upgradeLogs } from "./format-1";
+import { upgradeLogs } from "./format-1";
 import { Logs } from "./logs";
-import { hasUserSteps, isFromAnotherCluster, type LogHeader, type Storage } from "./storage";
+import { SpareWrites } from "./spare-writes";
+import {
+  hasUserSteps,
+  isFromAnotherCluster,
+  type LogHeader,
+  type SpareWrite,
+  type Storage,
+} from "./storage";
 
 const SCHEMA: Schema = {
   stores: ["logs", "heads", "entries", "notes"],
@@ -20,7 +27,7 @@ const SCHEMA: Schema = {
  * they resolve. `Logs` has the stories, and the object store "notes" what is known of clusters.
  */
 export class IndexedDbStorage implements Storage {
-  readonly #user: string;
+  readonly #spares: SpareWrites;
   readonly #database: Database;
   readonly #logs: Logs;
   readonly #channel: BroadcastChannel;
@@ -28,7 +35,7 @@ export class IndexedDbStorage implements Storage {
   #isClosed = false;
 
   constructor(user: string) {
-    this.#user = user;
+    this.#spares = new SpareWrites(user);
     this.#database = new Database(`quillhouse/${user}`, SCHEMA);
     this.#logs = new Logs(this.#database);
     this.#channel = new BroadcastChannel(`quillhouse/${user}`);
@@ -45,6 +52,14 @@ export class IndexedDbStorage implements Storage {
     const written = await (await this.#upgraded()).write(story, revise);
     if (written && !this.#isClosed) this.#channel.postMessage(story);
     return written;
+  }
+
+  keepSpareWrite(write: SpareWrite): Promise<void> {
+    return this.#spares.keep(write);
+  }
+
+  dropSpareWrites(writer: string, below: number): Promise<void> {
+    return this.#spares.drop(writer, below);
   }
 
   async headers(which: "all" | "unsaved"): Promise<LogHeader[]> {
@@ -89,10 +104,11 @@ export class IndexedDbStorage implements Storage {
     this.#isClosed = true;
     this.#channel.close();
     this.#database.close();
+    this.#spares.close();
   }
 
   async #upgraded(): Promise<Logs> {
-    this.#importing ??= importSpareWrites(this.#user, this.#logs).catch((failure) => {
+    this.#importing ??= this.#spares.moveTo(this.#logs).catch((failure) => {
       this.#importing = undefined;
       throw failure;
     });

@@ -70,6 +70,18 @@ export interface Revision {
   entries: { number: number; batches: readonly Uint8Array[] }[];
 }
 
+/** Edits that a tab has kept apart, while its write to their log was held up. */
+export interface SpareWrite {
+  /** Names the tab and the story. Each of its writes builds on those with lower numbers. */
+  writer: string;
+  number: number;
+  /** As it would be if the log had been empty. */
+  header: LogHeader;
+  /** That of the log which the edits belong to. */
+  timesSetAside: number;
+  batches: readonly Uint8Array[];
+}
+
 /**
  * Where one user's stories are kept on a laptop, shared by all of that user's tabs. Each story is a
  * header and a log of numbered entries. A failure rejects the promise, and the next call tries
@@ -89,6 +101,9 @@ export interface Storage {
     story: string,
     revise: (header: LogHeader | undefined) => Revision | undefined,
   ): Promise<LogHeader | undefined>;
+  /** The next `Storage` of this user appends it to its log, unless it has been dropped. */
+  keepSpareWrite(write: SpareWrite): Promise<void>;
+  dropSpareWrites(writer: string, below: number): Promise<void>;
   headers(which: "all" | "unsaved"): Promise<LogHeader[]>;
   /**
    * Has `listener` told of the stories that other tabs write to. A tab that crashes may not tell.
