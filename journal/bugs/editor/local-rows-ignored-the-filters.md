@@ -6,6 +6,6 @@
 
 **Cause.** A laptop's list has no desks, writers or threads. Users' names are exact, since two users may differ by a capital.
 
-**Fix.** Online, such a filter lists only what the cluster found. Offline, the list names the filters that it cannot apply: applying them would take an index on each laptop. An empty result explains names, and phones no longer capitalise them.
+**Fix.** Online, such a filter lists only what the cluster found. Offline, the list names the filters that it cannot apply: applying them would take an index on each laptop. `writer` ignores capitals, as `assignee` does. `mine` is still exactly one user.
 
 **Test.** `true-messages.test.ts`, the three tests of filters.

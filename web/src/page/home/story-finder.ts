@@ -319,17 +319,12 @@ export class StoryFinder {
               ? "laptop"
               : this.#view
         ];
-    const words = [element("h2", {}, title), element("p", {}, hint)];
-    const { writer, assignee } = this.#filters.values;
-    if (!local && (writer || assignee))
-      words.push(
-        element(
-          "p",
-          {},
-          "A user’s name must be exact, with the same capitals as they sign in with.",
-        ),
-      );
-    return element("div", { class: "nothing-yet" }, ...words);
+    return element(
+      "div",
+      { class: "nothing-yet" },
+      element("h2", {}, title),
+      element("p", {}, hint),
+    );
   }
 }
 

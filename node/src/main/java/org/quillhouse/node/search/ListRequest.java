@@ -45,7 +45,7 @@ record ListRequest(SearchQuery query, ListSources sources) {
       var query =
           new SearchQuery(
               value(request, "q"),
-              mine ? request.user() : value(request, "writer"),
+              mine ? request.user() : given(request, "writer").map(Labels::writer).orElse(""),
               stateNamed(value(request, "state")),
               Integer.parseInt(given(request, "urgency").orElse("0")),
               limit + 1,

@@ -36,6 +36,7 @@ final class Addressees {
     final Map<String, Comment> comments = new HashMap<>();
 
     int resolvedWithReplies = -1;
+    boolean isSuggestion;
   }
 
   private final Map<String, Conversation> threads = new HashMap<>();
@@ -86,8 +87,8 @@ final class Addressees {
 
   private void addComment(Edit.Annotation annotation, JsonNode json) {
     String id = StoryState.idOf(annotation);
-    Conversation thread =
-        threads.computeIfAbsent(textOf(json, "thread", id), _ -> new Conversation());
+    String threadId = textOf(json, "thread", id);
+    Conversation thread = threads.computeIfAbsent(threadId, _ -> new Conversation());
     String kind = textOf(json, "comment", "");
     if (kind.equals("accept")) {
       thread.resolvedWithReplies = Integer.MAX_VALUE;
@@ -105,6 +106,16 @@ final class Addressees {
               json.has("thread") ? json.path("seen").intValue(0) : -1,
               json.path("at").longValue(0),
               mentioned));
+      // The comment that began it may have been forgotten. Its id ends with its writer.
+      String starter = threadId.replaceFirst("^[^:]*:[^:]*:", "");
+      thread.comments.putIfAbsent(threadId, new Comment(starter, -1, 0, List.of()));
+      thread.isSuggestion |= id.equals(threadId) && json.has("from");
+    }
+    // Each suggested key withdraws one suggestion and makes the next, which must not fill the
+    // limit.
+    if (thread.isSuggestion && thread.resolvedWithReplies == 0 && thread.comments.size() == 1) {
+      threads.remove(threadId);
+      comments -= 2;
     }
   }
 

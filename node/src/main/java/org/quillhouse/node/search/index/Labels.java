@@ -27,6 +27,15 @@ public final class Labels {
     return "assignee " + DeskFields.folded(user);
   }
 
+  /// Stands for a writer of this name, whatever its capitals. The name alone is exactly one user.
+  public static String writer(String name) {
+    return "\n" + DeskFields.folded(name);
+  }
+
+  static Stream<String> ofWriter(String user) {
+    return Stream.of(user, writer(user));
+  }
+
   public static String language(String tag) {
     return "language " + DeskFields.folded(tag);
   }

@@ -319,7 +319,8 @@ public final class Lookup implements AutoCloseable {
         || !query.hasLabelsOf(reading.summary())) {
       return Optional.empty();
     }
-    return query.writer().isEmpty() || reading.writers().contains(query.writer())
+    return query.writer().isEmpty()
+            || reading.writers().stream().flatMap(Labels::ofWriter).anyMatch(query.writer()::equals)
         ? Optional.of(reading.summary().changedAt(change.time().latestMillis()))
         : Optional.empty();
   }

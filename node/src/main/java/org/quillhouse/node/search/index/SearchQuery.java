@@ -14,7 +14,7 @@ import org.quillhouse.sync.node.env.Authenticator;
 /// Which stories somebody wants to see.
 ///
 /// @param words all must occur, and those in quotation marks together; empty for any story
-/// @param writer a user who has edited the story; empty for anybody
+/// @param writer a user who has edited the story, or a [Labels#writer]; empty for anybody
 /// @param state null for any story that is not spiked, or is spiked but still out on the wire
 /// @param urgency the least urgent that is wanted, from 1 to 9; 0 for any story, with one or not
 /// @param labels a story must have one of the [Labels] in each of these

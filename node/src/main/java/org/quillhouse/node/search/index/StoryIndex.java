@@ -266,7 +266,9 @@ public final class StoryIndex implements Closeable {
     document.add(new StoredField(ROUTING, Json.MAPPER.writeValueAsString(summary.routing())));
     story.access().standing().forEach(it -> document.add(new StoredField(ACCESS, it.statement())));
     document.add(new LongField(CHANGED, summary.changedAtMillis(), Field.Store.YES));
-    story.writers().forEach(user -> document.add(new StringField(WRITER, user, Field.Store.NO)));
+    story.writers().stream()
+        .flatMap(Labels::ofWriter)
+        .forEach(user -> document.add(new StringField(WRITER, user, Field.Store.NO)));
     document.add(new StringField(STATE, summary.state().name(), Field.Store.YES));
     document.add(new StringField(URGENCY, summary.urgency(), Field.Store.NO));
     Stream.of(

@@ -61,6 +61,19 @@ final class AddresseesTest {
   }
 
   @Test
+  void thousandsOfSuggestedKeysHideNoLaterMentionOrReply() {
+    String withdrawn = "";
+    for (int key = 0; key < 6_000; key++) {
+      withdrawn = comment("ana", "'comment':'start','text':'13','from':0,'to':2");
+      comment("ana", "'comment':'resolve','seen':0,'thread':'" + withdrawn + "'");
+    }
+    comment("ben", "'comment':'start','text':'@rui'");
+    comment("ben", "'comment':'reply','seen':0,'text':'Why?','thread':'" + withdrawn + "'");
+
+    assertThat(addressees.users(List.of())).containsExactlyInAnyOrder("rui", "ana");
+  }
+
+  @Test
   void copyIsReturnedOnlyIfSomebodyElseTakesItsHandInBack() {
     String takeBack = StoryState.takeBack(new Id(new Author("ana", 1), 0));
     Function<String, Set<String>> by =
