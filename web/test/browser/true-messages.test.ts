@@ -99,9 +99,10 @@ test("a story with unsaved edits is not listed under another desk", async () => 
   await sees(ana, "No story passes these filters.");
 });
 
-test("the list says why a filter finds nothing, or cannot be used", async () => {
-  const ben = await visit("ben", "/?writer=Ben");
-  await sees(ben, "A user’s name must be exact");
+test("the list finds a writer whatever the capitals, and says why a filter cannot be used", async () => {
+  await withStory("cleo");
+  const ben = await visit("ben", "/?writer=Cleo");
+  await rowOf(ben).waitFor();
 
   await ben.page.goto(`${cluster.node(0).url}/?since=20271-01-01`);
 
@@ -159,4 +160,18 @@ test("a copy gets its date only once it is stored", async () => {
   await keep.click();
 
   expect(await ben.page.locator("[data-was-stored]").getAttribute("data-was-stored")).toBe("true");
+});
+
+test("an embargo that is typed but not entered is not called saved", async () => {
+  const dev = await withStory("dev");
+  const field = dev.page.getByLabel("Embargo");
+  await field.fill("2031-05-01T06:00");
+  await field.press("Enter");
+  await dev.says("Saved");
+
+  await field.press("ArrowUp");
+
+  await dev.says("Embargo not entered yet");
+  await field.press("Enter");
+  await dev.says("Saved");
 });

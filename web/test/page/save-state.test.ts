@@ -12,6 +12,7 @@ const ALL_WELL: SaveFacts = {
   isUnread: false,
   live: true,
   isBlank: false,
+  isEmbargoUnentered: false,
   refusal: undefined,
   overdue: false,
 };
@@ -26,6 +27,7 @@ const anyFacts = fc.record({
   isUnread: fc.boolean(),
   live: fc.boolean(),
   isBlank: fc.boolean(),
+  isEmbargoUnentered: fc.boolean(),
   refusal: fc.option(fc.record({ retryable: fc.boolean(), reason: fc.constant("busy") }), {
     nil: undefined,
   }),
@@ -36,7 +38,8 @@ test("it never says Saved while an edit may be waiting, nor that an unstored edi
   fc.assert(
     fc.property(anyFacts, (facts) => {
       const { words } = saveState(facts);
-      if (facts.unsaved > 0 || facts.isUnread) expect(words).not.toBe("Saved");
+      if (facts.unsaved > 0 || facts.isUnread || facts.isEmbargoUnentered)
+        expect(words).not.toBe("Saved");
       const onLaptop = Number(/(\d+) edits? on this laptop/.exec(words)?.[1] ?? 0);
       expect(onLaptop).toBeLessThanOrEqual(Math.max(0, facts.unsaved - facts.unstored));
     }),

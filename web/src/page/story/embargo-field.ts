@@ -8,6 +8,12 @@ import type { SetField } from "./field-undo";
 const MAX_QUOTED = 60;
 
 const halfTyped = new WeakSet<Story>();
+const unstored = new WeakSet<Story>();
+
+/** Whether the field shows something of which the story has nothing yet. */
+export function isEmbargoUnentered(story: Story): boolean {
+  return unstored.has(story);
+}
 
 /** Why this page must not sign off, if anybody has left half of a date in the field. */
 export function unfinishedEmbargo(story: Story): string | undefined {
@@ -79,6 +85,7 @@ export function embargoField(
     const embargo = readEmbargo(story.field("embargo"));
     const isHalfTyped = !control.validity.valid;
     halfTyped[isHalfTyped ? "add" : "delete"](story);
+    unstored[isChanged() || (isHalfTyped && !story.isEmbargoUnfinished) ? "add" : "delete"](story);
     field.classList.toggle("unentered", isChanged());
     trouble.hidden = !isHalfTyped && !story.isEmbargoUnfinished && embargo.kind !== "unreadable";
     field.classList.toggle("troubled", !trouble.hidden);

@@ -1,5 +1,6 @@
 import type { Laptop, Story } from "../../laptop";
 import { element, say } from "../element";
+import { isEmbargoUnentered } from "./embargo-field";
 import { type SaveState, saveState } from "./save-state";
 
 /** "Saving" stays this long, or it would flicker at every key. "Saved" is never shown early. */
@@ -65,6 +66,7 @@ export class SaveIndicator {
       isUnread: this.#story.isUnread,
       live: this.#story.live,
       isBlank: this.#story.isBlank,
+      isEmbargoUnentered: isEmbargoUnentered(this.#story),
       refusal: this.#story.refusal,
       overdue: now - this.#acknowledgedAt > OVERDUE_MILLIS,
     });

@@ -14,6 +14,8 @@ export interface SaveFacts {
   live: boolean;
   /** Nobody has written in it, so the cluster has no such story. */
   isBlank: boolean;
+  /** The embargo's field shows a time that is in no edit yet. */
+  isEmbargoUnentered: boolean;
   refusal: { retryable: boolean; reason: string } | undefined;
   /** Nothing has been acknowledged for some seconds, though edits are waiting. */
   overdue: boolean;
@@ -52,6 +54,7 @@ export function saveState(facts: SaveFacts): SaveState {
   if (waiting && facts.overdue) return { kind: "offline", words: `Still saving${waiting}` };
   if (waiting) return { kind: "busy", words: "Saving" };
   if (!facts.live) return { kind: "busy", words: "Catching up" };
+  if (facts.isEmbargoUnentered) return { kind: "offline", words: "Embargo not entered yet" };
   return facts.isBlank
     ? { kind: "blank", words: "Nothing written" }
     : { kind: "saved", words: "Saved" };
