@@ -1,4 +1,4 @@
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import type { Story } from "../../src/laptop";
 import { CaretSurroundings } from "../../src/page/editor/caret-surroundings";
 import { judge, neighboursOf } from "../../src/page/review/clashes";
@@ -146,6 +146,30 @@ test("a step of a review reads few of the pieces hidden at one place", () => {
     }
   }
 });
+
+test.each(["before", "while"])(
+  "a flood holds up no card of a clash that comes %s it is reviewed",
+  (when) => {
+    const eve = flooded(100_000).rewrite("[|Polls close at ten. Votes are counted. ]");
+    const work = (steps: number) => {
+      for (let step = 0; step < steps; step++) eve.review.step();
+    };
+    if (when === "while") work(100);
+    const ben = new Reviewer("ben").receive(eve).rewrite("[ten|nine]");
+    eve.rewrite("[Polls|Booths]").receive(ben);
+    const isFound = () =>
+      eve.review
+        .all("unchecked")
+        .some(({ steps }) => steps.some(({ author }) => author === ben.author));
+    const read = vi.spyOn(EditRun.prototype, "read");
+    onTestFinished(() => read.mockRestore());
+
+    while (!isFound() && read.mock.calls.length < 10_000) work(100);
+
+    expect(isFound()).toBe(true);
+    expect(eve.review.isFinished).toBe(false);
+  },
+);
 
 knownBug("a flood of separate letters in one sentence delays cards little", /each letter/, () => {
   const eve = flooded(1_000);

@@ -1,8 +1,8 @@
 import type { Author, ReadonlyReplica, Section } from "../../laptop";
 import { type Card, CardSet } from "./card-set";
-import type { Work } from "./clash-search";
 import type { Clash } from "./clashes";
 import { CutHints } from "./cut-hints";
+import type { Work } from "./fair-turns";
 import { CARD_STATUSES, type CardStatus, type ReviewAnnotations } from "./review-annotations";
 
 /** In the order of the page. */

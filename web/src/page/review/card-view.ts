@@ -22,6 +22,7 @@ const REASONS: Clash["reason"][] = [
   "too-soon",
   "concurrent",
   "crowded",
+  "baseless",
 ];
 
 /** How a card's sentences came to read as they do, and why it was opened. */
@@ -93,6 +94,8 @@ function why({ reason, edit: { author }, others, claimed }: Clash): string {
       return `${author.user} changed these words a moment after ${colleagues} did.`;
     case "suggested":
       return `${author.user} accepted a suggestion whose writer had not seen the other change.`;
+    case "baseless":
+      return `${author.user} accepted a suggestion from an earlier release. Its writer may not have seen the sentence as it is now.`;
     case "undo":
       return `${author.user} undid an edit after ${colleagues} had changed these words, or what may be a copy of them.`;
     case "shifted":

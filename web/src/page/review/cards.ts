@@ -1,8 +1,9 @@
 import type { ReadonlyReplica, SectionRange } from "../../laptop";
 import { CardIndex } from "./card-index";
 import type { Card } from "./card-set";
-import { ClashSearch, type Work } from "./clash-search";
+import { ClashSearch } from "./clash-search";
 import type { CutHints } from "./cut-hints";
+import { FairTurns, type Work } from "./fair-turns";
 import type { CardStatus, ReviewAnnotations } from "./review-annotations";
 
 const ANNOTATIONS_AT_ONCE = 32;
@@ -13,6 +14,7 @@ interface Progress {
   readonly restarts: number;
   readonly index: CardIndex;
   readonly search: ClashSearch;
+  readonly turns: FairTurns;
   round: Work | undefined;
   /** How many steps the history had when the last round began. */
   steps: number;
@@ -29,9 +31,12 @@ interface Progress {
 export class Cards {
   readonly #replica: ReadonlyReplica;
   readonly #annotations: ReviewAnnotations;
+  readonly #share: number | undefined;
   #progress: Progress | undefined;
 
-  constructor(replica: ReadonlyReplica, annotations: ReviewAnnotations) {
+  /** @param share for `FairTurns` */
+  constructor(replica: ReadonlyReplica, annotations: ReviewAnnotations, share?: number) {
+    this.#share = share;
     this.#replica = replica;
     this.#annotations = annotations;
   }
@@ -40,9 +45,9 @@ export class Cards {
     return this.#current.index.hints;
   }
 
-  /** Whether the next step, if there is one, begins a round. */
+  /** Whether all the work of the rounds so far is done. */
   get isBetweenRounds(): boolean {
-    return this.#current.round === undefined;
+    return this.#current.round === undefined && this.#current.turns.isIdle;
   }
 
   /** Whether every edit and check that the replica has is accounted for. O(authors). */
@@ -94,8 +99,9 @@ export class Cards {
     const [{ history }, { restarts }] = [this.#replica, this.#annotations];
     if (this.#progress?.history !== history || this.#progress.restarts !== restarts) {
       const index = new CardIndex(this.#replica, this.#annotations);
-      const search = new ClashSearch(this.#replica, this.#annotations, index);
-      this.#progress = { history, restarts, index, search, round: undefined, steps: 0 };
+      const turns = new FairTurns(this.#share);
+      const search = new ClashSearch(this.#replica, this.#annotations, index, turns);
+      this.#progress = { history, restarts, index, search, turns, round: undefined, steps: 0 };
     }
     return this.#progress;
   }

@@ -11,15 +11,17 @@ import type { CardIndex } from "./card-index";
 import type { Card } from "./card-set";
 import { judge, type Neighbours, neighboursOf } from "./clashes";
 import { EditRun } from "./edit-run";
+import type { FairTurns, Work } from "./fair-turns";
 import type { ReviewAnnotations } from "./review-annotations";
 import { ShiftedLines } from "./shifted-lines";
 import { had, StepSet, stepOf } from "./steps";
 
-/** Work that may be paused wherever it yields. The story may change during a pause. */
-export type Work = Generator<void, void>;
-
 interface Round {
   readonly version: Version;
+  readonly isFirst: boolean;
+  readonly looked: StepSet;
+  /** What has been left for its own user's turn to judge. */
+  readonly due: StepSet;
   readonly judged: StepSet;
   /** What each author's edits have been compared with. Their later ones are unaware of no more. */
   readonly asked: Map<Author, Set<Card | Author>>;
@@ -39,34 +41,50 @@ export class ClashSearch {
   readonly #annotations: ReviewAnnotations;
   readonly #index: CardIndex;
   readonly #shifted: ShiftedLines;
+  readonly #turns: FairTurns;
   #searched: Version = new Map();
   /** An edit need not look at later bursts, which will look at it. */
   #lastBurst = -1;
   /** Whoever had seen these steps had seen all that have been searched. The oldest is first. */
   readonly #frontier = new Map<Author, Step>();
 
-  constructor(replica: ReadonlyReplica, annotations: ReviewAnnotations, index: CardIndex) {
+  constructor(
+    replica: ReadonlyReplica,
+    annotations: ReviewAnnotations,
+    index: CardIndex,
+    turns: FairTurns,
+  ) {
     this.#replica = replica;
     this.#annotations = annotations;
     this.#index = index;
+    this.#turns = turns;
     this.#shifted = new ShiftedLines(replica);
   }
 
-  /** Files the clashes that the steps up to `version` have made or changed. */
+  /** Files the clashes that the steps up to `version` have made or changed, but for what `FairTurns` puts off. */
   *advanceTo(version: Version): Work {
-    const round: Round = { version, judged: new StepSet(), asked: new Map() };
-    const [looked, noted] = [new StepSet(), new StepSet()];
+    const round: Round = {
+      version,
+      isFirst: this.#searched.size === 0,
+      looked: new StepSet(),
+      due: new StepSet(),
+      judged: new StepSet(),
+      asked: new Map(),
+    };
+    const noted = new StepSet();
     for (const span of this.#spansUpTo(version)) {
       this.#lastBurst = Math.max(this.#lastBurst, span.last.burst);
       const isInTurn = this.#followsAll(span.last);
-      if (!isInTurn || this.#annotations.claimOn(span) || this.#annotations.isRemade(span)) {
-        for (const run of this.#runsIn(span, looked, this.#lastBurst)) {
-          const neighbours = neighboursOf(run);
-          for (const range of neighbours.own) looked.add(range);
-          yield;
-          for (const range of this.#affectedBy(run, neighbours, round))
-            yield* this.#judge(range, round);
-        }
+      if (
+        !isInTurn ||
+        this.#annotations.claimOn(span) ||
+        this.#annotations.isRemade(span) ||
+        this.#annotations.isBaseless(span)
+      ) {
+        const [{ author, from, to }, lastBurst] = [span, this.#lastBurst];
+        yield* this.#turns.take(author.user, () =>
+          this.#lookAround({ author, from, to }, lastBurst, round),
+        );
       }
       const transaction = this.#replica.history.transactionOf(span.author, span.from);
       if (transaction && !noted.has(transaction)) {
@@ -78,9 +96,27 @@ export class ClashSearch {
       yield;
     }
     this.#searched = version;
+    yield* this.#turns.endRound();
   }
 
-  #affectedBy(run: EditRun, neighbours: Neighbours, { version, asked }: Round): IdRange[] {
+  *#lookAround(steps: IdRange, lastBurst: number, round: Round): Work {
+    for (const run of this.#runsIn(steps, round.looked, lastBurst)) {
+      const neighbours = neighboursOf(run);
+      for (const range of neighbours.own) round.looked.add(range);
+      yield;
+      for (const range of this.#affectedBy(run, neighbours, round)) {
+        const { user } = range.author;
+        if (user === run.author.user) {
+          yield* this.#judge(range, round);
+        } else if (!round.due.has(range)) {
+          round.due.add(range);
+          yield* this.#turns.take(user, () => this.#judge(range, round));
+        }
+      }
+    }
+  }
+
+  #affectedBy(run: EditRun, neighbours: Neighbours, { version, isFirst, asked }: Round): IdRange[] {
     const { own, unaware, isCut } = neighbours;
     const isShifted = this.#shifted.over(run.last, run.character).length > 0;
     const affected = unaware.length > 0 || run.ownReason || isShifted ? own.concat(unaware) : [];
@@ -88,7 +124,7 @@ export class ClashSearch {
     const isNew = (subject: Card | Author) => !already.has(subject) && already.add(subject);
     asked.set(run.author, already);
     // In the first round, all that has been judged was judged with every edit present.
-    for (const card of this.#searched.size > 0 ? this.#index.overlapping(neighbours) : []) {
+    for (const card of isFirst ? [] : this.#index.overlapping(neighbours)) {
       for (const clash of isNew(card) ? card.clashes : [])
         if (!had(this.#replica, run.last, clash.edit)) affected.push(clash.own[0] as IdRange);
     }

@@ -8,8 +8,8 @@ import type {
   Way,
 } from "../../laptop";
 import type { Card } from "./card-set";
-import type { Work } from "./clash-search";
 import type { Clash } from "./clashes";
+import type { Work } from "./fair-turns";
 import { sentencesOf } from "./sentences";
 import { groupBy, had, idOf, stepOf } from "./steps";
 import { readBetween, stretchOf } from "./surroundings";

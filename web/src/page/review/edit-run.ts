@@ -36,7 +36,7 @@ export class EditRun implements IdRange, Versions {
   readonly firstStep: number;
   readonly nextStep: number;
   /** Why it needs a card even if nothing has landed in its place. */
-  readonly ownReason: "undo" | "remade" | "crowded" | undefined;
+  readonly ownReason: "undo" | "remade" | "baseless" | "crowded" | undefined;
   readonly #replica: ReadonlyReplica;
   readonly #stretch: AttributedText;
   /** By a step's burst, its time unless the run's author had seen it. */
@@ -76,6 +76,7 @@ export class EditRun implements IdRange, Versions {
     this.isTransaction = transaction !== undefined;
     if (!onStretch) this.ownReason = "crowded";
     else if (annotations.isRemade(edit)) this.ownReason = "remade";
+    else if (annotations.isBaseless(edit)) this.ownReason = "baseless";
     else if (this.claim?.isAnywhere) this.ownReason = "undo";
   }
 

@@ -14,6 +14,8 @@ export class SuggestionClaims {
   readonly #bases = new Map<string, SuggestionBase>();
   readonly #acceptancesFor = new Map<string, Set<Author>>();
   readonly #accepted = new Map<Author, { thread: string; steps: number }>();
+  /** Suggestions of release 0.2, which do not say what their writers had seen. */
+  readonly #baseless = new Set<string>();
   readonly #early = new Map<string, Author[]>();
 
   /** Says whether it is a suggestion whose acceptance came first, and must be judged again. */
@@ -27,13 +29,23 @@ export class SuggestionClaims {
       if (base) this.#acceptancesFor.get(base.user)?.add(author);
       else this.#early.set(thread, [...(this.#early.get(thread) ?? []), author]);
     }
-    if (event?.kind !== "start" || !event.replaces?.saw) return false;
+    if (event?.kind !== "start" || !event.replaces) return false;
     const [{ user }, key] = [author, spellId(annotation)];
+    if (!event.replaces.saw) {
+      this.#baseless.add(key);
+      return this.#early.delete(key);
+    }
     const ownAcceptances = this.#acceptancesFor.get(user) ?? new Set();
     this.#acceptancesFor.set(user, ownAcceptances);
     this.#bases.set(key, { user, saw: event.replaces.saw, ownAcceptances });
     for (const accepter of this.#early.get(key) ?? []) ownAcceptances.add(accepter);
     return this.#early.delete(key);
+  }
+
+  /** Whether this step made the change of a suggestion that has no base. */
+  isBaseless(author: Author, step: number): boolean {
+    const accepted = this.#accepted.get(author);
+    return !!accepted && step < accepted.steps && this.#baseless.has(accepted.thread);
   }
 
   /** If this author accepted a suggestion: its base, and how many steps that took. */

@@ -23,7 +23,7 @@ export class Reviewer {
   readonly #named: Map<Author, number> | undefined;
 
   /** @param reach 0 gives the stamps of a Java laptop */
-  constructor(user: string, reach = 400, nonce = "0000000000000001") {
+  constructor(user: string, reach = 400, nonce = "0000000000000001", share?: number) {
     const replica = new Replica(reach);
     const privileged = Author.of(user, "00000000000000ff");
     this.replica = replica;
@@ -37,7 +37,7 @@ export class Reviewer {
         void replica.annotate(isPrivileged ? privileged : this.author, isPrivileged, body),
       count: (author) => replica.history.count(author),
     });
-    this.review = new Cards(replica, this.annotations);
+    this.review = new Cards(replica, this.annotations, share);
   }
 
   get text(): string {
