@@ -300,6 +300,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A double click on commented words selected another word](bugs/editor/a-double-click-on-a-comment-chose-another-word.md)
 - [A failed redraw could leave the old text on screen](bugs/editor/a-failed-redraw-left-the-old-text.md)
 - [A figure wrapped in its cell](bugs/editor/a-figure-wrapped-in-its-cell.md)
+- [A flood held up others' cards](bugs/editor/a-flood-held-up-others-cards.md)
+- [A held lock kept keys off the disk](bugs/editor/a-held-lock-kept-keys-off-the-disk.md)
 - [A cloned Java laptop's merged sentence was not marked](bugs/editor/a-java-clones-sentence-was-not-marked.md)
 - [A key whose row had been moved away had no card](bugs/editor/a-key-after-a-move-had-no-card.md)
 - [A kill that was left in doubt for five minutes could not be sent from its dialog](bugs/editor/a-kill-in-doubt-was-refused-for-ever.md)
@@ -333,6 +335,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A claimed acceptance could be a letter off](bugs/editor/an-acceptance-could-be-a-letter-off.md)
 - [An accepted suggestion met a change and opened no card](bugs/editor/an-accepted-suggestion-opened-no-card.md)
 - [A key just after opening the big story waited three seconds](bugs/editor/an-early-key-waited-for-every-stamp.md)
+- [A suggestion of release 0.2 opened no card](bugs/editor/an-old-suggestion-opened-no-card.md)
+- [An embargo that was not entered was called saved](bugs/editor/an-unentered-embargo-was-called-saved.md)
 - [On Android, Backspace or a letter took the words that had been selected before](bugs/editor/android-deleted-at-the-earlier-selection.md)
 - [On Android, Enter gave two line breaks after a stall](bugs/editor/android-enter-gave-two-lines.md)
 - [Android's keyboard wrote over a colleague's words](bugs/editor/android-keyboard-overwrote-words.md)
@@ -391,8 +395,10 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Selections missed the user's suggested words](bugs/editor/selections-missed-suggested-words.md)
 - [Small faults of input, and of closed stories in the npm client](bugs/editor/small-faults-of-input-and-closed-stories.md)
 - [With Suggest on, some actions changed the story and others went wrong](bugs/editor/suggest-let-some-actions-through.md)
+- [Suggested keys hid later mentions](bugs/editor/suggested-keys-hid-later-mentions.md)
 - [Suggested keys joined two cells](bugs/editor/suggested-keys-joined-two-cells.md)
 - [Suggestions lost their formatting](bugs/editor/suggestions-lost-their-formatting.md)
+- [The rest of a suggestion waited for its writer](bugs/editor/the-rest-of-a-suggestion-waited-for-its-writer.md)
 - [An edit above the screen garbled it, and keys then changed other characters](bugs/editor/the-screen-differed-from-the-story.md)
 - [The top bar's buttons moved under the pointer](bugs/editor/top-bar-buttons-moved.md)
 - [Words that came and went left a wording that nobody had seen, without a mark](bugs/editor/two-passing-words-hid-a-wording.md)

@@ -6,6 +6,7 @@
 
 **Cause.** Only one end of a selection can be inside new words. The other passes them whole.
 
-**Fix.** None yet. The draft would need a place for each end.
+**Fix.** The draft has a place for the far end too, and draws what is selected there. Shift and a click extend a selection into new words.
+Dragging from inside new words still selects nothing, which the user sees.
 
-**Test.** `exact-suggestions.test.ts`, "a selection can run from inside one suggestion", which is expected to fail.
+**Test.** `exact-suggestions.test.ts`, "selects from inside one suggestion into another".

@@ -1,7 +1,6 @@
 import fc from "fast-check";
 import { expect, test } from "vitest";
 import { type Id, ON, spellId } from "../../src/laptop";
-import { knownBug } from "../known-bug";
 import { Machine } from "../laptop/support/machine";
 import { arrive, cluster, savedText, story, tokenOf } from "./support/fixtures";
 import { type Tab, UP_TO_DATE } from "./support/tab";
@@ -319,6 +318,7 @@ test("suggestions as release 0.2 stored them are shown whole, can be revised, an
   await acceptAll(dev);
 
   expect(await savedHtml()).toBe("<p>cost 10<sup>7</sup> dollars, he said today.</p>");
+  await expect.poll(() => dev.cardCount()).toBe(1);
 });
 
 const KEYS = ["x", "7", "Space", "Enter", "Backspace", "Delete", "ArrowLeft", "ArrowRight"];
@@ -543,17 +543,59 @@ test("Replace reaches no match that the user has reworded", async () => {
   expect(await savedText()).toBe("Toll is 105 now");
 });
 
-knownBug("a selection can run from inside one suggestion into another", /a 105b/, async () => {
+test.each([
+  ["Shift+Right", `ArrowLeft ${"Shift+ArrowRight ".repeat(4)}`, "00", "a 1050 b"],
+  ["Shift+Left", `${"ArrowRight ".repeat(3)}${"Shift+ArrowLeft ".repeat(4)}`, "00", "a 1050 b"],
+  ["Shift+Right, on and out,", `ArrowLeft ${"Shift+ArrowRight ".repeat(6)}`, "", "a 105b"],
+  [
+    "Shift+Right and then Shift+End",
+    `ArrowLeft ${"Shift+ArrowRight ".repeat(4)}Shift+End `,
+    "",
+    "a 105",
+  ],
+  ["Shift and a click", "ArrowLeft click ", "00", "a 1050 b"],
+])("%s selects from inside one suggestion into another", async (_, keys, chosen, wanted) => {
   const { dev } = await desk((tab) => tab.paste("a 1 2 b"));
   for (const figure of ["2", "1"]) {
     await dev.caretAfter(figure);
     await dev.type("00");
   }
-  await dev.press("ArrowLeft");
-  await dev.press("Shift+ArrowRight", 4);
+  await dev.shows("a 100 200 b");
+  for (const key of keys.trim().split(" ")) {
+    if (key === "click")
+      await dev.editor
+        .locator("ins")
+        .last()
+        .click({ modifiers: ["Shift"] });
+    else await dev.press(key);
+  }
+  const drawn = async () => (await dev.editor.locator("ins.chosen").allTextContents()).join("");
+  if (chosen) await expect.poll(drawn).toBe(chosen);
+  await dev.shows("a 100 200 b");
   await dev.type("5");
 
   await acceptAll(dev);
 
-  expect(await savedText()).toBe("a 1050 b");
+  expect(await savedText()).toBe(wanted);
+});
+
+test("after an early acceptance, a colleague can accept the rest though its writer has left", async () => {
+  const { ana, dev } = await desk();
+  await dev.type(" He denies it.");
+  await offers(ana, " He denies it.");
+  await dev.readyForOffline();
+  dev.proxy.cut();
+  await dev.type(" He will appeal.");
+  await dev.says(/^Offline, (3[2-9]|4\d) edits/);
+  await acceptFirst(ana);
+  await dev.page.getByRole("link", { name: "all stories" }).click();
+  await dev.page.getByText("not saved yet").waitFor();
+  dev.proxy.mend();
+  await offers(ana, " He denies it. He will appeal.");
+
+  await ana.page.locator(".outcome:not([aria-disabled])").getByText("Suggest the rest").click();
+
+  await offers(ana, " He will appeal.");
+  await acceptFirst(ana);
+  expect(await savedText()).toBe(`${DRAFT} He denies it. He will appeal.`);
 });

@@ -9,7 +9,9 @@ import type { Notices } from "../notices";
 import type { Member } from "../story/member";
 import type { Pane, SidePanel } from "../story/side-panel";
 import { accept } from "../suggestions/accept";
-import { changeOf, withSpans } from "../suggestions/suggested-change";
+import { acceptedEarly, restAfterAcceptance } from "../suggestions/after-acceptance";
+import { OwnSuggestions } from "../suggestions/own-suggestions";
+import { changeOf, type SuggestedChange, withSpans } from "../suggestions/suggested-change";
 import { throttle } from "../throttle";
 import { commentHighlights, highlightComments } from "./comment-highlights";
 import { Composer } from "./composer";
@@ -47,6 +49,7 @@ export class CommentsPane implements Pane {
   readonly #story: Story;
   readonly #panel: SidePanel;
   readonly #notices: Notices;
+  readonly #user: string;
   readonly #readOnly: boolean;
   readonly #threads: Threads;
   readonly #composer = new Composer("Add a comment", "Comment", (text) => this.#start(text));
@@ -66,8 +69,8 @@ export class CommentsPane implements Pane {
   #which: "open" | "resolved" = "open";
   #limit = PAGE;
   #current: Thread | undefined;
-  /** The key of the suggestion that the user is still typing, which the editor draws itself. */
-  #unfinished: string | undefined;
+  /** The keys of the suggestions that the selection ends in, which the editor draws itself. */
+  #unfinished: string[] = [];
   /** What a new comment would be about. */
   #passage: Passage | undefined;
   /** Whether the user was last in the body. It keeps its selection while they are in a field. */
@@ -77,6 +80,7 @@ export class CommentsPane implements Pane {
     this.#story = story;
     this.#panel = panel;
     this.#notices = notices;
+    this.#user = member.user;
     this.#readOnly = !member.mayWrite;
     this.#threads = new Threads(story);
     const { box } = this.#composer;
@@ -166,7 +170,7 @@ export class CommentsPane implements Pane {
     const current = isShown ? (this.#current?.passage ?? this.#passageBeingWritten) : undefined;
     const drawn = open
       .slice(0, MAX_HIGHLIGHTED)
-      .filter(({ comment }) => comment.key !== this.#unfinished);
+      .filter(({ comment }) => !this.#unfinished.includes(comment.key));
     const ranges = drawn.flatMap(
       ({ passage, replaces }) => (!replaces && this.#find(passage)) || [],
     );
@@ -176,8 +180,8 @@ export class CommentsPane implements Pane {
     highlightComments(view, ranges, this.#find(current), suggested);
   }
 
-  onSuggested(unfinished: Id | undefined): void {
-    this.#unfinished = unfinished && spellId(unfinished);
+  onSuggested(unfinished: readonly Id[]): void {
+    this.#unfinished = unfinished.map(spellId);
     this.#onWritten();
   }
 
@@ -266,7 +270,7 @@ export class CommentsPane implements Pane {
       card.refresh(
         range && quoteOf(state.doc, range),
         thread === this.#current,
-        !!changeOf(this.#story, thread),
+        changeOf(this.#story, thread) ? "whole" : this.#restOf(thread) ? "rest" : "nothing",
       );
     });
     for (const card of this.#cards.values()) card.onPlaced();
@@ -276,6 +280,13 @@ export class CommentsPane implements Pane {
     for (const [which, tab] of Object.entries(this.#tabs))
       tab.ariaPressed = String(which === this.#which);
     this.#more.hidden = listed.length <= this.#limit;
+  }
+
+  #restOf(thread: Thread): SuggestedChange | undefined {
+    if (!thread.replaces || thread.resolved || !this.#view) return undefined;
+    const earlier = acceptedEarly(this.#threads.startedBy(thread.comment.user));
+    const rest = restAfterAcceptance(this.#story, this.#view.state.doc, thread, earlier);
+    return rest && (rest.from < rest.to || rest.text !== "") ? rest : undefined;
   }
 
   #cardOf(thread: Thread, doc: Text): ThreadCard {
@@ -290,6 +301,13 @@ export class CommentsPane implements Pane {
         this.#onWritten();
       },
       onAccept: () => accept(this.#story, thread),
+      onSuggestRest: (seen) => {
+        const [rest, doc] = [this.#restOf(thread), this.#view?.state.doc];
+        if (rest && doc)
+          new OwnSuggestions(this.#story, this.#user).takeOver(thread, seen, rest, doc);
+        this.#current = undefined;
+        this.#onWritten();
+      },
       onResolve: (seen) => {
         this.#threads.resolve(thread, seen);
         this.#current = undefined;

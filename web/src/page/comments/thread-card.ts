@@ -8,12 +8,21 @@ import type { Message, Thread } from "./threads";
 const FIRST_REPLIES = 20;
 const MORE_REPLIES = 100;
 
+/** How much of a suggestion still fits the text, and what its thread then says. */
+const FITS = {
+  whole: "",
+  rest: "An earlier wording of this was accepted.",
+  nothing: "These words have changed since, so this cannot be accepted.",
+};
+type Fit = keyof typeof FITS;
+
 export interface ThreadActions {
   readOnly: boolean;
   onVisit(): void;
   /** `seen` is how many replies the card has shown, which may be fewer than have arrived. */
   onReply(seen: number, text: string): void;
   onResolve(seen: number): void;
+  onSuggestRest(seen: number): void;
   /** Resolves with why it failed, if it did. */
   onAccept(): Promise<string | undefined>;
 }
@@ -67,18 +76,15 @@ export class ThreadCard {
   }
 
   /** @param wordsNow how the passage reads now, if this replica has it */
-  refresh(wordsNow: string | undefined, isCurrent: boolean, canBeAccepted: boolean): void {
+  refresh(wordsNow: string | undefined, isCurrent: boolean, fits: Fit): void {
     const { passage, comment, replies, resolved, replaces } = this.#thread;
     this.element.ariaCurrent = isCurrent ? "true" : null;
     this.element.classList.toggle("gone", wordsNow === "" && !replaces);
-    const staleness =
-      canBeAccepted || resolved
-        ? ""
-        : "These words have changed since, so this cannot be accepted.";
+    const staleness = resolved ? "" : FITS[fits];
     const fate = replaces ? staleness : passage ? fateOf(passage.quote, wordsNow) : "";
     if (this.#fate.textContent !== fate) fill(this.#fate, fate !== "" && fate);
 
-    const shows = `${replies.length} ${resolved?.key} ${this.#limit} ${canBeAccepted}`;
+    const shows = `${replies.length} ${resolved?.key} ${this.#limit} ${fits}`;
     if (shows === this.#shown) return;
     this.#shown = shows;
     this.#seen = replies.length;
@@ -86,7 +92,7 @@ export class ThreadCard {
     const hidden = replies.length - this.#limit;
     const showEarlier = () => {
       this.#limit += MORE_REPLIES;
-      this.refresh(wordsNow, isCurrent, canBeAccepted);
+      this.refresh(wordsNow, isCurrent, fits);
     };
     fill(
       this.#messages,
@@ -96,14 +102,14 @@ export class ThreadCard {
     );
     fill(
       this.#outcome,
-      ...(replaces ? this.#verdictOn(resolved, canBeAccepted) : this.#outcomeOf(resolved)),
+      ...(replaces ? this.#verdictOn(resolved, fits) : this.#outcomeOf(resolved)),
     );
     this.element.classList.toggle("resolved", resolved !== undefined);
     if (hadFocus && !this.element.contains(document.activeElement)) this.element.focus();
   }
 
-  #verdictOn(resolved: Message | undefined, canBeAccepted: boolean): Child[] {
-    const { readOnly, onReply, onAccept } = this.#actions;
+  #verdictOn(resolved: Message | undefined, fits: Fit): Child[] {
+    const { readOnly, onReply, onAccept, onSuggestRest } = this.#actions;
     const { accepted } = this.#thread;
     if (resolved)
       return [
@@ -123,7 +129,14 @@ export class ThreadCard {
       say(accept, "Accept");
     };
     const accept = button({ class: "button primary" }, tryToAccept, "Accept");
-    return [!readOnly && canBeAccepted && accept, !readOnly && this.#resolveButton("Reject")];
+    const suggestRest = button(
+      { class: "button" },
+      () => onSuggestRest(this.#seen),
+      "Suggest the rest",
+    );
+    return readOnly
+      ? []
+      : [fits === "whole" && accept, fits === "rest" && suggestRest, this.#resolveButton("Reject")];
   }
 
   /** It differs after a reply, so that a press which began before that does not settle it unread. */

@@ -15,11 +15,16 @@ export function passageNow(story: Story, { passage, replaces }: Thread): Range |
   };
 }
 
+/** Those of one user's threads that were accepted though that user had meant to replace them, the latest first. */
+export function acceptedEarly(own: readonly Thread[]): Thread[] {
+  return own.filter((each) => each.accepted && each.wasTakenBack).reverse();
+}
+
 /**
  * What is left to do of a suggestion, if all that has happened to its passage is that earlier forms of
  * it were accepted: the difference between the accepted wording and the wanted one.
  *
- * @param earlier accepted suggestions that the same user had meant to replace, the latest first
+ * @param earlier what `acceptedEarly` gives for its writer
  */
 export function restAfterAcceptance(
   story: Story,

@@ -2,6 +2,7 @@ import { StateEffect, StateField, Transaction } from "@codemirror/state";
 import { Decoration, EditorView } from "@codemirror/view";
 import type { Looks } from "../formatting/edit-plan";
 import { drawn } from "./drawn-change";
+import type { OwnChange } from "./proposal";
 import type { SuggestedChange } from "./suggested-change";
 
 /**
@@ -13,6 +14,8 @@ export interface Draft extends SuggestedChange {
   readonly head: number;
   /** The user began at the far end of the editor's selection, so this is the end that moves. */
   readonly isReversed?: boolean;
+  /** Another of the user's suggestions, if the selection's far end is so far into its new words. */
+  readonly far?: (OwnChange & { readonly offset: number }) | undefined;
   /** The styles for the next key. */
   readonly pending: Looks;
 }
@@ -30,16 +33,22 @@ export const draft = StateField.define<Draft | undefined>({
       return docChanged || (selection && (old.isReversed || selection.main.anchor !== old.to))
         ? undefined
         : old;
-    const to = transaction.newSelection.main.anchor;
-    return { ...old, from: Math.min(to, changes.mapPos(old.from, 1)), to };
+    const { anchor, head } = transaction.newSelection.main;
+    const moved = <Change extends SuggestedChange>(change: Change, to: number): Change => ({
+      ...change,
+      from: Math.min(to, changes.mapPos(change.from, 1)),
+      to,
+    });
+    return { ...moved(old, anchor), far: old.far && moved(old.far, head) };
   },
   provide: (field) =>
     EditorView.decorations.from(field, (own) => {
       if (!own) return Decoration.none;
-      const { anchor, head } = own;
-      return Decoration.set(
-        drawn(own, { from: Math.min(anchor, head), to: Math.max(anchor, head) }),
-        true,
-      );
+      const { anchor, head, far } = own;
+      const near = drawn(own, { from: Math.min(anchor, head), to: Math.max(anchor, head) });
+      if (!far) return Decoration.set(near, true);
+      const chosen =
+        far.to < own.to ? { from: far.offset, to: far.text.length } : { from: 0, to: far.offset };
+      return Decoration.set(near.concat(drawn(far, chosen)), true);
     }),
 });

@@ -2,7 +2,7 @@ import type { Text } from "@codemirror/state";
 import { type Id, type Passage, type Replaced, type Story, spellId } from "../../laptop";
 import { type Thread, Threads } from "../comments/threads";
 import type { Direction } from "../editor/undo-order";
-import { passageNow, restAfterAcceptance } from "./after-acceptance";
+import { acceptedEarly, passageNow, restAfterAcceptance } from "./after-acceptance";
 import { type OwnChange, Proposal } from "./proposal";
 import {
   changeOf,
@@ -123,7 +123,7 @@ export class OwnSuggestions {
    */
   followAcceptances(doc: Text): number | undefined {
     const draft = this.#threadOf(this.#draft);
-    const earlier = this.#own.filter((each) => each.accepted && each.wasTakenBack).reverse();
+    const earlier = acceptedEarly(this.#own);
     let isDraftGone = !!draft?.accepted;
     for (const thread of earlier.length > 0 ? this.#own.filter(isUnanswered) : []) {
       const rest =
@@ -139,6 +139,15 @@ export class OwnSuggestions {
     const passage = isDraftGone && draft && passageNow(this.#story, draft);
     const start = passage ? this.proposal(doc).wanted(passage.from, -1) : undefined;
     return start === undefined ? undefined : start + (draft?.replaces?.from ?? 0);
+  }
+
+  /** Does the same for a suggestion whose writer has left, or which has replies. The rest is in this user's name. */
+  takeOver(thread: Thread, seen: number, rest: SuggestedChange, doc: Text): void {
+    this.#story.transact(() => {
+      this.#post(rest, doc, [this.#postedOf(thread)]);
+      this.#threads.reply(thread, seen, "What was left of this is now a new suggestion.");
+      this.#threads.resolve(thread, seen + 1);
+    });
   }
 
   /** The action that `reverse` would take back. */

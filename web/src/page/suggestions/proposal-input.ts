@@ -59,10 +59,7 @@ export function proposalInput(
       if (!here) return false;
       const { proposal, from, to } = here;
       const isForward = isRight === (view.textDirectionAt(main.head) === Direction.LTR);
-      const isBackward = main.empty
-        ? own && own.head < own.anchor
-        : main.head < main.anchor !== !!own?.isReversed;
-      const [anchor, head] = isBackward ? [to, from] : [from, to];
+      const { anchor, head } = endsOf(here, view.state);
       let next = step(proposal, head, isForward);
       if (!extending && from < to) next = isForward ? to : from;
       const passed = { from: Math.min(head, next), to: Math.max(head, next) };
@@ -71,9 +68,8 @@ export function proposalInput(
       const leavesStruckWords = left.change && left.change.from < left.change.to && !isForward;
       // The editor's own step knows of CRLF, and of words that run the other way.
       if (step === byCharacter && !reached.change && !leavesStruckWords) return false;
-      const selection = selectingAcross(proposal, extending ? anchor : next, next);
-      if (selection) view.dispatch(selection);
-      return !!selection;
+      view.dispatch(selectingAcross(proposal, extending ? anchor : next, next));
+      return true;
     };
 
   const toTextEdge = (isEnd: boolean) => (view: EditorView) => {
@@ -129,7 +125,7 @@ export function proposalInput(
     };
 
   const mousedown = (
-    { target, button, detail, clientX, clientY }: MouseEvent,
+    { target, button, detail, shiftKey, clientX, clientY }: MouseEvent,
     view: EditorView,
   ) => {
     const words = target instanceof Element && target.closest<HTMLElement>("ins.suggested");
@@ -141,10 +137,10 @@ export function proposalInput(
     const at = all.from + offsetAt(words, clientX, clientY);
     const wider = detail > 2 ? all : detail === 2 && proposal.state(at).wordAt(at);
     const { from, to } = wider || { from: at, to: at };
+    const extended = shiftKey && selected(view);
     view.focus();
     view.dispatch(
-      selectingAcross(proposal, from, to) ??
-        selecting(proposal, Math.max(from, all.from), Math.min(to, all.to)),
+      selectingAcross(proposal, extended ? endsOf(extended, view.state).anchor : from, to),
     );
     return true;
   };
@@ -185,6 +181,21 @@ export function proposalInput(
     return true;
   };
 
+  /** Turns a reversed selection round, so that Shift and this key go on to move the end that the user last moved. */
+  const fromAnchor = (key: string): KeyBinding => ({
+    key: `Shift-${key}`,
+    run(view) {
+      const { anchor, head } = view.state.selection.main;
+      const here = view.state.field(draft)?.isReversed && selected(view);
+      if (here)
+        view.dispatch({
+          ...selecting(here.proposal, endsOf(here, view.state).anchor),
+          selection: { anchor: head, head: anchor },
+        });
+      return false;
+    },
+  });
+
   const backspace = deleting(deleteCharBackwardStrict);
   return Prec.high([
     keymap.of([
@@ -222,15 +233,13 @@ export function proposalInput(
   ]);
 }
 
-/** Turns a reversed selection round, so that Shift and this key go on to move the end that the user last moved. */
-function fromAnchor(key: string): KeyBinding {
-  const run = (view: EditorView) => {
-    const { anchor, head } = view.state.selection.main;
-    if (view.state.field(draft)?.isReversed)
-      view.dispatch({ selection: { anchor: head, head: anchor }, userEvent: "select" });
-    return false;
-  };
-  return { key: `Shift-${key}`, run };
+/** Which end of the wanted selection the user began at, and which they move. */
+function endsOf({ from, to }: Range, state: EditorState): { anchor: number; head: number } {
+  const [{ main }, own] = [state.selection, state.field(draft)];
+  const isBackward = main.empty
+    ? own && own.head < own.anchor
+    : main.head < main.anchor !== !!own?.isReversed;
+  return isBackward ? { anchor: to, head: from } : { anchor: from, head: to };
 }
 
 /** The wanted range that a command would delete. */

@@ -66,6 +66,12 @@ export function wantedRange(
     const head = main.empty ? own.head : own.anchor;
     if (main.anchor === main.from) from = start + Math.min(own.anchor, head);
     if (main.anchor === main.to) to = start + Math.max(own.anchor, head);
+    const far = own.far && proposal.changes.find((each) => each.to === own.far?.to);
+    if (far && own.far) {
+      const end = proposal.rangeOf(far).from + own.far.offset;
+      if (far.to < own.to) from = end;
+      else to = end;
+    }
   }
   return from === undefined || to === undefined || to < from ? undefined : { from, to };
 }
@@ -87,19 +93,28 @@ export function selecting(
   };
 }
 
-/** Selects between two wanted positions. Undefined if they are in the new words of two suggestions. */
-export function selectingAcross(
-  proposal: Proposal,
-  anchor: number,
-  head: number,
-): TransactionSpec | undefined {
+/** Selects between two wanted positions. */
+export function selectingAcross(proposal: Proposal, anchor: number, head: number): TransactionSpec {
   const [start, { at, change, offset = 0 }] = [proposal.placeOf(anchor), proposal.placeOf(head)];
-  if (!change) return { ...selecting(proposal, anchor), selection: { anchor: start.at, head: at } };
-  if (start.change) return start.change === change ? selecting(proposal, anchor, head) : undefined;
+  if (!change) {
+    const edge = start.change
+      ? proposal.rangeOf(start.change)[anchor < head ? "to" : "from"]
+      : anchor;
+    return { ...selecting(proposal, anchor, edge), selection: { anchor: start.at, head: at } };
+  }
+  if (start.change === change) return selecting(proposal, anchor, head);
+  const far = start.change && { ...start.change, offset: start.offset ?? 0 };
   const edge = anchor < head ? 0 : change.text.length;
   return {
     ...selecting(proposal, head),
     selection: { anchor: at, head: start.at },
-    effects: setDraft.of({ ...change, anchor: offset, head: edge, pending: {}, isReversed: true }),
+    effects: setDraft.of({
+      ...change,
+      anchor: offset,
+      head: edge,
+      pending: {},
+      isReversed: true,
+      far,
+    }),
   };
 }

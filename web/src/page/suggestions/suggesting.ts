@@ -49,8 +49,8 @@ export interface SuggestingOptions {
   onRefused(reason: string): void;
   /** The suggestion that is being typed can no longer be accepted. */
   onStale(what: string): void;
-  /** @param unfinished the suggestion that stands for the draft, and so must not be drawn too */
-  onWritten(unfinished: Id | undefined): void;
+  /** @param unfinished the suggestions that the draft draws, and that must not be drawn again */
+  onWritten(unfinished: readonly Id[]): void;
 }
 
 /** Suggesting mode, in which no action changes the story's words. Each edits a `Proposal`, or is refused. */
@@ -272,8 +272,12 @@ export class Suggesting {
         is && this.#own.proposal(state.doc, was).changes.find(({ to }) => to === is.to),
       );
     }
-    if (isMoved) this.#options.onWritten(this.#own.draft);
+    if (isMoved) this.#onWritten(state);
     if (docChanged) this.#followColleagues(view);
+  }
+
+  #onWritten(state: EditorState): void {
+    this.#options.onWritten((state.field(draft)?.far?.sources ?? []).concat(this.#own.draft ?? []));
   }
 
   /** Accepted words leave the user's suggestions. They would otherwise be shown twice, and suggested again. */
@@ -293,7 +297,7 @@ export class Suggesting {
       this.#endDraft();
       if (!this.#box.hidden) view.focus();
     } else if (annotations.length > this.#annotationsFollowed) {
-      this.#options.onWritten(this.#own.draft);
+      this.#onWritten(state);
     }
     const isStale = this.#own.isDraftStale;
     if (isStale && !this.#wasStale) this.#options.onStale(STALE);
