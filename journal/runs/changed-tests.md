@@ -1111,3 +1111,5 @@ Both are stricter. The first waits 3 s, where it waited two minutes. The second 
 - `offline.test.ts` again crashes a browser while a foreign script holds the lock, and demands the keys. It no longer expects the page to call them "on this laptop" first.
 - `logs.test.ts` demanded that the database of spare writes be deleted. Live tabs use it again, so the test demands that it be empty.
 - `true-messages.test.ts` expected a hint where a writer's name had other capitals. It now demands the story.
+- `review-cost.test.ts` has its demand back that 1,200 cuts cost under four times what 300 do. The review does not meet it, so it is expected to fail. Counting that cost
+  took 112 s of the runner's 120 on full processors, and may now take 600. The steps among 20,000 hidden pieces are still sampled, since all of them would take minutes.

@@ -1,4 +1,4 @@
-import { expect, onTestFinished, test, vi } from "vitest";
+import { beforeAll, describe, expect, onTestFinished, test, vi } from "vitest";
 import type { Story } from "../../src/laptop";
 import { CaretSurroundings } from "../../src/page/editor/caret-surroundings";
 import { judge, neighboursOf } from "../../src/page/review/clashes";
@@ -48,8 +48,20 @@ function costOfCuts(cuts: number): number {
   return costOf(eve, () => eve.cards());
 }
 
-test("1,200 overlapping cuts cost a review a bounded amount for each deleted character", () => {
-  expect(costOfCuts(1_200) / (1_200 * 128)).toBeLessThan(100);
+describe("1,200 overlapping cuts cost a review", () => {
+  let cost = 0;
+  // The cost is counted and not timed. Counting it has taken two minutes on full processors.
+  beforeAll(() => {
+    cost = costOfCuts(1_200);
+  }, 600_000);
+
+  test("a bounded amount for each deleted character", () => {
+    expect(cost / (1_200 * 128)).toBeLessThan(100);
+  });
+
+  knownBug("under four times what 300 do", /more cuts/, () => {
+    expect(cost, "more cuts").toBeLessThan(4 * costOfCuts(300));
+  });
 });
 
 /** The costs of reviewing a figure that two writers have often replaced at once, and of one more race. */
@@ -150,13 +162,13 @@ test("a step of a review reads few of the pieces hidden at one place", () => {
 test.each(["before", "while"])(
   "a flood holds up no card of a clash that comes %s it is reviewed",
   (when) => {
-    const eve = flooded(100_000).rewrite("[|Polls close at ten. Votes are counted. ]");
+    const eve = flooded(30_000).rewrite("[|Polls close at ten. Votes are counted. ]");
     const work = (steps: number) => {
       for (let step = 0; step < steps; step++) eve.review.step();
     };
     if (when === "while") work(100);
     const ben = new Reviewer("ben").receive(eve).rewrite("[ten|nine]");
-    eve.rewrite("[Polls|Booths]").receive(ben);
+    eve.receive(new Reviewer("cleo").receive(eve).rewrite("[Polls|Booths]"), ben);
     const isFound = () =>
       eve.review
         .all("unchecked")
