@@ -8,4 +8,4 @@
 
 **Fix.** Accepting one always opens a card, which says why. A base guessed from the writer's last stamp or clock was weighed. The first would show a wording that nobody had, and the second would miss an offline writer.
 
-**Test.** `exact-suggestions.test.ts`, "suggestions as release 0.2 stored them", and `old-stores.test.ts` with stores that 0.2.0 wrote.
+**Test.** `old-stores.test.ts`, "the suggestions", with stores that 0.2.0 wrote.

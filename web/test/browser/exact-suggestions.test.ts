@@ -318,7 +318,6 @@ test("suggestions as release 0.2 stored them are shown whole, can be revised, an
   await acceptAll(dev);
 
   expect(await savedHtml()).toBe("<p>cost 10<sup>7</sup> dollars, he said today.</p>");
-  await expect.poll(() => dev.cardCount()).toBe(1);
 });
 
 const KEYS = ["x", "7", "Space", "Enter", "Backspace", "Delete", "ArrowLeft", "ArrowRight"];

@@ -139,3 +139,26 @@ test.for([
     await expectEverything(start(restored), answers);
   },
 );
+
+test("the suggestions that 42f9f8a8 stored, in a node and in a browser, are accepted with a card each", async () => {
+  const { stores } = unpack("42f9f8a8-suggestions");
+  const cluster = start(stores.cluster);
+  await cluster.ready();
+  cluster.command("cluster", "recover", "--trust-copy", "n1", "n2", "n3");
+  await new Api(tokenOf(cluster, "eve", "editor")).text("stories/mayor/text");
+  const machine = await Machine.start({ storageState: stores.browser });
+  const cleo = await machine.visit(`${cluster.node(0).url}/stories/mayor`);
+  await cleo.says("Saved");
+  await cleo.button(/^Comments/).click();
+
+  for (const word of ["innocent", "14"]) {
+    const thread = cleo.page
+      .getByRole("article")
+      .filter({ has: cleo.page.locator("ins", { hasText: word }) });
+    await thread.locator(".outcome:not([aria-disabled]) .primary").click();
+    await thread.waitFor({ state: "detached" });
+  }
+
+  await cleo.shows("The mayor is not innocent\nPolice said 14\nEnds");
+  await expect.poll(() => cleo.cardCount()).toBe(2);
+}, 180_000);

@@ -10,12 +10,14 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { chromium } from "playwright-core";
 import { Cluster } from "../browser/support/cluster";
 import { JavaLaptop } from "../browser/support/java-laptop";
+import { claimPorts } from "../browser/support/ports";
 import {
   type Answers,
   Api,
   archiveOf,
   COMMENT,
   EMBARGOES,
+  FIRST_PORT,
   NODE_OPTIONS,
   runNodes,
   storesIn,
@@ -26,6 +28,7 @@ import {
 const [, launcher, release] = process.argv;
 if (!launcher || !release) throw new Error("Give the release's launcher, and a name for it.");
 
+await claimPorts(FIRST_PORT, 1);
 const dir = mkdtempSync(join(tmpdir(), "quillhouse-stores-"));
 const stores = storesIn(dir);
 execFileSync(launcher, ["init", "--dir", stores.cluster, ...NODE_OPTIONS]);
@@ -91,6 +94,27 @@ async function writeStories(): Promise<void> {
   await page.keyboard.type(`${COMMENT}\n`);
   await sleep(1_000);
   await says(/^Saved$/);
+}
+
+/** Makes a suggestion, to whose sentence a colleague adds "not". The result makes another, offline. */
+async function suggest(): Promise<() => Promise<void>> {
+  await edit("mayor", "type", { text: "The mayor is guilty\nPolice said 12\nEnds" });
+  const tab = await page.context().newPage();
+  const isIn = (state: RegExp) => tab.locator(".save-state", { hasText: state }).waitFor();
+  const replaceLastWord = async (line: number, word: string) => {
+    await tab.getByRole("textbox", { name: "Story text" }).press("ControlOrMeta+Home");
+    for (const key of [...Array(line).fill("ArrowDown"), "End", "Control+Shift+ArrowLeft"])
+      await tab.keyboard.press(key);
+    await tab.keyboard.type(word);
+    await sleep(2_000);
+  };
+  await tab.goto(`${cluster.node(0).url}/stories/mayor`);
+  await isIn(/^Saved$/);
+  await tab.getByRole("button", { name: "Suggest" }).click();
+  await replaceLastWord(0, "innocent");
+  await isIn(/^Saved$/);
+  await edit("mayor", "type", { after: "mayor is", text: " not" });
+  return () => replaceLastWord(1, "14").then(() => isIn(/on this laptop/));
 }
 
 /** 42f9f8a8 stores the second paste ahead of the first, on which it builds. */
@@ -160,6 +184,7 @@ async function sendToTheWire(): Promise<Pick<Answers, "usable" | "embargoed" | "
 try {
   await cluster.ready();
   await writeStories();
+  const suggestOffline = await suggest();
   // It does not pack, so the follower's first copy takes long enough to be paused.
   await put("noise", randomBytes(150_000).toString("base64"));
   await setEmbargoes();
@@ -181,6 +206,7 @@ try {
 
   await java.call("type", { story: "verdict", at: -1, text: UNSENT_IN_JAVA });
   await java.stop();
+  await suggestOffline();
   await body.press("ControlOrMeta+Home");
   await page.keyboard.type(UNSENT_IN_BROWSER);
   await says(/on this laptop/);
