@@ -297,9 +297,11 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A copy from History took the struck-out words too](bugs/editor/a-copy-from-history-took-struck-out-words.md)
 - [A crash during a sign-out left the user's stories in the browser](bugs/editor/a-crash-left-a-signed-out-users-stories.md)
 - [A crash of the browser undid a sign-out, or a sign-in](bugs/editor/a-crash-undid-a-sign-out.md)
+- [How far a review read depended on how deletes had arrived](bugs/editor/a-crowded-reading-depended-on-arrival.md)
 - [A double click on commented words selected another word](bugs/editor/a-double-click-on-a-comment-chose-another-word.md)
 - [A failed redraw could leave the old text on screen](bugs/editor/a-failed-redraw-left-the-old-text.md)
 - [A figure wrapped in its cell](bugs/editor/a-figure-wrapped-in-its-cell.md)
+- [A flash hid unsent changes](bugs/editor/a-flash-hid-unsent-changes.md)
 - [A flood held up others' cards](bugs/editor/a-flood-held-up-others-cards.md)
 - [A held lock kept keys off the disk](bugs/editor/a-held-lock-kept-keys-off-the-disk.md)
 - [A cloned Java laptop's merged sentence was not marked](bugs/editor/a-java-clones-sentence-was-not-marked.md)
@@ -323,8 +325,10 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A row's end still joined figures](bugs/editor/a-rows-end-still-joined-figures.md)
 - [A script's replacement of a fresh headline was refused, or replaced the wrong words](bugs/editor/a-scripts-fill-was-refused.md)
 - [A second Backspace joined two rows](bugs/editor/a-second-backspace-joined-two-rows.md)
+- [A second suggestion stopped no sign-off](bugs/editor/a-second-suggestion-stopped-no-sign-off.md)
 - [A selection cannot end in two suggestions](bugs/editor/a-selection-cannot-end-in-two-suggestions.md)
 - [Sentences that were typed over a word or two lost a correction without a mark](bugs/editor/a-short-cut-hid-a-lost-correction.md)
+- [A sign-off hid its desk and language](bugs/editor/a-sign-off-hid-its-desk-and-language.md)
 - [A sign-off did not list a comment that came meanwhile](bugs/editor/a-sign-off-missed-a-late-comment.md)
 - [A suggestion that was being typed undid a correction](bugs/editor/a-suggestion-undid-a-correction.md)
 - [A suggestion's first second was not saved](bugs/editor/a-suggestions-first-second-was-not-saved.md)
@@ -401,6 +405,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The rest of a suggestion waited for its writer](bugs/editor/the-rest-of-a-suggestion-waited-for-its-writer.md)
 - [An edit above the screen garbled it, and keys then changed other characters](bugs/editor/the-screen-differed-from-the-story.md)
 - [The top bar's buttons moved under the pointer](bugs/editor/top-bar-buttons-moved.md)
+- [Two desks opened no card](bugs/editor/two-desks-opened-no-card.md)
 - [Words that came and went left a wording that nobody had seen, without a mark](bugs/editor/two-passing-words-hid-a-wording.md)
 - [Suggested words were joined, dropped or misplaced](bugs/editor/two-wordings-of-a-suggestion-were-joined.md)
 - [Typing over a whole row joins the next](bugs/editor/typing-over-a-row-joins-the-next.md)

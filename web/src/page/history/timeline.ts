@@ -1,7 +1,6 @@
 import {
   type AttributedText,
   type Deed,
-  type FieldName,
   firstWhere,
   isSection,
   MARK_FIELD,
@@ -10,7 +9,7 @@ import {
   type Section,
   type Story,
 } from "../../laptop";
-import { FIELD_LABELS } from "../fields";
+import { FIELD_LABELS, type LabelledField } from "../fields";
 import { groupBy } from "../review/steps";
 
 /** An author's bursts are one revision until a pause this long, or for this long in all. */
@@ -37,7 +36,7 @@ export interface Revision {
   /** Whose suggestion it accepted. */
   suggester?: string;
   /** The fields that it set, and their values. */
-  readonly fields: Map<FieldName, string>;
+  readonly fields: Map<LabelledField, string>;
   /** Which of the headline and the note it changed. */
   readonly sections: Set<Section>;
 }
@@ -107,7 +106,7 @@ export class Timeline {
     const revision = (index: number) => this.revisions[index] as Revision;
     for (const { name, value, set } of fieldChanges) {
       if (name === MARK_FIELD) revision(indexOf(set)).isFormatting = true;
-      else revision(indexOf(set)).fields.set(name as FieldName, value);
+      else revision(indexOf(set)).fields.set(name as LabelledField, value);
     }
     this.#lifetimes = stretches.map(({ section, stretch, text }) => {
       const died = Math.min(...stretch.deleted.map(indexOf));

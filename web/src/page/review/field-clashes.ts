@@ -1,9 +1,9 @@
-import type { FieldChange, FieldName, Section, Story } from "../../laptop";
+import type { FieldChange, Story } from "../../laptop";
 import { FIELD_LABELS, REPLACED_FIELDS } from "../fields";
 import type { ReviewAnnotations } from "./review-annotations";
 import { groupBy, rangeOf } from "./steps";
 
-export type ReplacedField = Exclude<FieldName, Section>;
+export type ReplacedField = (typeof REPLACED_FIELDS)[number];
 
 /** A field with values that were replaced by somebody unaware of them, and that no editor has checked. */
 export interface FieldCard {

@@ -1,7 +1,8 @@
 import { type Child, element, fill } from "../element";
-import { FIELD_LABELS, FIELD_NAMES, inWords } from "../fields";
+import { inWords } from "../fields";
 import { count, moment } from "../format";
 import { withInvisibleBadges } from "./invisible-badges";
+import { SENT_FIELDS, SENT_LABELS, sentValue } from "./sent-fields";
 import type { SignOff } from "./sign-offs";
 import { type Difference, differences } from "./word-diff";
 
@@ -31,7 +32,9 @@ export class ChangesSinceSent {
   show(oldText: string, text: string, fields: Record<string, string>): Difference[] {
     const { revision, signedAt, fields: oldFields } = this.#earlier;
     const inText = differences(oldText, text);
-    const inFields = FIELD_NAMES.filter((name) => (oldFields[name] ?? "") !== fields[name]);
+    const inFields = SENT_FIELDS.filter(
+      (name) => sentValue(oldFields, name) !== sentValue(fields, name),
+    );
     const since = `since version ${revision} (${moment(Date.parse(signedAt))})`;
     const total = inText.length + inFields.length;
     const rows = [
@@ -39,8 +42,11 @@ export class ChangesSinceSent {
         element(
           "li",
           {},
-          element("span", { class: "eyebrow" }, FIELD_LABELS[name]),
-          ...replacement(inWords(name, oldFields[name] ?? ""), inWords(name, fields[name] ?? "")),
+          element("span", { class: "eyebrow" }, SENT_LABELS[name]),
+          ...replacement(
+            inWords(name, sentValue(oldFields, name)),
+            inWords(name, sentValue(fields, name)),
+          ),
         ),
       ),
       ...inText.slice(0, MAX_LISTED).map((difference) => this.#row(text, difference)),

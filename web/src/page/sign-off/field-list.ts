@@ -1,17 +1,20 @@
-import { element } from "../element";
+import { element, say } from "../element";
 import { readEmbargo, zonedTime } from "../embargo";
-import { FIELD_LABELS, FIELD_NAMES, inWords } from "../fields";
+import { inWords } from "../fields";
+import { fetchTopics } from "../topics";
 import { withInvisibleBadges } from "./invisible-badges";
+import { SENT_FIELDS, SENT_LABELS, sentValue } from "./sent-fields";
 
 /** The fields that go out with a sign-off. It says so if there is no headline, or no embargo. */
 export function fieldList(
   fields: Record<string, string | undefined>,
   nowMillis: number,
 ): HTMLElement {
-  const rows = FIELD_NAMES.flatMap((name) => {
-    const value = fields[name] ?? "";
-    const label = element("dt", { class: "eyebrow" }, FIELD_LABELS[name]);
+  const rows = SENT_FIELDS.flatMap((name) => {
+    const value = sentValue(fields, name);
+    const label = element("dt", { class: "eyebrow" }, SENT_LABELS[name]);
     if (name === "embargo") return [label, embargoLine(value, nowMillis)];
+    if (name === "subjects" && value !== "") return [label, subjectsLine(value)];
     if (value !== "") {
       return [
         label,
@@ -23,6 +26,17 @@ export function fieldList(
       : [];
   });
   return element("dl", { class: "signed-fields" }, ...rows);
+}
+
+function subjectsLine(codes: string): HTMLElement {
+  const line = element("dd", { dir: "auto" }, codes);
+  void fetchTopics().then((topics) =>
+    say(
+      line,
+      codes.replace(/\d+/g, (code) => topics.find((it) => it.code === code)?.name || code),
+    ),
+  );
+  return line;
 }
 
 function embargoLine(value: string, nowMillis: number): HTMLElement {

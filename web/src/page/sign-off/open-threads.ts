@@ -1,4 +1,4 @@
-import type { Story } from "../../laptop";
+import { type Story, spellId } from "../../laptop";
 import { type Thread, Threads } from "../comments/threads";
 import { element, fill } from "../element";
 import { count, listed, quoted } from "../format";
@@ -32,14 +32,16 @@ export class OpenThreads {
     return this.#known.some((key) => !known.has(key));
   }
 
-  /** A suggestion is made anew at each key, so all of one user's count as one. */
+  /** A suggestion is made anew at each key, so it is known by its writer and its base, which stay. */
   #refresh(): string[] {
     this.#threads.read(Infinity);
     const open = this.#threads.inTurn("open");
     fill(this.element, listOf(open));
     this.element.hidden = open.length === 0;
     return open.map(({ comment, replaces, replyCount }) =>
-      replaces && replyCount === 0 ? comment.user : `${comment.key} ${replyCount}`,
+      replaces?.saw && replyCount === 0
+        ? `${comment.user} ${replaces.saw.map(spellId)}`
+        : `${comment.key} ${replyCount}`,
     );
   }
 }

@@ -14,10 +14,11 @@ import { fieldList } from "./field-list";
 import { raisedFigures, styledExcerpt } from "./formatting-to-approve";
 import { invisibleBadges } from "./invisible-badges";
 import { findInvisible } from "./invisible-characters";
+import { areSameFields, sentFieldsOf } from "./sent-fields";
 import type { SignOffHistory } from "./sign-off-history";
 import type { SignOff, Words } from "./sign-offs";
 import { type Choice, textChoices } from "./text-choices";
-import { codePoints, hasFields, VersionedText } from "./versioned-text";
+import { codePoints, VersionedText } from "./versioned-text";
 import { confirmation, warning } from "./warning";
 import type { Difference } from "./word-diff";
 
@@ -130,7 +131,7 @@ export class TextToApprove {
     return (
       !!this.#choice &&
       this.#textOf(this.#choice) === story.text() &&
-      hasFields(story, fields) &&
+      areSameFields(sentFieldsOf(story), fields) &&
       htmlOf(this.#versionedText) === htmlOf(story.formatted())
     );
   }

@@ -1,8 +1,10 @@
 import { StateEffect } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
+import { areSameFields, sentFieldsOf } from "./sent-fields";
 import type { SignOffContext } from "./sign-off-dialog";
+import type { ItemHistory } from "./sign-off-history";
 import type { SignOff } from "./sign-offs";
-import { hasFields, VersionedText } from "./versioned-text";
+import { VersionedText } from "./versioned-text";
 
 /** Comparing is O(story), so it waits for a pause. Until then, any edit counts as a change. */
 const PAUSE_MILLIS = 2_000;
@@ -14,9 +16,11 @@ export function watchUnsentChanges(
 ): void {
   let sent: SignOff | undefined;
   let isBodySame = true;
+  let fields = {};
   let marks = 0;
   let pause: ReturnType<typeof setTimeout> | undefined;
-  const show = () => report(sent !== undefined && !(isBodySame && hasFields(story, sent.fields)));
+  const show = () =>
+    report(sent !== undefined && !(isBodySame && areSameFields(fields, sent.fields)));
   const compareAfter = (millis: number, isSameMeanwhile: boolean) => {
     isBodySame = isSameMeanwhile;
     show();
@@ -32,14 +36,10 @@ export function watchUnsentChanges(
     pause = mine;
   };
   history.onChange(() => {
-    const item = history.items?.find(({ state }) => state !== "killed");
-    const last =
-      item?.keptIn && item.state === "released"
-        ? item.signOffs.findLast((it) => it.words && !it.withdrawn && it.id !== item.latest)
-        : item?.lastWords;
-    const whole = last?.excerpt === null ? last : undefined;
+    const whole = history.items?.map(wordsInUse).find((words) => words?.excerpt === null);
     if (whole?.id === sent?.id) return;
     sent = whole;
+    fields = sentFieldsOf(story);
     marks = story.formatting.count;
     compareAfter(0, true);
   });
@@ -50,5 +50,15 @@ export function watchUnsentChanges(
     marks = story.formatting.count;
   });
   views.body.dispatch({ effects: StateEffect.appendConfig.of(onEdit) });
-  story.onFields(show);
+  story.onFields(() => {
+    if (sent) fields = sentFieldsOf(story);
+    show();
+  });
+}
+
+function wordsInUse(item: ItemHistory): SignOff | undefined {
+  if (item.state === "killed") return undefined;
+  return item.keptIn && item.state === "released"
+    ? item.signOffs.findLast((it) => it.words && !it.withdrawn && it.id !== item.latest)
+    : item.lastWords;
 }

@@ -1,6 +1,6 @@
 import { htmlOf, type Span, type Story, spansBetween } from "../../laptop";
-import { FIELD_NAMES } from "../fields";
 import { versionName } from "../saved-version";
+import { sentFieldsOf } from "./sent-fields";
 import type { Words } from "./sign-offs";
 
 /** A story's text, formatting, fields and version, all taken in one moment. Later edits do not change it. */
@@ -13,7 +13,7 @@ export class VersionedText {
   constructor(story: Story) {
     this.text = story.text();
     this.spans = story.formatting.spansOf(this.text);
-    this.fields = Object.fromEntries(FIELD_NAMES.map((name) => [name, story.field(name)]));
+    this.fields = sentFieldsOf(story);
     this.#version = versionName(story);
   }
 
@@ -39,9 +39,4 @@ async function sha256Of(text: string): Promise<string> {
 
 export function codePoints(text: string): number {
   return text.length - (text.match(/[\udc00-\udfff]/g)?.length ?? 0);
-}
-
-/** Whether the story's fields, with its headline and note, are these. A missing one is empty. */
-export function hasFields(story: Story, fields: Record<string, string | undefined>): boolean {
-  return FIELD_NAMES.every((name) => story.field(name) === (fields[name] ?? ""));
 }

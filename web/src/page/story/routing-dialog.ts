@@ -2,19 +2,19 @@ import { LANGUAGE_RULE, mayBeLanguage, type Story } from "../../laptop";
 import { ask } from "../confirm-dialog";
 import { openDialog } from "../dialog";
 import { button, element, fill, say } from "../element";
+import { FIELD_LABELS, ROUTING_FIELDS, subjectsOf } from "../fields";
 import { quoted } from "../format";
+import { claimUnseen } from "../review/review-annotations";
+import { rangeOf } from "../review/steps";
 import { fetchTopics, type Topic, topicOptions } from "../topics";
 
-const LINES = { desk: "Desk", assignee: "Assignee", language: "Language" } as const;
-type Line = keyof typeof LINES;
 const EXAMPLES = { desk: "sport", assignee: "A user’s name", language: "en, or pt-BR" };
-const NAMES = Object.keys(LINES) as Line[];
 
 /** Shows whose work the story is, and opens the dialog that changes that. */
 export function routingButton(story: Story, readOnly: boolean): HTMLElement {
   const control = button({ class: "tool" }, () => showRouting(story, readOnly));
   const show = () => {
-    const values = NAMES.map((name) => story.field(name) || (name === "desk" && "none"));
+    const values = ROUTING_FIELDS.map((name) => story.field(name) || (name === "desk" && "none"));
     say(control, `Desk: ${values.filter(Boolean).join(" · ")}`);
   };
   story.onFields(show);
@@ -24,7 +24,7 @@ export function routingButton(story: Story, readOnly: boolean): HTMLElement {
 
 /** A value is set when it is finished, so no desk's list gets a story for half a name. */
 function showRouting(story: Story, readOnly: boolean): void {
-  const lines = NAMES.map((name) => {
+  const lines = ROUTING_FIELDS.map((name) => {
     const input = element("input", { dir: "auto", placeholder: EXAMPLES[name] });
     let shown = story.field(name);
     input.value = shown;
@@ -35,11 +35,20 @@ function showRouting(story: Story, readOnly: boolean): void {
       problem.hidden = !isChanged || name !== "language" || mayBeLanguage(value);
       say(problem, problem.hidden ? "" : `${quoted(value)} was not set, because ${LANGUAGE_RULE}.`);
       if (!problem.hidden) return;
+      // The box does not follow a colleague's change.
+      const unshown =
+        isChanged && story.field(name).trim() !== shown.trim() && story.fieldChange(name);
+      if (unshown && unshown.value !== value)
+        claimUnseen(story, [rangeOf(unshown.set)], 1, "too-soon");
       if (isChanged) story.setField(name, value);
       shown = value;
     };
     input.addEventListener("change", store);
-    return { store, problem, label: element("label", { class: "reason" }, LINES[name], input) };
+    return {
+      store,
+      problem,
+      label: element("label", { class: "reason" }, FIELD_LABELS[name], input),
+    };
   });
   const subjects = element("div", { class: "subjects", role: "group", "aria-label": "Subjects" });
   const choice = element("select", {}, element("option", { value: "" }, "Choose…"));
@@ -80,10 +89,4 @@ function showRouting(story: Story, readOnly: boolean): void {
     choice.append(...topicOptions(topics));
     showSubjects();
   });
-}
-
-function subjectsOf(story: Story): string[] {
-  const changes = story.fieldChanges((name) => name.startsWith("subject:"));
-  const codes = new Set(changes.map(({ name }) => name.slice("subject:".length)));
-  return [...codes].filter((code) => story.field(`subject:${code}`) !== "");
 }

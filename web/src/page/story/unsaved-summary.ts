@@ -1,5 +1,5 @@
 import { type AttributedText, decodeComment, isSection, type Story } from "../../laptop";
-import { FIELD_LABELS, FIELD_NAMES } from "../fields";
+import { FIELD_LABELS, FIELD_NAMES, ROUTING_FIELDS } from "../fields";
 
 const CONTEXT_LENGTH = 40;
 
@@ -12,7 +12,7 @@ interface Passage {
 
 /** The unsaved edits in words, a paragraph each, by which a person could make them again. */
 export function describeUnsavedEdits(story: Story): string[] {
-  const fields = FIELD_NAMES.flatMap((name) => {
+  const fields = [...FIELD_NAMES, ...ROUTING_FIELDS].flatMap((name) => {
     if (isSection(name)) return describeText(story.section(name), ` in the ${name},`);
     const change = story.fieldChange(name);
     const isUnsaved = change && change.set.step >= story.firstUnsaved(change.set.author);

@@ -1,7 +1,6 @@
 package org.quillhouse.node.signoff;
 
 import java.util.HashSet;
-import java.util.List;
 import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.api.StoryHtml;
@@ -110,7 +109,6 @@ public record VersionedText(String version, SortedMap<String, String> fields) {
   private static SortedMap<String, String> fieldsOf(TextSnapshot story) {
     SortedMap<String, String> fields = Embargoes.fieldsOf(story);
     var sent = new HashSet<>(WireFingerprint.FIELDS);
-    sent.addAll(List.of(DeskFields.DESK, DeskFields.LANGUAGE));
     DeskFields.subjectsIn(fields).forEach(code -> sent.add(DeskFields.SUBJECT + code));
     fields.keySet().retainAll(sent);
     if (Embargoes.isUnfinishedAmong(story.fieldChanges())) {

@@ -252,20 +252,22 @@ public final class SignOffs {
     return itemsChanged(ids(), now, now);
   }
 
-  /// The [WireFingerprint] of the last words of the live item that was signed last, if they were
-  /// the whole story.
+  /// The [WireFingerprint] of the last words of the live item that was signed last, among those
+  /// whose last words were the whole story.
   public Optional<String> lastSentWhole() {
     return items.values().stream()
         .filter(item -> !item.isKilled())
         .flatMap(item -> item.latest().stream())
-        .max(Comparator.comparing(latest -> latest.signOff().signedAt()))
+        .sorted(Comparator.comparing((Taken latest) -> latest.signOff().signedAt()).reversed())
         .map(latest -> history(latest.item()))
         .flatMap(item ->
             item.all().stream()
                 .filter(it -> it.kind().hasWords() && !(item.staysIn(it) && item.isUsable()))
-                .reduce((_, last) -> last))
+                .reduce((_, last) -> last)
+                .stream())
         .map(Taken::signOff)
         .filter(it -> it.excerpt() == null)
+        .findFirst()
         .map(it -> WireFingerprint.of(Objects.requireNonNull(it.words()), it.fields()));
   }
 

@@ -5,13 +5,23 @@ import java.util.List;
 import java.util.Map;
 import org.quillhouse.node.api.StoryHtml;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.sync.DeskFields;
 import org.quillhouse.text.TextSnapshot;
 
 /// A hash of all that a sign-off sends, by which the story list tells a draft from what went out.
 public final class WireFingerprint {
-  /// The fields that go on the wire. A laptop may set any others.
+  /// The fields that go on the wire, besides the subjects. A laptop may set any others.
   public static final List<String> FIELDS =
-      List.of("slug", "headline", "byline", "dateline", "urgency", "embargo", "note");
+      List.of(
+          "slug",
+          "headline",
+          "byline",
+          "dateline",
+          "urgency",
+          "embargo",
+          "note",
+          DeskFields.DESK,
+          DeskFields.LANGUAGE);
 
   /// No sign-off takes more.
   private static final long MAX_HTML_LENGTH = Runtime.getRuntime().maxMemory() / 16;
@@ -33,6 +43,7 @@ public final class WireFingerprint {
 
   static String of(SignedText words, Map<String, String> fields) {
     List<String> values = FIELDS.stream().map(name -> fields.getOrDefault(name, "")).toList();
-    return SignOffRecord.hashOf(Arrays.asList(words.sha256(), words.htmlSha256(), values));
+    return SignOffRecord.hashOf(
+        Arrays.asList(words.sha256(), words.htmlSha256(), values, DeskFields.subjectsIn(fields)));
   }
 }
