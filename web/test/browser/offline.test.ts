@@ -297,6 +297,8 @@ test("a tab that cannot read storage never says Saved, and sends what was there 
   before.proxy.mend();
   // Like a frozen tab of release 0.1.0, it keeps a database open in format 1, and so blocks the upgrade.
   const database = await frozen.page.evaluateHandle(async () => {
+    // A slow write may have made it already.
+    indexedDB.deleteDatabase("quillhouse.spare/ana");
     const opening = indexedDB.open("quillhouse.spare/ana", 1);
     opening.onupgradeneeded = () => opening.result.createObjectStore("writes");
     await new Promise((resolve) => opening.addEventListener("success", resolve));

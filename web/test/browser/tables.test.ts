@@ -71,13 +71,14 @@ test("a spreadsheet's cell leaves a line of plain tabs whole", async () => {
 test("a row that is dragged to another's end becomes the row below it", async () => {
   const ana = await withTable();
   await ana.editor.getByText("110").click({ clickCount: 3 });
-  const end = ana.editor.getByText("230");
-  const position = { x: ((await end.boundingBox())?.width ?? 0) - 2, y: 8 };
+  const boxOf = async (cell: string) => (await ana.editor.getByText(cell).boundingBox()) ?? expect.fail(cell);
+  const [start, end] = [await boxOf("2023"), await boxOf("230")];
   await ana.read();
 
-  await ana.editor.getByText("2023").hover({ position: { x: 9, y: 12 } });
+  await ana.page.mouse.move(start.x + 10, start.y + 12);
   await ana.page.mouse.down();
-  for (const cell of [ana.editor.getByText("210"), end, end]) await cell.hover({ position });
+  await ana.page.mouse.move(start.x + 30, start.y + 12, { steps: 20 });
+  await ana.page.mouse.move(end.x + end.width - 2, end.y + 12, { steps: 5 });
   await ana.page.mouse.up();
 
   await hasRows("2024|210|230\n2023|110|130");
