@@ -71,7 +71,8 @@ test("a spreadsheet's cell leaves a line of plain tabs whole", async () => {
 test("a row that is dragged to another's end becomes the row below it", async () => {
   const ana = await withTable();
   await ana.editor.getByText("110").click({ clickCount: 3 });
-  const boxOf = async (cell: string) => (await ana.editor.getByText(cell).boundingBox()) ?? expect.fail(cell);
+  const boxOf = async (cell: string) =>
+    (await ana.editor.getByText(cell).boundingBox()) ?? expect.fail(cell);
   const [start, end] = [await boxOf("2023"), await boxOf("230")];
   await ana.read();
 
