@@ -233,3 +233,25 @@ test("a long list is numbered rightly far below its start", async () => {
 
   await expect.poll(() => ana.editor.getByText("Last").getAttribute("data-number")).toBe("650");
 });
+
+test("a restore brings back a lead and a raised figure, and the next key deletes none of them", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  await ana.paste("Lead.\nIt cost 106");
+  await ana.select("6");
+  await ana.button("Superscript").click();
+  await ben.editor.locator("sup").waitFor();
+  await ben.select("6");
+  await ben.button("Superscript").click();
+  await ben.select("Lead.");
+  await ben.press("Delete", 2);
+  await ben.type("Why ");
+  await ana.shows("Why It cost 106");
+  await ana.select("h");
+
+  await ana.button("History").click();
+  await ana.button(/^ana.*formatted$/).click();
+  await ana.button("Restore this version").click();
+  await ana.type("A");
+
+  await isSavedAs("<p>ALead.</p><p>It cost 10<sup>6</sup></p>");
+});

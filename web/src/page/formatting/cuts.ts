@@ -1,55 +1,137 @@
-import { StateEffect, type Text } from "@codemirror/state";
-import {
-  type FormattedText,
-  type Id,
-  type ParagraphStyle,
-  type Span,
-  type Story,
-  spansBetween,
-} from "../../laptop";
+import { StateEffect, type Text, type Transaction } from "@codemirror/state";
+import { type FormattedText, type Id, type Span, type Story, spansBetween } from "../../laptop";
 import type { Range } from "../review/sentences";
-import { groupBy } from "../review/steps";
-import { spansIn } from "./patches";
+import { type Look, spansIn } from "./patches";
 
 /** Words that an edit deleted, with their formatting. An undo types them anew, and marks them anew. */
 export interface Cut extends FormattedText {
-  readonly first: Id;
-  /** The style of the paragraph in which it ended. */
-  readonly styleAfter: ParagraphStyle | undefined;
+  /** The parts of its text whose characters have consecutive ids. */
+  readonly pieces: readonly (Range & { first: Id })[];
+  /** The style of each paragraph that it touched, or null for an empty one. */
+  readonly paragraphs: readonly (Look | null)[];
 }
 
-/** On an undo or a redo. It has no position, since the history maps those wrongly when it joins steps. */
-export const returns = StateEffect.define<Cut>();
+/** What one edit deleted, in order. */
+export interface Deletion {
+  readonly cuts: readonly Cut[];
+  /** The first character that the edit typed. It is set once the story has that. */
+  firstTyped?: Id | undefined;
+}
+
+/** On an undo or a redo, for each edit of its step, the latest first. It has no position, since the history maps those wrongly when it joins edits. */
+export const returns = StateEffect.define<Deletion>();
+
+/** The formatting of what an undo or a redo brings back, by positions in its result. */
+export interface Returned {
+  /** By the start of each insertion. */
+  readonly spans: Map<number, Span[]>;
+  /** By the start of each paragraph that gets back words, or the line break before it. */
+  readonly paragraphs: Map<number, { style: Look | null; age: number; isSplitOff: boolean }>;
+}
+
+/** A range of a cut's text. An earlier edit has a higher `age`. */
+type Part = { from: number; to: number; cut: Cut; age: number };
 
 export function cutOf(story: Story, doc: Text, { from, to }: Range): Cut {
-  const [{ formatting }, line] = [story, doc.lineAt(to)];
+  const { formatting } = story;
+  const [first, last] = [doc.lineAt(from).number, doc.lineAt(to).number];
+  const text = doc.sliceString(from, to);
   return {
-    first: story.caretAt(from + 1).left as Id,
-    text: doc.sliceString(from, to),
+    text,
     spans: spansBetween(spansIn(formatting, doc, { from, to }), from, to, 0),
-    styleAfter: formatting.paragraphStyle(line.from, line.to),
+    pieces: story
+      .stretches(from, to, () => true)
+      .filter(({ at, length }) => Math.max(from, at) < Math.min(to, at + length))
+      .map(({ at, length, typed: { author, step } }) => ({
+        from: Math.max(0, at - from),
+        to: Math.min(to, at + length) - from,
+        first: at < from ? (story.caretAt(from + 1).left as Id) : { author, number: step },
+      })),
+    paragraphs: Array.from({ length: last - first + 1 }, (_, index) => {
+      const line = doc.line(first + index);
+      return formatting.paragraphStyle(line.from, line.to);
+    }),
   };
 }
 
-/** Returns what finds, for text that is put in place of a range, the cuts that it is made of, as one. */
-export function cutFinder(
-  { replica }: Story,
-  cuts: readonly Cut[],
-): (range: Range, text: string) => Cut | undefined {
-  const byPosition = groupBy(cuts, ({ first }) => replica.rangeOf(first, first)?.from);
-  return ({ from, to }, text) => {
-    const near = [...new Set([from, to])]
-      .flatMap((end) => byPosition.get(end) ?? [])
-      .sort((a, b) => (replica.precedes(a.first, b.first) ? -1 : 1));
-    let [spans, at]: [Span[], number] = [[], 0];
-    let lastWithLines: Cut | undefined;
-    for (const cut of near) {
-      if (!text.startsWith(cut.text, at)) continue;
-      spans = spans.concat(spansBetween(cut.spans, 0, Infinity, at));
-      at += cut.text.length;
-      if (cut.text.includes("\n")) lastWithLines = cut;
-      if (at === text.length) return { ...(lastWithLines ?? cut), text, spans };
+/**
+ * An undo inserts all that its step deleted and had not itself typed, in the order of the story. So the
+ * two are matched by counting characters, wherever later edits have left the tombstones.
+ */
+export function returnedBy(
+  story: Story,
+  { changes, effects, newDoc }: Transaction,
+): Returned | undefined {
+  const deletions = effects.flatMap((effect) => (effect.is(returns) ? effect.value : []));
+  if (deletions.length === 0) return undefined;
+  const parts = partsOf(story, deletions).reverse();
+  const returned: Returned = { spans: new Map(), paragraphs: new Map() };
+  let matches = true;
+  changes.iterChangedRanges((_from, _to, start, end) => {
+    const spans: Span[][] = [];
+    for (let at = start; at < end; ) {
+      const part = parts.pop();
+      const length = part ? Math.min(part.to - part.from, end - at) : 0;
+      // An edit records no cuts while the story has no formatting.
+      if (!part?.cut.text.startsWith(newDoc.sliceString(at, at + length), part.from)) {
+        matches = false;
+        return;
+      }
+      const to = part.from + length;
+      if (to < part.to) parts.push({ ...part, from: to });
+      spans.push(spansBetween(part.cut.spans, part.from, to, at));
+      noteParagraphs(returned, newDoc, { from: at, to: at + length }, part);
+      at += length;
     }
-    return undefined;
-  };
+    if (start < end) returned.spans.set(start, spans.flat());
+  });
+  return matches ? returned : undefined;
+}
+
+/** A paragraph's earliest cut knows its style, since by a later one it may have joined another. */
+function noteParagraphs(
+  { paragraphs }: Returned,
+  doc: Text,
+  place: Range,
+  { cut, from, age }: Part,
+): void {
+  const skipped = cut.text.slice(0, from).split("\n").length - 1;
+  const [first, last] = [doc.lineAt(place.from), doc.lineAt(place.to)];
+  for (let index = place.from < first.to ? 0 : 1; index <= last.number - first.number; index++) {
+    const start = doc.line(first.number + index).from;
+    const [known, style] = [paragraphs.get(start), cut.paragraphs[skipped + index]];
+    paragraphs.set(start, {
+      ...(known && known.style !== null && (known.age > age || style === null)
+        ? known
+        : { style, age }),
+      isSplitOff: index > 0 || !!known?.isSplitOff,
+    });
+  }
+}
+
+function partsOf({ replica }: Story, deletions: readonly Deletion[]): Part[] {
+  if (deletions.length === 1)
+    return deletions.flatMap(({ cuts }) =>
+      cuts.map((cut) => ({ from: 0, to: cut.text.length, cut, age: 0 })),
+    );
+  const typedFrom = new Map(
+    deletions.map(({ firstTyped }) => [firstTyped?.author, firstTyped?.number]),
+  );
+  const pieces = deletions.flatMap(({ cuts }, age) =>
+    cuts.flatMap((cut) => cut.pieces.map((piece) => ({ ...piece, cut, age }))),
+  );
+  // A rebase may have replaced some ids. They are then left in the order that Backspace gives.
+  if (pieces.every(({ first }) => replica.rangeOf(first, first)))
+    pieces.sort((a, b) => (replica.precedes(a.first, b.first) ? -1 : 1));
+  const parts: Part[] = [];
+  for (const { first, ...part } of pieces) {
+    const older = Math.max(0, (typedFrom.get(first.author) ?? Infinity) - first.number);
+    if (older < part.to - part.from)
+      part.to =
+        part.from + [...part.cut.text.slice(part.from, part.to)].slice(0, older).join("").length;
+    const last = parts.at(-1);
+    if (last?.cut === part.cut && last.to === part.from) last.to = part.to;
+    else if (part.from < part.to) parts.push(part);
+  }
+  return parts;
 }

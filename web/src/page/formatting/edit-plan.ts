@@ -5,6 +5,7 @@
  * - Words that are pasted, moved or brought back have their own formatting.
  * - Other words have the styles that were chosen for them, or those of what they replace or follow.
  * - A paragraph keeps the style of its first old words. Enter continues a list or a table, and nothing else.
+ * - A paragraph that an undo splits off again, or brings back whole, has the style that it had.
  */
 import { Annotation, type Line, type Text, type Transaction } from "@codemirror/state";
 import {
@@ -19,8 +20,8 @@ import {
 } from "../../laptop";
 import { differingPart } from "../differing-part";
 import type { Range } from "../review/sentences";
-import { type Cut, cutFinder, cutOf, returns } from "./cuts";
-import { type Look, patchesIn, type Styles, wholeLines } from "./patches";
+import { type Cut, cutOf, type Deletion, type Returned, returnedBy } from "./cuts";
+import { type Look, type Patch, patchesIn, type Styles, wholeLines } from "./patches";
 
 /** Styles for what is typed next. A layer that is there with no look is to be plain. */
 export type Looks = Readonly<Partial<Record<Layer, Look>>>;
@@ -39,9 +40,11 @@ export interface Wish extends Range {
 
 export interface EditPlan {
   readonly wishes: Wish[];
-  readonly cuts: Cut[];
+  readonly deletion: Deletion;
   /** The paragraphs that it leaves empty, and the styles that they would have had. */
   readonly emptied: EmptyParagraph[];
+  /** For an undo, what its redo needs to give paragraphs their present styles again. */
+  readonly redoPatches: Patch[];
   pending: Looks;
 }
 
@@ -106,49 +109,109 @@ export function carriedOver(formatting: Styles, doc: Text, old: Range, text: str
 
 /** The story must not have the edit yet. */
 export function planEdit(story: Story, transaction: Transaction, pending: Looks): EditPlan {
-  const { changes, effects, startState } = transaction;
+  const { changes, startState } = transaction;
   const cuts: Cut[] = [];
   changes.iterChangedRanges(
     (from, to) => from < to && cuts.push(cutOf(story, startState.doc, { from, to })),
   );
-  const findCut = cutFinder(
-    story,
-    effects.flatMap((effect) => (effect.is(returns) ? effect.value : [])),
-  );
   const moved = transaction.isUserEvent("move") ? cuts[0] : undefined;
-  return { ...planWishes(story.formatting, transaction, pending, findCut, moved), cuts };
+  const isReversal = transaction.isUserEvent("undo") || transaction.isUserEvent("redo");
+  const returned = returnedBy(story, transaction);
+  const plan = planWishes(
+    story.formatting,
+    transaction,
+    isReversal ? {} : pending,
+    returned,
+    moved,
+  );
+  return { ...plan, deletion: { cuts } };
 }
 
 /**
- * @param formatting that of the text before the edit
- * @param findCut finds the words that an undo brings back
+ * A line break ends a mark's growth, so the old words after a new one may need marks of their own.
+ *
+ * @param formatting that of the text before the edit, with the transaction's patches made
  */
+export function wishesAfterBreaks(
+  formatting: Styles,
+  { changes, newDoc, startState: { doc } }: Transaction,
+): Wish[] {
+  const wishes: Wish[] = [];
+  let [previousEnd, brokenUntil] = [0, 0];
+  changes.iterGaps((oldFrom, from, length) => {
+    if (newDoc.lineAt(from).from > previousEnd) brokenUntil = doc.lineAt(oldFrom).to;
+    previousEnd = from + length;
+    const oldTo = Math.min(brokenUntil, oldFrom + length);
+    if (oldTo <= oldFrom) return;
+    const spans = spansBetween(formatting.inlineSpans(oldFrom, oldTo), oldFrom, oldTo, from);
+    wishes.push({ from, to: from + oldTo - oldFrom, layers: INLINE_STYLES, spans });
+  });
+  return wishes;
+}
+
+/** By the start of each paragraph that an edit touches, where its first old character was before. */
+function firstOldCharacters({ changes, newDoc }: Transaction): Map<number, number> {
+  const firsts = new Map<number, number>();
+  changes.iterGaps((oldFrom, from, length) => {
+    for (const line of [newDoc.lineAt(from), newDoc.lineAt(from + length)]) {
+      const at = Math.max(from, line.from);
+      if (at < Math.min(from + length, line.to) && !firsts.has(line.from))
+        firsts.set(line.from, oldFrom + at - from);
+    }
+  });
+  return firsts;
+}
+
+/** @param formatting that of the text before the edit */
 export function planWishes(
   formatting: Styles,
   transaction: Transaction,
   pending: Looks,
-  findCut?: ReturnType<typeof cutFinder>,
+  returned?: Returned,
   moved?: Cut,
-): Omit<EditPlan, "cuts"> {
+): Omit<EditPlan, "deletion"> {
   const { changes, newDoc } = transaction;
   const { doc } = transaction.startState;
-  const plan: Omit<EditPlan, "cuts"> = { wishes: [], emptied: [], pending: {} };
+  const plan: Omit<EditPlan, "deletion"> = {
+    wishes: [],
+    emptied: [],
+    redoPatches: [],
+    pending: {},
+  };
   const given = transaction.annotation(formattedAs);
   const restyled = patchesIn(transaction).filter(({ layer }) => layer === "paragraph");
-  const styleOf = ({ from, to }: Line): Look => {
+  const styleAt = (at: number): Look => {
+    const { from, to } = doc.lineAt(at);
     if (from === to) return pending.paragraph;
-    const patched = restyled.find((each) => each.from < to && from < each.to);
-    return patched ? patched.is : formatting.paragraphStyle(from, to);
+    const style = formatting.paragraphStyle(from, to);
+    const patched = restyled.find((each) => each.from <= at && at < each.to && each.was === style);
+    return patched ? patched.is : style;
   };
+  const firstOld = firstOldCharacters(transaction);
+  let previousLine = 0;
+  for (const [start, kept] of returned ? firstOld : []) {
+    const [earlier, { number }] = [returned?.paragraphs.get(start), doc.lineAt(kept)];
+    if (
+      earlier?.isSplitOff &&
+      earlier.style !== null &&
+      number > previousLine &&
+      earlier.style !== styleAt(kept)
+    ) {
+      const [from, was, is] = [changes.mapPos(kept, 1), earlier.style, styleAt(kept)];
+      plan.redoPatches.push({ from, to: from + 1, layer: "paragraph", was, is });
+    }
+    previousLine = number;
+  }
 
   changes.iterChanges((oldFrom, oldTo, from, to, inserted) => {
     const old = { from: oldFrom, to: oldTo };
     const [head, tail] = [doc.lineAt(oldFrom), doc.lineAt(oldTo)];
-    const back = findCut?.(old, inserted.toString());
-    const cut = back ?? moved;
-    const own = cut
-      ? spansBetween(cut.spans, 0, to - from, from)
-      : given && spansBetween(given.spans, from, to);
+    const back = returned?.spans.get(from);
+    const own =
+      back ??
+      (moved
+        ? spansBetween(moved.spans, 0, to - from, from)
+        : given && spansBetween(given.spans, from, to));
     const hasLines = inserted.lines > 1;
 
     const looks = { ...looksAt(formatting, doc, old), ...pending };
@@ -156,15 +219,7 @@ export function planWishes(
       transaction.isUserEvent("input.replace") && !hasLines
         ? spansBetween(carriedOver(formatting, doc, old, inserted.toString()), 0, Infinity, from)
         : spansOf(looks, from, from + inserted.line(1).length);
-    // A line break ends a mark's growth, so the words after it may need marks of their own.
-    const end = hasLines ? changes.mapPos(tail.to, 1) : to;
-    const rest = hasLines ? formatting.inlineSpans(oldTo, tail.to) : [];
-    const kept = rest.map((span) => ({
-      ...span,
-      from: changes.mapPos(span.from, 1),
-      to: changes.mapPos(span.to),
-    }));
-    plan.wishes.push({ from, to: end, layers: INLINE_STYLES, spans: (own ?? typed).concat(kept) });
+    plan.wishes.push({ from, to, layers: INLINE_STYLES, spans: own ?? typed });
 
     const lines = wholeLines(newDoc, { from, to });
     const ownStyles = new Map(
@@ -172,13 +227,15 @@ export function planWishes(
         .filter(({ style }) => layerOf(style) === "paragraph")
         .map((span) => [newDoc.lineAt(span.from).from, span.style]),
     );
-    const first = styleOf(head);
+    const first = styleAt(head.from);
     const continued = first !== "subhead" && head.from === tail.from ? first : undefined;
     const wishedFor = (line: Line): Look => {
       if (given?.isRestored) return ownStyles.get(line.from);
-      if (line.from < from) return first;
-      if (line.to > to) return back && hasLines ? back.styleAfter : styleOf(tail);
-      if (back || (own && hasLines)) return ownStyles.get(line.from);
+      const [kept, earlier] = [firstOld.get(line.from), returned?.paragraphs.get(line.from)];
+      if (earlier && kept === undefined) return earlier.style ?? undefined;
+      if (earlier?.isSplitOff && earlier.style !== null) return earlier.style;
+      if (kept !== undefined) return styleAt(kept);
+      if (own && hasLines) return ownStyles.get(line.from);
       return (
         ownStyles.get(line.from) ??
         (line.from === from && head.from === tail.from ? first : continued)

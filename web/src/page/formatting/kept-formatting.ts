@@ -1,9 +1,24 @@
-import { invertedEffects } from "@codemirror/commands";
-import { type Extension, Facet, StateEffect, StateField, Transaction } from "@codemirror/state";
+import { invertedEffects, isolateHistory } from "@codemirror/commands";
+import {
+  EditorState,
+  type Extension,
+  Facet,
+  StateEffect,
+  StateField,
+  Transaction,
+} from "@codemirror/state";
 import type { Story } from "../../laptop";
 import { aroundEdit } from "../editor/story-binding";
 import { returns } from "./cuts";
-import { type EditPlan, type EmptyParagraph, formattedAs, type Looks, planEdit } from "./edit-plan";
+import {
+  type EditPlan,
+  type EmptyParagraph,
+  formattedAs,
+  type Looks,
+  planEdit,
+  type Wish,
+  wishesAfterBreaks,
+} from "./edit-plan";
 import {
   differences,
   type Patch,
@@ -71,6 +86,27 @@ function planOf(transaction: Transaction): EditPlan | undefined {
   return plans.get(transaction);
 }
 
+function reversalOf({ deletion, redoPatches }: EditPlan): StateEffect<unknown>[] {
+  return [returns.of(deletion), ...redoPatches.map((each) => patch.of(each))];
+}
+
+/** Such a key begins an undo step. If its step had typed that line break, no cut would bring the style back. */
+function restylesByJoining({ formatting }: Story, transaction: Transaction): boolean {
+  if (!transaction.isUserEvent("delete") && !transaction.isUserEvent("input.type")) return false;
+  const { doc } = transaction.startState;
+  let restyles = false;
+  transaction.changes.iterChangedRanges((from, to) => {
+    const [head, tail] = [doc.lineAt(from), doc.lineAt(to)];
+    restyles ||=
+      head.from < from &&
+      head.to < to &&
+      to < tail.to &&
+      formatting.paragraphStyle(head.from, head.to) !==
+        formatting.paragraphStyle(tail.from, tail.to);
+  });
+  return restyles;
+}
+
 /** Makes the marks for each of the user's patches and edits, and lets them be undone. */
 export function keptFormatting(story: Story): Extension {
   const mark = (each: Patch) => story.hasRoomForMark && story.mark(restyleOf(each));
@@ -86,7 +122,8 @@ export function keptFormatting(story: Story): Extension {
     pendingLooks,
     emptyItems,
     aroundEdit.of((transaction) => {
-      const wishes = planOf(transaction)?.wishes ?? [];
+      const plan = planOf(transaction);
+      let wishes: Wish[] = [];
       return {
         before() {
           // Whatever a colleague has formatted otherwise meanwhile is not the user's to undo.
@@ -99,9 +136,14 @@ export function keptFormatting(story: Story): Extension {
               wanted.is,
             ))
               if (each.was === wanted.was) mark(each);
+          if (plan) wishes = plan.wishes.concat(wishesAfterBreaks(story.formatting, transaction));
         },
         after() {
-          const { newDoc } = transaction;
+          const { changes, newDoc } = transaction;
+          if (!plan) return;
+          changes.iterChangedRanges((_from, _to, from, to) => {
+            if (from < to) plan.deletion.firstTyped ??= story.caretAt(from + 1).left;
+          });
           for (const wish of wishes) {
             const actual = spansIn(story.formatting, newDoc, wish);
             for (const layer of wish.layers)
@@ -110,8 +152,11 @@ export function keptFormatting(story: Story): Extension {
         },
       };
     }),
+    EditorState.transactionExtender.of((transaction) =>
+      restylesByJoining(story, transaction) ? { annotations: isolateHistory.of("before") } : null,
+    ),
     invertedEffects.of((transaction) => [
-      ...(planOf(transaction)?.cuts ?? []).map((cut) => returns.of(cut)),
+      ...[planOf(transaction) ?? []].flat().flatMap(reversalOf),
       ...StateEffect.mapEffects(
         patchesOf(transaction).map((each) => patch.of({ ...each, was: each.is, is: each.was })),
         transaction.changes,

@@ -46,6 +46,12 @@ export function patchesIn(
     if (!effect.is(patch)) return [];
     const { reach = effect.value.to, ...own } = effect.value;
     const line = doc.lineAt(own.to);
+    if (own.layer === "paragraph") {
+      // A line break at either end would take in the paragraph beyond it.
+      const from = own.from + Number(doc.lineAt(own.from).to === own.from);
+      const to = own.to - Number(line.from === own.to);
+      return from < to ? { ...own, from, to } : [];
+    }
     const grows = (own.layer === "bold" || own.layer === "italic") && line.from < own.to;
     const last = Math.max(own.from, own.to - 1);
     const grown = grows && formatting?.endOfRun(own.layer, last, Math.min(reach, line.to));

@@ -1,48 +1,75 @@
 import type { ChangeSet, EditorState, TransactionSpec } from "@codemirror/state";
-import { type FormattedText, layerOf, type Story, spansBetween } from "../../laptop";
+import { type FormattedText, firstWhere, layerOf, type Story, spansBetween } from "../../laptop";
 import { formattedAs } from "../formatting/edit-plan";
-import { differences, LAYERS, type Patch, patch, spansIn, wholeLines } from "../formatting/patches";
+import { differences, LAYERS, patch, spansIn, wholeLines } from "../formatting/patches";
 import type { Range } from "../review/sentences";
+import type { Restoration, RestoredPart } from "./restore-passage";
 
 /**
  * What gives restored words the formatting that they had, as a part of the transaction that makes
- * `changes` within `range`. If new words stay in their midst, they are formatted like any typed words.
+ * `changes`. New words that stay in their midst keep their own.
  */
 export function restoredFormatting(
   story: Story,
   { doc }: EditorState,
   changes: ChangeSet,
-  range: Range,
+  restored: Restoration,
   old: FormattedText,
 ): TransactionSpec {
-  const start = changes.mapPos(range.from, -1);
-  const at =
-    start + changes.apply(doc).sliceString(start, changes.mapPos(range.to, 1)).indexOf(old.text);
-  if (at < start || story.formatting.count === 0) return {};
-  const end = at + old.text.length;
-  const spans = spansBetween(old.spans, 0, Infinity, at);
-  const actual = spansIn(story.formatting, doc, wholeLines(doc, range));
-  const patches: Patch[][] = [];
-  changes.iterGaps((oldFrom, from, length) => {
-    const kept = {
-      from: oldFrom + Math.max(0, at - from),
-      to: oldFrom + Math.min(length, end - from),
-    };
+  if (story.formatting.count === 0) return {};
+  const parts = placed(restored.parts, changes, old.text);
+  const spans = parts.flatMap(({ from, to, place }) =>
+    spansBetween(old.spans, from, to, place.from),
+  );
+  const actual = spansIn(story.formatting, doc, wholeLines(doc, restored));
+  const patches = parts.flatMap(({ from, to, keptAt }) => {
+    if (keptAt === undefined) return [];
+    const kept = { from: keptAt, to: keptAt + to - from };
     const [is, was] = [
       spansBetween(actual, kept.from, kept.to),
-      spansBetween(spans, from, from + length, oldFrom),
+      spansBetween(old.spans, from, to, keptAt),
     ];
-    for (const layer of LAYERS) patches.push(differences(doc, kept, layer, is, was));
+    return LAYERS.flatMap((layer) => differences(doc, kept, layer, is, was));
   });
+  const hasRestoredWords = ({ from, to }: Range) =>
+    (parts[firstWhere(parts, ({ place }) => place.to > from)]?.place.from ?? Infinity) < to;
   const around = actual
     .map((span) => ({
       ...span,
       from: changes.mapPos(span.from, 1),
       to: changes.mapPos(span.to, -1),
     }))
-    .filter((span) => layerOf(span.style) === "paragraph" && (span.to <= at || span.from >= end));
+    .filter((span) => layerOf(span.style) === "paragraph" && !hasRestoredWords(span));
   return {
-    effects: patches.flat().map((each) => patch.of(each)),
+    effects: patches.map((each) => patch.of(each)),
     annotations: formattedAs.of({ spans: around.concat(spans), isRestored: true }),
   };
+}
+
+/** Each part with its range after the changes, which insert the parts in order, and perhaps a separator. */
+function placed(
+  parts: readonly RestoredPart[],
+  changes: ChangeSet,
+  text: string,
+): (RestoredPart & { place: Range })[] {
+  const insertions: { at: number; rest: string }[] = [];
+  changes.iterChanges((_from, _to, at, _end, inserted) =>
+    insertions.push({ at, rest: inserted.toString() }),
+  );
+  insertions.reverse();
+  const insertedAt = (words: string) => {
+    for (let next = insertions.pop(); next; next = insertions.pop()) {
+      const index = next.rest.indexOf(words);
+      if (index < 0) continue;
+      const end = index + words.length;
+      insertions.push({ at: next.at + end, rest: next.rest.slice(end) });
+      return next.at + index;
+    }
+    return undefined;
+  };
+  return parts.flatMap((part) => {
+    const { from, to, keptAt } = part;
+    const at = keptAt === undefined ? insertedAt(text.slice(from, to)) : changes.mapPos(keptAt, 1);
+    return at === undefined ? [] : { ...part, place: { from: at, to: at + to - from } };
+  });
 }

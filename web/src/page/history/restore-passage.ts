@@ -14,6 +14,7 @@ export interface Restoration {
   readonly changes: { from: number; to: number; insert: string }[];
   readonly from: number;
   readonly to: number;
+  readonly parts: readonly RestoredPart[];
   /**
    * Whether the passage was replaced together with its neighbours, so that it would run into their
    * new words ("15" and "12" make "1512") or delete them.
@@ -21,6 +22,12 @@ export interface Restoration {
   readonly splitsRewrite?: boolean;
   /** Words that the changes remove but that may be new sentences, and the changes that keep them. */
   readonly doubt?: { sentences: string[]; changes: Restoration["changes"] } | undefined;
+}
+
+/** Consecutive characters of the passage that the story will have. New words may stay between two parts. */
+export interface RestoredPart extends Range {
+  /** Where they stand before the changes, unless those type them again. */
+  readonly keptAt: number | undefined;
 }
 
 type Source = Pick<Story, "length" | "stretches" | "positionOf" | "text">;
@@ -55,11 +62,11 @@ export function restoration(
   const [first, last] = [wanted[0], wanted.at(-1)];
   if (end === Infinity)
     return {
-      changes: changesBetween(story, listed, 0, story.length, passage),
+      ...changesBetween(story, listed, 0, story.length, passage),
       from: 0,
       to: story.length,
     };
-  if (!first || !last) return { changes: [], from: 0, to: 0 };
+  if (!first || !last) return { changes: [], parts: [], from: 0, to: 0 };
 
   // Words typed in place of the passage's first or last ones stand just outside it. They must be
   // deleted, or a "12" that became "14" would come back as "1412". But if the neighbouring
@@ -71,7 +78,7 @@ export function restoration(
   if (reaches(first, before)) from = before ? placeOf(story, before).to : 0;
   if (reaches(last, after)) to = after ? placeOf(story, after).from : story.length;
   const text = story.text();
-  const exact = changesBetween(story, listed, from, to, passage);
+  const { changes: exact, parts } = changesBetween(story, listed, from, to, passage);
   const tail = exact.at(-1);
   if (tail?.to === to && tail.insert !== "") {
     Object.assign(
@@ -100,7 +107,14 @@ export function restoration(
     placeOf(story, first).from === placeOf(story, last).to &&
     [before, after].some((neighbour) => neighbour && isDeleted(story, neighbour));
   const deletes = changes.some((change) => change.from < change.to);
-  return { changes, from, to, doubt, splitsRewrite: joinsWords || (wentWithNeighbour && deletes) };
+  return {
+    changes,
+    parts,
+    from,
+    to,
+    doubt,
+    splitsRewrite: joinsWords || (wentWithNeighbour && deletes),
+  };
 }
 
 /** Whether a range of the story has no character of the version that `runs` show. */
@@ -133,7 +147,7 @@ function changesBetween(
   from: number,
   to: number,
   { before, wanted, after }: Passage,
-): Replacement[] {
+): { changes: Replacement[]; parts: RestoredPart[] } {
   const changes: Replacement[] = [];
   // Characters never change their order, so one walk meets the wanted ones in turn.
   let met = 0;
@@ -145,6 +159,16 @@ function changesBetween(
       Object.assign(previous, { to, insert: previous.insert + insert, wasBefore });
     else changes.push({ from, to, insert, wasAfter, wasBefore });
   };
+  const parts: RestoredPart[] = [];
+  let offset = 0;
+  const include = (length: number, keptAt: number | undefined) => {
+    const last = parts.at(-1);
+    const follows =
+      last?.to === offset &&
+      keptAt === (last.keptAt === undefined ? undefined : last.keptAt + last.to - last.from);
+    if (follows) parts[parts.length - 1] = { ...last, to: offset + length };
+    else parts.push({ from: offset, to: offset + length, keptAt });
+  };
   for (const stretch of story.stretches(from, to)) {
     let { at } = stretch;
     let { step } = stretch.typed;
@@ -153,8 +177,12 @@ function changesBetween(
       const width = stretch.length > 0 ? character.length : 0;
       if (next?.author === stretch.typed.author && next.step === step) {
         met++;
-        if (width === 0 && stretch.deleted.some((deed) => listed.has(deed)))
+        if (width > 0) include(width, at);
+        else if (stretch.deleted.some((deed) => listed.has(deed))) {
           change(at, at, character);
+          include(character.length, undefined);
+        }
+        offset += character.length;
       } else if (
         width > 0 &&
         from <= at &&
@@ -167,7 +195,7 @@ function changesBetween(
       step++;
     }
   }
-  return changes;
+  return { changes, parts };
 }
 
 /** Where a character stands now. A deleted one takes no room. */
