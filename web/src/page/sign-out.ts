@@ -10,6 +10,7 @@ import { ask } from "./confirm-dialog";
 import type { Leaver } from "./durable-token";
 import { element } from "./element";
 import { count } from "./format";
+import { hideUntilReload } from "./leaving";
 import { forgetCopies } from "./offline/copies";
 import { changeToken, SIGN_IN_PATH } from "./oidc-provider";
 import { forgetReadingPositions } from "./story/stored-places";
@@ -108,7 +109,7 @@ export function leaveWhenSignedOut(user: string, laptopNow: () => Laptop | undef
       return;
     }
     leaving = true;
-    document.body.inert = true;
+    hideUntilReload();
     forgetReadingPositions();
     await laptop?.stop();
     await eraseSavedStories(await leaver());

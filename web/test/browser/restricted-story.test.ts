@@ -228,3 +228,15 @@ test("a copy is erased when its story leaves the open story list", async () => {
   await list.getByText("On this laptop, only headlines and openings are searched.").waitFor();
   forgive(/status of 404/);
 });
+
+test("half a comment keeps no story on the screen of a colleague who is left off the list", async () => {
+  const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
+  await ana.type("The source is Vera.");
+  await ben.shows("The source is Vera.");
+  await ben.beginComment();
+
+  await restrict(ana, "All staff");
+
+  await ben.editor.getByText("The source is Vera.").waitFor({ state: "detached" });
+  await ben.page.getByText(NO_ACCESS).waitFor();
+});

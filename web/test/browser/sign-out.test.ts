@@ -321,3 +321,15 @@ test("Back, Forward and a reload do not follow her sign-in link again", async ()
     expect([ana.page.url(), await storedToken(ana)]).toEqual([`${desk}/`, undefined]);
   }
 });
+
+test("half a comment keeps no story on the screen after a sign-out", async () => {
+  const ana = await arrive("ana");
+  await ana.type("The source is Vera.");
+  await ana.says("Saved");
+  await ana.beginComment();
+  const home = await ana.machine.visit(desk);
+
+  await home.button("Sign out").click();
+
+  await ana.page.getByText("Sign in to the desk").waitFor();
+});

@@ -5,6 +5,7 @@ import type { Range } from "../anchored-range";
 import { button, element, say } from "../element";
 import { figure, quoted } from "../format";
 import { icon } from "../icons";
+import { warnBeforeLeaving } from "../leaving";
 import type { Notices } from "../notices";
 import type { Member } from "../story/member";
 import type { Pane, SidePanel } from "../story/side-panel";
@@ -115,10 +116,9 @@ export class CommentsPane implements Pane {
       event.preventDefault();
       this.#visit(event.composedPath()[0]);
     });
-    addEventListener("beforeunload", (event) => {
-      if ([this.#composer, ...this.#cards.values()].some(({ hasDraft }) => hasDraft))
-        event.preventDefault();
-    });
+    warnBeforeLeaving(() =>
+      [this.#composer, ...this.#cards.values()].some(({ hasDraft }) => hasDraft),
+    );
   }
 
   /** For the body's editor. */

@@ -1,6 +1,7 @@
 import type { Laptop, Story } from "../../laptop";
 import { sentence } from "../format";
 import { reportLaptopTrouble, whereEditsWait } from "../laptop-notices";
+import { hideUntilReload, warnBeforeLeaving } from "../leaving";
 import type { Notices } from "../notices";
 import { download } from "./download";
 import { askToSetAside } from "./refused-edits-dialog";
@@ -13,7 +14,9 @@ export function guardUnsavedWork(laptop: Laptop, story: Story, notices: Notices)
   reportLaptopTrouble(laptop, notices, rescue, () => story.isSetAside);
   reportRestoredCluster(story, notices);
   story.onStatus(() => {
-    if (story.isSetAside && story.unstored === 0) location.reload();
+    if (!story.isSetAside || story.unstored > 0) return;
+    if (story.denial) hideUntilReload();
+    location.reload();
   });
   const report = () => {
     const { refusal } = story;
@@ -42,9 +45,7 @@ export function guardUnsavedWork(laptop: Laptop, story: Story, notices: Notices)
   };
   story.onStatus(report);
   laptop.onStatus(report);
-  addEventListener("beforeunload", (event) => {
-    if (story.unstored > 0) event.preventDefault();
-  });
+  warnBeforeLeaving(() => story.unstored > 0);
   watchStorageLag(laptop, story, stopTyping);
   // Everything is saved as it is typed; the habit should not bring up the browser's "Save page".
   addEventListener("keydown", (event) => {

@@ -137,6 +137,13 @@ export class Tab {
     await this.press("ArrowRight");
   }
 
+  /** Leaves a comment unposted, and cancels whenever the browser asks whether to leave the page. */
+  async beginComment(): Promise<void> {
+    this.page.on("dialog", (prompt) => void prompt.dismiss());
+    await this.button(/^Comments/).click();
+    await this.page.getByRole("textbox", { name: "Add a comment" }).fill("Half a");
+  }
+
   /** The text of the file that a button gives. */
   async download(button = "Download a copy"): Promise<string> {
     const started = this.page.waitForEvent("download");
