@@ -1,6 +1,6 @@
 import { expect, test } from "vitest";
 import { expectNothingFromAxe } from "./support/accessibility";
-import { cluster, Machine, story, tokenOf } from "./support/fixtures";
+import { arrive, cluster, Machine, story, tokenOf } from "./support/fixtures";
 
 test("a reporter's own stories, and one that they keep, can be read offline though they were never opened", async () => {
   const [token = ""] = cluster.tokens([`court-${story}`], "--role", "reporter");
@@ -44,6 +44,37 @@ test("a reporter's own stories, and one that they keep, can be read offline thou
     await desk.page.goto(`${url}/stories/${name}-${story}`);
     await desk.shows(`${name} ${word}`);
   }
+});
+
+test("a laptop that wakes on a silent line does not call its old copy fresh", async () => {
+  const machine = await Machine.start();
+  await machine.context.addInitScript(() => {
+    const [{ send }, { now }] = [WebSocket.prototype, Date];
+    let sleptMillis = 0;
+    Date.now = () => now() + sleptMillis;
+    WebSocket.prototype.send = function (message) {
+      if (sleptMillis === 0) send.call(this, message);
+    };
+    // It wakes with the key, so it has had no time to miss its node.
+    addEventListener(
+      "keydown",
+      ({ key }) => {
+        if (key === "!") sleptMillis = 3 * 3_600_000;
+      },
+      true,
+    );
+  });
+  await (await arrive("ben")).type("Dead: 12");
+  const ana = await machine.open(tokenOf("ana"));
+  const dated = () => ana.page.locator(".keep").getAttribute("title");
+  await expect.poll(dated).toContain("Copy from");
+  await ana.editor.focus();
+  const before = await dated();
+
+  await ana.type("!");
+
+  await ana.says(/Offline/);
+  expect(await dated()).toBe(before);
 });
 
 test("a copy is stored before the list says that there is one", async () => {

@@ -39,10 +39,10 @@ export function fetchAhead(laptop: Laptop): void {
     );
     for (const [id] of [...kept, ...changed]) {
       if (!mayWork() || id === shownStory() || !isOld(triedMillis.get(id))) continue;
-      const isFetched = await fetchStory(laptop, id);
+      const checkedMillis = await fetchStory(laptop, id);
       if (laptop.node !== undefined) triedMillis.set(id, Date.now());
-      if (isFetched)
-        noteCopy(laptop.user, id, { checkedMillis: Date.now(), changedMillis: listed.get(id) });
+      if (checkedMillis)
+        noteCopy(laptop.user, id, { checkedMillis, changedMillis: listed.get(id) });
     }
   };
   const tick = async () => {
@@ -100,12 +100,14 @@ async function ownStories(
   return { listed, isWhole };
 }
 
-async function fetchStory(laptop: Laptop, id: string): Promise<boolean> {
+/** Gives the time at which the stored copy was up to date, if it was fetched. */
+async function fetchStory(laptop: Laptop, id: string): Promise<number | undefined> {
   const story = await laptop.open(id);
   await untilLive(story);
+  const { upToDateAtMillis } = story;
   const isFetched = story.live && (await story.store());
   story.close();
-  return isFetched;
+  return isFetched ? upToDateAtMillis : undefined;
 }
 
 function untilLive(story: Story): Promise<void> {

@@ -21,12 +21,13 @@ export function keepButton(id: string): HTMLElement {
   return made;
 }
 
-/** Notes, once a minute, that the story on this page is up to date. */
+/** Notes, once a minute, when the story on this page was last up to date. */
 export function noteWhileLive(user: string, story: Story): void {
   let notedMillis = 0;
   const note = async () => {
-    if (!story.live || story.isBlank || Math.abs(Date.now() - notedMillis) < NOTE_MILLIS) return;
-    const checkedMillis = Date.now();
+    const checkedMillis = story.upToDateAtMillis;
+    if (!checkedMillis || story.isBlank || Math.abs(checkedMillis - notedMillis) < NOTE_MILLIS)
+      return;
     notedMillis = checkedMillis;
     if (await story.store()) noteCopy(user, story.id, { checkedMillis });
   };
