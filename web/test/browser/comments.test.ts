@@ -287,3 +287,59 @@ test("a sign-off that was opened offline lists a comment that came meanwhile, an
   await ana.button("Send to the wire").press("Enter");
   await ana.page.getByRole("dialog").waitFor({ state: "detached" });
 });
+
+test.each(["typed over", "deleted and typed anew"])(
+  "a comment on a figure that is %s does not move to a pasted one",
+  async (how) => {
+    const [ana, dev] = await twoWithTheDraft();
+    await comment(ana, "12", "Source?");
+    await highlighted(dev, "12");
+
+    await dev.select("12");
+    if (how !== "typed over") await dev.press("Delete");
+    await dev.type("14");
+    await dev.press("ControlOrMeta+End");
+    await dev.paste("12");
+    await dev.says("Saved");
+
+    const rui = await arrive("rui");
+    await openPane(rui);
+    await cardsOf(rui).getByText("These words have been deleted or moved.").waitFor();
+    await highlighted(rui);
+  },
+);
+
+test("a comment follows a figure that is cut, though other words are typed before the paste", async () => {
+  const [ana, dev] = await twoWithTheDraft();
+  await comment(ana, "12", "Source?");
+  await highlighted(dev, "12");
+
+  await dev.select("12");
+  await dev.press("ControlOrMeta+x");
+  await highlighted(ana);
+  await dev.press("ControlOrMeta+End");
+  await dev.type(" Dead: ");
+  await dev.paste("12");
+
+  await highlighted(ana, "12");
+});
+
+test("a comment on a long paragraph comes back with it from History", async () => {
+  const [ana, dev] = await Promise.all([arrive("ana"), arrive("dev", 1)]);
+  const long = Array.from(
+    { length: 9 },
+    (_, n) => `Witness ${n} said that the mayor took it.`,
+  ).join(" ");
+  await ana.paste(`Lead.\n${long}\nEnd.`);
+  await comment(ana, long, "Do not send.");
+  await highlighted(dev, long);
+  await dev.select(long);
+  await dev.press("Delete");
+  await ana.shows("Lead.\n\nEnd.");
+
+  await ana.button("History").click();
+  await ana.button("Earlier").click();
+  await ana.button("Restore this version").click();
+
+  await highlighted(dev, long);
+});

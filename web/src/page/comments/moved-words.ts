@@ -1,10 +1,14 @@
-import type { ReadonlyReplica, Step } from "../../laptop";
+import type { Id, ReadonlyReplica, Step } from "../../laptop";
 import type { AnchoredRange } from "../anchored-range";
 
 /** So much of what was cut on each side must have been pasted with the words. */
 const CONTEXT_LENGTH = 40;
 /** A paste is looked for in so many of its author's steps after the cut, and no longer cut is followed. */
 const STEPS_SEARCHED = 20_000;
+/** Shorter words could well be elsewhere by chance, so unless they were cut they count only at their old place. */
+export const DISTINCTIVE_LENGTH = 16;
+
+type Cut = NonNullable<ReturnType<typeof lastCutOf>>;
 
 /**
  * The copy of some deleted words that was made by whoever cut them, if they pasted it in one go, with
@@ -16,22 +20,22 @@ export function pastedCopyOf(
 ): AnchoredRange | undefined {
   const { history } = replica;
   const cut = lastCutOf(replica, words);
-  if (!cut || cut.to - cut.from > STEPS_SEARCHED) return undefined;
+  if (!cut) return undefined;
   const { author, first, last } = cut;
-  const deletedBy = (from: number, to: number) =>
-    history
-      .editsOf(author, Math.max(cut.from, from), Math.min(cut.to, to))
-      .flatMap((edit) => (edit.kind === "delete" ? edit.target : []))
-      .map((target) => history.logs.of(target.author).characters.text(target.from, target.to))
-      .join("");
+  const deletedBy = (from: number, to: number) => textDeleted(replica, cut, from, to);
   const before = deletedBy(first - CONTEXT_LENGTH, first).trimStart();
   const own = deletedBy(first, last + 1);
   const all = before + own + deletedBy(last + 1, last + CONTEXT_LENGTH).trimEnd();
-  for (const edit of history.editsOf(author, cut.from, cut.to + STEPS_SEARCHED)) {
-    if (edit.kind !== "insert") continue;
+  const inserts = history
+    .editsOf(author, cut.from, cut.to + STEPS_SEARCHED)
+    .filter((edit) => edit.kind === "insert");
+  const next = inserts.find(({ number, text }) => number > last && text.trim() !== "");
+  const isReplaced =
+    all.length < DISTINCTIVE_LENGTH && next && tookPlaceOf(replica, words, cut, next);
+  for (const edit of inserts) {
     const at = edit.text.indexOf(all);
     const paste = at >= 0 && history.transactionOf(author, edit.number);
-    if (!paste) continue;
+    if (!paste || (isReplaced && !tookPlaceOf(replica, words, cut, edit))) continue;
     // A few letters could well be in other words by chance, so they must be all that was pasted.
     const pasted = [...edit.text].slice(0, paste.to - edit.number).join("");
     if (all.length < CONTEXT_LENGTH && pasted.trim() !== all.trim()) continue;
@@ -39,6 +43,40 @@ export function pastedCopyOf(
     return { first: { author, number }, last: { author, number: number + [...own].length - 1 } };
   }
   return undefined;
+}
+
+/** How some deleted words last read, if one edit took them. */
+export function lastWordingOf(replica: ReadonlyReplica, words: AnchoredRange): string | undefined {
+  const cut = lastCutOf(replica, words);
+  return cut && textDeleted(replica, cut, cut.first, cut.last + 1);
+}
+
+function textDeleted({ history }: ReadonlyReplica, cut: Cut, from: number, to: number): string {
+  return history
+    .editsOf(cut.author, Math.max(cut.from, from), Math.min(cut.to, to))
+    .flatMap((edit) => (edit.kind === "delete" ? edit.target : []))
+    .map((target) => history.logs.of(target.author).characters.text(target.from, target.to))
+    .join("");
+}
+
+/** Whether no text from before the cut stands between some deleted words and a later character. */
+function tookPlaceOf(
+  replica: ReadonlyReplica,
+  words: AnchoredRange,
+  cut: Cut,
+  { author, number }: Id,
+): boolean {
+  let isFound = false;
+  for (const way of ["previous", "next"] as const) {
+    let room = STEPS_SEARCHED;
+    replica.walk(words.first, way, { isPast: () => false }, ({ typed, size, length }) => {
+      isFound ||= typed.author === author && typed.step <= number && number < typed.step + size;
+      const isLater =
+        typed.author === cut.author ? typed.step >= cut.from : typed.burst > cut.burst;
+      return !isFound && (length === 0 || isLater) && --room > 0;
+    });
+  }
+  return isFound;
 }
 
 /**
@@ -60,12 +98,12 @@ function lastCutOf(replica: ReadonlyReplica, { first, last }: AnchoredRange) {
   });
   const [latest] = deletions.toSorted((a, b) => b.burst - a.burst || b.step - a.step);
   const cut = latest && replica.history.transactionOf(latest.author, latest.step);
-  if (!cut) return undefined;
+  if (!cut || cut.to - cut.from > STEPS_SEARCHED) return undefined;
   const own = deletions.filter(
     ({ author, step }) => author === cut.author && cut.from <= step && step < cut.to,
   );
   const [from = 0, to = 0] = [own[0]?.step, own.at(-1)?.step];
   // One letter of several says nothing about where the rest went.
   const isEnough = from < to || (from === to && own.length === deletions.length);
-  return isEnough ? { ...cut, first: from, last: to } : undefined;
+  return isEnough ? { ...cut, burst: latest.burst, first: from, last: to } : undefined;
 }

@@ -2,13 +2,11 @@ import type { Text } from "@codemirror/state";
 import { type Id, MAX_QUOTE_LENGTH, type Passage, type Story } from "../../laptop";
 import { type AnchoredRange, anchor, locate, placeOf, type Range } from "../anchored-range";
 import { remakesOf } from "./known-remakes";
-import { pastedCopyOf } from "./moved-words";
+import { DISTINCTIVE_LENGTH, lastWordingOf, pastedCopyOf } from "./moved-words";
 
 const MAX_MOVES = 8;
 /** How far from their old place deleted words are looked for. */
 const SEARCH_REACH = 5_000;
-/** Shorter words could well be there by chance, so they count only at their old place. */
-const DISTINCTIVE_LENGTH = 16;
 
 /** The passage that a range of the body is, unless it is empty. `doc` is the story's text. */
 export function passageAt(story: Story, doc: Text, range: Range): Passage | undefined {
@@ -40,13 +38,22 @@ export function findPassage(story: Story, doc: Text, passage: Passage): Range | 
   if (moved) return moved;
 
   const { quote } = passage;
-  const gone = { from: first.from, to: first.from };
-  const reach = quote.length < DISTINCTIVE_LENGTH ? quote.length : SEARCH_REACH;
-  const start = Math.max(0, gone.from - reach);
-  const nearby = doc.sliceString(start, gone.from + reach);
-  const at = nearby.indexOf(quote);
-  const isUnique = at >= 0 && !nearby.includes(quote, at + 1);
-  return isUnique ? { from: start + at, to: start + at + quote.length } : gone;
+  // Of a long passage, the quote has only the opening.
+  const isClipped = quote.length >= MAX_QUOTE_LENGTH - 1 && quote.endsWith("…");
+  const wordings = isClipped
+    ? [lastWordingOf(story.replica, passage), quote.slice(0, -1)]
+    : [quote];
+  const found = wordings.map((words) => words && findNear(doc, first.from, words)).find(Boolean);
+  return found || { from: first.from, to: first.from };
+}
+
+function findNear(doc: Text, place: number, words: string): Range | undefined {
+  const reach = words.length + (words.length < DISTINCTIVE_LENGTH ? 0 : SEARCH_REACH);
+  const start = Math.max(0, place - reach);
+  const nearby = doc.sliceString(start, place + reach);
+  const at = nearby.indexOf(words);
+  const isUnique = at >= 0 && !nearby.includes(words, at + 1);
+  return isUnique ? { from: start + at, to: start + at + words.length } : undefined;
 }
 
 function followMoves(story: Story, words: AnchoredRange, moves: number): Range | undefined {
