@@ -317,6 +317,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A paragraph that was pasted above a table joined its first cell](bugs/editor/a-pasted-paragraph-joined-a-first-cell.md)
 - [A private story's hand-in reached nobody](bugs/editor/a-private-hand-in-reached-nobody.md)
 - [A PUT among many typists hid a clash](bugs/editor/a-put-in-a-crowd-hid-a-clash.md)
+- [A restore kept later formatting](bugs/editor/a-restore-kept-later-formatting.md)
 - [Restoring a paragraph deleted the first word of the next](bugs/editor/a-restored-paragraph-took-the-next-ones-word.md)
 - [A restored sentence took the next one's new first word](bugs/editor/a-restored-sentence-took-a-replaced-word.md)
 - [After 256 contested cuts, a retyped sentence lost its mark when it was moved](bugs/editor/a-retyped-sentence-lost-its-mark-in-a-move.md)
@@ -334,6 +335,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A suggestion's first second was not saved](bugs/editor/a-suggestions-first-second-was-not-saved.md)
 - [A tab with unsent edits stayed signed in for good](bugs/editor/a-tab-outlived-a-sign-out.md)
 - [A wipe went unreported if the page was moving to another node](bugs/editor/a-wipe-went-unreported-during-a-failover.md)
+- [A woken copy was called fresh](bugs/editor/a-woken-copy-was-called-fresh.md)
 - [A word that was put back, or typed, where a colleague had cut others had no mark](bugs/editor/a-word-among-cut-words-had-no-mark.md)
 - [A word processor's comment stripped pasted styles](bugs/editor/a-word-comment-stripped-pasted-styles.md)
 - [A claimed acceptance could be a letter off](bugs/editor/an-acceptance-could-be-a-letter-off.md)
@@ -353,6 +355,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - ["Checked" cleared a mark that nobody had read](bugs/editor/check-cleared-an-unread-mark.md)
 - [A cloned browser hung for good at Sign off](bugs/editor/clone-hung-at-sign-off.md)
 - [A cloned browser's edits lost their marks](bugs/editor/clone-lost-its-marks.md)
+- [Comments left their words](bugs/editor/comments-left-their-words.md)
 - [A word that was being composed got doubled letters](bugs/editor/composition-guard-missed-an-edit.md)
 - [A cut copied the words that it kept, so a paste doubled them](bugs/editor/cut-copied-the-words-that-it-kept.md)
 - [A cut or Backspace took a neighbour when a colleague had just deleted the same words](bugs/editor/cut-took-a-whole-paragraph.md)
@@ -362,6 +365,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A Firefox test clicked a button as it moved](bugs/editor/firefox-test-missed-a-moving-button.md)
 - [A first visit during a rolling upgrade gave a blank page](bugs/editor/first-visit-in-an-upgrade-was-blank.md)
 - [Four messages were untrue or missing](bugs/editor/four-untrue-or-missing-messages.md)
+- [Half a comment kept a story on the screen](bugs/editor/half-a-comment-kept-a-story-on-screen.md)
 - [Home and End stopped at a number in Arabic](bugs/editor/home-and-end-stopped-at-a-number.md)
 - [Home and End passed a suggested line break](bugs/editor/home-passed-a-suggested-break.md)
 - [Choosing among emoji in an input method saved a wrong one too](bugs/editor/input-method-saved-two-emoji.md)
@@ -403,10 +407,12 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Suggested keys joined two cells](bugs/editor/suggested-keys-joined-two-cells.md)
 - [Suggestions lost their formatting](bugs/editor/suggestions-lost-their-formatting.md)
 - [The rest of a suggestion waited for its writer](bugs/editor/the-rest-of-a-suggestion-waited-for-its-writer.md)
+- [The npm client took any headline](bugs/editor/the-npm-client-took-any-headline.md)
 - [An edit above the screen garbled it, and keys then changed other characters](bugs/editor/the-screen-differed-from-the-story.md)
 - [The top bar's buttons moved under the pointer](bugs/editor/top-bar-buttons-moved.md)
 - [Two desks opened no card](bugs/editor/two-desks-opened-no-card.md)
 - [Words that came and went left a wording that nobody had seen, without a mark](bugs/editor/two-passing-words-hid-a-wording.md)
+- [Two undos flattened a figure](bugs/editor/two-undos-flattened-a-figure.md)
 - [Suggested words were joined, dropped or misplaced](bugs/editor/two-wordings-of-a-suggestion-were-joined.md)
 - [Typing over a whole row joins the next](bugs/editor/typing-over-a-row-joins-the-next.md)
 - [Other ways of moving a sentence still let an undo bring back its old wording](bugs/editor/undo-of-a-copy-brought-back-old-wording.md)

@@ -68,7 +68,10 @@ export interface Story {
    * a promise gets one too: its changes are reversed within the edit, and this `Story` is closed.
    */
   transact(make: () => void): void;
-  /** The same story, with the text and positions of its headline or its note to editors. */
+  /**
+   * The same story, with the text and positions of its headline or its note to editors. There `insert` throws
+   * a `RangeError` if it would make over 4,000 characters, or put a line break in the headline.
+   */
   section(name: "headline" | "note"): Story;
   /**
    * Gives words of the body a style, or the paragraphs that they are in. A link's `value` is its http,

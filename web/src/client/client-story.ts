@@ -12,6 +12,8 @@ export const REPLACED =
   "another tab has replaced this laptop's copy of the story; close the story and open it again";
 const LISTENER_BEHIND =
   "another listener has yet to hear of the last changes, and this edit would shift their positions; edit after the listeners have returned";
+const MAX_SECTION_LENGTH = 4_000;
+const LINE_BREAK = /[\n-\r\x85\u2028\u2029]/;
 const ASYNCHRONOUS =
   "transact cannot wait for a promise: await first, and then make all the changes";
 
@@ -59,6 +61,7 @@ export class ClientStory implements api.Story {
 
   insert(at: number, text: string): void {
     checkTypes([at], [text]);
+    checkFits(this.story, text);
     this.#editableText.insert(at, text);
     this.#opening.reversals?.push(() => this.story.delete(at, at + text.length));
   }
@@ -168,6 +171,17 @@ export class ClientStory implements api.Story {
     if (this.story.isSetAside) throw new Error(this.story.denial ? DENIED : REPLACED);
     return this.story;
   }
+}
+
+/** The sign-off would refuse such a headline or note. So does the Java client, by the same count. */
+function checkFits(story: Story, added: string): void {
+  const name = story.sectionName;
+  if (name === "body" || added === "") return;
+  if (name === "headline" && LINE_BREAK.test(added))
+    throw new RangeError("a headline has no line break");
+  const isFarOver = story.length + added.length > 2 * MAX_SECTION_LENGTH;
+  if (isFarOver || [...(story.text() + added)].length > MAX_SECTION_LENGTH)
+    throw new RangeError(`a ${name} has at most 4,000 characters`);
 }
 
 /** A program in plain JavaScript can pass anything, and the replica trusts the types. */

@@ -192,3 +192,17 @@ test("an install from git has its files where the archive has them", () => {
 
   expect(fromGit).toEqual(archive);
 });
+
+test("a headline or a note that could not be signed off is refused, and changes nothing", async () => {
+  const story = await new Client((await new Machine().offlineTab()).laptop).open("budget");
+  const [headline, note] = [story.section("headline"), story.section("note")];
+  const longest = `${"😀".repeat(3_999)}\n`;
+  note.insert(0, longest);
+
+  for (const lineBreak of "\n\r\v\f\x85\u2028\u2029")
+    expect(() => headline.insert(0, `Taxes${lineBreak}`)).toThrow("line break");
+  expect(() => headline.insert(0, "x".repeat(4_001))).toThrow("4,000");
+  expect(() => note.insert(0, "x")).toThrow("4,000");
+
+  expect([headline.text(), note.text()]).toEqual(["", longest]);
+});
