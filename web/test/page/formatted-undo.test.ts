@@ -170,7 +170,7 @@ function edit(page: Page, { kind, selection, drawn, text }: Action): void {
     const end = place(places.indexOf(elsewhere) + 11);
     const spans = spansBetween(page.story.formatted().spans, elsewhere, end, 0);
     page.dispatch(
-      insertion(state, { from, to }, { text: all.slice(elsewhere, end), spans }, false),
+      insertion(page.story, state, { from, to }, { text: all.slice(elsewhere, end), spans }, false),
       { userEvent: "input.paste" },
     );
   }
