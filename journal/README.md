@@ -171,6 +171,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A made-up list locked everybody out](bugs/access/a-made-up-list-locked-everybody-out.md)
 - [A new member could not return a restricted story](bugs/access/a-new-member-could-not-return-a-story.md)
 - [A story that had been open for a while was not returned](bugs/access/a-once-opened-story-was-not-returned.md)
+- [An editor who could only read a story could not kill its live item](bugs/access/a-reading-editor-could-not-kill.md)
 - [A removal's margin was less than a clock's slew](bugs/access/a-removals-margin-was-too-small.md)
 - [A removed user read later words](bugs/access/a-removed-user-read-later-words.md)
 - [A removed user returned his grant, and read new words](bugs/access/a-removed-user-returned-his-grant.md)
@@ -621,6 +622,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A node's death left a dropped desk open for good](bugs/wire-scripts-and-backups/a-dropped-desk-never-ended.md)
 - [A node that started with a fast clock broke an embargo](bugs/wire-scripts-and-backups/a-fast-clock-broke-an-embargo.md)
 - [A story's first PUT showed as an empty story](bugs/wire-scripts-and-backups/a-first-put-showed-as-an-empty-story.md)
+- [After an upgrade from 0.1.0, a customer's first record hid a kill](bugs/wire-scripts-and-backups/a-first-record-after-an-upgrade-hid-a-kill.md)
 - [After a restart, a former buyer never got a correction](bugs/wire-scripts-and-backups/a-former-buyer-lost-a-correction.md)
 - [A dead former home made `revoke` and `archive` fail](bugs/wire-scripts-and-backups/a-former-home-failed-every-order.md)
 - [With many delayed items, the feed withheld kills from healthy shards](bugs/wire-scripts-and-backups/a-full-cursor-withheld-kills.md)
@@ -635,7 +637,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [It took a request to find that homes had stalled](bugs/wire-scripts-and-backups/a-kill-found-out-about-a-stall.md)
 - [A kill in a heavy story waited behind its readers, and got 503](bugs/wire-scripts-and-backups/a-kill-waited-behind-readers.md)
 - [A story in "English" went to no buyer of en](bugs/wire-scripts-and-backups/a-language-that-was-no-tag.md)
-- [A backlog of over 2,000 revised items all but stopped](bugs/wire-scripts-and-backups/a-large-backlog-was-never-pushed.md)
+- [A backlog of over 2,000 revised items was slow](bugs/wire-scripts-and-backups/a-large-backlog-was-slow.md)
 - [A late buyer got old words, and not their correction](bugs/wire-scripts-and-backups/a-late-buyer-got-words-without-their-correction.md)
 - [An editor was not told that her kill was too late](bugs/wire-scripts-and-backups/a-late-kill-was-not-reported.md)
 - [A kill that was filed late was never pushed](bugs/wire-scripts-and-backups/a-late-kill-was-passed-over.md)

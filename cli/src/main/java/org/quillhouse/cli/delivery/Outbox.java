@@ -1,11 +1,13 @@
 package org.quillhouse.cli.delivery;
 
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.TreeSet;
 import org.quillhouse.node.signoff.FeedRoutes.Push;
 import org.quillhouse.node.signoff.item.SignOffKind;
@@ -37,6 +39,11 @@ final class Outbox {
             Comparator.comparingInt(Push::revision)
                 .thenComparing(Push::kind)
                 .thenComparing(Push::id));
+
+    /// Those that gave way to revisions which the feed has not given. They count as owed, so that a
+    /// successor finds the same.
+    final Set<Push> replaced = new HashSet<>();
+
     final long owedSinceMillis;
     long listedMillis;
     long dueMillis;
@@ -87,7 +94,7 @@ final class Outbox {
 
   boolean owes(Push push) {
     Item item = byUri.get(push.uri());
-    return item != null && item.revisions.contains(push);
+    return item != null && (item.revisions.contains(push) || item.replaced.contains(push));
   }
 
   int itemCount() {
@@ -132,7 +139,9 @@ final class Outbox {
         remove(push, item);
       }
       case Outcome.LeftOut it -> {
-        it.instead().ifPresent(item.revisions::add);
+        if (it.instead().filter(item.revisions::add).isPresent()) {
+          item.replaced.add(push);
+        }
         nextRetryMillis = Long.MIN_VALUE;
         remove(push, item);
       }

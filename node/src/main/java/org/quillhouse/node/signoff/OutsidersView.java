@@ -3,7 +3,7 @@ package org.quillhouse.node.signoff;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
-import org.quillhouse.node.orders.Rebuilds;
+import java.util.Optional;
 import org.quillhouse.node.signoff.item.Fate;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
@@ -13,27 +13,22 @@ import org.quillhouse.node.signoff.item.WireItem;
 /// item that they have signed, or that customers may have had. They are shown only sign-offs that
 /// are out, and their own.
 record OutsidersView(SignOffs signOffs, String user) {
-  /// Whether they may stop the item of this sign-off.
-  boolean mayFollow(String id) {
-    return signOffs.find(id).filter(it -> it.by().equals(user) || mayBeOut(id)).isPresent();
+  /// @param follows a sign-off's id, or an item's `uri`
+  /// @param mayBeLost whether a restore or a rebuild may have taken items that customers have
+  boolean mayStop(String follows, boolean mayBeLost) {
+    Optional<String> first = signOffs.firstReleaseIn(follows);
+    List<String> known = signOffs.idsInItemOf(first.orElse(follows));
+    return known.isEmpty() ? mayBeLost && first.isPresent() : known.stream().anyMatch(this::maySee);
   }
 
-  /// The same for a request, which may give an item's `uri`. One that is lost may have been out.
-  boolean mayStop(SignOffRequest request, Rebuilds.Loss loss) {
-    String id = request.followedIdIn(signOffs).orElse(null);
-    if (id == null || id.equals(request.follows())) {
-      return id != null && mayFollow(id);
-    }
-    List<String> known = signOffs.idsInItem(id);
-    return known.isEmpty()
-        ? !loss.equals(Rebuilds.Loss.NEVER)
-        : known.stream().anyMatch(this::mayFollow);
+  private boolean maySee(String id) {
+    return signOffs.find(id).filter(it -> it.by().equals(user) || mayBeOut(id)).isPresent();
   }
 
   /// Each item is shown by the last sign-off that they may see, and says whether it is stopped.
   SignOffListing listAt(Instant now) {
     List<SignOffSummary> shown =
-        signOffs.ids().stream().filter(this::mayFollow).map(this::summaryOf).toList();
+        signOffs.ids().stream().filter(this::maySee).map(this::summaryOf).toList();
     var items = new LinkedHashMap<String, WireItem>();
     shown.forEach(it -> items.put(it.uri(), itemOf(it, now)));
     return new SignOffListing(now, shown, List.copyOf(items.values()), "", false);
@@ -46,7 +41,7 @@ record OutsidersView(SignOffs signOffs, String user) {
         whole.by().equals(user)
             ? whole
             : signOffs.summaryOf(signOffs.forCustomers(id)).forCustomers();
-    boolean isShown = mayFollow(id);
+    boolean isShown = maySee(id);
     return new SignOffSummary(
         id,
         it.story(),
@@ -60,8 +55,8 @@ record OutsidersView(SignOffs signOffs, String user) {
         it.excerpt(),
         it.fields(),
         isShown ? it.reason() : "",
-        it.followedBy().stream().filter(this::mayFollow).toList(),
-        it.conflictsWith().stream().filter(this::mayFollow).toList(),
+        it.followedBy().stream().filter(this::maySee).toList(),
+        it.conflictsWith().stream().filter(this::maySee).toList(),
         it.withdrawn());
   }
 
@@ -74,7 +69,7 @@ record OutsidersView(SignOffs signOffs, String user) {
         last.id(),
         waitsUnseen ? WireItem.State.RELEASED : item.state(),
         waitsUnseen ? null : item.until(),
-        item.tooLate().stream().filter(this::mayFollow).toList(),
+        item.tooLate().stream().filter(this::maySee).toList(),
         item.keptIn() && item.latest().equals(last.id()));
   }
 

@@ -21,6 +21,7 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.customer.Customers;
 import org.quillhouse.node.signoff.feed.Publisher;
 import org.quillhouse.node.signoff.feed.Readership;
@@ -160,8 +161,9 @@ public final class SignOffRoutes implements Feature {
       clock.catchUp(request.raw().arrivedNanos());
     }
 
-    if (!new OutsidersView(known, user)
-        .mayStop(signOffRequest, wire.store().lastLossOf(known.story()))) {
+    String follows = signOffRequest.follows();
+    boolean mayBeLost = !wire.store().lastLossOf(known.story()).equals(Rebuilds.Loss.NEVER);
+    if (follows == null || !new OutsidersView(known, user).mayStop(follows, mayBeLost)) {
       request.require(UserAction.SIGN_OFF);
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -125,6 +126,18 @@ class OutboxTest {
 
     assertThat(outbox.begin(4_999)).isEmpty();
     assertThat(outbox.begin(5_000)).isPresent();
+  }
+
+  @Test
+  void aRevisionThatGivesWayIsOwedUntilTheLaterOneIsTaken() {
+    Push correction = owe("toll", 2, SignOffKind.CORRECTION);
+    var boughtSince = new Push("toll3", "toll", "toll", 3, SignOffKind.UPDATE, Set.of());
+
+    attempt(new Outcome.LeftOut(Optional.of(boughtSince)));
+
+    assertThat(outbox.owes(correction)).isTrue();
+    assertThat(attempt(new Outcome.Taken()).push()).isEqualTo(boughtSince);
+    assertThat(outbox.owes(correction)).isFalse();
   }
 
   private Push owe(String story, int revision, SignOffKind kind) {

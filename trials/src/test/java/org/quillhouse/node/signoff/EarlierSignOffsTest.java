@@ -21,6 +21,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.node.signoff.FakeWire.Ask;
 import org.quillhouse.node.signoff.FakeWire.FakeNode;
+import org.quillhouse.node.signoff.customer.Customer;
+import org.quillhouse.node.signoff.customer.Entitlement;
 import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
@@ -152,6 +154,17 @@ class EarlierSignOffsTest {
 
     assertThat(wire.restore(wire.snapshot())).containsExactly(pending);
     assertThat(wire.customer().idsAt(NOON.plusSeconds(7_200))).containsExactly(past, later);
+  }
+
+  @Test
+  void aCustomerWithAnyPurchaseGetsTheKillOfAnItemFromBeforeThereWereRecords() {
+    String first = store(RELEASE, null, null, "");
+    String kill = wire.sign(wire.ask("rates", "eve", KILL, first, "")).id();
+    var sport = new Customer.Purchase(List.of("sport"), List.of(), List.of());
+    var times = new Customer(new Customer.Terms("times", sport, "", "ninjs"), "", null, List.of());
+
+    assertThat(Entitlement.to(kill, wire.signOffsOf("rates")).includes(times)).isTrue();
+    assertThat(Entitlement.to(first, wire.signOffsOf("rates")).includes(times)).isFalse();
   }
 
   /// Returns its id.

@@ -20,9 +20,13 @@ public record Entitlement(SignOffRecord signOff, Optional<List<SignOffRecord>> e
         signOff, signOffs.amends(id) ? signOffs.wordsOutBefore(id) : Optional.of(List.of()));
   }
 
+  /// The releases that had no ledgers gave every customer every item, and noted none of them.
   public boolean includes(Customer customer) {
     return (signOff.kind().hasWords() && customer.hasBought(signOff.fields()))
-        || earlier.map(all -> all.stream().anyMatch(it -> customer.couldHaveHad(it))).orElse(true);
+        || earlier
+            .map(all ->
+                all.stream().anyMatch(it -> it.cameBeforeLedgers() || customer.couldHaveHad(it)))
+            .orElse(true);
   }
 
   /// Whether it is a hold or a kill that came after `time`, of words that came before.

@@ -235,9 +235,11 @@ public final class SignOffs {
     return history(byId.containsKey(id) ? taken(id).item() : id).stateAt(story, now);
   }
 
-  /// The sign-offs of the item that began with this release, which may be lost.
-  public List<String> idsInItem(String firstRelease) {
-    return history(firstRelease).all().stream().map(Taken::id).toList();
+  /// All of the item of this sign-off: one of these, or a lost first release.
+  public List<String> idsInItemOf(String id) {
+    return history(byId.containsKey(id) ? taken(id).item() : id).all().stream()
+        .map(Taken::id)
+        .toList();
   }
 
   /// The id of the first release that `uri` names, if that can be an item of this story.
