@@ -253,3 +253,15 @@ test.each(["back", "format"] as const)(
     expect(page.shown).toEqual(was.map((each) => each.replace("It", "It all")));
   },
 );
+
+test("a subhead keeps its style when an Enter before it, and a delete back over that, are undone", () => {
+  const page = new Page();
+  edit(page, { kind: "type", selection: null, drawn: 0, text: "a\nb\n" });
+  const was = page.shown;
+  edit(page, { kind: "type", selection: null, drawn: 0, text: "\n" });
+  edit(page, { kind: "back", selection: null, drawn: 2, text: "" });
+
+  page.run(undoMine);
+
+  expect(page.shown).toEqual(was);
+});

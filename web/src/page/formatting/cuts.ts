@@ -49,7 +49,7 @@ export function cutOf(story: Story, doc: Text, { from, to }: Range): Cut {
       })),
     paragraphs: Array.from({ length: last - first + 1 }, (_, index) => {
       const line = doc.line(first + index);
-      return formatting.paragraphStyle(line.from, line.to);
+      return line.length > 0 ? formatting.paragraphStyle(line.from, line.to) : null;
     }),
   };
 }
