@@ -1,11 +1,11 @@
 // Rounds in which nodes' clocks differ or jump, under the usual load of sign-offs, embargoes, PUTs, searches and revocations.
 const { customer } = require('./customers');
 const { Provider } = require('./provider');
+const { isAnswer } = require('./judging');
 const { fact, record } = require('./record');
 const { Random, range, sleep, within } = require('./util');
 
 const HOUR_MS = 3_600_000;
-const isAnswer = ({ status }) => ![0, 503].includes(status);
 
 function clocks(desk) {
   const { cluster } = desk;

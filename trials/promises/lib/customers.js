@@ -25,22 +25,28 @@ async function fetchItem(book, node, token, who, { story, id }, what) {
   return entry;
 }
 
+/** What the record keeps of a listed item. `digest` covers all that may never change. */
+function brief(item) {
+  const { id, uri, revision, kind, reason, fields, words, withdrawn } = item;
+  const digest = sha256(JSON.stringify({ ...item, followedBy: undefined, conflictsWith: undefined, withdrawn: undefined })).slice(0, 12);
+  return { id, uri, revision, kind, reason, fields, withdrawn, digest, words: words?.sha256, showsVersion: Boolean(words) && !/^sha256:/.test(words.version), logins: loginsIn(JSON.stringify(item)) };
+}
+
 /** A customer's system. Each call follows the feed to its end, as docs/wire.md says, and tells whether it got there. */
-function customer(book, who, token, anyNode, covers) {
+function customer(book, who, token, anyNode, covers, { cursor, wait, fetches = true } = {}) {
   const fetched = new Set();
-  let cursor;
   return async () => {
     for (let pages = 0; pages < 1000; pages++) {
       const node = anyNode();
-      const answer = await node.http(`/api/wire${cursor ? `?cursor=${encodeURIComponent(cursor)}` : ''}`, { token, timeout: who === 'system0' ? 2500 : 12_000 });
+      const query = String(new URLSearchParams({ ...(cursor && { cursor }), ...(wait && { wait }) }));
+      const answer = await node.http(`/api/wire${query && `?${query}`}`, { token, timeout: who === 'system0' ? 2500 : 12_000 });
       const { status, asked, answered } = answer;
       if (![0, 200, 503].includes(status)) fact(19, `${who} polls ${node.name}`, `${status} ${answer.text}`, 200);
       if (status !== 200) return false;
       const { items, more, delayed } = answer.json;
       ({ cursor } = answer.json);
-      const brief = item => ({ id: item.id, uri: item.uri, revision: item.revision, kind: item.kind, reason: item.reason, fields: item.fields, words: item.words?.sha256, logins: loginsIn(JSON.stringify(item)) });
-      book.polls.push({ who, node: node.name, asked, answered, more, delayed, covers, logins: loginsIn(cursor), items: items.map(brief) });
-      await sixAtATime(items.filter(({ id }) => !fetched.has(id)), item => {
+      book.polls.push({ who, node: node.name, asked, answered, more, delayed, covers, waits: Boolean(wait), logins: loginsIn(cursor), items: items.map(brief) });
+      await sixAtATime(items.filter(({ id }) => fetches && !fetched.has(id)), item => {
         fetched.add(item.id);
         const fetching = Promise.all(['text', 'ninjs'].map(what => fetchItem(book, anyNode(), token, who, item, what)));
         return /^system/.test(who) ? Promise.race([fetching, sleep(20)]) : fetching;

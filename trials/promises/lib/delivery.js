@@ -114,6 +114,16 @@ function deliveryRounds(desk) {
       }
       dead.isDead = false;
     } },
+
+    // Each sleeps until the other has taken over, and wakes with whatever it was about to push.
+    'paused-deliverers': { async run() {
+      for (const deliverer of deliverers) {
+        deliverer.signal('SIGSTOP');
+        await sleep(6500);
+        deliverer.signal('SIGCONT');
+        await sleep(500);
+      }
+    } },
   };
 }
 

@@ -2,6 +2,9 @@
 const { isStop, name, revisionOf, study } = require('./judge-wire');
 const { seconds } = require('./util');
 
+/** Words may already be on their way when their kill is acknowledged. */
+const IN_FLIGHT_MS = 1000;
+
 /** Whether a sign-off is for a customer with these terms, if just the words for which `isOut` holds have gone out. */
 function isFor(terms, entry, known, isOut) {
   const isBought = !isStop(entry) && Object.entries(terms).every(([field, values]) => values.includes(entry.fields[field]));
@@ -30,15 +33,15 @@ function judgeEntitlement({ name: who, terms, listed, pushed, fetched, completeA
 }
 
 function judgePushes({ name: who, pushed }, known, check) {
-  const [seen, highest] = [new Set(), new Map()];
+  const highest = new Map();
   for (const { id, at, revision, text, isSigned } of pushed.filter(push => known.byId.has(push.id))) {
     const entry = known.byId.get(id);
     const where = `${name(entry)} was pushed to ${who} at ${seconds(at)}`;
     const before = highest.get(entry.answer.uri) ?? 0;
     check(32, isSigned, () => `${where} with a wrong signature`, 0);
     check(32, text === entry.text && revision === revisionOf(entry), () => `${where}, and is not what was approved`, 0);
-    check(32, seen.has(id) || revision > before, () => `${where} for the first time, after a later revision`, 0);
-    seen.add(id);
+    check(32, revision >= before, () => `${where}, after a later revision`, 0);
+    if (!isStop(entry)) check('N55', !(known.killOf(entry)?.acknowledged + IN_FLIGHT_MS < at), () => `${where}, though it was killed at ${seconds(known.killOf(entry).acknowledged)}`);
     highest.set(entry.answer.uri, Math.max(before, revision));
   }
 }

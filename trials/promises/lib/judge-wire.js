@@ -1,12 +1,14 @@
 // Judges the wire from HTTP traffic alone: what editors sent and were told, and what customers were given (docs/wire.md).
-const { clip, differ, isInCalm, tries } = require('./judging');
+const { clip, differ, isAnswer, isInCalm, tries, wasHarmed } = require('./judging');
 const { groupBy, seconds, sha256 } = require('./util');
 
 const CLOCK_SLACK_MS = 50; // The record's clock against the time of day, on one machine.
 const CLOCK_NEWS_MS = 5000; // For this long a node may go by another's earlier clock.
+const WAKES_WITHIN_MS = 3000; // A poll that waits must end this soon after an item is due.
+const WORDS = ['release', 'update', 'correction'];
+const MAY_FOLLOW = { release: [undefined, 'hold'], update: WORDS };
 const PUB_STATUS = { hold: 'withheld', kill: 'canceled' };
 const isStop = ({ kind }) => kind === 'hold' || kind === 'kill';
-const isAnswer = ({ status }) => ![undefined, 0, 503].includes(status);
 const name = entry => `${entry.story}: the ${entry.kind} "${entry.reason}"`;
 const revisionOf = entry => entry.answer.revision;
 const endOfBackup = (backups, covers) => backups.find(({ began }) => began === covers).ended;
@@ -43,7 +45,7 @@ function study(book) {
     byReason: new Map(book.signOffs.map(entry => [entry.reason, entry])),
     /** After a loss, a stop of an item that is not known to be out is listed without its reason. A node may repeat it under a new id. */
     bareStop: (item, isKnownOut) => taken.find(entry => (entry.id === item.id || entry.reason === last.get(item.id)?.reason) && isStop(entry)
-      && item.reason === '' && !item.fields?.slug && !wordsBefore(entry).some(isKnownOut)),
+      && item.reason === '' && !item.fields?.slug && !item.fields?.headline && !wordsBefore(entry).some(isKnownOut)),
     killOf: entry => lineOf(entry).find(other => other.kind === 'kill'),
     isSecret: entry => isStop(entry) && Boolean(entry.id) && wordsBefore(entry).every(staysIn),
   };
@@ -71,6 +73,7 @@ function judgeVerdicts({ signOffs, embargoes }, { byId, after, killOf, mayHaveEn
       const before = byId.get(answer.follows);
       const followsRightly = (answer.follows ?? undefined) === entry.follows || (isStop(entry) && named && after(named).includes(before));
       check(18, answer.by === entry.by && answer.kind === entry.kind && followsRightly && !(entry.fields && differ(answer.fields, entry.fields)), () => `${name(entry)} came back as ${JSON.stringify(answer)}`, 0);
+      if (before || !answer.follows) check('N45', (MAY_FOLLOW[entry.kind] ?? [...WORDS, 'hold']).includes(before?.kind), () => `${name(entry)} follows a ${before?.kind}`);
       check('D4', before ? answer.uri === before.answer.uri && answer.revision === revisionOf(before) + 1 : answer.revision === 1, () => `${name(entry)} has revision ${answer.revision} of ${answer.uri}`);
     }
   }
@@ -138,8 +141,9 @@ function judgeGiven(entry, { how, answered, covers, logins = [], slug }, book, k
 function judgePolls(book, known, check) {
   const { goesOut, mayStillHold, wordsBefore } = known;
   for (const [who, pages] of groupBy(book.polls, poll => poll.who)) {
+    const owed = /^recent/.test(who) ? known.taken.filter(entry => entry.sent > pages[0].answered + 250) : known.taken;
     /** For each sign-off that is still to come: the words of which any must be out first. */
-    const missing = new Map(known.taken.map(entry => [entry, (isStop(entry) ? wordsBefore(entry) : [entry]).filter(goesOut)]).filter(([, words]) => words.length > 0));
+    const missing = new Map(owed.map(entry => [entry, (isStop(entry) ? wordsBefore(entry) : [entry]).filter(goesOut)]).filter(([, words]) => words.length > 0));
     let delayed = 0;
     for (const { node, asked, answered, covers, items, more, logins = [], ...page } of pages) {
       check(19, logins.length === 0, () => `${who} was given a cursor with the logins ${logins}`, 0);
@@ -156,35 +160,48 @@ function judgePolls(book, known, check) {
       if (more) continue;
       const due = [...missing].filter(([entry, words]) => entry.acknowledged < (covers ?? asked) && words.some(isOut)).map(([entry]) => entry);
       check(covers ? 24 : 19, due.length <= delayed, () => `${who} reached the end of the feed on ${node} at ${seconds(asked)} with ${delayed} delayed, and lacks ${due.length}, such as ${name(due[0])}, acknowledged at ${seconds(due[0].acknowledged)}${due[0].embargo ? `, embargoed until ${seconds(due[0].embargo)}` : ''}`);
+      if (page.waits && items.length === 0 && delayed === 0 && !wasHarmed(book, { node, asked, answered })) {
+        const by = answered - WAKES_WITHIN_MS;
+        const [slept] = [...missing].find(([entry, words]) => entry.acknowledged < by && words.some(each => !mayStillHold(each, by, answered))) ?? [];
+        check('N46', !slept, () => `${who} waited on ${node} until ${seconds(answered)} and got nothing, though ${name(slept)} was due`);
+      }
       delayed = 0;
     }
   }
 }
 
+const describeFetch = (entry, { node, asked, status, what }) => `${name(entry)}: ${node} at ${seconds(asked)} answered ${status} for its ${what}`;
+
+/** Killed words must be refused, and any other refusal needs a cause. */
+function judgeStatus(entry, fetch, book, known, check) {
+  const { who, id, status, asked, answered, covers } = fetch;
+  const where = describeFetch(entry, fetch);
+  const kill = isStop(entry) ? undefined : known.killOf(entry);
+  if (kill && Math.min(kill.acknowledged, known.firstListed.get(kill.id) ?? Infinity) < (covers ?? asked)) check(19, status === 410, () => `${where}, after its item was killed`);
+  if (status === 200) return;
+  const mayBeKilled = status === 410 && kill?.sent < answered;
+  const mayBeIn = (status === 403 && known.mayStillHold(entry, asked, answered)) || (status === 410 && !known.goesOut(entry))
+    || ([403, 404, 410].includes(status) && isStop(entry) && !known.wordsBefore(entry).some(known.goesOut));
+  // A node has to serve at once what another has listed only if clocks are within 250 ms.
+  const isBehind = status === 403 && known.mayStillHold(entry, asked, answered) && book.clocks.some(each => Math.abs(each.aheadMs) > 125 && each.from < answered && !(each.to < entry.sent));
+  if (who !== 'snooper' || known.firstListed.get(id) < asked) check(19, mayBeKilled || isBehind, () => `${where}, after the feed had listed it`);
+  else check('D5', mayBeKilled || mayBeIn, () => where);
+}
+
 function judgeFetches(book, known, check) {
   const firstBytes = new Map();
   for (const fetch of book.fetches.filter(each => known.byId.has(each.id) && isAnswer(each))) {
-    const { who, node, id, what, status, asked, answered, text } = fetch;
+    const { who, node, id, what, status, asked, text } = fetch;
     const entry = known.byId.get(id);
     const covers = book.backups.find(({ reader }) => reader === who)?.began;
-    const where = `${name(entry)}: ${node} at ${seconds(asked)} answered ${status} for its ${what}`;
-    const kill = isStop(entry) ? undefined : known.killOf(entry);
-    if (kill && Math.min(kill.acknowledged, known.firstListed.get(kill.id) ?? Infinity) < (covers ?? asked)) check(19, status === 410, () => `${where}, after its item was killed`);
-    if (status === 200) {
-      judgeGiven(entry, { ...fetch, how: `was served by ${node} at ${seconds(asked)}`, covers }, book, known, check);
-      check(covers ? 24 : 18, text === entry.text, () => `${where} with ${clip(text)}, not ${clip(entry.text)}`);
-      if (what === 'ninjs') check(18, fetch.pubStatus === (PUB_STATUS[entry.kind] ?? 'usable') && fetch.revision === revisionOf(entry), () => `${where} as version ${fetch.revision}, ${fetch.pubStatus}`, 0);
-      if (!firstBytes.has(id + what)) firstBytes.set(id + what, fetch.sha256);
-      else check('D4', firstBytes.get(id + what) === fetch.sha256, () => `${where} with other bytes than before`);
-      continue;
-    }
-    const mayBeKilled = status === 410 && kill?.sent < answered;
-    const mayBeIn = (status === 403 && known.mayStillHold(entry, asked, answered)) || (status === 410 && !known.goesOut(entry))
-      || ([403, 404, 410].includes(status) && isStop(entry) && !known.wordsBefore(entry).some(known.goesOut));
-    // A node has to serve at once what another has listed only if clocks are within 250 ms.
-    const isBehind = status === 403 && known.mayStillHold(entry, asked, answered) && book.clocks.some(each => Math.abs(each.aheadMs) > 125 && each.from < answered && !(each.to < entry.sent));
-    if (who !== 'snooper' || known.firstListed.get(id) < asked) check(19, mayBeKilled || isBehind, () => `${where}, after the feed had listed it`);
-    else check('D5', mayBeKilled || mayBeIn, () => where);
+    const where = describeFetch(entry, fetch);
+    judgeStatus(entry, { ...fetch, covers }, book, known, check);
+    if (status !== 200) continue;
+    judgeGiven(entry, { ...fetch, how: `was served by ${node} at ${seconds(asked)}`, covers }, book, known, check);
+    check(covers ? 24 : 18, text === entry.text, () => `${where} with ${clip(text)}, not ${clip(entry.text)}`);
+    if (what === 'ninjs') check(18, fetch.pubStatus === (PUB_STATUS[entry.kind] ?? 'usable') && fetch.revision === revisionOf(entry), () => `${where} as version ${fetch.revision}, ${fetch.pubStatus}`, 0);
+    if (!firstBytes.has(id + what)) firstBytes.set(id + what, fetch.sha256);
+    else check('D4', firstBytes.get(id + what) === fetch.sha256, () => `${where} with other bytes than before`);
   }
 }
 
@@ -204,8 +221,9 @@ function judgeRebuilds({ rebuilds, about }, { check }) {
     const { byId, byReason, last } = known;
     const mayBeLost = entry => book.losses.some(({ safe, rebuilt }) => entry.sent > safe && !(entry.sent > rebuilt));
     const mayBeHeld = entry => book.losses.some(({ safe, rebuilt }) => entry.embargo && !(entry.sent > rebuilt) && !(known.firstListed.get(entry.id) < safe));
-    // Promise 18's limit: a retry that is dated after the loss of its refusal looks like a new request.
-    const looksNew = entry => entry.repeatedAfterLoss && entry.attempts.some(({ status }) => status === 200) && book.losses.some(({ safe, lost }) => entry.sent > safe && entry.sent < lost && entry.signedAt > lost);
+    // Promise 18's limit: a retry whose refusal is lost, and that is dated after the rebuild, looks like a new request.
+    const looksNew = (entry, given) => entry.repeatedAfterLoss && entry.attempts.some(({ status }) => status === 200)
+      && book.losses.some(({ safe, lost, rebuilding }) => entry.sent > safe && entry.sent < lost && entry.signedAt > rebuilding && entry.attempts.some(({ sent }) => sent > rebuilding && sent < given));
     const looksLost = entry => /^410/.test(entry.refused) && !isStop(entry) && book.losses.some(({ rebuilt }) => entry.sent > rebuilt && entry.signedAt < rebuilt);
     const isKnownOut = words => !mayBeLost(words) && !mayBeHeld(words) && known.firstListed.has(words.id);
     const listings = book.polls.flatMap(poll => poll.items.map(item => ({ ...item, who: poll.who, answered: poll.answered, entry: byReason.get(item.reason) ?? known.bareStop(item, isKnownOut), how: `was listed by ${poll.node}` })));
@@ -214,7 +232,7 @@ function judgeRebuilds({ rebuilds, about }, { check }) {
       check(18, entry && (isStop(entry) || words === sha256(entry.text)), () => `in a rebuild, ${id} ${how}, which is not what was approved`);
       if (!entry) continue;
       const where = `in a rebuild, ${name(entry)} ${how} at ${seconds(answered)}`;
-      check(18, !/^422/.test(entry.refused) || looksNew(entry), () => `${where}, though it was refused${entry.repeatedAfterLoss ? ', and sent again after the loss' : ''}`, 0);
+      check(18, !/^422/.test(entry.refused) || looksNew(entry, answered), () => `${where}, though it was refused${entry.repeatedAfterLoss ? ', and sent again after the loss' : ''}`, 0);
       check(19, known.mayHaveEnded(entry, answered), () => `${where}, under embargo`);
       const stop = known.taken.find(next => next.answer.follows === id && !known.mayHaveEnded(entry, next.acknowledged));
       check(19, !stop, () => `${where}, though it was withdrawn under embargo by "${stop.reason}"`, 0);
@@ -251,4 +269,4 @@ function describeWire(record) {
     + `${count(known.isSecret)} stops of items never out; at an embargo's end ${count(entry => close(entry) && !known.goesOut(entry))} in time and ${count(entry => close(entry) && known.goesOut(entry))} too late`;
 }
 
-module.exports = { describeWire, isStop, judgeRebuilds, judgeWire, name, revisionOf, study };
+module.exports = { describeWire, isStop, judgeGiven, judgeRebuilds, judgeStatus, judgeWire, name, revisionOf, study };

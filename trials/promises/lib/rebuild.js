@@ -50,6 +50,7 @@ async function loseAndRebuild(desk, name, random, lostOf) {
     const { status } = await node.http(`/api/stories/${scenes[0].story}/text`);
     if (status !== 0) fact('D12', `${node.name} is asked for a story that has lost two disks`, status, 503);
   }
+  loss.rebuilding = now();
   const { status, stdout, stderr } = await command(['cluster', 'recover', '--dir', cluster.dir]);
   fact('D12', 'cluster recover', status === 0 || stdout + stderr, true);
   fact('D12', 'every shard has three copies within 90 s of a rebuild', await cluster.whole(90_000), true);

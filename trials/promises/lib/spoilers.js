@@ -1,5 +1,6 @@
 // Faults to plant in a record. Each entry spoils a real record in one way, and must be caught under its promise.
 const { parse } = require('./atoms');
+const { CALL_SPOILERS } = require('./call-spoilers');
 const { study } = require('./judge-wire');
 const { sha256 } = require('./util');
 
@@ -287,6 +288,12 @@ const SPOILERS = [
   }],
   [24, 'a followed folder lacks what restore says', /lacks the/, record => { const { began } = lostSite(record); record.views.find(view => view.covers === began).text = ''; }],
   ['D1', 'a node answers 500', /answered 500/, record => { record.answers[0].status = 500; }],
+  ['D1', 'an error is no problem document', /no problem document/, record => { record.answers[0].badError = true; }],
+  ['D18', 'tail misses a change', /doctored/, fact('D18')],
+  [22, 'unaware nodes in two racks save an edit', /saved an edit/, record => { Object.assign(confirmed(record), { unconfirmed: ['n0', 'n1'], savedAfter: true }); }],
+  [32, 'an old revision is pushed again', /after a later revision/, ({ buyers: [{ pushed }] }) => { pushed.push(...pushed); }],
+  ['N55', 'killed words are pushed', /was killed at/, record => { const [{ id }, { acknowledged }] = killed(record); record.buyers[0].pushed.push({ id, at: acknowledged + 1100 }); }],
+  ...CALL_SPOILERS,
 ];
 
 module.exports = { SPOILERS };
