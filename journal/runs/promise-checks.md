@@ -886,3 +886,23 @@ This commit has those fixes. Both shares ran once, on 16 cores each. There was n
 - Kills took at most 0.48 s, and the lost site cost 0.05 s.
 - `sign-ins`, `clock-hours-off` and `abandoned-puts` held. But they had also held in seed 6103, without their fixes, so that says little about those.
 - No node has told the forger to reopen while it was opening its stories, so the cause of seed 6101's end is still a guess. `--doctor` was not run on these four seeds' records.
+
+## Seeds 9101 and 9102, with the manual's promises
+
+An independent tester's own checker had found nine bugs at 42f9f8a8, most of which this check excused or never asked about. Its requests, seven rounds and rules are now here,
+for N1 to N80. Its rules for typing repeated this judge's, and were left out. The new requests go at a quarter of its full pace, as in the runs that found those bugs. No old workload is slower.
+[Some excuses are gone](changed-tests.md#the-independent-checks-excuses). With more rounds, an old seed now gives another order.
+
+Each seed ran once, with 30 laptops, on eight cores that other work shared and kept full. So the times say little, and the cost of the new requests is not measured.
+
+| Seed | Commit | Rounds | Edits | Slowest match, s | Broken |
+| --- | --- | --- | --: | --: | --- |
+| 9101 | 72d018b4 | 8, five of them new | 7,910 | 6.1 | **7, 19, 21, 32** |
+| 9102 | 12f8afd6 | 6, with the other two new ones; a restore; `rebuild` | 8,105 | 8.4 | **7, 19, D4** |
+
+Every new rule held, and each break is of an old one.
+
+- **19 was the judge's mistake.** It did not know that `tooLate` now goes by `signedAt`. Both records hold under the new rule.
+- **21: two PUTs against one text both got 412,** with no fault and no change of the text. We think that a late twin of the story's first PUT voided their tag.
+- **32: a release and its correction were never pushed,** and their hold was. That was in `split-triples`, and fits the rule that words give way to their hold while the customers' records are out of reach. The judge does not excuse it.
+- **D4: a hold that was taken during the backup was restored without its slug.** That is a known issue for kills.

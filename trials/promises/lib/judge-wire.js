@@ -115,8 +115,13 @@ function judgeLists({ lists, backups }, known, check) {
       if (known.after(entry).length === 0) check(18, (state === 'killed') === (entry.kind === 'kill') && (state === 'held') === (entry.kind === 'hold'), () => `${name(entry)} is the latest, and its item is ${state}`, 0);
       if (!isStop(entry)) check(19, item.withdrawn ? mayBeWithdrawn(entry) : !isWithdrawn(entry), () => `${name(entry)} has withdrawn: ${item.withdrawn}`, 0);
     }
-    for (const entry of covers ? [] : items.flatMap(item => item.tooLate).map(id => byId.get(id)).filter(Boolean)) {
-      check(19, mayBeWithdrawn(entry) && known.goesOut(entry), () => `${name(entry)} is in tooLate, but no stop came too late for it`);
+    const tooLate = new Set(items.flatMap(item => item.tooLate));
+    for (const entry of covers ? [] : signOffsOf.get(story) ?? []) {
+      const [next] = known.after(entry);
+      const isDatedUnder = words => next?.signedAt < words?.embargo;
+      const wasMeantInTime = mayBeWithdrawn(entry) || [entry, byId.get(next?.follows)].some(isDatedUnder);
+      if (tooLate.has(entry.id)) check(19, wasMeantInTime && known.goesOut(entry), () => `${name(entry)} is in tooLate, but no stop came too late for it`);
+      else if (next?.signedAt + CLOCK_SLACK_MS < entry.embargo) check(19, !known.goesOut(entry), () => `${name(entry)} went out, though a stop was dated under its embargo, and is not in tooLate`);
     }
   }
 }

@@ -84,7 +84,7 @@ const SPOILERS = [
     checkpoint.text = checkpoint.text.replace(first, `${first}\u{10FFFD}`);
   }],
   [11, 'a laptop lacks its own key', /lacks its own/, record => { const view = record.views.findLast(each => each.life === 1 && lastOwn(record, each)); view.text = view.text.replace(lastOwn(record, view).text, ''); }],
-  [12, 'a node gives an old text', /lacks the/, record => { const reads = record.views.filter(view => !view.life && !view.promise && parse(view.text).tags.length > 0); reads.at(-1).text = reads[0].text; }],
+  [12, 'a node gives an old text', /lacks the/, record => { const reads = record.views.filter(view => !view.life && view.covers && !view.promise && parse(view.text).tags.length > 0); reads.at(-1).text = reads[0].text; }],
   [13, 'events give another text', /doctored/, fact(13)],
   [14, 'a node stops', /doctored/, fact(14)],
   [14, 'a save waits out an outage', /waited/, record => { const edit = record.edits.find(each => each.saved && each.kind === 'insert'); edit.saved += 11_000; record.outages.push({ laptops: [edit.laptop], from: edit.sent, to: edit.sent + 12_000 }); }],
@@ -293,6 +293,7 @@ const SPOILERS = [
   [22, 'unaware nodes in two racks save an edit', /saved an edit/, record => { Object.assign(confirmed(record), { unconfirmed: ['n0', 'n1'], savedAfter: true }); }],
   [32, 'an old revision is pushed again', /after a later revision/, ({ buyers: [{ pushed }] }) => { pushed.push(...pushed); }],
   ['N55', 'killed words are pushed', /was killed at/, record => { const [{ id }, { acknowledged }] = killed(record); record.buyers[0].pushed.push({ id, at: acknowledged + 1100 }); }],
+  [19, 'an editor is not told that she was too late', /not in tooLate/, record => { for (const item of record.lists.flatMap(each => each.items)) item.tooLate = []; }],
   ...CALL_SPOILERS,
 ];
 
