@@ -1105,7 +1105,8 @@ The check now leaves out that line, which goes by the clock, and still demands o
 `RestoredRestrictionTest.aSuccessorsSignOffsStayClosed…` now restores without receipt keys. It demands a stand-in's line in the audit, and with keys the list itself now comes back, with no stand-in.
 ## `PartialUploadsTest.aPlaceInTheQueue…` and `LaptopPoolTest.aDraftTakesBack…`
 
-Both are stricter. The first waits 3 s, where it waited two minutes. The second no longer allows a state's stored value. Neither has had a second reader.
+Both are stricter. The first waits 3 s, where it waited two minutes. The second no longer allows a state's stored value. Both are judged below.
+
 ## The browser's loosened checks
 
 - `offline.test.ts` again crashes a browser while a foreign script holds the lock, and demands the keys. It no longer expects the page to call them "on this laptop" first.
@@ -1138,7 +1139,16 @@ The reader wrote neither these changes nor the product. They read each file's di
 | `SlowProcessorsTest`, `PledgeTest`, `ScriptFaultsTest`, `cards-oracle.test.ts`, `LaptopFailsOverTest` and `standby.test.ts` | Stricter. |
 | `StandInTest` | As strict. Its expected failure needs one bad seed in 199, so it would not notice the gap growing. |
 
-Nobody has yet read the replacement of `SimulationTest.aFormerHomeDeletesItsCopy…`.
+They then read the entries up to f3820a8a in the same way.
+
+| Change | Verdict |
+| --- | --- |
+| `SimulationTest.aFormerHomeDeletesItsCopy…` | Its staged successor is stricter, since it must pass. But seed 93005661 was dropped, where it could have been kept and made to pass. That is **a little looser**. |
+| `PartialUploadsTest`, `LaptopPoolTest` and `OutboxTest` | Stricter. The last no longer says what becomes of words that always get 503. |
+| `RestoredRestrictionTest` | The assertions are the same, but **the scene changed**. It no longer asks whether a successor's sign-offs stay closed after a restore with receipt keys, which is the default. |
+| `offline.test.ts` | Stricter, since the crash is back. It waits for the spare writes that have begun, so it shows that they begin within 250 ms, and **not** that they end by then. |
+| `logs.test.ts` and `true-messages.test.ts` | As strict, about rules that changed on purpose. |
+| `review-cost.test.ts` | Stricter. Its 600 s guard no promise, since the cost is counted. |
 
 ### The independent check's excuses
 
