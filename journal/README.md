@@ -132,6 +132,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The browser's replica: a TypeScript twin of the Java](decisions/twin.md)
 - [Undo takes back the last action, wherever it was](decisions/undo-order.md)
 - [Nobody reaches a successor until it is finished](decisions/unfinished-successors.md)
+- [Which waits safety forces, and which it does not](decisions/waits-that-remain.md)
 - [Waking a thread is the cost](decisions/wake-ups.md)
 - [The sign-off compares the story with what came before](decisions/warnings-before-sending.md)
 - [The wire apart from the drafts](decisions/wire-apart.md)
@@ -269,6 +270,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A passing read error emptied two homes](bugs/disks/a-passing-read-error-emptied-two-homes.md)
 - [After a reboot, late news of an old rollback voided a good mark](bugs/disks/a-reboot-let-old-news-void-a-mark.md)
 - [A restored snapshot gave old text](bugs/disks/a-restored-snapshot-gave-old-text.md)
+- [A returning node rejoined before it had handed over, and a power cut stopped the shard](bugs/disks/a-returning-node-rejoined-too-soon.md)
 - [A revert and a reboot fooled the witnesses](bugs/disks/a-revert-and-a-reboot-fooled-the-witnesses.md)
 - [A reverted machine that wrote for long enough fooled its witnesses](bugs/disks/a-revert-outran-the-trail.md)
 - [One slow fsync stopped a node that was catching up](bugs/disks/a-slow-fsync-stopped-a-node-that-was-catching-up.md)

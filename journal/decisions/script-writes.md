@@ -116,6 +116,21 @@ PATCH must work beside typing with a rack gone, so we left it out.
 We did not build the smaller step of cancelling an overdue write before a loaded story takes keys. A home that was merely behind would dispute a write that had landed, unless it first had a read quorum.
 And a quorum that includes the returning node saves that node's plan.
 
+### A third try, and a proof
+
+[A second prototype](overtaken-by-saved-keys.patch) let only a *saved* key overtake a plan, and only while all three homes were healthy. A write then merged beside a racing key, also with a home down.
+But it refused a healthy write if a key was saved while it was being planned (`LateWriteTest.soMustItIf…`). And the late write still landed, probably since its node does not yet count as healthy when the plan arrives. We left it out.
+
+No rule can both merge a write with live typing and keep every unanswered one from landing. Let a guest send a plan, and let a key be saved and read while that is on its way.
+In one run the guest lives, and the write must merge. In the other it has just died. The homes have heard the same in both when they vote, so the write lands in both.
+A rule can only bound how late that is.
+
+The 30 s are no bound either, if no two homes were up meanwhile. Let A and B log a plan, and all three homes stop for hours. A and B return.
+C may have voted too, and the script have got 200, so they must save it. Reads wait until they have.
+
+What could still be closed is a plan on one disk, whose node returns just as the other two begin to cancel it. Holding keys back until then changes no text, since they were typed without the plan either way.
+A home could refuse an overdue plan by its clock. But one that was merely behind would then dispute a write that had landed, and with a home down the story's scripts would wait.
+
 ## Starvation, tried again
 
 Three nodes shared one core with eight busy loops for 70 s. Four scripts wrote a story each, and tried another node every 1.6 s. Their 267 writes took 0.9 s at the median, and 4.4 s at most.

@@ -8,7 +8,7 @@ This is still open, and is a stated limit of promise 14. Nothing is lost, and th
 
 **The cause.** One of a home's two witnesses is dead, and the other is cut off before the first has been replaced. So nobody notes that home's pledges.
 
-**Why there is no fix.** If the two homes saved alone, nobody could later tell a snapshot of one from a reboot ([more](../../decisions/simulator.md#seven-seeds-explained)).
+**Why it is not fixed.** With two nodes a rack, [safety forces the wait](../../decisions/waits-that-remain.md). With more, the cure would make other stalls likelier. Seed 94002692 showed it on nine nodes, with 0.9 s between the death and the cut.
 
 **The test** is `WitnessesTest.twoRacksAnswerThoughAWitnessDiedJustBeforeTheThirdWasCutOff`, which is expected to fail. Without the death, the same scene gets its answer.
 It is staged, since any change to the protocol makes a seed another run.

@@ -90,6 +90,23 @@ class LateWriteTest {
     assertThat(meanwhile).as("the write's steps while a home is down").isGreaterThan(1);
   }
 
+  @Test
+  void soMustItIfAKeyIsSavedWhileTheWriteIsBeingPlanned() {
+    OpenStory desk = openBeforeAWrite(cluster.servers.getLast());
+    OpenStory script = cluster.laptop("ana", cluster.servers.getFirst(), true).open("roll");
+    cluster.pass(5_000);
+    List<Edit> plan = planIn(script);
+    desk.insert(0, "Unconfirmed. ");
+    cluster.millisUntil(() -> desk.unsaved() == 0);
+
+    script.take(plan);
+    cluster.pass(10_000);
+
+    // A laptop, unlike a node, would make a refused write again under another author.
+    assertThat(desk.replica().history().count(WRITE)).isEqualTo(plan.getLast().end());
+    assertThat(cluster.servers).allMatch(it -> it.node.meter(Meter.DISPUTES_TOTAL) == 0);
+  }
+
   private OpenStory openBeforeAWrite(Server server) {
     OpenStory desk = cluster.laptop("ben", server, true).open("roll");
     desk.insert(0, "Dead: 1");

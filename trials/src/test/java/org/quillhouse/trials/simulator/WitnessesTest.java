@@ -53,6 +53,28 @@ class WitnessesTest {
   }
 
   @Test
+  void norDoesOneJustAfterANodeThatHasReturnedAsksForItsShardBack() {
+    saveWithoutB();
+    scene.pass(3_000);
+    scene.cut(c, besideC);
+    scene.join(besideC, c);
+    scene.pass(5_000);
+    scene.partition();
+    scene.passUntil(() -> nodeOf(c).isReachable(besideC.name()));
+    assertThat(nodeOf(c).shards().get(ScriptedWorld.SHARDS.of(STORY)).stored()).isTrue();
+
+    scene.join(c, besideC);
+    c.crash(true);
+    List.of(a, b).forEach(home -> nodeOf(home).learn(scene.granted()));
+    scene.pass(100);
+    b.crash(true);
+    scene.reboot(List.of(a, c, besideA, besideB, besideC));
+    scene.pass(5_000);
+
+    assertThat(scene.read(a)).isEqualTo("guilty");
+  }
+
+  @Test
   void norDoesOneThatTakesTheSwitchesFirst() {
     saveWithoutB();
     scene.partition(List.of(a), List.of(b), List.of(c), List.of(besideA), List.of(besideB));

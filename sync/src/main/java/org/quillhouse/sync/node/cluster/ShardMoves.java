@@ -29,6 +29,9 @@ final class ShardMoves {
   /// How long a newcomer leaves rival placements to the old homes, who can usually settle them.
   private static final int GIVE_WAY_MILLIS = 1_000;
 
+  /// How long a former home puts off rejoining for its handover, which a damaged story can block.
+  private static final int HANDOVER_MILLIS = 10_000;
+
   private final Shard shard;
   private final NodeContext context;
   private final GroupCommit commit;
@@ -53,6 +56,7 @@ final class ShardMoves {
   private long rivalSeenAtMillis;
   private long proposeAtMillis;
   private long handOverAtMillis;
+  private long rejoinByMillis = Long.MAX_VALUE;
 
   ShardMoves(
       Shard shard,
@@ -75,6 +79,7 @@ final class ShardMoves {
     rivalTakenBy.clear();
     proposeAtMillis = 0;
     handOverAtMillis = 0;
+    rejoinByMillis = Long.MAX_VALUE;
   }
 
   void onSummary(String peer, ClusterReply.Summary summary) {
@@ -101,7 +106,7 @@ final class ShardMoves {
     }
     if (!needed.stream().allMatch(this::isComplete) && !isUnusedMove(leaving, needed)) {
       needed.forEach(home -> cluster.peer(home).antiEntropy.inquire(shard));
-    } else if (context.clock().nowMillis() >= proposeAtMillis) {
+    } else if (context.clock().nowMillis() >= proposeAtMillis && !awaitsHandover()) {
       proposeAtMillis = context.clock().nowMillis() + REPEAT_MILLIS;
       Placement next = present.replace(leaving, context.name());
       shard.joining.ask(next.number(), !shard.isStored());
@@ -236,6 +241,18 @@ final class ShardMoves {
     }
     shard.registration.ask();
     return shard.registration.sayNeverVoted() > 0;
+  }
+
+  /// A node that rejoins with an old copy can rely on no home that has rebooted, so a power cut
+  /// could stop the shard (R18). It therefore deletes that copy first, if all three homes answer.
+  private boolean awaitsHandover() {
+    if (!shard.isStored()
+        || !shard.otherHomes().stream().allMatch(home -> cluster.peer(home).isAnswering())) {
+      return false;
+    }
+    long now = context.clock().nowMillis();
+    rejoinByMillis = Math.min(rejoinByMillis, now + HANDOVER_MILLIS);
+    return now < rejoinByMillis;
   }
 
   private boolean isFormerHome() {
