@@ -1097,7 +1097,7 @@ The check now leaves out that line, which goes by the clock, and still demands o
 - Every test that waits five seconds in `SignOffFixture.poll` is `timed`.
 ## Replication, in 0.3.0
 
-- `SimulationTest.aFormerHomeDeletesItsCopy…` pinned a seed as an expected failure. `WitnessesTest.aHomeThatLeftTwoMovesAgo…` stages the same stall, and must pass.
+- `SimulationTest.aFormerHomeDeletesItsCopy…` pinned a seed as an expected failure. `WitnessesTest.aHomeThatLeftTwoMovesAgo…` stages the same stall, and both must now pass.
 - `IndexerTest`, `StalledIndexerTest` and `NeedlessPartialTest` wrote a counter as each story's digest. They write the true one, since the index now checks it. Their assertions are the same.
 
 `OutboxTest.wordsThatAlwaysGet504…` is no longer expected to fail. It gives a 504 as `TIMED_OUT`, as `Webhooks` now does.

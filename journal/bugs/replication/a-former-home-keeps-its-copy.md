@@ -12,4 +12,4 @@ The trace shows the three homes' answers, and no handover of that shard after th
 **The fix.** The replaced home is asked because a snapshot of this node could answer a read together with it, under the last placement. A node that was no home under that placement could not.
 Needing no witness at all would also have worked. We kept the three homes, since a handover needs them anyway.
 
-**The test** is `WitnessesTest.aHomeThatLeftTwoMovesAgo…`, a staged scene that fails without the fix. It replaces the pinned seed, which any change of timing would have made another run.
+**The test** is `WitnessesTest.aHomeThatLeftTwoMovesAgo…`, a staged scene that fails without the fix. `SimulationTest` also demands that the seed passes, though any change of timing makes it another run.

@@ -30,6 +30,11 @@ class SimulationTest {
     assertPasses(70_018_035);
   }
 
+  @Test
+  void aFormerHomeDeletesItsCopyThoughThreeNodesDiedTogether() throws InterruptedException {
+    assertPasses(93_005_661);
+  }
+
   /// Any change to the protocol's messages or timers makes a seed another run.
   private static void assertPasses(long pinned) throws InterruptedException {
     var seedRunner = new SeedRunner(seed -> Simulation.run(seed, null), 1, _ -> {});
