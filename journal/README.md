@@ -135,6 +135,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Which waits safety forces, and which it does not](decisions/waits-that-remain.md)
 - [Waking a thread is the cost](decisions/wake-ups.md)
 - [The sign-off compares the story with what came before](decisions/warnings-before-sending.md)
+- [Whose upload gives way](decisions/whose-upload-gives-way.md)
 - [The wire apart from the drafts](decisions/wire-apart.md)
 - [Witnesses end the stall after a reboot](decisions/witnesses.md)
 - [The relay and the light laptops](decisions/yardsticks.md)
@@ -240,6 +241,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The TypeScript check for forks was quadratic](bugs/clients/fork-check-was-quadratic.md)
 - [Three futures of the Java library never completed](bugs/clients/java-futures-never-completed.md)
 - [A Java laptop brought lost words back only in stories that were opened again](bugs/clients/java-laptop-recovered-only-open-stories.md)
+- [A Java open hung after another opener's close](bugs/clients/java-open-hung-after-a-close.md)
+- [The Java client showed a story's state as it is stored](bugs/clients/java-showed-a-stored-state.md)
 - [In a second tab, the npm client took edits that were neither stored nor sent](bugs/clients/npm-client-took-edits-into-a-dead-copy.md)
 - [The npm client took an edit that no node would](bugs/clients/npm-client-took-too-large-an-edit.md)
 - [Refused stories kept others from being sent](bugs/clients/refused-stories-held-up-others.md)
@@ -409,8 +412,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Suggested keys hid later mentions](bugs/editor/suggested-keys-hid-later-mentions.md)
 - [Suggested keys joined two cells](bugs/editor/suggested-keys-joined-two-cells.md)
 - [Suggestions lost their formatting](bugs/editor/suggestions-lost-their-formatting.md)
-- [The rest of a suggestion waited for its writer](bugs/editor/the-rest-of-a-suggestion-waited-for-its-writer.md)
 - [The npm client took any headline](bugs/editor/the-npm-client-took-any-headline.md)
+- [The rest of a suggestion waited for its writer](bugs/editor/the-rest-of-a-suggestion-waited-for-its-writer.md)
 - [An edit above the screen garbled it, and keys then changed other characters](bugs/editor/the-screen-differed-from-the-story.md)
 - [The top bar's buttons moved under the pointer](bugs/editor/top-bar-buttons-moved.md)
 - [Two desks opened no card](bugs/editor/two-desks-opened-no-card.md)
@@ -524,11 +527,13 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A flood through the balancer closed honest new connections](bugs/quotas/honest-new-connection-closed.md)
 - [Large edits starved each other](bugs/quotas/large-edits-starved-each-other.md)
 - [Reads with `?copy=local` kept uncounted copies of a story](bugs/quotas/local-copies-were-not-counted.md)
+- [Some memory was uncounted, or never refused](bugs/quotas/memory-that-was-uncounted-or-never-refused.md)
 - [A PATCH that moved many linked lines ended a node](bugs/quotas/moving-linked-lines-ended-a-node.md)
 - [The ninjs of millions of control characters ended a node](bugs/quotas/ninjs-of-control-characters-ended-a-node.md)
 - [Pipelined requests of tiny headers killed a node](bugs/quotas/pipelined-headers-kill-a-node.md)
 - [Bodies sent a byte at a time used up a node's direct memory](bugs/quotas/slow-bodies-keep-their-buffers.md)
 - [A slow client was cut off before it could read its 503](bugs/quotas/slow-put-missed-its-refusal.md)
+- [Large edits on slow lines starved](bugs/quotas/slow-uploads-starved.md)
 - [A reporter made a story that browsers did not open](bugs/quotas/story-that-browsers-do-not-open.md)
 - [A stranger kept everybody from the editor and from signing in](bugs/quotas/strangers-block-page-and-sign-in.md)
 - [A PUT that came a line at a time was cut off](bugs/quotas/streamed-put-was-cut-off.md)
@@ -624,6 +629,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A node's death left a dropped desk open for good](bugs/wire-scripts-and-backups/a-dropped-desk-never-ended.md)
 - [A node that started with a fast clock broke an embargo](bugs/wire-scripts-and-backups/a-fast-clock-broke-an-embargo.md)
 - [A story's first PUT showed as an empty story](bugs/wire-scripts-and-backups/a-first-put-showed-as-an-empty-story.md)
+- [The twin of a first PUT spoiled its tag](bugs/wire-scripts-and-backups/a-first-puts-twin-spoiled-its-tag.md)
 - [After an upgrade from 0.1.0, a customer's first record hid a kill](bugs/wire-scripts-and-backups/a-first-record-after-an-upgrade-hid-a-kill.md)
 - [After a restart, a former buyer never got a correction](bugs/wire-scripts-and-backups/a-former-buyer-lost-a-correction.md)
 - [A dead former home made `revoke` and `archive` fail](bugs/wire-scripts-and-backups/a-former-home-failed-every-order.md)

@@ -1162,3 +1162,5 @@ The same reader changed one rule after [a run](promise-checks.md#seeds-9101-and-
 `tooLate` [now goes by `signedAt` too](../bugs/wire-scripts-and-backups/a-late-kill-was-not-reported.md), and the check's editors date some requests in the past.
 So the judge takes words in `tooLate` if the next sign-off is dated under their embargo, or under that of the words which it names. That is **looser**.
 It now also demands the first kind there, which it never did.
+
+`ArchivingOracleTest.aCommandThatWasPaused…` now also demands that the story is archived.

@@ -215,6 +215,7 @@ final class ArchivingOracleTest {
         }
       });
 
+      assertThat(open()).isNotEqualTo(ORIGIN);
       assertThat(wordsOf(open())).containsExactlyInAnyOrderElementsOf(wordsBefore.keySet());
     }
   }

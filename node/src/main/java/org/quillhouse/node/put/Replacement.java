@@ -32,6 +32,9 @@ final class Replacement implements ScriptWrite {
   private List<Edit> plan = List.of();
   private Aim aim = Aim.CHANGE;
 
+  /// If so, a twin that lands has changed the tag since this came, and so has done all its work.
+  private boolean cameBeforeAnyTwin;
+
   /// @param onlyOwnWords whether it refuses a text in which somebody else has had the last word
   Replacement(
       Section section,
@@ -49,6 +52,11 @@ final class Replacement implements ScriptWrite {
             Stream.of(conditions.ifMatch(), conditions.ifNoneMatch())
                 .map(tags -> String.join(",", tags)));
     record = new WriteRecord(section, request, TextHash.sha256(wanted));
+  }
+
+  @Override
+  public void notice(History story) {
+    cameBeforeAnyTwin |= !record.isLatestBy(planner.user(), story);
   }
 
   @Override
@@ -70,7 +78,8 @@ final class Replacement implements ScriptWrite {
       plan = List.of();
     }
     boolean mayFill = text.isEmpty() && !record.wasMadeBy(planner.user(), history);
-    if (aim == Aim.REPEAT ? isQuiet : record.isLatestBy(planner.user(), history)) {
+    boolean isMade = record.isLatestBy(planner.user(), history);
+    if (aim == Aim.REPEAT ? isQuiet || (isMade && cameBeforeAnyTwin) : isMade) {
       plan = List.of();
       return plan;
     } else if (aim == Aim.REPEAT || (holds && (namesTheText || mayFill))) {

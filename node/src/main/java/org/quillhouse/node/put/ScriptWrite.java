@@ -14,6 +14,9 @@ sealed interface ScriptWrite permits Replacement, Patch, Acceptance {
   /// @throws HttpProblem if the request may not change this story
   List<Edit> planFor(History story);
 
+  /// Shows it the story before it waits for another write's turn.
+  default void notice(History story) {}
+
   /// @throws HttpProblem if the plan that has landed only prepared for another request
   default void onLanded() {}
 }

@@ -48,7 +48,9 @@ final class TurnTaker {
   Done land(ScriptWrite write) throws InterruptedException {
     while (true) {
       Optional<WriteTurn> last = target.lastTurn();
-      History story = last.isPresent() ? awaitEndOf(last.get()) : target.read();
+      History found = target.read();
+      write.notice(found);
+      History story = last.isPresent() ? awaitEndOf(last.get(), found) : found;
       // Judged before its turn too, so that a write which is refused seldom leaves a trace.
       List<Edit> plan = write.planFor(story);
       if (plan.isEmpty()) {
@@ -70,7 +72,7 @@ final class TurnTaker {
   void cancelIfInTurn(Author write) throws InterruptedException {
     Optional<WriteTurn> turn = target.lastTurn().filter(it -> it.author().equals(write));
     if (turn.isPresent()) {
-      awaitEndOf(turn.get());
+      awaitEndOf(turn.get(), target.read());
     }
   }
 
@@ -104,9 +106,11 @@ final class TurnTaker {
   }
 
   /// Returns a story that has all that the turn will ever write.
-  private History awaitEndOf(WriteTurn turn) throws InterruptedException {
+  ///
+  /// @param found was read after the turn was
+  private History awaitEndOf(WriteTurn turn, History found) throws InterruptedException {
     long untilMillis = Math.min(turn.untilMillis(), clock.millis() + LONGEST_TURN_MILLIS);
-    History story = target.read();
+    History story = found;
     // A write from before a restore may have landed since the backup. Laptops then bring it back.
     while (turn.cluster() == cluster && isUndecided(turn.author(), story)) {
       if (clock.millis() >= untilMillis) {

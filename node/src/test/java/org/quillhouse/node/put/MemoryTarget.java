@@ -23,6 +23,7 @@ final class MemoryTarget implements WriteTarget {
   final Replica story = new Replica();
   final List<WriteTurn> turns = new ArrayList<>();
   long nowMillis;
+  Runnable duringPause = () -> {};
   private int writes;
 
   @Override
@@ -51,6 +52,7 @@ final class MemoryTarget implements WriteTarget {
   @Override
   public void pause() {
     nowMillis += 2_000;
+    duringPause.run();
   }
 
   String tag() {

@@ -2,6 +2,7 @@ package org.quillhouse.node.put;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.http.Conditions;
@@ -9,6 +10,7 @@ import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
 
 /// Which text a PUT may replace.
@@ -159,6 +161,23 @@ class ReplacementTest {
 
     assertThat(desk.statusOf(slow)).isEqualTo(200);
     assertThat(desk.story.text()).isEqualTo("Dead: 12");
+  }
+
+  @Test
+  void soDoesOneThatWaitsForItsTwinAndItSpoilsNoTag() {
+    List<Edit> twin = desk.put("robot", "Dead: 12").planFor(desk.read());
+    desk.story.setField(twin.getFirst().author(), PutField.NAME, "", 0);
+    desk.turns.add(new WriteTurn(MemoryTarget.CLUSTER, 3_000, twin.getFirst().author()));
+    var tags = new ArrayList<String>();
+    desk.duringPause =
+        () -> {
+          desk.offer(twin);
+          tags.add(desk.tag());
+        };
+
+    assertThat(put("robot", "Dead: 12")).isEqualTo(200);
+
+    assertThat(put("ana", "Dead: 13", tags.getFirst())).isEqualTo(200);
   }
 
   @Test

@@ -95,6 +95,16 @@ class HeavyStoryPutTest {
   }
 
   @Test
+  @KnownBug("not the text that the request expects")
+  void soDoesOneWhoseFirstPutCameTwice() {
+    put("Dead: 12", List.of());
+    String tag = tag();
+    put("Dead: 12", List.of());
+
+    put("Dead: 13", List.of(tag));
+  }
+
+  @Test
   @KnownBug("needs more memory than this node gives one user")
   void soDoesAFormattedTableWhoseRowsKeepMoving() {
     List<String> rows = IntStream.range(0, 2_000).mapToObj("Ward %04d: 12\n"::formatted).toList();
@@ -130,10 +140,16 @@ class HeavyStoryPutTest {
     story.apply(new Edit.Delete(mallory, count, null, new IdRange(mallory, 0, count - 4), false));
   }
 
+  private String tag() {
+    return TextTag.of(TextHash.sha256(story.text()), Section.BODY, story.history().fieldChanges());
+  }
+
   private void put(String wanted) {
-    String tag =
-        TextTag.of(TextHash.sha256(story.text()), Section.BODY, story.history().fieldChanges());
-    var conditions = new Conditions(List.of(tag), List.of());
+    put(wanted, List.of(tag()));
+  }
+
+  private void put(String wanted, List<String> ifMatch) {
+    var conditions = new Conditions(ifMatch, List.of());
 
     write(wanted, planner -> new Replacement(Section.BODY, wanted, conditions, false, planner));
   }
