@@ -94,11 +94,23 @@ show that this was the whole cause: pollers that wait less for the clock also as
 
 We did not file the request while the lane is being opened. If the opening failed, words that got 503 could go out whenever that lane was next opened.
 
+## A kill that is already filed
+
+Three of eight kills that were sent 40 ms before their lane's homes died stayed `delayed` until those were back. Only the last option was built.
+
+| Option | Why not |
+| --- | --- |
+| File each kill in two lanes | Every healthy cluster would have spare lanes, and its customers would get each kill twice. |
+| A list of kills for each hour, read in an outage | A customer who is hours behind would need a second place in its cursor. |
+| **A list of kills for each volume, on other homes** | Chosen. A poll knows which volume it lacks, so it knows which list to read. |
+
+The list only points at the ledger, so a lost or stale one cannot make an answer wrong. A cursor keeps a hash of the copies that it was given, or every waiting poll would end at once.
+
+A kill costs one more write, after polls have been woken. A poll in an outage costs one more read. A customer can get a volume's kills again during the outage, and after it.
+Holds have no copies: unlike a kill, a hold can be lifted, and the target is for kills. A copy is not made if its node dies first, or if its own homes are down.
+
 ## What is left
 
-- A kill that was filed just *before* its lane's homes died is `delayed` until they are back, for a customer who had not read it yet.
-  That happened to three of eight kills that were sent 40 ms before. Filing each kill in two lanes would close it.
-  We did not: every healthy cluster would then have spare lanes, and its customers would get kills twice.
 - A lane is never closed, but [its part of a cursor is bounded](short-cursors.md).
 - A request in the first 3.5 s after a triple stalls can wait 2.5 s, if those homes still answer heartbeats.
 

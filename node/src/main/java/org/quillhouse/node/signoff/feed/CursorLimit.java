@@ -33,7 +33,8 @@ final class CursorLimit {
   }
 
   private static Result shortened(Result it) {
-    return new Result(it.items(), it.from(), it.cursor().shortened(), it.more(), it.delayed());
+    return new Result(
+        it.items(), it.from(), it.cursor().shortened(), it.more(), it.delayed(), it.unread());
   }
 
   /// Waits before an entry that is delayed, and so need not name it.
@@ -45,7 +46,8 @@ final class CursorLimit {
             it.from(),
             it.from().shortened(),
             false,
-            it.delayed() + (it.more() ? LanePoll.UNKNOWN_ITEMS : 0));
+            it.delayed() + (it.more() ? LanePoll.UNKNOWN_ITEMS : 0),
+            it.unread());
   }
 
   private static int lengthOf(Result it) {

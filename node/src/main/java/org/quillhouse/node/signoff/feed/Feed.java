@@ -2,6 +2,7 @@ package org.quillhouse.node.signoff.feed;
 
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -117,6 +118,7 @@ public final class Feed {
     CursorLimit.fit(results);
     var places = new TreeMap<Integer, LaneCursor>();
     var items = new LinkedHashMap<String, SignOffSummary>();
+    var kills = new ArrayList<LaneCursor.Entry>();
     boolean more = false;
     for (Map.Entry<Integer, LanePoll.Result> poll : results.entrySet()) {
       LanePoll.Result result = poll.getValue();
@@ -124,14 +126,34 @@ public final class Feed {
       result.items().forEach(it -> items.put(it.id(), it));
       more |= result.more();
       delayed += result.delayed();
+      for (String volume : result.unread()) {
+        kills.addAll(new KillCopies(store, lanes).of(volume));
+      }
+    }
+    if (hashOf(kills) != cursor.copies()) {
+      var page =
+          new FeedPage(store, publisher, lanes, lanes.get(FeedLane.MAIN), readership, now, kills);
+      page.addNamed(kills);
+      // So the next page looks these up again.
+      kills.removeAll(page.delayed());
+      if (hashOf(kills) != cursor.copies()) {
+        page.items().forEach(it -> items.put(it.id(), it));
+      }
     }
     Comparator<SignOffSummary> order =
         Comparator.comparingInt(SignOffSummary::revision).thenComparing(SignOffSummary::signedAt);
     return new Page(
         items.values().stream().sorted(order).toList(),
-        new FeedCursor(places).encode(),
+        new FeedCursor(places, hashOf(kills)).encode(),
         more,
         delayed);
+  }
+
+  private static long hashOf(List<LaneCursor.Entry> kills) {
+    return kills.stream()
+        .mapToLong(it -> Integer.toUnsignedLong(it.id().hashCode()))
+        .distinct()
+        .sum();
   }
 
   private void pollNewLanes(

@@ -12,13 +12,18 @@ import org.quillhouse.text.codec.MalformedException;
 
 /// How far a wire system has read the feed. No node keeps anything about it.
 ///
-/// It is spelled as the main lane's cursor. If there is more, `~0` follows, and then
-/// `~NUMBER~CURSOR` for each spare lane. Stored cursors may have a time for that 0, which is
-/// ignored.
+/// It is spelled as the main lane's cursor. If there is more, `~COPIES` follows, and then
+/// `~NUMBER~CURSOR` for each spare lane.
 ///
 /// @param lanes by number, always with the main one. Any other is read from its start.
-public record FeedCursor(SortedMap<Integer, LaneCursor> lanes) {
+/// @param copies a hash of the [KillCopies] that the last page looked up, or 0. Any other number,
+///   such as the time that a stored cursor may have here, costs only repeats.
+public record FeedCursor(SortedMap<Integer, LaneCursor> lanes, long copies) {
   private static final String SEPARATOR = "~";
+
+  FeedCursor(SortedMap<Integer, LaneCursor> lanes) {
+    this(lanes, 0);
+  }
 
   FeedCursor(LaneCursor main) {
     this(new TreeMap<>(Map.of(FeedLane.MAIN, main)));
@@ -36,13 +41,11 @@ public record FeedCursor(SortedMap<Integer, LaneCursor> lanes) {
     try {
       Iterator<String> parts = List.of(text.split(SEPARATOR, -1)).iterator();
       var lanes = new TreeMap<>(Map.of(FeedLane.MAIN, LaneCursor.parse(parts.next())));
-      if (parts.hasNext()) {
-        var _ = Long.parseLong(parts.next());
-      }
+      long copies = parts.hasNext() ? Long.parseLong(parts.next()) : 0;
       while (parts.hasNext()) {
         lanes.put(Integer.parseInt(parts.next()), LaneCursor.parse(parts.next()));
       }
-      return new FeedCursor(lanes);
+      return new FeedCursor(lanes, copies);
     } catch (IllegalArgumentException | MalformedException | NoSuchElementException _) {
       throw HttpProblem.badRequest("That is not a cursor.");
     }
@@ -50,8 +53,8 @@ public record FeedCursor(SortedMap<Integer, LaneCursor> lanes) {
 
   public String encode() {
     var text = new StringJoiner(SEPARATOR).add(lanes.firstEntry().getValue().encode());
-    if (lanes.size() > 1) {
-      text.add("0");
+    if (lanes.size() > 1 || copies != 0) {
+      text.add(Long.toString(copies));
     }
     lanes
         .tailMap(FeedLane.MAIN + 1)

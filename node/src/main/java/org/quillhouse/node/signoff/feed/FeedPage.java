@@ -123,7 +123,7 @@ final class FeedPage {
       // One from the embargo schedule that has no verdict is still ahead in the feed log, or was
       // never filed.
       if (signOffs.verdictOn(entry.id()).isEmpty()
-          && entry.volume() != LaneCursor.Entry.FROM_SCHEDULE) {
+          && entry.volume() != LaneCursor.Entry.NOT_FROM_LOG) {
         signOffs = finish(signOffs, entry);
       }
     }

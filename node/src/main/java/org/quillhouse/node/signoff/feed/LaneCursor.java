@@ -45,9 +45,9 @@ record LaneCursor(
 
   /// A sign-off that a reader has come to, or a volume that it had to pass over.
   ///
-  /// @param volume where it was found in the feed log, or [#FROM_SCHEDULE]
+  /// @param volume where it was found in the feed log, or [#NOT_FROM_LOG]
   record Entry(String story, String id, int volume) {
-    static final int FROM_SCHEDULE = -1;
+    static final int NOT_FROM_LOG = -1;
 
     boolean isVolume() {
       return story.startsWith(FeedLog.PREFIX);

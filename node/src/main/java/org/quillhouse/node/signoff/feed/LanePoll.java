@@ -32,8 +32,14 @@ record LanePoll(
   static final int UNKNOWN_ITEMS = FeedLog.FULL_ENTRIES;
 
   /// @param from where it began
+  /// @param unread the ids of the volumes that it came to, and could not read
   record Result(
-      List<SignOffSummary> items, LaneCursor from, LaneCursor cursor, boolean more, int delayed) {}
+      List<SignOffSummary> items,
+      LaneCursor from,
+      LaneCursor cursor,
+      boolean more,
+      int delayed,
+      List<String> unread) {}
 
   /// The next entries of the log, and the place after them.
   ///
@@ -53,6 +59,10 @@ record LanePoll(
         cursor.schedulePlace().compareTo(present) < 0 ? cursor.schedulePlace() : present;
     Optional<Stretch> read = unlessDown(() -> readOn(cursor));
     Stretch filed = read.isPresent() ? read.get() : passOver(cursor);
+    List<String> unread =
+        IntStream.range(0, read.isPresent() ? 0 : Math.max(1, filed.passedOver))
+            .mapToObj(it -> lane.log().idOf(cursor.volume() + it))
+            .toList();
     // After the log, since a request is noted in the schedule before it is filed.
     Optional<EmbargoSchedule.Due> due =
         unlessDown(() -> lane.schedule().between(from, present, Feed.PAGE_ITEMS));
@@ -61,7 +71,7 @@ record LanePoll(
         due.stream()
             .flatMap(it -> it.notes().stream())
             .map(it ->
-                new LaneCursor.Entry(it.story(), it.due().id(), LaneCursor.Entry.FROM_SCHEDULE))
+                new LaneCursor.Entry(it.story(), it.due().id(), LaneCursor.Entry.NOT_FROM_LOG))
             .toList();
 
     List<LaneCursor.Entry> all =
@@ -74,7 +84,8 @@ record LanePoll(
       // A shard is back, so some of the overflow may be too.
       var back =
           new LaneCursor(earlier.volume(), Map.of(), earlier.schedulePlace(), page.delayed(), null);
-      return new Result(page.items(), cursor, back, true, page.delayed().size() + earlier.count());
+      return new Result(
+          page.items(), cursor, back, true, page.delayed().size() + earlier.count(), unread);
     }
     int overflow = page.add(filed.entries) + page.add(noted) + UNKNOWN_ITEMS * filed.passedOver;
     var next =
@@ -90,7 +101,8 @@ record LanePoll(
         cursor,
         next,
         filed.more || (due.isPresent() && !reached.equals(present)),
-        next.owedCount() + UNKNOWN_ITEMS * awaited);
+        next.owedCount() + UNKNOWN_ITEMS * awaited,
+        unread);
   }
 
   private <T> Optional<T> unlessDown(ConcurrencyLimit.Work<T> read)

@@ -4,6 +4,7 @@ import java.time.Instant;
 import java.util.Collection;
 import java.util.Optional;
 import org.quillhouse.node.net.CoreBusyException;
+import org.quillhouse.node.signoff.item.SignOffKind;
 import org.quillhouse.node.signoff.item.SignOffRecord;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.signoff.item.WireEntry;
@@ -100,6 +101,12 @@ public final class Publisher {
     store.announce(filed.story());
     Optional<WireEntry> verdict = decided.verdictOn(filed.id());
     if (verdict.isPresent()) {
+      if (filed.kind() == SignOffKind.KILL
+          && new KillCopies(store, lanes)
+              .tryToCopy(filed, filing.lane().log().idOf(filing.volume()))) {
+        // The volume's homes may have died before the polls that the first news woke could read it.
+        store.announce(filed.story());
+      }
       var copy = new FeedLine.Verdict(filed.story(), filed.id(), verdict.get());
       filing.lane().log().tryToCopy(copy, filing.volume());
     }

@@ -29,7 +29,6 @@ import org.quillhouse.node.signoff.FakeWire.FakeNode;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.sync.Shards;
-import org.quillhouse.trials.KnownBug;
 
 /// The wire while whole sets of homes are down. `WireWithoutATripleTest` has real nodes.
 class FeedLanesTest {
@@ -83,7 +82,6 @@ class FeedLanesTest {
   }
 
   @Test
-  @KnownBug("what the customer got while the lane was down")
   void aKillThatWasFiledJustBeforeItsLaneDiedIsListed() {
     String story = storyOn(it -> !it.equals(tripleOf("_wire.0")));
     SignOffSummary first = wire.sign(wire.release(story));
@@ -95,6 +93,34 @@ class FeedLanesTest {
 
     assertThat(customer.delayed).isPositive();
     assertThat(got).as("what the customer got while the lane was down").contains(kill.id());
+    assertThat(customer.poll()).as("repeats, which would end every wait at once").isEmpty();
+    down.clear();
+    customer.poll();
+    assertThat(customer.delayed).isZero();
+    assertThat(wire.lanes).as("the spare lanes").isEmpty();
+  }
+
+  @Test
+  void soIsOneInAVolumeThatTheCustomerPassesOver() {
+    String story = storyOn(it -> !it.equals(tripleOf("_wire.0")));
+    SignOffSummary kill = wire.sign(wire.next(KILL, wire.sign(wire.release(story))));
+    FakeNode node = wire.node();
+    IntStream.range(0, 300).forEach(_ -> node.sign(wire.release(story)));
+
+    down.add(tripleOf("_wire.0"));
+
+    assertThat(customer.idsAt(NOON)).contains(kill.id());
+  }
+
+  @Test
+  void theCopyOfAKillTellsNoCustomerOfAnItemThatWasNeverOut() {
+    String story = storyOn(it -> !it.equals(tripleOf("_wire.0")));
+    wire.sign(wire.next(KILL, wire.sign(wire.release(story).until(EMBARGO))));
+    SignOffSummary other = wire.sign(wire.next(KILL, wire.sign(wire.release(story))));
+
+    down.add(tripleOf("_wire.0"));
+
+    assertThat(customer.idsAt(EMBARGO)).containsExactly(other.id());
   }
 
   @Test

@@ -1,0 +1,12 @@
+# A kill waited for the dead homes of the feed's log
+
+**Found by** a developer, who timed kills that were sent just before a triple died.
+
+**How it showed.** The editor got 200. If the homes of the log's volume then died, a customer who had not read that far got the kill only when they were back.
+
+**Cause.** Polls find a request only in the log where it was filed.
+
+**Fix.** `KillCopies` names each decided kill a second time, on other homes. A poll reads those copies only for a volume that it cannot read.
+[The options](../../decisions/feed-lanes.md#a-kill-that-is-already-filed) has the costs.
+
+**Tests.** `FeedLanesTest.aKillThatWasFiledJustBeforeItsLaneDiedIsListed`, which had been expected to fail, and the two after it.
