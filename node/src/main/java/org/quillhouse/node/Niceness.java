@@ -29,6 +29,8 @@ final class Niceness {
   /// second. This leaves it a tenth, and all that is idle.
   private static final int MARKING_NICE = 10;
 
+  private static final int LOWEST_NICE = 19;
+  private static final String OPTIMISING_COMPILER = "C2 CompilerThre";
   private static final int PRIO_PROCESS = 0;
   private static final int CALLING_THREAD = 0;
 
@@ -41,22 +43,46 @@ final class Niceness {
         .daemon()
         .start(() -> {
           if (NICE > 0) {
-            lower("CompilerThre", NICE, /* withCaller= */ true);
+            setNice("CompilerThre", NICE, /* withCaller= */ true);
           }
           if (Runtime.getRuntime().availableProcessors() == 1) {
-            lower("G1 Conc", MARKING_NICE, /* withCaller= */ false);
+            setNice("G1 Conc", MARKING_NICE, /* withCaller= */ false);
           }
           starter.run();
         });
   }
 
-  private static void lower(String name, int nice, boolean withCaller) {
+  /// Gives the optimising compiler the lowest priority, and returns what ends that. While a node
+  /// catches up, it would take as much of the processors as the core does, for a gain that comes
+  /// later. It does nothing unless this process may raise a priority again, as root may, and the
+  /// systemd unit. Call it on a thread that is about to end, which it uses to find that out.
+  static Runnable holdBackOptimisingCompiler() {
+    try {
+      int usual = niceOf(Path.of("/proc/thread-self"));
+      if (setNice(CALLING_THREAD, usual + 1) && setNice(CALLING_THREAD, usual)) {
+        setNice(OPTIMISING_COMPILER, LOWEST_NICE, /* withCaller= */ false);
+        return () -> setNice(OPTIMISING_COMPILER, NICE > 0 ? NICE : usual, /* withCaller= */ false);
+      }
+    } catch (Throwable e) {
+      LOG.debug("The compiler keeps its priority", e);
+    }
+    return () -> {};
+  }
+
+  /// @param thread its folder under `/proc`
+  static int niceOf(Path thread) throws IOException {
+    String stat = Files.readString(thread.resolve("stat"));
+    // It is the 19th field, and the second is a name in brackets.
+    return Integer.parseInt(stat.substring(stat.lastIndexOf(')')).split(" ", -1)[17]);
+  }
+
+  private static void setNice(String name, int nice, boolean withCaller) {
     try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
       if (withCaller) {
-        lower(CALLING_THREAD, nice);
+        setNice(CALLING_THREAD, nice);
       }
       for (Path thread : threads.filter(it -> isNamed(it, name)).toList()) {
-        lower(Integer.parseInt(thread.getFileName().toString()), nice);
+        setNice(Integer.parseInt(thread.getFileName().toString()), nice);
       }
     } catch (Throwable e) {
       LOG.warn("Background work keeps its priority: {}", e.toString());
@@ -73,12 +99,14 @@ final class Niceness {
   }
 
   @SuppressWarnings("restricted")
-  private static void lower(int threadId, int nice) throws Throwable {
+  private static boolean setNice(int threadId, int nice) throws Throwable {
     Linker linker = Linker.nativeLinker();
-    linker
-        .downcallHandle(
-            linker.defaultLookup().findOrThrow("setpriority"),
-            FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
-        .invoke(PRIO_PROCESS, threadId, nice);
+    return (int)
+            linker
+                .downcallHandle(
+                    linker.defaultLookup().findOrThrow("setpriority"),
+                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT))
+                .invoke(PRIO_PROCESS, threadId, nice)
+        == 0;
   }
 }

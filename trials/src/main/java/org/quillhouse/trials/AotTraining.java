@@ -71,6 +71,7 @@ final class AotTraining implements Callable<Integer> {
         write(cluster, laptops, "cy", returning);
         trainingLoad.work(cluster.nodes(), Duration.ofSeconds(12));
         TrainingBacklogs.save(cluster);
+        new TrainingRequests(cluster, returning).send();
         for (String story : STORIES) {
           cluster.text(returning, story);
           cluster.localText(returning, story);

@@ -1,6 +1,5 @@
 package org.quillhouse.node.api;
 
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -16,7 +15,6 @@ import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.feature.ClusterView;
-import org.quillhouse.sync.node.feature.StoryReads;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Section;
 
@@ -28,14 +26,12 @@ public final class StoryRoutes implements Feature {
 
   private final CoreLoop core;
   private final ClusterView node;
-  private final StoryReads stories;
   private final TextRenderer renderer;
   private final ConcurrencyLimit reads = new ConcurrencyLimit(MAX_READS);
 
-  public StoryRoutes(CoreLoop core, ClusterView node, StoryReads stories, TextRenderer renderer) {
+  public StoryRoutes(CoreLoop core, ClusterView node, TextRenderer renderer) {
     this.core = core;
     this.node = node;
-    this.stories = stories;
     this.renderer = renderer;
   }
 
@@ -67,14 +63,15 @@ public final class StoryRoutes implements Feature {
     if (!local) {
       return saved(request, text);
     }
-    ApiResponse copy =
-        renderer
-            .local(story, it -> Optional.of(it).filter(StoryExistence::exists).map(text))
-            .flatMap(Function.identity())
-            .orElseThrow(() -> HttpProblem.notFound("This node holds no copy."));
-    // Asked second, so that it is never older than the text.
-    long sinceMillis = core.ask(() -> stories.unchangedSinceMillis(story));
-    return copy.with("Unchanged-Since", Instant.ofEpochMilli(sinceMillis).toString());
+    return renderer
+        .local(
+            story,
+            (copy, since) ->
+                Optional.of(copy)
+                    .filter(StoryExistence::exists)
+                    .map(it -> text.apply(it).with("Unchanged-Since", since.toString())))
+        .flatMap(Function.identity())
+        .orElseThrow(() -> HttpProblem.notFound("This node holds no copy."));
   }
 
   private ApiResponse html(ApiRequest request) throws InterruptedException, CoreBusyException {

@@ -1,10 +1,13 @@
 package org.quillhouse.node.api;
 
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.net.CoreBusyException;
@@ -26,6 +29,15 @@ import org.quillhouse.text.history.TransactionAssembler;
 /// Any thread may call this, and it blocks. A reader may throw a [HttpProblem].
 public final class TextRenderer {
   private static final int SHORT_BYTES = 1 << 20;
+
+  private sealed interface LocalCopy {
+    long unchangedSinceMillis();
+  }
+
+  private record InMemory(TextSnapshot text, long unchangedSinceMillis) implements LocalCopy {}
+
+  private record Packed(ReadResult<List<byte[]>> batches, long unchangedSinceMillis)
+      implements LocalCopy {}
 
   private final CoreLoop core;
   private final StoryReads reads;
@@ -55,14 +67,33 @@ public final class TextRenderer {
   }
 
   /// Reads this node's own replica, if it has one. That may hold edits that will never be saved.
-  public <T> Optional<T> local(String story, Function<TextSnapshot, T> reader)
+  /// The reader also gets a time since which it has been the same.
+  public <T> Optional<T> local(String story, BiFunction<TextSnapshot, Instant, T> datedReader)
       throws InterruptedException, CoreBusyException {
-    Optional<TextSnapshot> inMemory = core.ask(() -> reads.localText(story));
-    if (inMemory.isPresent()) {
-      return Optional.of(read(inMemory.get(), reader));
+    LocalCopy copy = core.await(answer -> findLocal(story, answer));
+    Instant unchangedSince = Instant.ofEpochMilli(copy.unchangedSinceMillis());
+    Function<TextSnapshot, T> reader = text -> datedReader.apply(text, unchangedSince);
+    return switch (copy) {
+      case InMemory(TextSnapshot text, _) -> Optional.of(read(text, reader));
+      case Packed(var batches, _) -> unpack(contentOf(batches).orElse(List.of()), reader);
+    };
+  }
+
+  /// For the core's thread. It is one question, because a turn of a starting node takes tens of
+  /// milliseconds.
+  private void findLocal(String story, Consumer<LocalCopy> answer) {
+    Optional<TextSnapshot> text = reads.localText(story);
+    if (text.isPresent()) {
+      answer.accept(new InMemory(text.get(), reads.unchangedSinceMillis(story)));
+    } else {
+      // The time is asked second, so that it is never older than the text.
+      reads.readLocal(
+          story, it -> answer.accept(new Packed(it, reads.unchangedSinceMillis(story))));
     }
-    ReadResult<List<byte[]>> result = core.await(answer -> reads.readLocal(story, answer));
-    List<byte[]> batches = contentOf(result).orElse(List.of());
+  }
+
+  private <T> Optional<T> unpack(List<byte[]> batches, Function<TextSnapshot, T> reader)
+      throws InterruptedException {
     long bytes = batches.stream().mapToLong(Batch::bytesToBuild).sum();
     if (batches.isEmpty()) {
       return Optional.empty();

@@ -7,14 +7,10 @@ import tools.jackson.databind.JsonNode;
 /// Refuses a request under `/api` that has a query parameter which `openapi.yaml` does not
 /// describe. A misspelled guard or filter must not be passed over.
 public final class QueryParameters {
-  /// Read at the first request that has a query.
-  private static final class Described {
-    static final JsonNode API = OpenApi.source();
-  }
+  /// Read as the node starts. On a request's thread, that would hold up every other request.
+  private final JsonNode api = OpenApi.source();
 
-  private QueryParameters() {}
-
-  public static Route checking(Route route) {
+  public Route checking(Route route) {
     Route.Handler checked =
         request -> {
           request.query().keySet().forEach(name -> check(route, name));
@@ -23,7 +19,7 @@ public final class QueryParameters {
     return route.action() == null ? route : route.answeredBy(checked);
   }
 
-  private static void check(Route route, String name) {
+  private void check(Route route, String name) {
     List<String> known = of(route);
     if (!known.contains(name)) {
       throw HttpProblem.badRequest(
@@ -33,15 +29,14 @@ public final class QueryParameters {
   }
 
   /// A GET takes all of its path's parameters, so that a script can read the URL that it writes to.
-  private static List<String> of(Route route) {
+  private List<String> of(Route route) {
     String method = route.method().toLowerCase(Locale.ROOT);
-    return Described.API
-        .path("paths")
+    return api.path("paths")
         .path(route.pattern())
         .propertyStream()
         .filter(operation -> method.equals("get") || method.equals(operation.getKey()))
         .flatMap(operation -> operation.getValue().path("parameters").valueStream())
-        .map(it -> it.has("$ref") ? Described.API.at(it.get("$ref").asString().substring(1)) : it)
+        .map(it -> it.has("$ref") ? api.at(it.get("$ref").asString().substring(1)) : it)
         .filter(it -> it.get("in").asString().equals("query"))
         .map(it -> it.get("name").asString())
         .distinct()

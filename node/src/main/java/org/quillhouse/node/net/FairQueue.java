@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /// Round-robin scheduling of laptops' messages on the core. Each user gets one message in turn, and
 /// a user's connections take turns at that. So a flood on any number of connections delays only its
@@ -13,6 +14,9 @@ import java.util.function.LongConsumer;
 /// just reconnected would wait for seconds. So if messages were left over, the limit rises to the
 /// time that they waited (at most 100 ms), until as many messages have been handled as there were
 /// connections waiting. A starved node catches up, and a flooder gains nothing.
+///
+/// While a node starts, every turn is that long, and each laptop has two messages for each of its
+/// stories. So it may then handle [#STARTING_MESSAGES] for each connection in that time.
 ///
 /// Called on the core's thread. Each connection bounds what it may have here: see `LaptopSocket`.
 public final class FairQueue {
@@ -30,15 +34,32 @@ public final class FairQueue {
   /// Well below the timeout after which other nodes treat this one as unreachable.
   private static final long LONGEST_SLICE_NANOS = 100_000_000;
 
+  private static final int STARTING_MESSAGES = 32;
+
   /// One user's connections, and since when the user has waited for a turn.
   private record Place(ArrayDeque<Sender> senders, long sinceNanos) {}
 
   private final SequencedMap<Object, Place> queue = new LinkedHashMap<>();
+  private final LongSupplier nanos;
   private LongConsumer onDelay = _ -> {};
   private int laptops;
   private long bytes;
   private long leftAtNanos;
   private boolean leftWaiting;
+  private volatile boolean isStarting;
+
+  public FairQueue() {
+    this(System::nanoTime);
+  }
+
+  FairQueue(LongSupplier nanos) {
+    this.nanos = nanos;
+  }
+
+  /// Any thread may call it.
+  public void setStarting(boolean starting) {
+    isStarting = starting;
+  }
 
   /// Has `listener` told, in each loop turn with messages, how many milliseconds the first user in
   /// the queue has waited. A user's wait for their own messages is left out.
@@ -49,7 +70,7 @@ public final class FairQueue {
   public void join(Sender laptop) {
     queue
         .computeIfAbsent(
-            laptop.fairnessKey(), _ -> new Place(new ArrayDeque<>(2), System.nanoTime()))
+            laptop.fairnessKey(), _ -> new Place(new ArrayDeque<>(2), nanos.getAsLong()))
         .senders()
         .add(laptop);
     laptops++;
@@ -68,13 +89,14 @@ public final class FairQueue {
   }
 
   void serve() {
-    long start = System.nanoTime();
+    long start = nanos.getAsLong();
     if (!queue.isEmpty()) {
       onDelay.accept((start - queue.firstEntry().getValue().sinceNanos()) / 1_000_000);
     }
     long owedNanos = leftWaiting ? Math.min(start - leftAtNanos, LONGEST_SLICE_NANOS) : 0;
-    for (int unserved = laptops; !queue.isEmpty(); unserved--) {
-      leftAtNanos = System.nanoTime();
+    int messagesEach = isStarting ? STARTING_MESSAGES : 1;
+    for (int unserved = messagesEach * laptops; !queue.isEmpty(); unserved--) {
+      leftAtNanos = nanos.getAsLong();
       if (leftAtNanos - start >= Math.max(SLICE_NANOS, unserved > 0 ? owedNanos : 0)) {
         break;
       }
@@ -88,7 +110,7 @@ public final class FairQueue {
       boolean hasMore = laptop.handleNext();
       // The user's other connections begin to wait only now.
       queue.computeIfPresent(
-          first.getKey(), (_, place) -> new Place(place.senders(), System.nanoTime()));
+          first.getKey(), (_, place) -> new Place(place.senders(), nanos.getAsLong()));
       if (hasMore) {
         join(laptop);
       }

@@ -25,7 +25,46 @@ final class FairQueueTest {
     }
   }
 
+  /// It opens 16 stories, and offers a key in each. A message takes a cold node 2 ms.
+  private final class ReturningLaptop implements FairQueue.Sender {
+    private int messages = 32;
+
+    @Override
+    public Object fairnessKey() {
+      return "ana";
+    }
+
+    @Override
+    public boolean handleNext() {
+      nowNanos += 2_000_000;
+      return --messages > 0;
+    }
+  }
+
   private long handledAtNanos;
+  private long nowNanos;
+
+  @Test
+  void aLaptopWithManyStoriesDoesNotWaitASlowTurnForEachWhileItsNodeStarts() {
+    assertThat(slowTurnsToServeALaptop(true)).isEqualTo(2);
+  }
+
+  @Test
+  void afterThatALongQueueOfItsOwnGainsAUserNothing() {
+    assertThat(slowTurnsToServeALaptop(false)).isEqualTo(32);
+  }
+
+  private int slowTurnsToServeALaptop(boolean isStarting) {
+    var queue = new FairQueue(() -> nowNanos);
+    queue.setStarting(isStarting);
+    queue.join(new ReturningLaptop());
+    int turns = 0;
+    for (; !queue.isIdle(); turns++) {
+      queue.serve();
+      nowNanos += 100_000_000;
+    }
+    return turns;
+  }
 
   /// The delay makes a node ask every laptop to wait, so one user must not be able to make it up.
   @Test

@@ -59,6 +59,25 @@ class BlackoutCostTest {
   }
 
   @Test
+  void norDoesItLeaveByItselfUnlessThatLasts() {
+    List<Server> homes = cluster.servers.stream().filter(it -> it.isHomeOf("s")).toList();
+    UncheckedCluster.Laptop laptop = cluster.laptop("ana", homes.getFirst(), false);
+    OpenStory story = laptop.open("s");
+    cluster.servers.stream()
+        .filter(it -> !homes.subList(0, 2).contains(it))
+        .forEach(it -> it.process().pause());
+    reboot(homes.subList(0, 2));
+    story.insert(0, "y");
+    cluster.pass(3_000);
+    laptop.links.clear();
+
+    cluster.pass(6_000);
+    assertThat(laptop.links).as("its moves while the nodes start").isEmpty();
+    cluster.pass(10_000);
+    assertThat(laptop.links).as("its moves once they seem stuck").isNotEmpty();
+  }
+
+  @Test
   void theLogsThatItLeavesAreSettledSoThatRangesCarryTheirStories() {
     type();
     laptops.forEach(it -> it.machine.stop(() -> {}));

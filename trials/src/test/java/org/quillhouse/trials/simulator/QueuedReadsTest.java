@@ -127,7 +127,7 @@ class QueuedReadsTest {
       for (int i = 0; i < 3; i++) {
         threads.execute(() -> {
           try {
-            renderer.local("closed", _ -> "read");
+            renderer.local("closed", (_, _) -> "read");
           } catch (Exception e) {
             refusal.complete(e);
           }
@@ -153,7 +153,7 @@ class QueuedReadsTest {
       cluster.millisUntil(() -> story.unsaved() == 0);
     }
     Route route =
-        new StoryRoutes(core, node, node.reads(), renderer)
+        new StoryRoutes(core, node, renderer)
             .routes().stream().filter(it -> it.pattern().endsWith("/headline")).findAny().get();
     var from = new ClientAddress("", "");
     var raw =

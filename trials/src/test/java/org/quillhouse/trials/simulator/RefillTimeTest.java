@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.cluster.ShardStatus;
@@ -29,6 +30,23 @@ class RefillTimeTest {
   void aFewHundredStoriesAreRefilledWithinFiveSecondsThoughEachStepIsSlow() {
     assertThat(millisToRefill(50, 50, 0))
         .as("the milliseconds until the empty disk has 600 one-line stories")
+        .isLessThan(5_000);
+  }
+
+  /// After a blackout on full processors, a range took half a second from asking until written.
+  @Test
+  void soAreAFewHundredThatAreSpreadOverHundredsOfShards() {
+    var cluster = new UncheckedCluster(3, 512 << 20, 1, new Shards(512));
+    write(cluster, 50, cluster.servers);
+    cluster.pass(30_000);
+    cluster.diskMillis = 100;
+    cluster.bulkReadMillis = 100;
+    cluster.delayBetweenServers(100);
+
+    Node node = cluster.wipe(cluster.servers.get(1)).node;
+
+    assertThat(cluster.millisUntil(() -> node.isReady() && node.meter(Meter.SHARDS_VOUCHED) == 512))
+        .as("the milliseconds until the empty disk has 512 small shards")
         .isLessThan(5_000);
   }
 

@@ -86,6 +86,7 @@ final class UncheckedCluster {
   final EventQueue time = new EventQueue(null);
   final SeededRandom random;
   final SimNetwork network;
+  private final Shards shards;
   private final List<Member> members;
 
   /// The present cluster's is first.
@@ -96,6 +97,11 @@ final class UncheckedCluster {
   }
 
   UncheckedCluster(int nodes, long heapBytes, long seed) {
+    this(nodes, heapBytes, seed, SHARDS);
+  }
+
+  UncheckedCluster(int nodes, long heapBytes, long seed, Shards shards) {
+    this.shards = shards;
     random = new SeededRandom(seed);
     network = new SimNetwork(time, random.fork());
     Simulation.silenceLogs();
@@ -106,7 +112,7 @@ final class UncheckedCluster {
             .toList();
     for (Member member : members) {
       var disk = new DurableState();
-      disk.apply(DiskLayout.firstCompletions(member.name(), SHARDS, members));
+      disk.apply(DiskLayout.firstCompletions(member.name(), shards, members));
       servers.add(new Server(member, disk));
     }
     pass(2_000);
@@ -172,9 +178,9 @@ final class UncheckedCluster {
     ReceiptKey key = receiptKeys.getFirst();
     for (Server server : List.copyOf(servers)) {
       var disk = new DurableState();
-      disk.apply(DiskLayout.firstCompletions(server.member.name(), SHARDS, members));
+      disk.apply(DiskLayout.firstCompletions(server.member.name(), shards, members));
       if (!batches.isEmpty() && server.isHomeOf(story)) {
-        disk.apply(Backups.entriesOf(SHARDS, story, batches, key.checksumKey()));
+        disk.apply(Backups.entriesOf(shards, story, batches, key.checksumKey()));
       }
       restart(server, disk);
     }
@@ -275,7 +281,7 @@ final class UncheckedCluster {
           new Node(
               new NodeSettings(
                   member,
-                  SHARDS,
+                  shards,
                   members,
                   members,
                   List.copyOf(receiptKeys),

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
@@ -91,6 +92,22 @@ final class PublicPortTest {
     }
     port.stop();
     core.stop();
+  }
+
+  @Test
+  void aConnectionDoesNotWaitForACoreThatIsSpared() throws IOException {
+    var mayGoOn = new CompletableFuture<String>();
+    port.spareTheCore(true);
+    core.execute(mayGoOn::join);
+    try {
+      Socket caller = open();
+      String request = "GET /echo/hello HTTP/1.1\r\nConnection: close\r\n\r\n";
+      caller.getOutputStream().write(request.getBytes(US_ASCII));
+
+      assertThat(new String(caller.getInputStream().readAllBytes(), US_ASCII)).endsWith("<hello>");
+    } finally {
+      mayGoOn.complete("");
+    }
   }
 
   @Test

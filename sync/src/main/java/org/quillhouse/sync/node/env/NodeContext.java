@@ -51,6 +51,7 @@ public final class NodeContext {
   private boolean wasRebuilt;
   private final Clock clock = new StoppingClock();
   private final Freshness freshness;
+  private final JointStart jointStart;
   private final RandomGenerator random;
   private final Disk disk;
   private final ByteWriter encoding = new ByteWriter();
@@ -80,6 +81,7 @@ public final class NodeContext {
     receiptKeys.forEach(key -> signersByIssuer.put(key.issuer(), new ReceiptSigner(key)));
     this.realClock = realClock;
     this.freshness = new Freshness(realClock);
+    this.jointStart = new JointStart(realClock);
     this.random = random;
     this.disk = disk;
   }
@@ -148,6 +150,10 @@ public final class NodeContext {
 
   public Freshness freshness() {
     return freshness;
+  }
+
+  public JointStart jointStart() {
+    return jointStart;
   }
 
   public RandomGenerator random() {

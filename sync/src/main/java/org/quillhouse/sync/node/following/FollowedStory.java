@@ -3,6 +3,7 @@ package org.quillhouse.sync.node.following;
 import org.quillhouse.sync.node.copying.CopyRules;
 import org.quillhouse.sync.node.copying.PeerDownloads;
 import org.quillhouse.sync.node.copying.StorySync;
+import org.quillhouse.sync.node.env.JointStart;
 import org.quillhouse.sync.node.memory.LoadedStory;
 import org.quillhouse.sync.node.quorum.Objections;
 import org.quillhouse.sync.node.quorum.ReadQuorum;
@@ -18,4 +19,5 @@ public record FollowedStory(
     UserShareLimits spaceLimits,
     StorySync sync,
     CopyRules copyRules,
-    PeerDownloads downloads) {}
+    PeerDownloads downloads,
+    JointStart jointStart) {}

@@ -290,6 +290,7 @@ public final class Upstreams {
       withoutQuorumSinceMillis = now - silentMillis;
     }
     if (areTwoHomesCatchingUp()) {
+      followed.jointStart().onTwoHomesCatchingUp();
       withoutQuorumSinceMillis = now;
     } else if (now - withoutQuorumSinceMillis >= ELSEWHERE_MILLIS) {
       withoutQuorumSinceMillis = now;

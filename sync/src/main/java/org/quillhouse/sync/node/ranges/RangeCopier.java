@@ -35,8 +35,15 @@ public final class RangeCopier {
   /// For all shards together, from asking until written. More would only wait for the disk.
   private static final int MAX_BYTES_UNDER_WAY = 6 * Protocol.MAX_RANGE_BYTES;
 
-  /// Most of a young cluster's thousand shards fit in this, so many can go together.
-  private static final int FIRST_RANGE_BYTES = 64 << 10;
+  /// A first range has this much room for each story, within the next two bounds. A young cluster
+  /// has hundreds of shards with a few stories each, and those must go together.
+  private static final int BYTES_A_STORY = 2 << 10;
+
+  private static final int LEAST_FIRST_RANGE_BYTES = 8 << 10;
+  private static final int MOST_FIRST_RANGE_BYTES = 64 << 10;
+
+  /// Each further range is so many times larger, up to the protocol's limit.
+  private static final int GROWTH = 8;
 
   /// How long a source that has sent a damaged story is passed over, so that another can send it.
   private static final int SUSPICION_MILLIS = 2_000;
@@ -58,14 +65,17 @@ public final class RangeCopier {
     /// The story after which it goes on, or nothing once it has ended.
     Optional<String> last = Optional.of("");
 
-    int rangeBytes = FIRST_RANGE_BYTES;
+    int rangeBytes;
 
     /// The most that any source had. What a pass had to leave out must not cause another.
     int quietStories;
 
     @Nullable Suspicion suspicion;
 
-    Pass(Shard shard) {
+    Pass(Shard shard, int stories) {
+      rangeBytes =
+          Math.clamp(
+              (long) BYTES_A_STORY * stories, LEAST_FIRST_RANGE_BYTES, MOST_FIRST_RANGE_BYTES);
       this.shard = shard;
       generation = shard.generation();
     }
@@ -106,7 +116,7 @@ public final class RangeCopier {
         done.accept(true);
         return;
       }
-      pass = new Pass(shard);
+      pass = new Pass(shard, quietStories);
       passes.put(shard, pass);
     }
     if (pass.waiters.isEmpty()) {
@@ -200,7 +210,7 @@ public final class RangeCopier {
             context.slackMillis(),
             () -> {
               bytesUnderWay -= pass.rangeBytes;
-              pass.rangeBytes = Protocol.MAX_RANGE_BYTES;
+              pass.rangeBytes = Math.min(GROWTH * pass.rangeBytes, Protocol.MAX_RANGE_BYTES);
               pass.last = last;
               goOn(pass, dismiss(pass, _ -> last.isEmpty(), true));
             });
