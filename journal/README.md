@@ -155,6 +155,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The full-size fault run at c5000d44 lost nothing, and failed](runs/full-size-in-0.3.0.md)
 - [The limits, checked](runs/limits-checked.md)
 - [Checks of the promises](runs/promise-checks.md)
+- [The five seconds after restarts, in 0.3.0](runs/restarts-in-0.3.0.md)
 - [Questions for separate machines](runs/separate-machines.md)
 - [Upgrading a used cluster, and first use](runs/upgrade-and-first-use.md)
 
@@ -447,6 +448,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ### Five seconds
 
+- [A kill waited for the dead homes of the feed's log](bugs/five-seconds/a-filed-kill-waited-for-dead-homes.md)
 - [A flood of reads kept editors from saving in big stories](bugs/five-seconds/a-flood-of-reads-kept-editors-out-of-big-stories.md)
 - [One user's flood of reads got colleagues' reads of big stories 503](bugs/five-seconds/a-flood-of-reads-kept-others-from-reading.md)
 - [A flood of pastes takes over five seconds to save (open)](bugs/five-seconds/a-flood-takes-over-five-seconds.md)
@@ -458,6 +460,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A read was forgotten when its node joined or left the shard](bugs/five-seconds/a-read-was-forgotten-when-its-shard-moved.md)
 - [One reader kept editors from saving in big stories](bugs/five-seconds/a-reader-kept-editors-out-of-big-stories.md)
 - [Refilling big stories overflowed a small heap](bugs/five-seconds/a-refill-overflowed-a-small-heap.md)
+- [A returning laptop got one message into each slow turn](bugs/five-seconds/a-returning-laptop-got-one-message-a-turn.md)
 - [A script that timed out on a loaded machine gave no reason](bugs/five-seconds/a-script-gave-no-reason-on-a-loaded-machine.md)
 - [A silent standby was kept for up to seven seconds](bugs/five-seconds/a-silent-standby-was-kept-for-seven-seconds.md)
 - [An idle robot used up its own rate limit](bugs/five-seconds/an-idle-robot-used-up-its-rate-limit.md)
@@ -470,6 +473,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Hundreds of large pastes, sent at once, upload at a fraction of the user's rate (open)](bugs/five-seconds/hundreds-of-large-pastes-crawl.md)
 - [Refilling a disk took over five seconds for a few hundred stories](bugs/five-seconds/refilling-a-disk-takes-over-five-seconds.md)
 - [A large upload used up its own rate limit, and might never be saved](bugs/five-seconds/repeated-offers-used-up-the-rate.md)
+- [An empty disk fetched its small shards only 36 at a time](bugs/five-seconds/small-shards-were-refilled-a-few-at-a-time.md)
+- [After a start, the first request with a query held up the others](bugs/five-seconds/the-first-query-held-up-every-request.md)
 - [A program that started without DNS needed 10 s to connect after a heal](bugs/five-seconds/the-library-remembered-a-failed-name.md)
 - [Users were told "the desk is busy" with no fault](bugs/five-seconds/users-were-told-the-desk-is-busy-with-no-fault.md)
 

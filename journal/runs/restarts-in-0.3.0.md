@@ -1,0 +1,42 @@
+# The five seconds after restarts, in 0.3.0
+
+These are rounds of the independent check with `MACHINES=1` and seed 8104: six nodes and 30 laptops on eight cores, with all work but typing at a quarter of its pace.
+An independent tester had seen that load miss. The nodes also logged their meters every 0.4 s. The cores were 97 to 99% busy, and other work filled the rest of the machine.
+*Stolen* is the share of time that the hypervisor took. It varied a lot, so only rounds with about the same share compare.
+
+## `blackout-one-empty`
+
+Each figure is one round. Run A began with 1,750 stories, and the others with 560. In B the blackouts followed each other, and in C and D a calm round came between.
+Builds and options took turns within a run. We ended B, C and D by hand.
+
+| Run | The nodes | All saved and read, s | Copies matched, s | Stolen, % |
+| --- | --- | --- | --- | --- |
+| A | c5000d44, with a profiler | 12.7, 11.7 | 11.4, 9.7 | 23, 16 |
+| B | The same | 9.7 | 6.6 | 8 |
+| B | c5000d44 | 7.0, 9.0 | 9.1, 7.1 | 2, 11 |
+| B | With `-XX:-AOTReplayTraining` | 11.7, 9.7 | 6.2, 10.3 | 6, 5 |
+| B | With that, and ten times the optimising compiler's thresholds | 10.6, 10.4 | 5.4, 10.9 | 4, 11 |
+| B | With no optimising compiler | 8.3, 5.6 | 4.1, 5.8 | 3, 12 |
+| C | c5000d44 | 7.5, 7.1 | 9.3, 8.2 | 14, 1 |
+| C | The first changes | 4.9, 8.9, 3.7 | 6.4, 7.1, 7.7 | 2, 2, 1 |
+| C | Those, and laptops are kept even on the empty node | 10.6, 5.6, 6.3 | 5.5, 8.6, 6.0 | 3, 13, 2 |
+| D | The second changes too | 4.1, 5.1 | 0.8, 1.7 | 1, 1 |
+| D | **Those, and a starting node says that it is busy** | 4.0, 4.1 | 2.6, 1.4 | 1, 0 |
+
+The first changes are those of [answering while catching up](../decisions/answering-while-catching-up.md), an earlier [reading of the API's description](../bugs/five-seconds/the-first-query-held-up-every-request.md),
+and scripts' and editors' requests in the build's rehearsal. The second are [smaller first ranges](../bugs/five-seconds/small-shards-were-refilled-a-few-at-a-time.md),
+[more messages in a turn](../bugs/five-seconds/a-returning-laptop-got-one-message-a-turn.md), and a search index that starts 3 s later after a blackout. Within each group the changes were not timed apart.
+
+**The wrong guess** was that the compilers were the cause, since they took nearly half of the nodes' time. With no optimising compiler the round still missed. Two queues were each admitting too little for each slow turn.
+
+## Other rounds
+
+| Run | Round | Time, s | Stolen, % |
+| --- | --- | --- | --- |
+| A | `rolling-reboot`: copies matched | 10.4, 14.6 | 20, 19 |
+| D | The same | 2.8, 4.7 | 1, 1 |
+| A | `power+blackout`: copies matched | 5.2 | 16 |
+| A | `power+urgent-kills`: the slowest of eight kills | 1.1 | 27 |
+| D | The same | 0.7 | 1 |
+
+Run A also broke promise 19 eight times: words were in `tooLate` though the judge knew of no stop that came too late. We did not trace that.
