@@ -16,6 +16,11 @@ import type { ReviewAnnotations } from "./review-annotations";
 import { ShiftedLines } from "./shifted-lines";
 import { had, StepSet, stepOf } from "./steps";
 
+/** New steps, and the last burst that they have to look at. */
+interface Look extends IdRange {
+  readonly lastBurst: number;
+}
+
 interface Round {
   readonly version: Version;
   readonly isFirst: boolean;
@@ -72,6 +77,7 @@ export class ClashSearch {
       asked: new Map(),
     };
     const noted = new StepSet();
+    let putOff: Look | undefined;
     for (const span of this.#spansUpTo(version)) {
       this.#lastBurst = Math.max(this.#lastBurst, span.last.burst);
       const isInTurn = this.#followsAll(span.last);
@@ -81,10 +87,15 @@ export class ClashSearch {
         this.#annotations.isRemade(span) ||
         this.#annotations.isBaseless(span)
       ) {
-        const [{ author, from, to }, lastBurst] = [span, this.#lastBurst];
-        yield* this.#turns.take(author.user, () =>
-          this.#lookAround({ author, from, to }, lastBurst, round),
-        );
+        const { author, from, to } = span;
+        const look = { author, from, to, lastBurst: this.#lastBurst };
+        // A flood waits as one job, since one for each of its letters would fill the memory.
+        if (putOff?.author === author && putOff.to === from) {
+          Object.assign(putOff, { ...look, from: putOff.from });
+        } else {
+          putOff = this.#turns.mustWait(author.user) ? look : undefined;
+          yield* this.#turns.take(author.user, () => this.#lookAround(look, round));
+        }
       }
       const transaction = this.#replica.history.transactionOf(span.author, span.from);
       if (transaction && !noted.has(transaction)) {
@@ -99,8 +110,8 @@ export class ClashSearch {
     yield* this.#turns.endRound();
   }
 
-  *#lookAround(steps: IdRange, lastBurst: number, round: Round): Work {
-    for (const run of this.#runsIn(steps, round.looked, lastBurst)) {
+  *#lookAround(look: Look, round: Round): Work {
+    for (const run of this.#runsIn(look, round.looked, look.lastBurst)) {
       const neighbours = neighboursOf(run);
       for (const range of neighbours.own) round.looked.add(range);
       yield;

@@ -22,9 +22,13 @@ export class FairTurns {
     return this.#waiting.size === 0;
   }
 
+  mustWait(user: string): boolean {
+    return this.#waiting.has(user);
+  }
+
   /** Does as much of a job as the user's share allows. */
   *take(user: string, job: () => Work): Work {
-    if (this.#waiting.has(user)) return this.#putOff(user, job);
+    if (this.mustWait(user)) return this.#putOff(user, job);
     const work = job();
     while (!work.next().done) {
       yield;
