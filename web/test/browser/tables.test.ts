@@ -59,6 +59,18 @@ test("two cells are refused in place of one, and one in place of two leaves an e
   await ana.page.getByText("Select as many whole cells first.").waitFor();
 });
 
+test("cells that were cut can be pasted back into their empty places", async () => {
+  const ana = await withTable();
+  await ana.select("2023");
+  await ana.press("Shift+ArrowRight", 4);
+  await ana.press("ControlOrMeta+x");
+  await hasRows("||130\n2024|210|230");
+
+  await ana.press("ControlOrMeta+v");
+
+  await hasRows(ROWS);
+});
+
 test("a spreadsheet's cell leaves a line of plain tabs whole", async () => {
   const ana = await arrive("ana");
   await ana.paste(ROWS.replaceAll("|", "\t"));

@@ -56,8 +56,8 @@ export function tableInput(story: Story, onRefused: (reason: string) => void): E
   const keepCells = (transaction: Transaction): TransactionSpec | TransactionSpec[] => {
     const { doc, selection } = transaction.startState;
     const userEvent = transaction.annotation(Transaction.userEvent);
-    // Keep and the restores bring back a wording that the user has been shown.
-    const isExact = transaction.annotation(alreadyChosen) && !transaction.isUserEvent("delete");
+    // Keep, the restores and a sign-off's clean-up make just the change that the user has been shown.
+    const isExact = transaction.annotation(alreadyChosen) && !transaction.isUserEvent("delete.cut");
     if (!transaction.docChanged || !userEvent || isExact) return transaction;
     const kept = keepingCells(doc, story.formatting, editsOf(story, transaction), selection.main);
     if (!kept) return transaction;

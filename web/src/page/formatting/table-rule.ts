@@ -97,6 +97,9 @@ function fittedEdit(doc: Text, styles: ParagraphStyles, edit: Edit): Edit[] | st
     if (needsBreak) spared.unshift({ from: endOf(doc.line(last.number - 1)), to: last.from });
   } else if (tail !== "") {
     const brought = words.split("\t").length - 1;
+    const [lacking, emptyCells] = [brought - spared.length, /^\t*(?=\t|$)/.exec(tail)?.[0] ?? ""];
+    if (!hasLines && lacking > 0 && lacking <= emptyCells.length)
+      return fittedEdit(doc, styles, { ...edit, to: to + lacking });
     const joinsTail = isCells && !words.endsWith("\t") && !tail.startsWith("\t");
     if (hasLines || brought + Number(joinsTail) > spared.length) {
       if (to > last.from) return refusal;
