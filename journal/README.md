@@ -412,6 +412,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [With Suggest on, some actions changed the story and others went wrong](bugs/editor/suggest-let-some-actions-through.md)
 - [Suggested keys hid later mentions](bugs/editor/suggested-keys-hid-later-mentions.md)
 - [Suggested keys joined two cells](bugs/editor/suggested-keys-joined-two-cells.md)
+- [Suggested keys use up a writer's share (open)](bugs/editor/suggested-keys-use-up-a-share.md)
 - [Suggestions lost their formatting](bugs/editor/suggestions-lost-their-formatting.md)
 - [The npm client took any headline](bugs/editor/the-npm-client-took-any-headline.md)
 - [The rest of a suggestion waited for its writer](bugs/editor/the-rest-of-a-suggestion-waited-for-its-writer.md)

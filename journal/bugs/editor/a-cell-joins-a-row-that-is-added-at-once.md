@@ -14,4 +14,10 @@
 - Each row could end with a deleted character, with cells typed before it and rows after it. Both writers must have it beforehand, so it would not help in a table
   that a script or an earlier release made.
 
+- Each could choose another parent for their first character. But where the 0 and the line break were typed in one run, a colleague's only way into that gap is as the break's left child.
+- Ben's page could move his cell back after the merge. That deletes and types words by itself, and two of his tabs would each do it.
+
+**No order can fix all of it.** Let Ana type 130, Enter and West in one run, and let Ben, who has seen the 0 but not her line break, add his cell. Promise 10 forbids anything of his
+between those two characters, so his cell must follow West. Only the card can tell them.
+
 **Test.** `chosen-places.test.ts`, "a cell that is added offline", which is expected to fail.

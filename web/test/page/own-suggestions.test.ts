@@ -6,6 +6,7 @@ import { type Thread, Threads } from "../../src/page/comments/threads";
 import { OwnSuggestions } from "../../src/page/suggestions/own-suggestions";
 import { changeOf } from "../../src/page/suggestions/suggested-change";
 import { Author, Replica } from "../../src/text";
+import { knownBug } from "../known-bug";
 
 const DRAFT = "He is guilty police say";
 
@@ -50,6 +51,7 @@ function desk() {
     own.write(old, old.edited({ from, to }, text, {}, {}).proposal, body(), caret, 0, false);
   };
   return {
+    replica,
     own,
     edit,
     open,
@@ -146,4 +148,17 @@ test("accepting every suggestion gives what the same edits give directly, even i
     expect(body().toString()).toBe(wanted);
   });
   fc.assert(property, { numRuns: 1000 });
+});
+
+/** The bytes of annotations that typing one suggestion stores for each key, in a story with sixteen writers. */
+function bytesForEachKey(keys: number): number {
+  const { replica, edit } = desk();
+  for (let writer = 1; writer < 16; writer++)
+    replica.insert(Author.of(`reporter${writer}`, "0".repeat(16)), replica.length, ".", 0);
+  for (let key = 0; key < keys; key++) edit(6 + key, 6 + key, "x");
+  return replica.history.annotations.reduce((sum, { body }) => sum + body.length, 0) / keys;
+}
+
+knownBug("a key of a long suggestion stores little more than one of a short", /each key/, () => {
+  expect(bytesForEachKey(2_000), "bytes for each key").toBeLessThan(1.5 * bytesForEachKey(20));
 });
