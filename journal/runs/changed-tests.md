@@ -1164,3 +1164,4 @@ So the judge takes words in `tooLate` if the next sign-off is dated under their 
 It now also demands the first kind there, which it never did.
 
 `ArchivingOracleTest.aCommandThatWasPaused…` now also demands that the story is archived.
+- The fixture no longer turns off fetching ahead. So "a copy gets its date only once it is stored" watches the date of its own story, where it took the first of any.

@@ -24,7 +24,6 @@ test("a reporter's own stories, and one that they keep, can be read offline thou
     });
   await expect.poll(async () => (await (await listed()).json()).stories).toHaveLength(1);
   const machine = await Machine.start();
-  machine.fetchesAhead = true;
   const desk = await machine.visit(`${url}/#token=${token}`);
   await desk.page.getByRole("searchbox").fill(word);
   const keep = (name: string) => desk.page.locator(`.keep[data-story="${name}-${story}"]`);

@@ -152,7 +152,8 @@ test("a copy gets its date only once it is stored", async () => {
       return add.call(this, value, key);
     };
     Storage.prototype.setItem = function (name, value) {
-      if (value.includes("checkedMillis")) document.body.dataset.wasStored ??= String(isStored);
+      if (new RegExp(`${id}[^}]*checkedMillis`).test(value))
+        document.body.dataset.wasStored ??= String(isStored);
       setItem.call(this, name, value);
     };
   }, story);

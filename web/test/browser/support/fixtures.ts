@@ -39,8 +39,6 @@ export function newProfile(): string {
 
 /** Somebody's computer: a browser with its own storage, and its own proxy to the cluster. */
 export class Machine {
-  fetchesAhead = false;
-
   private constructor(
     readonly context: BrowserContext,
     readonly proxy: SocksProxy,
@@ -78,11 +76,6 @@ export class Machine {
 
   async visit(url: string): Promise<Tab> {
     const tab = new Tab(await this.context.newPage());
-    // Tests share their users, so a machine would otherwise fetch every other test's stories.
-    if (!this.fetchesAhead)
-      await tab.page.addInitScript(
-        'try { localStorage["quillhouse.fetch-own-stories"] = "no" } catch {}',
-      );
     await tab.page.goto(url);
     return tab;
   }
