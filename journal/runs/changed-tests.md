@@ -1165,3 +1165,6 @@ It now also demands the first kind there, which it never did.
 
 `ArchivingOracleTest.aCommandThatWasPaused…` now also demands that the story is archived.
 - The fixture no longer turns off fetching ahead. So "a copy gets its date only once it is stored" watches the date of its own story, where it took the first of any.
+- The fixture no longer turns off fetching ahead. So "a copy gets its date only once it is stored" and its twin in `keep-offline.test.ts` watch the date of their own story, where they took the first of any.
+- `paste.test.ts` pasted several lines at a row's end, and expected the first to join its last cell. It now demands that they start a line of their own.
+- `sign-out.test.ts` filled only the main database, so a spare write saved the edits that were to be only in memory. Its full storage now refuses both.

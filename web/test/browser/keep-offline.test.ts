@@ -92,7 +92,7 @@ test("a copy is stored before the list says that there is one", async () => {
     };
     const { setItem } = Storage.prototype;
     Storage.prototype.setItem = function (name, value) {
-      if (value.includes("checkedMillis")) events.push("dated");
+      if (new RegExp(`${id}[^}]*checkedMillis`).test(value)) events.push("dated");
       setItem.call(this, name, value);
     };
     return events;

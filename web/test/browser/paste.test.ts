@@ -142,7 +142,7 @@ test("a paste keeps the lines and columns of what was copied, and has no stray c
     [
       `<header>12</header>5<hr>6<pre>7<br>8\n9</pre><b>1</b>0 ${link}`,
       "",
-      "12\n5\n6\n7\n8\n9\n10 police",
+      "\n12\n5\n6\n7\n8\n9\n10 police",
     ],
   ]);
 });

@@ -175,7 +175,7 @@ async function signOutWithEditsOnlyInMemory() {
   await ana.page.evaluate(() => {
     const { transaction } = IDBDatabase.prototype;
     IDBDatabase.prototype.transaction = function (this: IDBDatabase, stores, mode, options) {
-      if (this.name === "quillhouse/ana" && mode === "readwrite" && !("isMended" in window))
+      if (this.name.endsWith("/ana") && mode === "readwrite" && !("isMended" in window))
         throw new DOMException("", "QuotaExceededError");
       return transaction.call(this, stores, mode, options);
     };
