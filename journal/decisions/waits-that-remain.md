@@ -2,22 +2,27 @@
 
 Two of the stalls that remain are forced, and we give the proofs. The others have cures that we did not build, so they stay open bugs.
 
-A, B and C are a shard's homes, each in the rack of its letter. The proofs are by reasoning, and have had no second reader.
+A, B and C are a shard's homes, each in the rack of its letter. The proofs are by reasoning, and an independent tester has read them. Each covers only the case that it names.
 
 ## Forced
 
-**A reboot while another home is down, with no witnesses.** In one run, A and C save an edit while they reach only their witnesses. C and the witnesses die, and A goes back to a snapshot.
+**A reboot while another home is down, with no witnesses.** In one run, A and C save an edit while they reach only their witnesses. C and the witnesses of both die, and A goes back to a snapshot.
 In the other there is no edit, the same nodes die, and A reboots. A, B and every node that they reach have the same disks in both. An answer would be old in the first, so there is none in the second.
+It is the same with a whole rack down: let A and C save while rack B is cut off, so that only rack C notes A's pledge, and let rack C die.
 
 **A rack that is cut off just after a witness died, with two nodes a rack.** Rack B is cut off, and C's neighbour is dead. So A and C reach only A's neighbour.
 Suppose that they save an edit. C dies, rack A goes back to its snapshots, and all other nodes start again. Every living disk is as after a power cut that came before the edit, and cost C.
 That must be answered with no operator, and the answer lacks the edit. So one of three must go: saving here, answering after such a power cut, or surviving a rack's snapshots while a node is down. The second is a far likelier fault, and the third loses an edit.
+No promise names a rack's snapshots, but [the limits](../../docs/limits.md#disks-and-machines) call for care only with snapshots in two racks.
 
 ## Not forced
 
 | Wait | The cure | Why it is not built |
 | --- | --- | --- |
 | The same cut with three or more nodes a rack | Let any of four witnesses note a write. | All four must then answer to clear a node, so far more power cuts would stop shards. Today's window is the 1.5 s in which a dead witness is replaced. |
+| A reboot while one home and one witness are dead, with three or more nodes a rack | Have more nodes note each write, so that fewer clear it. | It is the same trade the other way: more faults would stop saving. |
+| Two witnesses that died together are not replaced | Have enough other nodes witness the new list, and ask as many before clearing. | It is a second way to be cleared, which the model lacks. |
+| A suspended machine is not cleared, though its witnesses answer | Have them check its trail of writes, as after a reboot. | A running node keeps no trail in memory. We did not try it. |
 | A clone, or a write that crossed its cancellation, while a home is down | [Ballots in two rounds](../bugs/replication/clone-waits-for-the-third-home.md). The write's ledger is not enough: the dead home may have pledged the plan, and homes follow a pledge whatever a ledger says. | It changes every rule for a home that is copying, and a mistake saves words twice. |
 | A lost disk after a newcomer was given up | [Placements that name every former home](../bugs/replication/a-disk-lost-during-a-move.md) | The model has no fifth node to check it with. |
 | A blackout while a node rejoins with an old copy | Count cleared homes as its sources. | The model has no such node that reboots. [It is now rarer](../bugs/disks/a-returning-node-rejoined-too-soon.md). |

@@ -9,6 +9,7 @@ import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.edit.Anchor;
 import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
@@ -149,7 +150,7 @@ public final class Replica {
       parent = new Id(author, ownLeft);
     } else {
       checkRange(at, at);
-      TextOrder.Anchor anchor = order.anchorAt(author, Section.BODY, at);
+      Anchor anchor = order.anchorAt(author, Section.BODY, at);
       parent = anchor.parent();
       side = anchor.side();
     }
@@ -170,7 +171,7 @@ public final class Replica {
       return insert(author, at, text, epochSeconds);
     }
     checkRange(section, at, at);
-    TextOrder.Anchor anchor = order.anchorAt(author, section, at);
+    Anchor anchor = order.anchorAt(author, section, at);
     Section root = anchor.parent() == null ? section : null;
     var bare =
         new Edit.Insert(
@@ -292,7 +293,7 @@ public final class Replica {
   }
 
   /// Where a character that `author` typed at position `at` would hang (R1).
-  public TextOrder.Anchor anchorAt(Author author, Section section, int at) {
+  public Anchor anchorAt(Author author, Section section, int at) {
     checkRange(section, at, at);
     return order.anchorAt(author, section, at);
   }

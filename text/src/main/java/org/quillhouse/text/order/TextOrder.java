@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.text.edit.Anchor;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
@@ -42,9 +43,6 @@ public final class TextOrder {
   /// A [TreeRanking] of everything is quicker once this many spans wait, if they are a quarter of
   /// all.
   private static final int LONG_BACKLOG = 64;
-
-  /// Where R1 hangs a new character.
-  public record Anchor(@Nullable Id parent, Side side) {}
 
   private final History history;
   private final AuthorLogs logs;

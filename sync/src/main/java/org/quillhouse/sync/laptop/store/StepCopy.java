@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.edit.Anchor;
 import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
@@ -24,7 +25,6 @@ import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.edit.Side;
 import org.quillhouse.text.format.Mark;
 import org.quillhouse.text.history.History;
-import org.quillhouse.text.order.TextOrder;
 
 /// Copies a laptop's withdrawn steps one for one, under an author that follows from the first of
 /// them (R8). A backup of the laptop that has some of those steps makes the same copies, so they
@@ -93,7 +93,7 @@ final class StepCopy {
     CausalStamp stamp = stampFor(original);
     return switch (original) {
       case Edit.Insert insert -> {
-        TextOrder.Anchor anchor = anchorIn(after, insert);
+        Anchor anchor = anchorIn(after, insert);
         Id parent = insert.parent();
         Section section = parent == null ? insert.root() : before.sectionOf(parent);
         Section root = anchor.parent() == null ? section : null;
@@ -114,13 +114,13 @@ final class StepCopy {
 
   /// Only its own author's right child comes straight after a character (R2), so a copy whose
   /// parent stays with the old author is placed afresh.
-  private TextOrder.Anchor anchorIn(Replica after, Edit.Insert insert) {
+  private Anchor anchorIn(Replica after, Edit.Insert insert) {
     Id parent = insert.parent();
     if (parent == null
         || isWithdrawn(parent)
         || insert.side() == Side.LEFT
         || !parent.author().equals(insert.author())) {
-      return new TextOrder.Anchor(parent == null ? null : follow(parent), insert.side());
+      return new Anchor(parent == null ? null : follow(parent), insert.side());
     }
     Section section = after.sectionOf(parent);
     return after.anchorAt(author, section, after.positionAfter(section, parent));
