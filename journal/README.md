@@ -166,6 +166,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ### Access
 
+- [A demoted reader returned his grant](bugs/access/a-demoted-reader-returned-his-grant.md)
 - [A story's list stopped a kill that named its item by `uri`](bugs/access/a-list-stopped-a-kill-by-uri.md)
 - [A lone node showed a revoked admin its copies](bugs/access/a-lone-node-showed-a-revoked-admin-its-copies.md)
 - [After a restore without keys, a lost list's reader could write](bugs/access/a-lost-lists-reader-could-write.md)
@@ -181,6 +182,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A removal that was repeated after a restore stored nothing](bugs/access/a-repeated-removal-stored-nothing.md)
 - [A reporter blocked a kill](bugs/access/a-reporter-blocked-a-kill.md)
 - [A restore made a writer the manager](bugs/access/a-restore-made-a-writer-the-manager.md)
+- [After a second restore, an outsider opened a story](bugs/access/a-second-restore-let-an-outsider-in.md)
+- [Without receipt keys, a late laptop undoes an admin's list (partly open)](bugs/access/a-stand-in-undoes-an-admins-list.md)
 - [An orderly stop lost the audit's latest reads](bugs/access/a-stop-lost-the-latest-reads.md)
 - [An expired token still heard edits](bugs/access/an-expired-token-still-heard-edits.md)
 - [An old list came back](bugs/access/an-old-list-came-back.md)
@@ -658,6 +661,8 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [After a restore, an item was "held" while customers used it](bugs/wire-scripts-and-backups/a-live-item-was-called-held.md)
 - [A long headline was cut when it was read](bugs/wire-scripts-and-backups/a-long-headline-was-cut-when-read.md)
 - [An item that was released after the backup could not be killed](bugs/wire-scripts-and-backups/a-lost-item-could-not-be-killed.md)
+- [A push customer whose record was lost misses a kill (open)](bugs/wire-scripts-and-backups/a-lost-push-customer-misses-a-kill.md)
+- [A customer whose record was lost misses a correction (open)](bugs/wire-scripts-and-backups/a-lost-record-drops-a-correction.md)
 - [A formatted table whose rows keep moving gains marks, until its PUTs get 413](bugs/wire-scripts-and-backups/a-moving-table-gains-marks.md)
 - [A script's new line became a bullet](bugs/wire-scripts-and-backups/a-new-line-became-a-bullet.md)
 - [A PUT put a note in the wrong row, though rows had names](bugs/wire-scripts-and-backups/a-note-in-the-wrong-named-row.md)
@@ -686,6 +691,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [One poll at a node with a slow clock made the feed miss an item for good](bugs/wire-scripts-and-backups/a-slow-clock-lost-a-delayed-item.md)
 - [A slow handshake made an old PUT look new](bugs/wire-scripts-and-backups/a-slow-handshake-made-an-old-put-new.md)
 - [A node that was only slow refused honest edits](bugs/wire-scripts-and-backups/a-slow-node-refused-honest-edits.md)
+- [`cluster recover` from a stale disk gave a customer every item](bugs/wire-scripts-and-backups/a-stale-disk-gave-unbought-words.md)
 - [A story that was archived twice lost its wire items](bugs/wire-scripts-and-backups/a-successor-lost-its-wire-items.md)
 - [A successor of a story with a lost list admitted nobody](bugs/wire-scripts-and-backups/a-successor-of-stand-ins-admitted-nobody.md)
 - [A tab in a slug made NewsML-G2 invalid](bugs/wire-scripts-and-backups/a-tab-made-newsml-invalid.md)
@@ -738,6 +744,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A PUT that was held up before its node replaces a later text (partly open)](bugs/wire-scripts-and-backups/late-put-still-replaces.md)
 - [Customers whose records were lost got every item](bugs/wire-scripts-and-backups/lost-customers-got-everything.md)
 - [A lost purchase or mark hid kills](bugs/wire-scripts-and-backups/lost-purchases-hid-kills.md)
+- [Once customers' records were lost, no words were pushed](bugs/wire-scripts-and-backups/lost-records-stopped-all-pushes.md)
 - [After a loss, a kill had a lower version than the words that it killed](bugs/wire-scripts-and-backups/lost-revisions-were-used-again.md)
 - [A customer's made-up cursors slowed every key](bugs/wire-scripts-and-backups/made-up-cursors-slowed-every-key.md)
 - [Many heavy sign-offs of one story stopped the whole feed](bugs/wire-scripts-and-backups/many-sign-offs-stopped-the-feed.md)

@@ -1168,3 +1168,5 @@ It now also demands the first kind there, which it never did.
 - The fixture no longer turns off fetching ahead. So "a copy gets its date only once it is stored" and its twin in `keep-offline.test.ts` watch the date of their own story, where they took the first of any.
 - `paste.test.ts` pasted several lines at a row's end, and expected the first to join its last cell. It now demands that they start a line of their own.
 - `sign-out.test.ts` filled only the main database, so a spare write saved the edits that were to be only in memory. Its full storage now refuses both.
+
+`RestoredRestrictionTest.anOutsiderCannotReturn…` now waits for the outsider's words to be back, and not for his denial. His laptop then erases its copy, so opening that could fail.

@@ -14,8 +14,6 @@ import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.EmbargoTime;
 import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.Shards;
-import org.quillhouse.sync.node.access.AccessLevel;
-import org.quillhouse.sync.node.access.AccessList;
 import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.text.Replica;
@@ -149,7 +147,12 @@ record SuccessorText(
     if (!access.isEmpty()) {
       edits.add(
           new AccessRecord(
-                  author.nonce(), author.user(), 1000 * epochSeconds, List.of(), 0, lists())
+                  author.nonce(),
+                  author.user(),
+                  1000 * epochSeconds,
+                  List.of(),
+                  0,
+                  AccessRecord.listsOf(access))
               .asCopy(author.user()));
       draft.apply(edits.getLast());
     }
@@ -176,23 +179,5 @@ record SuccessorText(
     var formatter = new Formatter(draft, author, epochSeconds);
     spans.forEach(span -> edits.add(formatter.mark(Restyle.giving(span))));
     return edits;
-  }
-
-  /// The stand-ins for one lost record count as one list, which has all their users.
-  private List<AccessList> lists() {
-    var lists = new ArrayList<AccessList>();
-    var standIns = new TreeMap<Long, Map<String, AccessLevel>>();
-    for (AccessRecord record : access) {
-      record.bindingLists().stream()
-          .filter(it -> record.standsFor() == 0 || !lists.contains(it))
-          .forEach(lists::add);
-      if (record.standsFor() != 0) {
-        standIns
-            .computeIfAbsent(record.standsFor(), _ -> new TreeMap<>())
-            .putAll(record.lists().getFirst().users());
-      }
-    }
-    standIns.values().forEach(users -> lists.add(new AccessList(users, Map.of())));
-    return lists;
   }
 }

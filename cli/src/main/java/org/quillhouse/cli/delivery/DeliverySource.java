@@ -26,6 +26,7 @@ import org.quillhouse.node.delivery.PushPermit;
 import org.quillhouse.node.delivery.TurnQueue;
 import org.quillhouse.node.http.HttpAnswer;
 import org.quillhouse.node.signoff.FeedRoutes;
+import org.quillhouse.node.signoff.customer.CustomerRecords;
 import org.quillhouse.node.signoff.customer.FeedPlace;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Member;
@@ -218,8 +219,8 @@ final class DeliverySource {
     // As a customer, since an admin would be given killed words.
     String token =
         path.startsWith("/api/stories/")
-            ? tokens.issue("(deliver)", UserRole.WIRE, Duration.ofMinutes(10))
-            : tokens.issueFor(url, "(deliver)");
+            ? tokens.issue(CustomerRecords.DELIVERER, UserRole.WIRE, Duration.ofMinutes(10))
+            : tokens.issueFor(url, CustomerRecords.DELIVERER);
     var request =
         HttpRequest.newBuilder(url).timeout(timeout).header("Authorization", "Bearer " + token);
     if (body != null) {

@@ -233,7 +233,7 @@ public final class AccessRoutes implements Feature {
 
   /// Lists that were set unaware of each other are shown by what they have in common.
   private static AccessList shownList(ApiRequest request, StoryAccess access) {
-    List<AccessList> all = access.standing().stream().flatMap(it -> it.lists().stream()).toList();
+    List<AccessList> all = AccessRecord.listsOf(access.standing());
     boolean isOwner = access.ownerTag().equals(Optional.of(PrivateIds.ownerTagOf(request.user())));
     return new AccessList(
         isOwner ? Map.of(request.user(), AccessLevel.MANAGE) : common(all, AccessList::users),

@@ -216,6 +216,31 @@ class EntitlementTest {
         .isTrue();
   }
 
+  @Test
+  void aDelivererFetchesWordsThoughRecordsWereLost() {
+    SignOffSummary first = sign(wire.release("crush"), "world");
+    var records = new CustomerRecords(new TreeMap<>(), true, wire.now, true);
+    var words = Entitlement.to(first.id(), wire.signOffsOf("crush"));
+
+    assertThat(records.shareOf("(deliver)", words)).isEqualTo(Readership.Share.GIVEN);
+    assertThat(records.shareOf("times", words)).isEqualTo(Readership.Share.DELAYED);
+  }
+
+  @Test
+  @KnownBug("its share of the correction")
+  void aCustomerThatHadAnItemByALostRecordGetsItsCorrection() {
+    SignOffSummary first = sign(wire.release("crush"), "world");
+    wire.now = wire.now.plusSeconds(60);
+    var records =
+        new CustomerRecords(
+            new TreeMap<>(Map.of("times", buying(desk("sport")))), true, wire.now, true);
+    String correction = sign(wire.next(SignOffKind.CORRECTION, first), "world").id();
+
+    assertThat(records.shareOf("times", Entitlement.to(correction, wire.signOffsOf("crush"))))
+        .as("its share of the correction")
+        .isEqualTo(Readership.Share.GIVEN);
+  }
+
   private static Readership readerOf(String desk, boolean isConfirmed) {
     return readerOf(buying(desk(desk)), isConfirmed, Instant.MIN);
   }

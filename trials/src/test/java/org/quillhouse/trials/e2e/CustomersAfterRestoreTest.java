@@ -11,8 +11,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.cli.common.CustomerNotes;
+import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.disk.FileTrees;
 import org.quillhouse.node.signoff.customer.Customer;
+import org.quillhouse.node.signoff.customer.Customers;
+import org.quillhouse.sync.Placement;
 import org.quillhouse.trials.cluster.LocalCluster;
 
 /// What was set and sent after the backup from which a cluster is restored.
@@ -90,6 +93,38 @@ final class CustomersAfterRestoreTest {
       second.nodes().forEach(second::start);
       second.awaitReady();
       assertThat(ApiUser.command(second, "customer", "list")).contains("times", "herald");
+    }
+  }
+
+  @Test
+  void aCustomerWhoseRecordARebuildHasLostGetsNoWords() {
+    try (var cluster = LocalCluster.brief(4).initOptions("--shards", "16").start()) {
+      var eve = new ApiUser(cluster, cluster.node("n3"), cluster.token("eve", "editor"));
+      NodeConfig config = NodeConfig.read(cluster.node("n3").config());
+      var homes =
+          Placement.first(config.shards(), config.founders())
+              .get(config.shards().of(Customers.STORED_AS))
+              .names()
+              .stream()
+              .map(cluster::node)
+              .toList();
+      cluster.kill(homes.getFirst());
+      ApiUser.command(cluster, "customer", "set", "post", "--desk", "arts");
+      cluster.start(homes.getFirst());
+      cluster.awaitReady();
+      cluster.kill(homes.getLast());
+      ApiUser.command(cluster, "customer", "set", "times", "--desk", "sport");
+      cluster.kill(homes.subList(0, 2));
+      homes.subList(0, 2).forEach(cluster::wipe);
+      homes.forEach(cluster::start);
+      homes.forEach(cluster::awaitReady);
+      ApiUser.command(cluster, "cluster", "recover");
+
+      eve.json("PUT", "/stories/toll/text", "Forty dead.");
+      eve.sign("toll", "release", null);
+
+      var times = new ApiUser(cluster, cluster.node("n3"), cluster.token("times", "wire"));
+      assertThat(times.json("/wire").get("items")).isEmpty();
     }
   }
 

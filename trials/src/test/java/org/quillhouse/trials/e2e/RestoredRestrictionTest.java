@@ -142,9 +142,10 @@ class RestoredRestrictionTest {
       restored.nodes().forEach(restored::start);
       restored.awaitReady();
       try (var desk = new SignOffFixture(restored, dir)) {
-        Story story = desk.laptopOf("ben", "reporter").open("source").join();
-        Eventually.eventually(
-            () -> assertThat(story.isLive() || story.whyClosed().isPresent()).isTrue());
+        desk.laptopOf("ben", "reporter");
+        Eventually.eventually(() ->
+            assertThat(editor(restored, "ana").send("GET", "/stories/source/text", "").body())
+                .isEqualTo("Who? A source says so."));
 
         assertThat(editor(restored, "otto").status("/stories/source/text")).isEqualTo(404);
       }

@@ -238,6 +238,58 @@ class RemovedUserTest {
   }
 
   @Test
+  void aReaderDoesNotReturnHisLostGrantOnceTheStoryHasChanged() {
+    laptopThatWrote("ana", "Sources say").machine.offline();
+    share(Map.of("ana", AccessLevel.MANAGE, "ben", AccessLevel.READ));
+
+    restoreAndReturnByBen(Map.of("ben", AccessLevel.MANAGE, "otto", AccessLevel.READ));
+
+    assertThat(Stream.of("ben", "otto").map(this::savedLevelOf))
+        .containsExactly(AccessLevel.READ, AccessLevel.NONE);
+  }
+
+  @Test
+  void norDoesAnOutsiderOpenItAfterASecondRestore() {
+    laptopThatWrote("ana", "Sources say").machine.offline();
+    share(Map.of("ana", AccessLevel.MANAGE));
+    restoreAndReturnByBen(Map.of("ana", AccessLevel.MANAGE, "ben", AccessLevel.READ));
+
+    restoreAndReturnByBen(Map.of());
+
+    assertThat(savedLevelOf("otto")).isEqualTo(AccessLevel.NONE);
+  }
+
+  /// Only his laptop has the lost list, and Ana writes before it is back.
+  private void restoreAndReturnByBen(Map<String, AccessLevel> lost) {
+    List<byte[]> backup = cluster.savedBatches(STORY);
+    share(lost);
+    Laptop ben = laptopThatWrote("ben", "");
+    restore(backup, true, ben);
+    laptopThatWrote("ana", "§").machine.offline();
+    connect(ben);
+    ben.machine.offline();
+  }
+
+  @Test
+  @KnownBug("what the admin's list lets Ana do")
+  void withoutKeysAListThatIsSetAgainOutlastsTheLaptopThatItAdmits() {
+    laptopThatWrote("ana", "Sources say").machine.offline();
+    share(Map.of("ana", AccessLevel.WRITE));
+    List<byte[]> backup = cluster.savedBatches(STORY);
+    Map<String, AccessLevel> both = Map.of("ana", AccessLevel.WRITE, "ben", AccessLevel.WRITE);
+    share(both);
+    Laptop ben = laptopThatWrote("ben", "");
+    restore(backup, false, ben);
+    share(both);
+
+    connect(ben);
+
+    assertThat(savedLevelOf("ana"))
+        .as("what the admin's list lets Ana do")
+        .isEqualTo(AccessLevel.WRITE);
+  }
+
+  @Test
   void aMadeUpListLocksNobodyOutOfARebuiltCluster() {
     Laptop mallory = laptopThatWrote("mallory", "Sources say");
     mallory.machine.offline();

@@ -15,6 +15,9 @@ import org.quillhouse.node.signoff.item.SignOffs;
 /// @param lacksSome whether a user with no record may have had one
 public record CustomerRecords(
     SortedMap<String, Customer> byName, boolean isConfirmed, Instant lostAt, boolean lacksSome) {
+  /// The user as whom a deliverer fetches items. Its permits say who gets them.
+  public static final String DELIVERER = "(deliver)";
+
   public CustomerRecords(SortedMap<String, Customer> byName, boolean isConfirmed, Instant lostAt) {
     this(byName, isConfirmed, lostAt, false);
   }
@@ -44,7 +47,7 @@ public record CustomerRecords(
   /// Records that may be old give only holds and kills, and leave nothing out.
   public Readership.Share shareOf(String user, Entitlement entitlement) {
     Customer customer = byName.get(user);
-    if (customer == null && lacksSome) {
+    if (customer == null && lacksSome && !user.equals(DELIVERER)) {
       return entitlement.signOff().kind().hasWords()
           ? Readership.Share.DELAYED
           : Readership.Share.GIVEN;

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
@@ -45,7 +46,7 @@ public final class Customers {
 
   private static final int SECRET_BYTES = 32;
 
-  /// One of the two is set, or neither if all earlier entries were lost.
+  /// One of the two is set, or neither if earlier entries were lost.
   private record Entry(@Nullable Customer customer, @Nullable String provider) {}
 
   /// @param tags change whenever a customer's terms or secret do, and never come back
@@ -132,15 +133,18 @@ public final class Customers {
             .toList();
   }
 
-  /// Records it if a rebuild has left no records where there were some. From then on, a user with
-  /// no record may be one whose record was lost.
+  /// Records it if a rebuild has left fewer records than there were. From then on, a user with no
+  /// record may be one whose record was lost.
   public void noteIfLost() throws InterruptedException, CoreBusyException {
+    int count = unrecorded.announcedCount();
+    Predicate<Records> isUnnoted = it -> !it.wereLost && (it.isEmpty || it.byName.size() < count);
     if (rebuilds.latest() != Rebuilds.NONE
         && ledger.isAnnounced()
-        && ledger.readFrom(statements).isEmpty) {
+        && isUnnoted.test(ledger.readFrom(statements))) {
       String note = Json.MAPPER.writeValueAsString(new Entry(null, null));
-      ledger.change(it -> Optional.of(note).filter(_ -> it.isEmpty));
-      LOG.error("The customers' records are lost. Each gets no words until its `customer set`");
+      ledger.change(it -> Optional.of(note).filter(_ -> isUnnoted.test(it)));
+      LOG.error(
+          "Customers' records are lost. One with none gets no words until its `customer set`");
     }
   }
 
@@ -219,8 +223,8 @@ public final class Customers {
             unrecorded.hasHadEverything(name)
                 ? List.of(new Customer.Past(Customer.Purchase.EVERYTHING, Customer.Past.OPEN))
                 : List.of());
-    return ledger
-        .change(it -> {
+    Records after =
+        ledger.change(it -> {
           Customer was = it.byName.getOrDefault(name, first);
           Customer next = changed(was, terms, hasNewSecret ? secret : was.secret(), present);
           if (next.equals(it.byName.get(name))) {
@@ -228,8 +232,9 @@ public final class Customers {
           }
           Optional.ofNullable(it.tags.get(name)).ifPresent(check);
           return Optional.of(Json.MAPPER.writeValueAsString(new Entry(next, null)));
-        })
-        .tagged(name);
+        });
+    unrecorded.announceCount(after.byName.size());
+    return after.tagged(name);
   }
 
   /// Dates the end of the purchases that [#set] has replaced, since no node goes by them any more.

@@ -1,8 +1,10 @@
 package org.quillhouse.sync.node.access;
 
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.quillhouse.sync.Names;
 import org.quillhouse.text.codec.ByteReader;
@@ -72,6 +74,24 @@ public record AccessRecord(
   /// The lists that bind every user: all but a stand-in's own.
   public List<AccessList> bindingLists() {
     return standsFor == 0 ? lists : lists.stream().skip(1).toList();
+  }
+
+  /// The stand-ins for one lost record count as one list, which has all their users.
+  public static List<AccessList> listsOf(List<AccessRecord> standing) {
+    var lists = new ArrayList<AccessList>();
+    var standIns = new TreeMap<Long, Map<String, AccessLevel>>();
+    for (AccessRecord record : standing) {
+      record.bindingLists().stream()
+          .filter(it -> record.standsFor() == 0 || !lists.contains(it))
+          .forEach(lists::add);
+      if (record.standsFor() != 0) {
+        standIns
+            .computeIfAbsent(record.standsFor(), _ -> new TreeMap<>())
+            .putAll(record.lists().getFirst().users());
+      }
+    }
+    standIns.values().forEach(users -> lists.add(new AccessList(users, Map.of())));
+    return lists;
   }
 
   /// The internal story that has copies of a story's records.

@@ -90,11 +90,12 @@ public final class StoryAccess {
     return new AccessRecord(id, by, epochMillis, replaces, 0, lists);
   }
 
-  /// A record that gives nobody more than now, whatever replaces those that stand. Empty if one
-  /// stands already, or only stand-ins do.
+  /// A record that gives nobody more than now, whatever replaces those that stand. Empty if `after`
+  /// keeps all these lists anyway, or only stand-ins stand.
   ///
   /// @param users among whom a private story's owner is looked for
-  public Optional<AccessRecord> keeper(long id, long epochMillis, Stream<String> users) {
+  public Optional<AccessRecord> keeper(
+      StoryAccess after, long id, long epochMillis, Stream<String> users) {
     var lists = new LinkedHashSet<AccessList>();
     standing.stream().filter(it -> it.standsFor() == 0).forEach(it -> lists.addAll(it.lists()));
     ownerTag.ifPresent(tag ->
@@ -105,7 +106,7 @@ public final class StoryAccess {
                     .filter(it -> PrivateIds.ownerTagOf(it).equals(tag))
                     .collect(Collectors.toMap(it -> it, _ -> AccessLevel.MANAGE)),
                 Map.of())));
-    return lists.isEmpty() || standing.stream().anyMatch(it -> it.by().equals(Names.ACCESS_USER))
+    return AccessRecord.listsOf(after.standing).containsAll(lists)
         ? Optional.empty()
         : Optional.of(
             new AccessRecord(id, Names.ACCESS_USER, epochMillis, List.of(), 0, List.copyOf(lists)));

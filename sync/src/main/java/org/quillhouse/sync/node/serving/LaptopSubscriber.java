@@ -673,7 +673,14 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
       throw new MalformedException("a return came before the catch-up ended");
     }
     if (returning == null) {
-      returning = new ReturningLaptop(this, session, story, context, this::send, it -> it);
+      returning =
+          new ReturningLaptop(
+              this,
+              session,
+              story,
+              context,
+              this::send,
+              Objects.requireNonNull(access)::prepareFor);
     }
     return returning.edits();
   }

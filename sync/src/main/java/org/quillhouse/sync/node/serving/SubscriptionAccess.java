@@ -230,9 +230,10 @@ final class SubscriptionAccess {
         && records.applied().mayBeWriter(session.pass(), held);
   }
 
-  /// A later record that removed an outsider may be lost too. So if theirs would open the story, or
-  /// show them words that they have not had, the present lists are first made to stand beside it.
-  private List<Edit> prepareFor(List<Edit> proven) {
+  /// A later record that took a user's access back may be lost too. So the present lists are made
+  /// to stand beside any that would give the user more of a story that has changed, or by which an
+  /// outsider would open it.
+  List<Edit> prepareFor(List<Edit> proven) {
     List<AccessRecord> returned =
         proven.stream()
             .filter(AccessRecord::isOne)
@@ -243,9 +244,11 @@ final class SubscriptionAccess {
         StoryAccess.of(
             laptop.storyId(),
             Stream.concat(records.applied().standing().stream(), returned.stream()).toList());
-    if (level == AccessLevel.NONE
-        && !returned.isEmpty()
-        && (!after.isRestricted()
+    boolean isOutsider = level == AccessLevel.NONE;
+    boolean gains = isOutsider || !level.includes(after.levelOf(session.pass(), held));
+    if (!returned.isEmpty()
+        && gains
+        && ((isOutsider && !after.isRestricted())
             || !laptop.versionAtOpening().covers(story.replica().saved().version()))) {
       Stream<String> users =
           Stream.concat(
@@ -253,7 +256,7 @@ final class SubscriptionAccess {
               story.replica().saved().version().stream().map(it -> it.getKey().user()));
       records
           .applied()
-          .keeper(context.random().nextLong(), context.clock().epochMillis(), users)
+          .keeper(after, context.random().nextLong(), context.clock().epochMillis(), users)
           .ifPresent(it -> story.saver().addOwn(it.asEdit()));
     }
     // Or the story would be open between one record that opened it and the next.
