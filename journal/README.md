@@ -288,6 +288,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A story that did not load stopped its node at every start](bugs/disks/an-unreadable-story-stopped-its-node.md)
 - [An upgrade without a reboot could look like a revert](bugs/disks/an-upgrade-looked-like-a-revert.md)
 - [Damage that still decoded was served](bugs/disks/damage-that-decodes-was-served.md)
+- [`inspect` called every story damaged between a restore and the node's first start](bugs/disks/inspect-called-a-restored-story-damaged.md)
 - [Machines took themselves for reverted, or for copies, when they were not](bugs/disks/machines-took-themselves-for-reverted.md)
 - [One loss took both a home and its witness](bugs/disks/one-loss-took-a-home-and-its-witness.md)
 - [A disk whose reads hung went unnoticed](bugs/disks/reads-that-hang-went-unnoticed.md)

@@ -227,6 +227,9 @@ public final class RestoreCommand implements Runnable {
     if (!keepsEmbargoes) {
       wire.holdEmbargoesIn(each -> backup.read(_ -> {}, each));
     }
+    for (BulkLoader disk : disks.values()) {
+      disk.noteDigestKey(checksumKey);
+    }
     var homes = new RestoredDisks(anyNode, disks, checksumKey, archivings::names);
     try (var _ =
         new ProgressLines(() ->

@@ -1,5 +1,6 @@
 package org.quillhouse.node.disk;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -10,6 +11,7 @@ import java.util.concurrent.Executors;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.text.Checksum;
 import org.rocksdb.Env;
 import org.rocksdb.Priority;
 
@@ -39,6 +41,11 @@ public final class BulkLoader implements AutoCloseable {
 
   public boolean hasAny(byte[] prefix) {
     return store.read(prefix, Iterator::hasNext);
+  }
+
+  /// For stories whose digests have another key than the node's configuration has so far.
+  public void noteDigestKey(long key) throws IOException {
+    DigestKeyFile.keep(config.data(), new Checksum(key));
   }
 
   public void add(List<Disk.Change> changes) {

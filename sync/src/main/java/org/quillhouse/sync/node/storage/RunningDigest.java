@@ -32,8 +32,8 @@ final class RunningDigest implements Batch.Taker, KnownSteps {
     Batch.decode(batch, new AuthorTable(), Integer.MAX_VALUE, this);
   }
 
-  void addQuarantine(Author author) {
-    digest += checksum.of(author);
+  void addQuarantine(Author quarantined) {
+    digest += checksum.of(quarantined);
   }
 
   long digest() {
