@@ -147,6 +147,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Correcting the benchmarks](runs/benchmark-corrections.md)
 - [Tests that were changed after a failure](runs/changed-tests.md)
 - [What the fixes cost the main job](runs/cost-of-the-fixes.md)
+- [Crowds, as a laptop with a processor of its own sees them](runs/crowds-and-a-laptop-of-its-own.md)
 - [Fault runs on real processes](runs/fault-runs.md)
 - [Fifty backlogs, before and after the fixes of 0.3.0](runs/fifty-backlogs-in-0.3.0.md)
 - [The figures of release 0.2.0](runs/final-figures.md)

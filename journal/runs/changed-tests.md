@@ -1170,3 +1170,8 @@ It now also demands the first kind there, which it never did.
 - `sign-out.test.ts` filled only the main database, so a spare write saved the edits that were to be only in memory. Its full storage now refuses both.
 
 `RestoredRestrictionTest.anOutsiderCannotReturn…` now waits for the outsider's words to be back, and not for his denial. His laptop then erases its copy, so opening that could fail.
+## `SlowProcessorsTest`'s fifty
+
+`fiftyAreSavedWithinFiveSeconds` had gone from 5 µs an edit to 2. At 5 µs the fifty are ten seconds of work, so no node could pass.
+A real core thread [took 1.4 µs](crowds-and-a-laptop-of-its-own.md#fifty-backlogs), so that test stays. `onSlowerProcessorsFifty…` puts the 5 µs back, with ten colleagues typing.
+It allows 12 s, and 1 s for a key. It took 10.2 s and 660 ms. It has had no second reader.

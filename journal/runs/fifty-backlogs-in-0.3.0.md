@@ -16,4 +16,4 @@ Fifty reporters return with 40,000 edits each, while 150 colleagues type. Each c
 | Cores that the laptops use | 18.3, 17.5, 17.7 | 15.8, 16.3, 11.6 |
 
 The generator was late in every run, by 85 to 332 ms at p99. The 200 laptops share the machine, and each merges all fifty backlogs.
-We guess that they wait for each other's cores. That has not been traced, nor tried with a machine for each laptop.
+They wait for each other's cores, as [a later trace](crowds-and-a-laptop-of-its-own.md) shows.

@@ -8,8 +8,8 @@ An independent tester found it. The reply to `field` for `state` had `"was":"dra
 
 ## The fix
 
-It gives `draft`, `ready` or `spiked`, by the reader that the nodes use.
+It gives `draft`, `ready` or `spiked`, by the reader that the nodes use. Setting a spiked story's state, which was saved and changed nothing, is refused.
 
 ## The test
 
-`LaptopPoolTest.aDraftTakesBackTheHandInOfAnEarlierRun`, which had allowed the stored value.
+`LaptopPoolTest.aDraftTakesBackTheHandInOfAnEarlierRun`, which had allowed the stored value, and `aSpikedStoryReadsAsSpiked…`.

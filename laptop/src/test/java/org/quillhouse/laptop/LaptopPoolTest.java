@@ -22,6 +22,7 @@ import org.quillhouse.sync.laptop.StoryWatcher;
 import org.quillhouse.sync.laptop.store.FolderIndex;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.Edit;
 
 /// The library on a real disk, from a thread of the caller's.
 class LaptopPoolTest {
@@ -84,6 +85,18 @@ class LaptopPoolTest {
         assertThat(story.fields().get("state")).isEqualTo(state.toString());
         assertThatThrownBy(() -> story.setField("state", "spiked")).hasMessageContaining("spike");
       }
+    }
+  }
+
+  @Test
+  void aSpikedStoryReadsAsSpikedAndTakesNoOtherState() {
+    try (var pool = new LaptopPool()) {
+      Story story = pool.start(folder, ANA, NOBODY).join().open("verdict").join();
+
+      story.take(List.of(new Edit.Annotation(new Author("ana", 1), 0, null, true, "spike")));
+
+      assertThat(story.fields()).containsEntry("state", "spiked");
+      assertThatThrownBy(() -> story.setField("state", "ready")).hasMessageContaining("is spiked");
     }
   }
 

@@ -100,6 +100,8 @@ public final class OpenStory {
   private List<String> valuesForState(String state) {
     if (state.equals(StoryState.SPIKED.toString())) {
       throw new IllegalArgumentException("this client cannot spike a story: use the editor");
+    } else if (StoryState.of(replica().history()) == StoryState.SPIKED) {
+      throw new IllegalArgumentException("the story is spiked: bring it back in the editor");
     }
     List<Edit.Field> changes = replica().history().fieldChanges();
     var reader = new StoryState.Reader();

@@ -33,6 +33,9 @@ public final class BrowserBench extends ClusterBenchmark {
   private static final int OPENING_SECONDS = 10;
   private static final int MERGING_SECONDS = 8;
 
+  /// The others type so much longer, so that a slow open is a miss and not a failure.
+  private static final int SPARE_SECONDS = 12;
+
   /// How long the browser may take over a request, beyond the time that it is asked to type for.
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
@@ -60,7 +63,7 @@ public final class BrowserBench extends ClusterBenchmark {
       format(testbed, story);
       run.showCarets();
       int seconds = OPENING_SECONDS + options.seconds() + MERGING_SECONDS;
-      run.begin(seconds + 2);
+      run.begin(seconds + SPARE_SECONDS);
 
       JsonNode first = browser.ask("open " + signInUrl, PATIENCE);
       run.sleepUntil(OPENING_SECONDS * 0.7);
@@ -68,8 +71,12 @@ public final class BrowserBench extends ClusterBenchmark {
       JsonNode steady = type(browser, options.seconds());
       reporter.laptop().thread().execute(reporter.laptop()::online);
       JsonNode merging = type(browser, MERGING_SECONDS);
-      if (run.second() > seconds + 2) {
-        throw new BenchFailure("the browser took so long that the others had stopped typing");
+      if (run.second() > seconds + SPARE_SECONDS) {
+        throw new BenchFailure(
+            "the browser took so long that the others had stopped typing; its opens took "
+                + first
+                + " and "
+                + again);
       }
       run.end();
 

@@ -96,6 +96,18 @@ class SlowProcessorsTest {
         .isLessThan(5_000);
   }
 
+  /// At 5 µs an edit, the fifty are ten seconds of work for each node.
+  @Test
+  void onSlowerProcessorsFiftyTakeLittleLongerThanTheirWorkAndHoldUpNoKey() {
+    cluster.offerWeight /= 40;
+    writeOffline(50, 1_000, 200);
+
+    int millis = returnWhileTyping(10);
+
+    assertThat(millis).isBetween(9_000, 12_000);
+    assertThat(slowestKeyMillis).isLessThan(1_000);
+  }
+
   /// Each edit stands for sixteen, which is about what a laptop's window lets it send at once.
   @Test
   void twentyBacklogsDoNotHoldUpTheKeysOfAFewColleagues() {
