@@ -1,6 +1,6 @@
 # Answering while a node catches up
 
-The speed changes in this entry were [left out of 0.3.0](left-out-of-0.3.0.md).
+These changes were at first [left out of 0.3.0](left-out-of-0.3.0.md), and then [brought back with others](#brought-back).
 
 A restarted node keeps new connections off its core's loop, asks the core once for a read of its own copy, and holds back its optimising compiler.
 **That does not keep the five seconds on full processors**, and the machine was too noisy to show what each change gains.
@@ -61,3 +61,15 @@ were its fellow homes, and the dead one was among them. Promise 14 states that l
 After a blackout, new keys are saved 2 to 7 s later than stories can be read. The probing laptop has 16 stories open. If any one waits 3 s, or a home that is still copying it says "elsewhere",
 the laptop hangs up, and opens all 16 again on another cold node. We think that this is the wait, and have not confirmed it.
 A copying home could keep such an offer until the story is in sync. And a laptop that has just moved could wait longer before it moves again.
+
+## Brought back
+
+The five seconds need these changes, so 0.3.0 has them after all. [A trace](../runs/restarts-in-0.3.0.md) confirmed the laptop's move, but found two larger waits:
+[small shards were fetched a few at a time](../bugs/five-seconds/small-shards-were-refilled-a-few-at-a-time.md), and [a laptop got one message into each turn](../bugs/five-seconds/a-returning-laptop-got-one-message-a-turn.md).
+Three more changes came from profiles, and none was timed alone.
+
+| Change | Why | Cost |
+| --- | --- | --- |
+| A node that missed something holds its compiler back for 10 s after it has caught up | In a rolling reboot the optimising compilers took up to 2.3 of eight cores while the last rack started. | On full processors a restarted node reaches its full speed later. |
+| After a blackout, the search index starts 3 s after the node has caught up, even if somebody asks | Search took 1.2 to 1.6 cores while the empty node was still being filled. | Lists and searches then say `partial` for up to 3 s longer. |
+| The build's rehearsal has PUTs, sign-offs and polls | A restarted node loaded about 1,000 classes and lambdas from outside its cache, for the requests that were being retried. | A slightly longer build |

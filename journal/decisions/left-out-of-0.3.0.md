@@ -5,7 +5,7 @@ and are kept as [a patch](left-out-of-0.3.0.patch) against 42f9f8a8.
 
 | Left out | Its entry | Why it is not a fix |
 | --- | --- | --- |
-| A restarted node spares its core and holds back its compiler | [Answering while catching up](answering-while-catching-up.md) | It aimed at the five seconds, but did not reach them, and no change had a proven gain. |
+| A restarted node spares its core and holds back its compiler | [Answering while catching up](answering-while-catching-up.md) | It aimed at the five seconds, but did not reach them, and no change had a proven gain. It was later [brought back](answering-while-catching-up.md#brought-back). |
 | A Java laptop merges a crowd's backlogs once | [Merging once](merging-once.md) | It changes only when pages are shown. It may yet be needed: in a small run others' keys waited 1.5 s, against 12. |
 | Desks wait for whole answers, and ration second tries | [Desks](desks.md#the-tail) | No proven gain |
 | The browser opens a formatted story sooner | [Opening a formatted story](opening-a-formatted-story.md) | A speed target |
