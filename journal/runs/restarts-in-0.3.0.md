@@ -39,4 +39,30 @@ and scripts' and editors' requests in the build's rehearsal. The second are [sma
 | A | `power+urgent-kills`: the slowest of eight kills | 1.1 | 27 |
 | D | The same | 0.7 | 1 |
 
-Run A also broke promise 19 eight times: words were in `tooLate` though the judge knew of no stop that came too late. We did not trace that.
+Run A also broke promise 19 eight times: words were in `tooLate` though the judge knew of no stop that came too late. The check's owner found that to be the judge's mistake, and has mended it. We did not judge A again.
+
+## Run E, at 43e4d4a9
+
+This has all the changes, 1,750 stories, and a check that had meanwhile gained more kinds of request. Nothing was stolen, but the test suite ran on the same cores at a low priority.
+**It still broke promises 7 and 14**, each in one round. All else that it checked held.
+
+| Round | All saved and read, s | Copies matched, s |
+| --- | --: | --: |
+| `blackout-one-empty` | 3.8 | 2.0 |
+| `rolling-reboot` | | 3.5 |
+| `power+urgent-kills`, whose slowest kill took 0.43 s | | 1.8 |
+| `blackout-one-empty` | **5.4** | 1.7 |
+| `rolling-reboot` | | 4.0 |
+| `power+site-lost` | | **5.9** |
+| `power+blackout` | | 3.6 |
+
+In `power+site-lost` the nodes took 4.0 to 5.8 s to catch up. We did not trace that, or run the check's default of 200 laptops. Two leads come from reading the code:
+
+- When a refill is covered, `RefillCover` has the shard forget its proofs. After a blackout that comes just as the copy could end, so its stories subscribe again.
+- A rebooted home compares each story that has a log with both other homes, though it may already be in sync by itself.
+
+## The full-size run
+
+We also sampled the processes of [the full-size run](full-size-in-0.3.0.md). The hypervisor mostly took 9 to 13 of the 32 cores, and the 30 core threads got about 3.5 between them.
+Nodes hung up on silent peers about 1,370 times in nine minutes, but only five times in the minute and a half around our one sample with nothing stolen. So those hang-ups seem to be the machine's.
+The run cannot show which of its late copies are the product's. Nor does it show why saves slow down over time: the core threads' share was level throughout, and saves were slow from the start.

@@ -10,3 +10,9 @@
 [The options](../../decisions/feed-lanes.md#a-kill-that-is-already-filed) has the costs.
 
 **Tests.** `FeedLanesTest.aKillThatWasFiledJustBeforeItsLaneDiedIsListed`, which had been expected to fail, and the two after it.
+
+**A tester of the fix found two gaps**, on nine real nodes. A poll read a volume's copies only as it passed over that volume, so a kill whose own homes were out just then still waited.
+Each poll now reads them for the volumes that its cursor names (`alsoIfItsOwnHomesWereOutJustThen`).
+
+**Still open.** The kill waits if the copy's homes are down too, were down when it was filed, or are no longer the same after a move. `aFiledKillIsListedThoughTheHomesOfItsCopyDieToo` is expected to fail.
+A copy on the story's own homes would cure the first two, but a poll in an outage would then read one list from each set of homes.

@@ -32,7 +32,7 @@ record LanePoll(
   static final int UNKNOWN_ITEMS = FeedLog.FULL_ENTRIES;
 
   /// @param from where it began
-  /// @param unread the ids of the volumes that it came to, and could not read
+  /// @param unread the ids of the volumes that it came to or is owed, and could not read
   record Result(
       List<SignOffSummary> items,
       LaneCursor from,
@@ -59,7 +59,7 @@ record LanePoll(
         cursor.schedulePlace().compareTo(present) < 0 ? cursor.schedulePlace() : present;
     Optional<Stretch> read = unlessDown(() -> readOn(cursor));
     Stretch filed = read.isPresent() ? read.get() : passOver(cursor);
-    List<String> unread =
+    List<String> justMissed =
         IntStream.range(0, read.isPresent() ? 0 : Math.max(1, filed.passedOver))
             .mapToObj(it -> lane.log().idOf(cursor.volume() + it))
             .toList();
@@ -85,7 +85,12 @@ record LanePoll(
       var back =
           new LaneCursor(earlier.volume(), Map.of(), earlier.schedulePlace(), page.delayed(), null);
       return new Result(
-          page.items(), cursor, back, true, page.delayed().size() + earlier.count(), unread);
+          page.items(),
+          cursor,
+          back,
+          true,
+          page.delayed().size() + earlier.count(),
+          withThoseStillOwed(justMissed, page));
     }
     int overflow = page.add(filed.entries) + page.add(noted) + UNKNOWN_ITEMS * filed.passedOver;
     var next =
@@ -102,7 +107,13 @@ record LanePoll(
         next,
         filed.more || (due.isPresent() && !reached.equals(present)),
         next.owedCount() + UNKNOWN_ITEMS * awaited,
-        unread);
+        withThoseStillOwed(justMissed, page));
+  }
+
+  private static List<String> withThoseStillOwed(List<String> volumes, FeedPage page) {
+    Stream<String> owed =
+        page.delayed().stream().filter(LaneCursor.Entry::isVolume).map(LaneCursor.Entry::story);
+    return Stream.concat(volumes.stream(), owed).distinct().toList();
   }
 
   private <T> Optional<T> unlessDown(ConcurrencyLimit.Work<T> read)

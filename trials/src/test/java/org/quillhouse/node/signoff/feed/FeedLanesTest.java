@@ -29,6 +29,7 @@ import org.quillhouse.node.signoff.FakeWire.FakeNode;
 import org.quillhouse.node.signoff.item.SignOffSummary;
 import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.trials.KnownBug;
 
 /// The wire while whole sets of homes are down. `WireWithoutATripleTest` has real nodes.
 class FeedLanesTest {
@@ -110,6 +111,42 @@ class FeedLanesTest {
     down.add(tripleOf("_wire.0"));
 
     assertThat(customer.idsAt(NOON)).contains(kill.id());
+  }
+
+  @Test
+  void alsoIfItsOwnHomesWereOutJustThen() {
+    String story = storyOn(it -> !it.equals(tripleOf("_wire.0")));
+    SignOffSummary kill = wire.sign(wire.next(KILL, wire.sign(wire.release(story))));
+    FakeNode node = wire.node();
+    IntStream.range(0, 300).forEach(_ -> node.sign(wire.release("live")));
+    wire.isDown = Set.of("_wire.0", SignOffs.storedAs(story))::contains;
+    assertThat(customer.idsAt(NOON)).isNotEmpty().doesNotContain(kill.id());
+
+    wire.isDown = "_wire.0"::equals;
+
+    assertThat(customer.idsAt(NOON)).containsExactly(kill.id());
+    assertThat(customer.poll()).as("repeats").isEmpty();
+  }
+
+  @Test
+  @KnownBug("what the customer got from the only triple that was left")
+  void aFiledKillIsListedThoughTheHomesOfItsCopyDieToo() {
+    String story = storyOn(it -> !it.equals(tripleOf("_wire.0")));
+    wire.sign(wire.next(KILL, wire.sign(wire.release(story))));
+    wire.stories.keySet().stream()
+        .filter(it -> it.equals("_wire.0") || it.startsWith("_kills."))
+        .forEach(it -> down.add(tripleOf(it)));
+    Set<String> both = Set.copyOf(down);
+    down.clear();
+    SignOffSummary first = wire.sign(wire.release(storyOn(it -> !both.contains(it))));
+    SignOffSummary kill = wire.sign(wire.next(KILL, first));
+
+    down.addAll(List.of("0", "1", "2", "3"));
+    down.remove(tripleOf(kill.story()));
+
+    assertThat(customer.idsAt(NOON))
+        .as("what the customer got from the only triple that was left")
+        .contains(kill.id());
   }
 
   @Test
