@@ -311,6 +311,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A crash of the browser undid a sign-out, or a sign-in](bugs/editor/a-crash-undid-a-sign-out.md)
 - [How far a review read depended on how deletes had arrived](bugs/editor/a-crowded-reading-depended-on-arrival.md)
 - [A double click on commented words selected another word](bugs/editor/a-double-click-on-a-comment-chose-another-word.md)
+- [A selection that was given up kept suggested words](bugs/editor/a-dropped-selection-kept-suggested-words.md)
 - [A failed redraw could leave the old text on screen](bugs/editor/a-failed-redraw-left-the-old-text.md)
 - [A figure wrapped in its cell](bugs/editor/a-figure-wrapped-in-its-cell.md)
 - [A flash hid unsent changes](bugs/editor/a-flash-hid-unsent-changes.md)
@@ -369,8 +370,10 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A cloned browser's edits lost their marks](bugs/editor/clone-lost-its-marks.md)
 - [Comments left their words](bugs/editor/comments-left-their-words.md)
 - [A word that was being composed got doubled letters](bugs/editor/composition-guard-missed-an-edit.md)
+- [Cut cells could not be pasted back](bugs/editor/cut-cells-could-not-be-pasted-back.md)
 - [A cut copied the words that it kept, so a paste doubled them](bugs/editor/cut-copied-the-words-that-it-kept.md)
 - [A cut or Backspace took a neighbour when a colleague had just deleted the same words](bugs/editor/cut-took-a-whole-paragraph.md)
+- [Delete at the story's end took a suggested row's style](bugs/editor/delete-at-the-end-unstyled-a-suggested-row.md)
 - [Dragging a passage deleted what a colleague typed in it](bugs/editor/drag-dropped-a-colleagues-words.md)
 - [The editor refused changes to a user's own letters](bugs/editor/editor-refused-a-users-own-letters.md)
 - [In Firefox, a character beyond U+FFFF could not be typed by key](bugs/editor/firefox-could-not-type-an-emoji.md)

@@ -390,6 +390,7 @@ test.each([
     "230",
     ["Enter", "W", "Tab", "1", "ArrowLeft", "Backspace", "e", "Tab", "2", "Enter", "X"],
   ],
+  ["Delete at the end of a new last row", "330", ["Enter", "7", "Delete"]],
   ["random keys", "220", tableKeys],
 ])("in a table, %s comes out the same, typed or suggested", async (_, after, keys) => {
   const rows = "North|110|120|130\nSouth|210|220|230\nEast|310|320|330";
@@ -493,6 +494,13 @@ test.each([
     "0 or more",
     `End ${"Control+Shift+ArrowLeft ".repeat(2)}9`,
     "Toll is 120 or 9",
+  ],
+  ["Right, giving up a word,", "00", "Control+Shift+ArrowLeft ArrowRight 5", "Toll is 12005 now"],
+  [
+    "Right, giving up a selection,",
+    "00",
+    `ArrowLeft ${"Shift+ArrowLeft ".repeat(3)}ArrowRight 5`,
+    "Toll is 12050 now",
   ],
   ["Up", "\nOne 1\nTwo 2", "ArrowUp End 5", "Toll is 12\nOne 15\nTwo 2 now"],
   ["Down", "\nOne 1\nTwo 2", "ArrowUp ArrowUp ArrowDown End 5", "Toll is 12\nOne 15\nTwo 2 now"],

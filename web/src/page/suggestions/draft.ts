@@ -29,10 +29,12 @@ export const draft = StateField.define<Draft | undefined>({
     const set = effects.find((effect) => effect.is(setDraft));
     if (set || !old) return set?.value;
     if (transaction.isUserEvent("select.pointer")) return undefined;
-    if (!transaction.annotation(Transaction.remote))
-      return docChanged || (selection && (old.isReversed || selection.main.anchor !== old.to))
-        ? undefined
-        : old;
+    if (!transaction.annotation(Transaction.remote)) {
+      if (docChanged || (selection && (old.isReversed || selection.main.anchor !== old.to)))
+        return undefined;
+      const isGivenUp = selection?.main.empty && !transaction.startState.selection.main.empty;
+      return isGivenUp ? { ...old, head: old.anchor } : old;
+    }
     const { anchor, head } = transaction.newSelection.main;
     const moved = <Change extends SuggestedChange>(change: Change, to: number): Change => ({
       ...change,

@@ -47,7 +47,7 @@ export function proposalInput(
     if (!here) return false;
     const range = deletedBy(command, here.proposal, here);
     if (!here.proposal.touches(range)) return false;
-    remove(range);
+    if (range.from < range.to) remove(range);
     return true;
   };
 
