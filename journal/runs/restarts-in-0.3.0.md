@@ -66,3 +66,15 @@ In `power+site-lost` the nodes took 4.0 to 5.8 s to catch up. We did not trace t
 We also sampled the processes of [the full-size run](full-size-in-0.3.0.md). The hypervisor mostly took 9 to 13 of the 32 cores, and the 30 core threads got about 3.5 between them.
 Nodes hung up on silent peers about 1,370 times in nine minutes, but only five times in the minute and a half around our one sample with nothing stolen. So those hang-ups seem to be the machine's.
 The run cannot show which of its late copies are the product's. Nor does it show why saves slow down over time: the core threads' share was level throughout, and saves were slow from the start.
+
+## `attack`, `long-merge` and `flood`, at 43e4d4a9
+
+```sh
+taskset -c 0-7 ./quillhouse faults --nodes 6 --laptops 200 --hot-characters 20000 --faults attack,long-merge,flood --seed 7
+```
+
+**This one run failed.** It is smaller than those in which the two later rounds had missed their times, so it shows neither to be cured.
+
+- `long-merge` held its five seconds.
+- `flood` timed nothing. Its node gave no refusal for being full within 120 s, so the run gave up, which counts against NO_SILENT_LOSS and STAYS_UP. We did not find whether the round, its size or the product is at fault.
+- In `attack`, honest laptops were told twice in 12,550 edits that the desk was busy. That breaks OWN_SHARE, whose bar was 0 since the run had no calm round.
