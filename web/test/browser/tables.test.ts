@@ -59,10 +59,13 @@ test("two cells are refused in place of one, and one in place of two leaves an e
   await ana.page.getByText("Select as many whole cells first.").waitFor();
 });
 
-test("cells that were cut can be pasted back into their empty places", async () => {
+test.each([
+  ["without", 4],
+  ["with", 5],
+])("cells that were cut %s their last tab can be pasted back", async (_, more) => {
   const ana = await withTable();
   await ana.select("2023");
-  await ana.press("Shift+ArrowRight", 4);
+  await ana.press("Shift+ArrowRight", more);
   await ana.press("ControlOrMeta+x");
   await hasRows("||130\n2024|210|230");
 

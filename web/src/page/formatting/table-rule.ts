@@ -97,8 +97,10 @@ function fittedEdit(doc: Text, styles: ParagraphStyles, edit: Edit): Edit[] | st
     if (needsBreak) spared.unshift({ from: endOf(doc.line(last.number - 1)), to: last.from });
   } else if (tail !== "") {
     const brought = words.split("\t").length - 1;
-    const [lacking, emptyCells] = [brought - spared.length, /^\t*(?=\t|$)/.exec(tail)?.[0] ?? ""];
-    if (!hasLines && lacking > 0 && lacking <= emptyCells.length)
+    // The tabs of the empty cells that follow are room too. The last is needed by the next cell.
+    const room = (words.endsWith("\t") ? /^\t*/ : /^\t*(?=\t|$)/).exec(tail)?.[0].length ?? 0;
+    const lacking = brought - spared.length;
+    if (!hasLines && lacking > 0 && lacking <= room)
       return fittedEdit(doc, styles, { ...edit, to: to + lacking });
     const joinsTail = isCells && !words.endsWith("\t") && !tail.startsWith("\t");
     if (hasLines || brought + Number(joinsTail) > spared.length) {
