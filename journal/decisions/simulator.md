@@ -218,3 +218,9 @@ With only those changes and that allowance on top of b594d31b, five of its six s
 
 We then ran 5,000 new seeds from 92,000,000 and 6,000 from 93,000,000, at the commit "Keep retired founders from founding a second cluster". **93005661 [fails](../bugs/replication/a-former-home-keeps-its-copy.md)**: a node that left a shard two moves ago never deletes its copy, though three homes are in sync.
 Three nodes had died within 2.3 s, and the three homes had noted the placement. We think that a pair of its witnesses was dead, and so was the replaced home, which would have to stand in. Such a node claims nothing, so it may not need that witness. We have not tried it.
+
+## The search after the last change of the rules
+
+At the commit "Hand a shard over before rejoining it", the suite's 5,000 seeds and 1,000 disputes pass. There was time for 8,000 new seeds, in blocks of 1,000 from 95,000,000, and not for the 30,000 that we wanted.
+95020318 fails: on six nodes, a rack is cut off 0.6 s after a witness died, which is [the open stall](../bugs/replication/a-rack-cut-off-just-after-a-witness-died.md).
+Two changes earlier, 5,000 seeds from 94,000,000 met it once too.
