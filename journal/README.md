@@ -671,7 +671,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A formatted table whose rows keep moving gains marks, until its PUTs get 413](bugs/wire-scripts-and-backups/a-moving-table-gains-marks.md)
 - [A script's new line became a bullet](bugs/wire-scripts-and-backups/a-new-line-became-a-bullet.md)
 - [A PUT put a note in the wrong row, though rows had names](bugs/wire-scripts-and-backups/a-note-in-the-wrong-named-row.md)
-- [A paused `archive` hung](bugs/wire-scripts-and-backups/a-paused-archive-hung.md)
+- [A paused `archive` hung (open)](bugs/wire-scripts-and-backups/a-paused-archive-hung.md)
 - [A paused node took an expired token's edits](bugs/wire-scripts-and-backups/a-paused-node-took-an-expired-tokens-edits.md)
 - [A push dropped its password, tried one address, and ignored Retry-After](bugs/wire-scripts-and-backups/a-push-ignored-parts-of-http.md)
 - [A PUT dissolved a table and a ranking](bugs/wire-scripts-and-backups/a-put-dissolved-a-table.md)

@@ -1102,7 +1102,7 @@ The check now leaves out that line, which goes by the clock, and still demands o
 
 `OutboxTest.wordsThatAlwaysGet504…` is no longer expected to fail. It gives a 504 as `TIMED_OUT`, as `Webhooks` now does.
 
-`RestoredRestrictionTest.aSuccessorsSignOffsStayClosed…` now restores without receipt keys. It demands a stand-in's line in the audit, and with keys the list itself now comes back, with no stand-in.
+`RestoredRestrictionTest.aSuccessorsSignOffsStayClosed…` now restores both with and without receipt keys. Only the latter demands a stand-in's line in the audit, and with keys the list itself now comes back, with no stand-in.
 ## `PartialUploadsTest.aPlaceInTheQueue…` and `LaptopPoolTest.aDraftTakesBack…`
 
 Both are stricter. The first waits 3 s, where it waited two minutes. The second no longer allows a state's stored value. Both are judged below.

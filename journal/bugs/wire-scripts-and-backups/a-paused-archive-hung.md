@@ -1,12 +1,11 @@
-# A paused `archive` hung
+# A paused `archive` hung (open)
 
 **Found by** an independent tester, once.
 
 **How it showed.** A rival command finished the archiving. The first was resumed, and waited for its five minutes.
 
-**Cause.** Both write the same edits. Its laptop had been sent the rival's, and then took them as its own unsaved ones. No node acknowledges a step twice.
-The tester's run left no trace, so this is the cause that we could stage.
+**Cause.** Not found. We guessed that its laptop took the rival's identical edits as unsaved ones of its own, which no node would acknowledge.
 
-**Fix.** A laptop that is given edits which it has already does nothing.
+**Fix.** None. The test of that guess passed without our change, so we took the change back.
 
-**Tests.** `RemoteArchiveTargetTest`.
+**Tests.** `RemoteArchiveTargetTest` rules that guess out. None shows the hang.

@@ -225,10 +225,6 @@ final class LocalStory {
 
   long take(List<Edit> edits) {
     owner.checkWorking();
-    if (edits.stream().allMatch(it -> it.end() <= stored.replica().history().count(it.author()))) {
-      // No node would acknowledge them again.
-      return stored.unsavedEdits().last();
-    }
     apply(edits);
     return keepAndSend(edits);
   }

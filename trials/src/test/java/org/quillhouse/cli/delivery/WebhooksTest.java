@@ -21,6 +21,7 @@ import org.quillhouse.node.delivery.PushPermit;
 class WebhooksTest {
   private final List<String> logins = new CopyOnWriteArrayList<>();
   private final HttpServer receiver;
+  private volatile int status = 429;
 
   WebhooksTest() throws IOException {
     receiver =
@@ -33,7 +34,7 @@ class WebhooksTest {
                 exchange.getRequestBody().readAllBytes();
                 logins.add(String.valueOf(exchange.getRequestHeaders().getFirst("Authorization")));
                 exchange.getResponseHeaders().add("Retry-After", "3");
-                exchange.sendResponseHeaders(429, -1);
+                exchange.sendResponseHeaders(status, -1);
               }
             });
     receiver.start();
@@ -51,6 +52,14 @@ class WebhooksTest {
     assertThat(logins)
         .containsExactly(
             "Basic " + Base64.getEncoder().encodeToString("times:p@ss".getBytes(UTF_8)));
+  }
+
+  @Test
+  void a504IsToldFromOtherTrouble() throws InterruptedException {
+    status = 504;
+
+    assertThat(post("", () -> true))
+        .isEqualTo(new Outcome.Failed(Outcome.Fault.TIMED_OUT, "it answered 504", 3_000));
   }
 
   @Test

@@ -11,6 +11,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.laptop.Story;
 import org.quillhouse.trials.cluster.LocalCluster;
 import tools.jackson.databind.json.JsonMapper;
@@ -18,9 +20,10 @@ import tools.jackson.databind.json.JsonMapper;
 /// Stories that were restricted after the backup from which a cluster is restored.
 @Timeout(300)
 class RestoredRestrictionTest {
-  @Test
-  void aSuccessorsSignOffsStayClosedAndTheAuditBlamesNobodyForALostList(@TempDir Path dir)
-      throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSuccessorsSignOffsStayClosedAndTheAuditBlamesNobodyForALostList(
+      boolean hasKeys, @TempDir Path dir) throws IOException {
     Path backup = dir.resolve("backup");
     String successor;
     try (var old = small().in(dir.resolve("old")).start();
@@ -40,7 +43,12 @@ class RestoredRestrictionTest {
 
     try (var restored = small().init()) {
       restored
-          .restore(backup, "--receipt-keys=" + Files.createFile(dir.resolve("no.keys")))
+          .restore(
+              backup,
+              "--receipt-keys="
+                  + (hasKeys
+                      ? dir.resolve("backup.keys")
+                      : Files.createFile(dir.resolve("no.keys"))))
           .orThrow();
       restored.nodes().forEach(restored::start);
       restored.awaitReady();
@@ -74,7 +82,7 @@ class RestoredRestrictionTest {
                   .lines()
                   .map(JsonMapper.shared()::readTree)
                   .map(it -> it.get("user").asString() + " " + it.get("action").asString()))
-          .contains("eve lost-list")
+          .contains(hasKeys ? "ana share" : "eve lost-list")
           .doesNotContain("eve share");
     }
   }

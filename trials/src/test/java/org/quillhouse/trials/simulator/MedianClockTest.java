@@ -71,7 +71,8 @@ class MedianClockTest {
     var cluster = new UncheckedCluster(12, 64 << 20);
     cluster.pass(5_000);
     Server server = cluster.servers.getFirst();
-    cluster.servers.subList(0, 11).stream()
+    cluster.servers.stream()
+        .filter(it -> !it.equals(cluster.servers.get(8)))
         .filter(it -> !it.member.rack().equals(server.member.rack()))
         .forEach(cluster::cutOff);
     cluster.pass(10_000);

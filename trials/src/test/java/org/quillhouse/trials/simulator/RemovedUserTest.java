@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -184,7 +185,9 @@ class RemovedUserTest {
     List<byte[]> backup = cluster.savedBatches(STORY);
     IntStream.range(0, 40).forEach(_ -> share(Map.of("ben", AccessLevel.WRITE)));
     ben.machine.offline();
-    share(Map.of("ana", AccessLevel.WRITE));
+    // An id that comes after most others, whether or not they are compared with their signs.
+    shareThrough(
+        cluster.servers.getFirst().node, Map.of("ana", AccessLevel.WRITE), () -> Long.MAX_VALUE);
     Laptop ana = laptopThatWrote("ana", "§");
     restore(backup, false, ana);
 
@@ -597,6 +600,10 @@ class RemovedUserTest {
   }
 
   private boolean shareThrough(Node node, Map<String, AccessLevel> users) {
+    return shareThrough(node, users, cluster.random::nextLong);
+  }
+
+  private boolean shareThrough(Node node, Map<String, AccessLevel> users, LongSupplier id) {
     List<AccessList> lists = users.isEmpty() ? List.of() : List.of(new AccessList(users, Map.of()));
     var answers = new ArrayList<Boolean>();
     node.reads()
@@ -606,9 +613,7 @@ class RemovedUserTest {
               if (read instanceof ReadResult.Found<StoryAccess>(StoryAccess access)) {
                 node.statements()
                     .add(
-                        STORY,
-                        access.next(cluster.random.nextLong(), "ana", 0, lists).asEdit(),
-                        answers::add);
+                        STORY, access.next(id.getAsLong(), "ana", 0, lists).asEdit(), answers::add);
               }
             });
     for (int millis = 0; answers.isEmpty() && millis < 5_000; millis++) {
