@@ -738,6 +738,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A followed folder could not be restored after an archiving](bugs/wire-scripts-and-backups/followed-folder-with-two-copies.md)
 - [The shipped balancer and units had gaps](bugs/wire-scripts-and-backups/gaps-in-the-shipped-configuration.md)
 - [A few stories full of heavy sign-offs could take a node's whole heap](bugs/wire-scripts-and-backups/heavy-sign-offs-ended-a-node.md)
+- [Held words were never pushed after a split (unchanged)](bugs/wire-scripts-and-backups/held-words-were-not-pushed-after-a-split.md)
 - [An item that went out was called "withdrawn before it went out"](bugs/wire-scripts-and-backups/item-that-went-out-called-withdrawn.md)
 - [Junk in a story's history stops every PUT to it (partly open)](bugs/wire-scripts-and-backups/junk-stopped-every-put.md)
 - [A kill was refused because it followed withdrawn words](bugs/wire-scripts-and-backups/kill-of-withdrawn-words-refused.md)
