@@ -310,6 +310,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A crash during a sign-out left the user's stories in the browser](bugs/editor/a-crash-left-a-signed-out-users-stories.md)
 - [A crash of the browser undid a sign-out, or a sign-in](bugs/editor/a-crash-undid-a-sign-out.md)
 - [How far a review read depended on how deletes had arrived](bugs/editor/a-crowded-reading-depended-on-arrival.md)
+- [A deleted figure takes its comment along](bugs/editor/a-deleted-figure-takes-its-comment-along.md)
 - [A double click on commented words selected another word](bugs/editor/a-double-click-on-a-comment-chose-another-word.md)
 - [A selection that was given up kept suggested words](bugs/editor/a-dropped-selection-kept-suggested-words.md)
 - [A failed redraw could leave the old text on screen](bugs/editor/a-failed-redraw-left-the-old-text.md)
@@ -344,6 +345,9 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Sentences that were typed over a word or two lost a correction without a mark](bugs/editor/a-short-cut-hid-a-lost-correction.md)
 - [A sign-off hid its desk and language](bugs/editor/a-sign-off-hid-its-desk-and-language.md)
 - [A sign-off did not list a comment that came meanwhile](bugs/editor/a-sign-off-missed-a-late-comment.md)
+- [A sign-out drops an unposted comment](bugs/editor/a-sign-out-drops-an-unposted-comment.md)
+- [A spreadsheet's single cell is refused beside other words](bugs/editor/a-single-cell-is-refused-beside-words.md)
+- [A spare write lacked a colleague's batch](bugs/editor/a-spare-write-lacked-a-colleagues-batch.md)
 - [A suggestion that was being typed undid a correction](bugs/editor/a-suggestion-undid-a-correction.md)
 - [A suggestion's first second was not saved](bugs/editor/a-suggestions-first-second-was-not-saved.md)
 - [A tab with unsent edits stayed signed in for good](bugs/editor/a-tab-outlived-a-sign-out.md)
@@ -353,6 +357,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A word processor's comment stripped pasted styles](bugs/editor/a-word-comment-stripped-pasted-styles.md)
 - [A claimed acceptance could be a letter off](bugs/editor/an-acceptance-could-be-a-letter-off.md)
 - [An accepted suggestion met a change and opened no card](bugs/editor/an-accepted-suggestion-opened-no-card.md)
+- [A suggestion that was accepted under a selection was drawn twice](bugs/editor/an-accepted-suggestion-was-drawn-twice.md)
 - [A key just after opening the big story waited three seconds](bugs/editor/an-early-key-waited-for-every-stamp.md)
 - [A suggestion of release 0.2 opened no card](bugs/editor/an-old-suggestion-opened-no-card.md)
 - [An embargo that was not entered was called saved](bugs/editor/an-unentered-embargo-was-called-saved.md)
@@ -368,6 +373,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - ["Checked" cleared a mark that nobody had read](bugs/editor/check-cleared-an-unread-mark.md)
 - [A cloned browser hung for good at Sign off](bugs/editor/clone-hung-at-sign-off.md)
 - [A cloned browser's edits lost their marks](bugs/editor/clone-lost-its-marks.md)
+- [Comments do not follow two kinds of cut](bugs/editor/comments-do-not-follow-two-cuts.md)
 - [Comments left their words](bugs/editor/comments-left-their-words.md)
 - [A word that was being composed got doubled letters](bugs/editor/composition-guard-missed-an-edit.md)
 - [Cut cells could not be pasted back](bugs/editor/cut-cells-could-not-be-pasted-back.md)
@@ -417,6 +423,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Typing over a selection deleted a colleague's words](bugs/editor/selection-took-a-colleagues-words.md)
 - [Selections missed the user's suggested words](bugs/editor/selections-missed-suggested-words.md)
 - [Small faults of input, and of closed stories in the npm client](bugs/editor/small-faults-of-input-and-closed-stories.md)
+- [Spare writes miss two cases](bugs/editor/spare-writes-miss-two-cases.md)
 - [With Suggest on, some actions changed the story and others went wrong](bugs/editor/suggest-let-some-actions-through.md)
 - [Suggested keys hid later mentions](bugs/editor/suggested-keys-hid-later-mentions.md)
 - [Suggested keys joined two cells](bugs/editor/suggested-keys-joined-two-cells.md)

@@ -10,7 +10,6 @@
 Unlike [the first spare writes](../clients/spare-writes-were-missed-or-dropped.md), these are never reported as "on this laptop", and typing still stops after 900 ms.
 They are still lost if another tab rebases a cloned laptop's log before any page has loaded.
 
-**Still open**, as an independent tester showed. A tab that was already open says "Saved" while a dead tab's spare writes wait for a page to load. And a story that was opened
-under the lock makes none, since it could not read which copy is its own. Its page says "in this tab only".
+[Two cases are still open](spare-writes-miss-two-cases.md).
 
 **Test.** `offline.test.ts`, "keys that are typed offline beside a tab that has stopped mid-write", which kills the browser while the lock is held.

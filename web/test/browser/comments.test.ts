@@ -1,5 +1,6 @@
 import { execFileSync } from "node:child_process";
 import { expect, test } from "vitest";
+import { knownBug } from "../known-bug";
 import { Machine as ScriptedMachine } from "../laptop/support/machine";
 import { expectNothingFromAxe } from "./support/accessibility";
 import { LAUNCHER } from "./support/cluster";
@@ -342,4 +343,28 @@ test("a comment on a long paragraph comes back with it from History", async () =
   await ana.button("Restore this version").click();
 
   await highlighted(dev, long);
+});
+
+knownBug("a deleted figure's comment stays off another that is pasted", /lit up/, async () => {
+  const ana = await arrive("ana");
+  await ana.paste("Police said 12 died. Ward ");
+  await ana.select("12");
+  await ana.press("Control+Alt+m");
+  await ana.type("Check the toll\n");
+  await ana.press("Escape");
+  await ana.editor.locator(".commented").waitFor();
+  await ana.select("12");
+  await ana.press("Backspace");
+  await ana.press("Control+End");
+  await ana.paste("12");
+  await ana.shows("Police said  died. Ward 12");
+  // Once a later comment is drawn, so is the first.
+  await ana.select("Police");
+  await ana.press("Control+Alt+m");
+  await ana.type("Which force?\n");
+  await ana.page.getByRole("article").getByText("Which force?").waitFor();
+  const lit = ana.editor.locator(".commented");
+  await expect.poll(() => lit.allTextContents()).toContain("Police");
+
+  expect(await lit.allTextContents(), "lit up").toEqual(["Police"]);
 });

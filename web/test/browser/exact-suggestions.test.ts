@@ -606,3 +606,25 @@ test("after an early acceptance, a colleague can accept the rest though its writ
   await acceptFirst(ana);
   expect(await savedText()).toBe(`${DRAFT} He denies it. He will appeal.`);
 });
+
+test.each([
+  ["Accept", "a 134 2758 b"],
+  ["Reject", "a 1 2758 b"],
+])("a colleague's %s ends a selection that began in that suggestion", async (answer, wanted) => {
+  const { ana, dev } = await desk((tab) => tab.paste("a 1 2 b"));
+  await dev.caretAfter("2");
+  await dev.type("78");
+  await dev.caretAfter("1");
+  await dev.type("34");
+  await dev.press("ArrowLeft");
+  await dev.press("Shift+ArrowRight", 4);
+  await offers(ana, "34", "78");
+
+  await threads(ana).first().getByRole("button", { name: answer }).click();
+
+  const suggested = async () => (await dev.editor.locator("ins").allTextContents()).join("");
+  await expect.poll(suggested).toBe("78");
+  await dev.shows(wanted.replace("5", ""));
+  await dev.type("5");
+  await dev.shows(wanted);
+});

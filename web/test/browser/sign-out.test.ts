@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import { knownBug } from "../known-bug";
 import { expectNothingFromAxe } from "./support/accessibility";
 import {
   arrive,
@@ -332,4 +333,18 @@ test("half a comment keeps no story on the screen after a sign-out", async () =>
   await home.button("Sign out").click();
 
   await ana.page.getByText("Sign in to the desk").waitFor();
+});
+
+knownBug("a sign-out asks before it drops another tab's unposted comment", /unasked/, async () => {
+  const ana = await arrive("ana");
+  await ana.type("The source is Vera.");
+  await ana.says("Saved");
+  await ana.beginComment();
+  const home = await ana.machine.visit(desk);
+
+  await home.button("Sign out").click();
+
+  const signedOut = home.page.getByText("Sign in to the desk");
+  const shown = await signedOut.or(home.page.locator("dialog[open]")).textContent();
+  expect(shown, "unasked").toContain("comment");
 });

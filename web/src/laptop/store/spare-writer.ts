@@ -21,7 +21,7 @@ export class SpareWriter {
   readonly #unwritten: () => Unwritten | undefined;
   readonly #looking: CoalescingTimer;
   readonly #writer = drawId();
-  readonly #kept = new WeakSet<Uint8Array>();
+  #kept = new WeakSet<Uint8Array>();
   #areOldKeysStored: (() => boolean) | undefined;
   #areKeptKeysStored: (() => boolean) | undefined;
   #next = 0;
@@ -47,6 +47,8 @@ export class SpareWriter {
   onWritten(): void {
     if (!this.#areKeptKeysStored?.()) return;
     this.#areKeptKeysStored = undefined;
+    // The log may still lack a colleague's batch that was kept with them, and later keys build on it.
+    this.#kept = new WeakSet();
     // If this fails, the next tab finds that the log has them.
     this.#storage.dropSpareWrites(this.#writer, this.#next).catch(() => {});
   }
@@ -63,15 +65,15 @@ export class SpareWriter {
   }
 
   async #keep(): Promise<void> {
-    const unwritten = this.#unwritten();
-    const batches = unwritten?.batches.filter((batch) => !this.#kept.has(batch)) ?? [];
+    const [unwritten, kept] = [this.#unwritten(), this.#kept];
+    const batches = unwritten?.batches.filter((batch) => !kept.has(batch)) ?? [];
     if (!unwritten || batches.length === 0) return;
     this.#areKeptKeysStored = this.#unsavedEdits.whenStored();
     this.#isKeeping = true;
     try {
       const write = { ...unwritten, batches, writer: this.#writer, number: this.#next++ };
       await this.#storage.keepSpareWrite(write);
-      for (const batch of batches) this.#kept.add(batch);
+      for (const batch of batches) kept.add(batch);
     } catch {
       // The write to the log reports that storage is failing.
     }

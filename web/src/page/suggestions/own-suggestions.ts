@@ -56,6 +56,12 @@ export class OwnSuggestions {
     return !!this.#draft && !isUnanswered(this.#threadOf(this.#draft));
   }
 
+  /** The same for another of the user's suggestions. */
+  isAnswered({ sources }: OwnChange): boolean {
+    this.#threads.read(Infinity);
+    return sources.some((id) => !isUnanswered(this.#threads.find(id)));
+  }
+
   get isDraftStale(): boolean {
     const thread = this.#threadOf(this.#draft);
     return isUnanswered(thread) && !changeOf(this.#story, thread);

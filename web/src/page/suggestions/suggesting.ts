@@ -296,6 +296,9 @@ export class Suggesting {
     } else if (this.#own.isDraftAnswered) {
       this.#endDraft();
       if (!this.#box.hidden) view.focus();
+    } else if (own?.far && this.#own.isAnswered(own.far)) {
+      const caret = { ...own, head: own.anchor, isReversed: false, far: undefined };
+      view.dispatch({ selection: { anchor: own.to }, effects: setDraft.of(caret) });
     } else if (annotations.length > this.#annotationsFollowed) {
       this.#onWritten(state);
     }

@@ -1,0 +1,11 @@
+# Comments do not follow two kinds of cut
+
+**How it showed.** A comment on 110 lost its words when that cell and the next were cut from the middle of a row and pasted. So did one on Smith, when He was typed in its place before the paste. An earlier build followed both.
+
+**Found by.** An independent tester, in Chromium against three real nodes.
+
+**Cause.** The rule for tables spares the tab, so the deleted text is 110120, which is not in the paste. And [a short passage whose place is taken](comments-left-their-words.md) counts as replaced.
+
+**Fix.** None yet, and none was tried. The first needs the spared tabs in the text that is looked for. The second needs the history to tell a cut from a delete, which is a change of format.
+
+**Test.** `page/comments.test.ts`, "two cells" and "a name that is cut", which are expected to fail.
