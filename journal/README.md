@@ -142,6 +142,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ## Runs
 
+- [What the fixes of 0.3.0 cost a keystroke](runs/a-keystroke-in-0.3.0.md)
 - [The security review's attacks, run again](runs/attacks-run-again.md)
 - [The baseline](runs/baseline.md)
 - [Correcting the benchmarks](runs/benchmark-corrections.md)
@@ -183,12 +184,14 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A removal that was repeated after a restore stored nothing](bugs/access/a-repeated-removal-stored-nothing.md)
 - [A reporter blocked a kill](bugs/access/a-reporter-blocked-a-kill.md)
 - [A restore made a writer the manager](bugs/access/a-restore-made-a-writer-the-manager.md)
+- [A restore undoes a member's promotion](bugs/access/a-restore-undoes-a-promotion.md)
 - [After a second restore, an outsider opened a story](bugs/access/a-second-restore-let-an-outsider-in.md)
 - [Without receipt keys, a late laptop undoes an admin's list (partly open)](bugs/access/a-stand-in-undoes-an-admins-list.md)
 - [An orderly stop lost the audit's latest reads](bugs/access/a-stop-lost-the-latest-reads.md)
 - [An expired token still heard edits](bugs/access/an-expired-token-still-heard-edits.md)
 - [An old list came back](bugs/access/an-old-list-came-back.md)
 - [`revoke` and `archive` succeeded while two homes were unaware](bugs/access/an-order-succeeded-with-a-quorum-unaware.md)
+- [After a loss, an outsider can kill a made-up item of a restricted story](bugs/access/an-outsider-kills-a-made-up-item.md)
 - [An outsider reopened a restored story](bugs/access/an-outsider-reopened-a-restored-story.md)
 - [The names in refused JSON bodies ended a node](bugs/access/json-names-ended-a-node.md)
 - [One reader emptied the audit](bugs/access/one-reader-emptied-the-audit.md)

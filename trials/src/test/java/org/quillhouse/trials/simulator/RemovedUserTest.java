@@ -252,6 +252,21 @@ class RemovedUserTest {
   }
 
   @Test
+  @KnownBug("what the promoted reader may do")
+  void butHeDoesIfItHasNot() {
+    laptopThatWrote("ana", "Sources say").machine.offline();
+    share(Map.of("ana", AccessLevel.MANAGE, "ben", AccessLevel.READ));
+    List<byte[]> backup = cluster.savedBatches(STORY);
+    share(Map.of("ana", AccessLevel.MANAGE, "ben", AccessLevel.WRITE));
+    Laptop ben = laptopThatWrote("ben", "");
+    restore(backup, true, ben);
+
+    connect(ben);
+
+    assertThat(savedLevelOf("ben")).as("what the promoted reader may do").isEqualTo(AccessLevel.WRITE);
+  }
+
+  @Test
   void norDoesAnOutsiderOpenItAfterASecondRestore() {
     laptopThatWrote("ana", "Sources say").machine.offline();
     share(Map.of("ana", AccessLevel.MANAGE));
