@@ -42,7 +42,10 @@ public record HistoryReader(AdminClient admin) {
     }
     return fromDisks(story)
         .orElseThrow(() ->
-            new SetupException("two homes of " + story + " do not answer for it; run it again"));
+            new SetupException(
+                "two homes of %s do not answer for it; run it again. %s"
+                    .formatted(story, admin.lastTrouble())
+                    .strip()));
   }
 
   /// For a story that no node can load: all that is saved, and nothing else. It is empty if the

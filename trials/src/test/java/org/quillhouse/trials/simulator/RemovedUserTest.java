@@ -263,7 +263,9 @@ class RemovedUserTest {
 
     connect(ben);
 
-    assertThat(savedLevelOf("ben")).as("what the promoted reader may do").isEqualTo(AccessLevel.WRITE);
+    assertThat(savedLevelOf("ben"))
+        .as("what the promoted reader may do")
+        .isEqualTo(AccessLevel.WRITE);
   }
 
   @Test
