@@ -734,6 +734,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [`archive` abandoned a successor in which people had saved words](bugs/wire-scripts-and-backups/archive-abandoned-saved-words.md)
 - [`archive --again` dropped an embargo](bugs/wire-scripts-and-backups/archive-again-dropped-an-embargo.md)
 - [`archive` dropped a half-typed embargo's block](bugs/wire-scripts-and-backups/archive-dropped-a-half-typed-embargo.md)
+- [`archive` gave up on homes that were running, and did not say why](bugs/wire-scripts-and-backups/archive-gave-up-on-busy-homes.md)
 - [`archive` ran out at 1,000 stories](bugs/wire-scripts-and-backups/archive-ran-out.md)
 - [Archiving can open a restricted story](bugs/wire-scripts-and-backups/archiving-opens-a-restricted-story.md)
 - [A backup exited with 0 and lacked every archiving](bugs/wire-scripts-and-backups/backup-lacked-every-archiving.md)

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -31,21 +32,32 @@ import org.quillhouse.text.history.History;
 /// Brings a story's whole history into this process, which may have more memory than a node.
 public record HistoryReader(AdminClient admin) {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final int TRIES = 3;
+  private static final Duration BETWEEN_TRIES = Duration.ofSeconds(1);
 
   /// All that was saved before the call. It is empty if there is no such story.
   public History read(String story) {
+    Optional<History> history = tryToRead(story);
+    // A large story takes many requests, and a node that is busy for a moment fails one.
+    for (int tries = 1; history.isEmpty() && tries < TRIES; tries++) {
+      LockSupport.parkNanos(BETWEEN_TRIES.toNanos());
+      history = tryToRead(story);
+    }
+    return history.orElseThrow(() ->
+        new SetupException(
+            "two homes of %s do not answer for it; run it again. %s"
+                .formatted(story, admin.lastTrouble())
+                .strip()));
+  }
+
+  private Optional<History> tryToRead(String story) {
     for (String home : homesInSync(story)) {
       Optional<byte[]> saved = fetch(savedRead(home, story));
       if (saved.isPresent()) {
-        return historyOf(entryIn(afterFormat(home, saved.get())));
+        return Optional.of(historyOf(entryIn(afterFormat(home, saved.get()))));
       }
     }
-    return fromDisks(story)
-        .orElseThrow(() ->
-            new SetupException(
-                "two homes of %s do not answer for it; run it again. %s"
-                    .formatted(story, admin.lastTrouble())
-                    .strip()));
+    return fromDisks(story);
   }
 
   /// For a story that no node can load: all that is saved, and nothing else. It is empty if the
