@@ -202,6 +202,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The audit lacked comments](bugs/access/the-audit-lacked-comments.md)
 - [After a switch of users, the next one became the last](bugs/access/the-next-user-became-the-last.md)
 - [Two reads of sign-offs were missing from the audit](bugs/access/two-reads-of-sign-offs-were-not-audited.md)
+- [Without receipt keys, somebody who was added since the backup returns nothing](bugs/access/without-keys-an-outsider-returns-nothing.md)
 - [After trusted old copies, words came back before their list](bugs/access/words-came-back-before-their-list.md)
 
 ### Clients
