@@ -9,6 +9,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 - [A click in the text moves no text](decisions/a-click-moves-no-text.md)
 - [What a key costs between the homes](decisions/a-key-between-homes.md)
+- [A customer's known place always wins](decisions/a-known-place-always-wins.md)
 - [A restore is a merge](decisions/a-restore-is-a-merge.md)
 - [Answering while a node catches up](decisions/answering-while-catching-up.md)
 - [Anti-entropy: how homes find what they missed](decisions/anti-entropy.md)
@@ -19,6 +20,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A balancer pays by the packet](decisions/balancer.md)
 - [Sending less to nodes that are catching up](decisions/blackout-congestion.md)
 - [Opening the big story in a browser](decisions/browser-opening.md)
+- [Bulk merging in a browser](decisions/bulk-merging-in-a-browser.md)
 - [A busy node batches, and what a core holds](decisions/busy-batching.md)
 - [Cards on changes](decisions/cards.md)
 - [A laptop that is cloned with its memory](decisions/cloned-laptops.md)
@@ -85,6 +87,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A snapshot is a list of pages](decisions/pages.md)
 - [A node has several pairs of witnesses, and any one clears it](decisions/pairs-of-witnesses.md)
 - [Passive homes](decisions/passive-homes.md)
+- [A short paste says where it came from](decisions/paste-notes.md)
 - [A paste has the plain text's words, and spells out the HTML's formatting](decisions/pastes.md)
 - [Shards and placement](decisions/placement.md)
 - [One protocol, for laptops and for nodes](decisions/protocol.md)
@@ -151,12 +154,15 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Crowds, as a laptop with a processor of its own sees them](runs/crowds-and-a-laptop-of-its-own.md)
 - [Fault runs on real processes](runs/fault-runs.md)
 - [Fifty backlogs, before and after the fixes of 0.3.0](runs/fifty-backlogs-in-0.3.0.md)
+- [The final checks of 0.3.0](runs/final-checks-of-0.3.0.md)
 - [The figures of release 0.2.0](runs/final-figures.md)
 - [A first try at breaking scripts' writes, restores and the heap budget](runs/first-try-at-scripts-and-restores.md)
 - [A first try at breaking the editor](runs/first-try-at-the-editor.md)
 - [The full-size fault run at c5000d44 lost nothing, and failed](runs/full-size-in-0.3.0.md)
 - [The limits, checked](runs/limits-checked.md)
+- [New simulator seeds, after the last change to the rules in 0.3.0](runs/new-seeds-in-0.3.0.md)
 - [Checks of the promises](runs/promise-checks.md)
+- [The promises of 0.3.0 against those of 0.2.0](runs/promises-compared.md)
 - [The five seconds after restarts, in 0.3.0](runs/restarts-in-0.3.0.md)
 - [Questions for separate machines](runs/separate-machines.md)
 - [Upgrading a used cluster, and first use](runs/upgrade-and-first-use.md)
@@ -168,7 +174,16 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ### Access
 
+- [A browser did not store the receipt for its own words](bugs/access/a-browser-did-not-store-its-own-receipt.md)
+- [A story that has changed since a restore withholds a lost grant](bugs/access/a-changed-story-withholds-a-grant.md)
+- [A colleague's laptop brings a removed user back](bugs/access/a-colleagues-laptop-readmits-a-removed-user.md)
 - [A demoted reader returned his grant](bugs/access/a-demoted-reader-returned-his-grant.md)
+- [A given-up change of a list narrows a later one (open)](bugs/access/a-given-up-list-narrows-a-later-one.md)
+- [A held-up grant undid a removal](bugs/access/a-held-up-grant-undid-a-removal.md)
+- [A held-up request with no tag can undo a later grant or desk (open)](bugs/access/a-held-up-request-undoes-a-later-one.md)
+- [A laptop was denied before it had returned its words](bugs/access/a-laptop-was-denied-before-its-words-returned.md)
+- [A link that switched users erased words that a restored cluster might lack](bugs/access/a-link-erased-words-that-a-restore-lacked.md)
+- [A list and an unfinished PUT make an empty story (open)](bugs/access/a-list-and-an-unfinished-put-make-a-story.md)
 - [A story's list stopped a kill that named its item by `uri`](bugs/access/a-list-stopped-a-kill-by-uri.md)
 - [A lone node showed a revoked admin its copies](bugs/access/a-lone-node-showed-a-revoked-admin-its-copies.md)
 - [After a restore without keys, a lost list's reader could write](bugs/access/a-lost-lists-reader-could-write.md)
@@ -181,22 +196,27 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A removal's margin was less than a clock's slew](bugs/access/a-removals-margin-was-too-small.md)
 - [A removed user read later words](bugs/access/a-removed-user-read-later-words.md)
 - [A removed user returned his grant, and read new words](bugs/access/a-removed-user-returned-his-grant.md)
+- [A removed user who returns first gets back in](bugs/access/a-removed-user-who-returns-first.md)
 - [A removal that was repeated after a restore stored nothing](bugs/access/a-repeated-removal-stored-nothing.md)
 - [A reporter blocked a kill](bugs/access/a-reporter-blocked-a-kill.md)
 - [A restore made a writer the manager](bugs/access/a-restore-made-a-writer-the-manager.md)
-- [A restore undoes a member's promotion](bugs/access/a-restore-undoes-a-promotion.md)
+- [A restore undid a member's promotion](bugs/access/a-restore-undoes-a-promotion.md)
+- [A reader can tell that a restricted id is taken (open)](bugs/access/a-restricted-id-can-be-told-to-be-taken.md)
 - [After a second restore, an outsider opened a story](bugs/access/a-second-restore-let-an-outsider-in.md)
-- [Without receipt keys, a late laptop undoes an admin's list (partly open)](bugs/access/a-stand-in-undoes-an-admins-list.md)
+- [Without receipt keys, a late laptop undid an admin's list](bugs/access/a-stand-in-undoes-an-admins-list.md)
 - [An orderly stop lost the audit's latest reads](bugs/access/a-stop-lost-the-latest-reads.md)
 - [An expired token still heard edits](bugs/access/an-expired-token-still-heard-edits.md)
 - [An old list came back](bugs/access/an-old-list-came-back.md)
 - [`revoke` and `archive` succeeded while two homes were unaware](bugs/access/an-order-succeeded-with-a-quorum-unaware.md)
+- [`archive` gave up on nodes that were waiting on purpose](bugs/access/an-order-timed-out-while-its-node-waited.md)
 - [After a loss, an outsider can kill a made-up item of a restricted story](bugs/access/an-outsider-kills-a-made-up-item.md)
 - [An outsider reopened a restored story](bugs/access/an-outsider-reopened-a-restored-story.md)
 - [The names in refused JSON bodies ended a node](bugs/access/json-names-ended-a-node.md)
+- [Lists of sign-offs were not audited](bugs/access/lists-of-sign-offs-were-not-audited.md)
 - [One reader emptied the audit](bugs/access/one-reader-emptied-the-audit.md)
 - [One request ended a node](bugs/access/one-request-ended-a-node.md)
 - [`cluster recover` left a damaged restricted story open](bugs/access/recover-opened-a-damaged-story.md)
+- [Saving the same list did not stop a grant that was on its way](bugs/access/saving-the-same-list-kept-its-tag.md)
 - [Signing out on an error page erased nothing](bugs/access/sign-out-on-an-error-page.md)
 - [Stopped clocks kept a list's lease alive](bugs/access/stopped-clocks-kept-a-lease.md)
 - [The audit lacked comments](bugs/access/the-audit-lacked-comments.md)
@@ -221,6 +241,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A mending tore a corrected word apart](bugs/clients/a-mending-tore-words-apart.md)
 - [A reporter's note could destroy a colleague's lost words](bugs/clients/a-note-destroyed-lost-words.md)
 - [A program's state was saved, and did nothing](bugs/clients/a-programs-state-did-nothing.md)
+- [A refused transaction turns 10⁶ into 106 (open)](bugs/clients/a-refused-transaction-lost-formatting.md)
 - [After a restore, a lost value came back over a colleague's correction](bugs/clients/a-remade-field-undid-a-correction.md)
 - [After a restore, a reply was shown to nobody](bugs/clients/a-reply-was-lost-with-its-comment.md)
 - [A reporter's shorter embargo was called saved](bugs/clients/a-reporters-shorter-embargo-was-called-saved.md)
@@ -248,12 +269,14 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Every laptop read all notes of recoveries whenever one arrived](bugs/clients/every-note-was-read-for-each-new-one.md)
 - [Firefox committed a write without the part that had failed](bugs/clients/firefox-committed-half-a-write.md)
 - [The TypeScript check for forks was quadratic](bugs/clients/fork-check-was-quadratic.md)
+- [The Java client called a lost list "edits by (access)"](bugs/clients/java-called-a-lost-list-edits.md)
 - [Three futures of the Java library never completed](bugs/clients/java-futures-never-completed.md)
 - [A Java laptop brought lost words back only in stories that were opened again](bugs/clients/java-laptop-recovered-only-open-stories.md)
 - [A Java open hung after another opener's close](bugs/clients/java-open-hung-after-a-close.md)
 - [The Java client showed a story's state as it is stored](bugs/clients/java-showed-a-stored-state.md)
 - [In a second tab, the npm client took edits that were neither stored nor sent](bugs/clients/npm-client-took-edits-into-a-dead-copy.md)
 - [The npm client took an edit that no node would](bugs/clients/npm-client-took-too-large-an-edit.md)
+- [Tabs that stored at the same moment raised an alarm](bugs/clients/racing-tabs-raised-a-storage-alarm.md)
 - [Refused stories kept others from being sent](bugs/clients/refused-stories-held-up-others.md)
 - [Sentences that a laptop made again after a restore were not marked](bugs/clients/remade-sentences-were-not-marked.md)
 - [In TypeScript, closing and reopening a story ended a run](bugs/clients/reopening-a-story-ended-a-run.md)
@@ -262,12 +285,14 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Opening a story again removed its watcher](bugs/clients/second-open-removed-the-watcher.md)
 - [A second restore doubled the words of a user who has two laptops](bugs/clients/second-restore-doubled-words.md)
 - [Spare writes were missed offline, or dropped (partly open)](bugs/clients/spare-writes-were-missed-or-dropped.md)
+- [`tail` ended with a stack trace](bugs/clients/tail-ended-with-a-stack-trace.md)
 - [`tail` went silent when its folder failed](bugs/clients/tail-went-silent.md)
 - [The editor keeps taking keys while its storage lags (open)](bugs/clients/the-editor-takes-keys-while-storage-lags.md)
 - [The example page was blank after an install from git](bugs/clients/the-example-failed-after-an-install-from-git.md)
 - [The npm client kept a denied story](bugs/clients/the-npm-client-kept-a-denied-story.md)
 - [The storage alarm never ended](bugs/clients/the-storage-alarm-never-ended.md)
-- [`upToDate` gave old text](bugs/clients/up-to-date-with-old-text.md)
+- [`upToDate` gave old text](bugs/clients/up-to-date-in-a-story-that-was-open.md)
+- [The npm client called a story up to date that lacked saved edits](bugs/clients/up-to-date-with-old-text.md)
 - [A tab sent most of an upload again while it dialled the node that had it](bugs/clients/upload-was-sent-again-while-redialling.md)
 - [One exception in a Java watcher hung its laptop](bugs/clients/watcher-exception-hung-the-laptop.md)
 
@@ -280,7 +305,10 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A gap in the commit journal stopped every start](bugs/disks/a-gap-in-the-journal-stopped-every-start.md)
 - [A machine that was reverted with its memory went unnoticed](bugs/disks/a-machine-reverted-with-its-memory.md)
 - [A passing read error emptied two homes](bugs/disks/a-passing-read-error-emptied-two-homes.md)
+- [A power cut just after a node had returned stopped half the shards](bugs/disks/a-power-cut-after-a-node-returned.md)
 - [After a reboot, late news of an old rollback voided a good mark](bugs/disks/a-reboot-let-old-news-void-a-mark.md)
+- [A reboot while another home is down waits, unless both witnesses answer (open)](bugs/disks/a-reboot-without-witnesses-waits.md)
+- [A refill went past a damaged story, and its shard waited for ever](bugs/disks/a-refill-went-past-damage.md)
 - [A restored snapshot gave old text](bugs/disks/a-restored-snapshot-gave-old-text.md)
 - [A returning node rejoined before it had handed over, and a power cut stopped the shard](bugs/disks/a-returning-node-rejoined-too-soon.md)
 - [A revert and a reboot fooled the witnesses](bugs/disks/a-revert-and-a-reboot-fooled-the-witnesses.md)
@@ -294,55 +322,91 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [An upgrade without a reboot could look like a revert](bugs/disks/an-upgrade-looked-like-a-revert.md)
 - [Damage that still decoded was served](bugs/disks/damage-that-decodes-was-served.md)
 - [`inspect` called every story damaged between a restore and the node's first start](bugs/disks/inspect-called-a-restored-story-damaged.md)
+- [Lists and `archive` took damage that still decoded](bugs/disks/lists-and-archive-skipped-the-digest.md)
 - [Machines took themselves for reverted, or for copies, when they were not](bugs/disks/machines-took-themselves-for-reverted.md)
 - [One loss took both a home and its witness](bugs/disks/one-loss-took-a-home-and-its-witness.md)
 - [A disk whose reads hung went unnoticed](bugs/disks/reads-that-hang-went-unnoticed.md)
 - [The check's suspensions missed the nodes' new clock](bugs/disks/the-checks-suspensions-missed-the-new-clock.md)
 - [Three damaged stores made an empty desk that called itself whole](bugs/disks/three-damaged-stores-made-an-empty-desk.md)
+- [Three nodes waited for an operator after a wipe and a reboot](bugs/disks/three-nodes-waited-after-a-wipe-and-a-reboot.md)
 - [Three readers of a disk skipped the story's digest](bugs/disks/three-readers-skipped-the-digest.md)
 - [Two restored homes lost saved edits in silence](bugs/disks/two-restored-homes-lost-edits-in-silence.md)
 - [Two snapshots that no peer can detect give old text](bugs/disks/two-snapshots-give-old-text.md)
 
+### Documents
+
+- [The independent check's list was called frozen](bugs/documents/a-frozen-list.md)
+- [The promises gave every client a disk](bugs/documents/a-laptops-disk.md)
+- [Pages disagreed on a refused sign-off](bugs/documents/a-refused-sign-off.md)
+- [Pages disagreed on delayed items](bugs/documents/delayed-items.md)
+- [Pages disagreed on killed words](bugs/documents/killed-words.md)
+- [The README said that a read is never old](bugs/documents/old-reads.md)
+- [Promise 14 restarted a node on any data folder](bugs/documents/restarts.md)
+- [Pages disagreed on whether a kill always has room](bugs/documents/room-for-a-kill.md)
+- [Pages overstated what a script keeps](bugs/documents/scripts.md)
+- [The table of the five seconds showed only a run that met them](bugs/documents/the-five-seconds.md)
+- [Pages disagreed on undo](bugs/documents/undo.md)
+- [The manual upgraded rack by rack where all nodes had to restart](bugs/documents/upgrading.md)
+
 ### Editor
 
+- [A bad filter was called an outage](bugs/editor/a-bad-filter-was-called-an-outage.md)
+- [A bulk merge blamed the wrong colleague for a wipe](bugs/editor/a-bulk-merge-blamed-the-wrong-wiper.md)
+- [A card named a suggestion's accepter as its writer](bugs/editor/a-card-named-the-accepter.md)
 - [A caret went to a row that was added above it](bugs/editor/a-caret-went-to-a-row-added-above.md)
+- [A cell that was cut with its tab could not be pasted back](bugs/editor/a-cell-cut-with-its-tab-was-refused.md)
 - [A cell can join a row that is added at the same time](bugs/editor/a-cell-joins-a-row-that-is-added-at-once.md)
 - [An edit that had missed seventeen people's changes marked only sixteen](bugs/editor/a-claim-named-only-16-authors.md)
 - [A click accepted a suggestion that had only just come](bugs/editor/a-click-accepted-a-suggestion-that-had-just-come.md)
+- [A click during a bulk merge replaced another figure](bugs/editor/a-click-in-a-bulk-merge-replaced-another-figure.md)
 - [A comment lost its moved sentence once an end had been replaced](bugs/editor/a-comment-lost-its-moved-sentence.md)
 - [A copy from History took the struck-out words too](bugs/editor/a-copy-from-history-took-struck-out-words.md)
 - [A crash during a sign-out left the user's stories in the browser](bugs/editor/a-crash-left-a-signed-out-users-stories.md)
 - [A crash of the browser undid a sign-out, or a sign-in](bugs/editor/a-crash-undid-a-sign-out.md)
+- [A crossed reply mixed two figures](bugs/editor/a-crossed-reply-mixed-two-figures.md)
 - [How far a review read depended on how deletes had arrived](bugs/editor/a-crowded-reading-depended-on-arrival.md)
+- [A cut sentence lost its suggested word](bugs/editor/a-cut-sentence-lost-its-suggested-word.md)
 - [A deleted figure takes its comment along](bugs/editor/a-deleted-figure-takes-its-comment-along.md)
+- [A denied story said "You can write in it"](bugs/editor/a-denied-story-invited-writing.md)
 - [A double click on commented words selected another word](bugs/editor/a-double-click-on-a-comment-chose-another-word.md)
+- [A drag copied struck-out words](bugs/editor/a-drag-copied-struck-out-words.md)
 - [A selection that was given up kept suggested words](bugs/editor/a-dropped-selection-kept-suggested-words.md)
 - [A failed redraw could leave the old text on screen](bugs/editor/a-failed-redraw-left-the-old-text.md)
 - [A figure wrapped in its cell](bugs/editor/a-figure-wrapped-in-its-cell.md)
 - [A flash hid unsent changes](bugs/editor/a-flash-hid-unsent-changes.md)
 - [A flood held up others' cards](bugs/editor/a-flood-held-up-others-cards.md)
+- [A flood waited as one job of the review for each letter](bugs/editor/a-flood-was-a-job-for-each-letter.md)
 - [A held lock kept keys off the disk](bugs/editor/a-held-lock-kept-keys-off-the-disk.md)
 - [A cloned Java laptop's merged sentence was not marked](bugs/editor/a-java-clones-sentence-was-not-marked.md)
 - [A key whose row had been moved away had no card](bugs/editor/a-key-after-a-move-had-no-card.md)
 - [A kill that was left in doubt for five minutes could not be sent from its dialog](bugs/editor/a-kill-in-doubt-was-refused-for-ever.md)
 - [A passage that was retyped long after its cut lost a correction without a mark](bugs/editor/a-late-retyping-had-no-mark.md)
 - [One of a link's two addresses was dropped with no card](bugs/editor/a-links-second-address-had-no-card.md)
+- [A lost list was called "words by (access)"](bugs/editor/a-lost-list-was-called-words.md)
 - [A misspelt own name locked everybody out](bugs/editor/a-misspelt-own-name-locked-a-story.md)
 - [After a change of time zone, passing through the embargo's field moved the embargo](bugs/editor/a-new-time-zone-moved-the-embargo.md)
 - [A paste joined a shifted figure, or an icon's name](bugs/editor/a-paste-joined-a-shifted-figure.md)
 - [A paste with a link joined two lines' figures](bugs/editor/a-paste-with-a-link-joined-figures.md)
+- [A pasted cell can run into a figure (open)](bugs/editor/a-pasted-cell-runs-into-a-figure.md)
 - [A pasted cell split its row](bugs/editor/a-pasted-cell-split-its-row.md)
 - [A paragraph that was pasted above a table joined its first cell](bugs/editor/a-pasted-paragraph-joined-a-first-cell.md)
+- [A picture in a pasted table shifted its row](bugs/editor/a-pasted-picture-shifted-a-row.md)
+- [A pasted quotation loses its marks (open)](bugs/editor/a-pasted-quotation-loses-its-marks.md)
 - [A private story's hand-in reached nobody](bugs/editor/a-private-hand-in-reached-nobody.md)
 - [A PUT among many typists hid a clash](bugs/editor/a-put-in-a-crowd-hid-a-clash.md)
+- [A quick drag moved one digit of a figure](bugs/editor/a-quick-drag-moved-one-digit.md)
+- [A redo can split a colleague's row (open)](bugs/editor/a-redo-splits-a-colleagues-row.md)
+- [A reply split a suggested figure](bugs/editor/a-reply-split-a-suggested-figure.md)
 - [A restore kept later formatting](bugs/editor/a-restore-kept-later-formatting.md)
 - [Restoring a paragraph deleted the first word of the next](bugs/editor/a-restored-paragraph-took-the-next-ones-word.md)
 - [A restored sentence took the next one's new first word](bugs/editor/a-restored-sentence-took-a-replaced-word.md)
+- [A suggested exponent was only half raised](bugs/editor/a-retyped-exponent-was-half-raised.md)
 - [After 256 contested cuts, a retyped sentence lost its mark when it was moved](bugs/editor/a-retyped-sentence-lost-its-mark-in-a-move.md)
 - [A PUT that reworded several sentences had the wrong one marked](bugs/editor/a-reworded-put-marked-the-wrong-sentence.md)
 - [A row that was pasted at a row's start joined two figures](bugs/editor/a-row-pasted-at-a-rows-start-joined-figures.md)
 - [A row's end still joined figures](bugs/editor/a-rows-end-still-joined-figures.md)
 - [A script's replacement of a fresh headline was refused, or replaced the wrong words](bugs/editor/a-scripts-fill-was-refused.md)
+- [A search hid its spiked matches](bugs/editor/a-search-hid-its-spiked-matches.md)
 - [A second Backspace joined two rows](bugs/editor/a-second-backspace-joined-two-rows.md)
 - [A second suggestion stopped no sign-off](bugs/editor/a-second-suggestion-stopped-no-sign-off.md)
 - [A selection cannot end in two suggestions](bugs/editor/a-selection-cannot-end-in-two-suggestions.md)
@@ -352,18 +416,29 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A sign-out drops an unposted comment](bugs/editor/a-sign-out-drops-an-unposted-comment.md)
 - [A spreadsheet's single cell is refused beside other words](bugs/editor/a-single-cell-is-refused-beside-words.md)
 - [A spare write lacked a colleague's batch](bugs/editor/a-spare-write-lacked-a-colleagues-batch.md)
+- [A suggested item lost its bullet](bugs/editor/a-suggested-item-lost-its-bullet.md)
+- [A suggestion that was typed away stayed drawn](bugs/editor/a-suggestion-that-was-typed-away-stayed-drawn.md)
 - [A suggestion that was being typed undid a correction](bugs/editor/a-suggestion-undid-a-correction.md)
 - [A suggestion's first second was not saved](bugs/editor/a-suggestions-first-second-was-not-saved.md)
+- [A sweep missed suggested words](bugs/editor/a-sweep-missed-suggested-words.md)
 - [A tab with unsent edits stayed signed in for good](bugs/editor/a-tab-outlived-a-sign-out.md)
 - [A wipe went unreported if the page was moving to another node](bugs/editor/a-wipe-went-unreported-during-a-failover.md)
 - [A woken copy was called fresh](bugs/editor/a-woken-copy-was-called-fresh.md)
 - [A word that was put back, or typed, where a colleague had cut others had no mark](bugs/editor/a-word-among-cut-words-had-no-mark.md)
 - [A word processor's comment stripped pasted styles](bugs/editor/a-word-comment-stripped-pasted-styles.md)
 - [A claimed acceptance could be a letter off](bugs/editor/an-acceptance-could-be-a-letter-off.md)
+- [An accepted suggestion broke paragraphs' styles](bugs/editor/an-accepted-suggestion-broke-paragraph-styles.md)
 - [An accepted suggestion met a change and opened no card](bugs/editor/an-accepted-suggestion-opened-no-card.md)
 - [A suggestion that was accepted under a selection was drawn twice](bugs/editor/an-accepted-suggestion-was-drawn-twice.md)
+- [An answer changed what Delete took](bugs/editor/an-answer-changed-what-delete-took.md)
 - [A key just after opening the big story waited three seconds](bugs/editor/an-early-key-waited-for-every-stamp.md)
+- [An input method's suggestion left the old text on screen](bugs/editor/an-input-methods-suggestion-stayed.md)
+- [A reporter's offline embargo was dropped in silence](bugs/editor/an-offline-embargo-was-dropped-in-silence.md)
 - [A suggestion of release 0.2 opened no card](bugs/editor/an-old-suggestion-opened-no-card.md)
+- [After the upgrade from 0.1.0, an old tab can neither store nor send keys (open)](bugs/editor/an-old-tab-stores-nothing-after-an-upgrade.md)
+- [An undo after a rebase flattened a raised figure](bugs/editor/an-undo-after-a-rebase-flattened-a-figure.md)
+- [An undo joined a colleague's figure to another](bugs/editor/an-undo-joined-a-colleagues-cell.md)
+- [An undo made a subhead plain](bugs/editor/an-undo-made-a-subhead-plain.md)
 - [An embargo that was not entered was called saved](bugs/editor/an-unentered-embargo-was-called-saved.md)
 - [On Android, Backspace or a letter took the words that had been selected before](bugs/editor/android-deleted-at-the-earlier-selection.md)
 - [On Android, Enter gave two line breaks after a stall](bugs/editor/android-enter-gave-two-lines.md)
@@ -374,12 +449,14 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [One Backspace took two spaces at the start of a line](bugs/editor/backspace-took-two-spaces.md)
 - [The browser benchmark could wait for ever, and say nothing](bugs/editor/browser-benchmark-could-wait-for-ever.md)
 - [A change that came in a catch-up left a merged sentence unmarked](bugs/editor/catch-up-left-a-clash-unmarked.md)
+- [Cells that are cut across two rows cannot be pasted back](bugs/editor/cells-cut-across-rows-are-refused.md)
 - ["Checked" cleared a mark that nobody had read](bugs/editor/check-cleared-an-unread-mark.md)
 - [A cloned browser hung for good at Sign off](bugs/editor/clone-hung-at-sign-off.md)
 - [A cloned browser's edits lost their marks](bugs/editor/clone-lost-its-marks.md)
 - [Comments do not follow two kinds of cut](bugs/editor/comments-do-not-follow-two-cuts.md)
 - [Comments left their words](bugs/editor/comments-left-their-words.md)
 - [A word that was being composed got doubled letters](bugs/editor/composition-guard-missed-an-edit.md)
+- [Copies and drags flattened a raised figure](bugs/editor/copies-flattened-a-raised-figure.md)
 - [Cut cells could not be pasted back](bugs/editor/cut-cells-could-not-be-pasted-back.md)
 - [A cut copied the words that it kept, so a paste doubled them](bugs/editor/cut-copied-the-words-that-it-kept.md)
 - [A cut or Backspace took a neighbour when a colleague had just deleted the same words](bugs/editor/cut-took-a-whole-paragraph.md)
@@ -389,13 +466,14 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [In Firefox, a character beyond U+FFFF could not be typed by key](bugs/editor/firefox-could-not-type-an-emoji.md)
 - [A Firefox test clicked a button as it moved](bugs/editor/firefox-test-missed-a-moving-button.md)
 - [A first visit during a rolling upgrade gave a blank page](bugs/editor/first-visit-in-an-upgrade-was-blank.md)
-- [Four messages were untrue or missing](bugs/editor/four-untrue-or-missing-messages.md)
+- [Going back from a story lost the list's place](bugs/editor/going-back-lost-the-lists-place.md)
 - [Half a comment kept a story on the screen](bugs/editor/half-a-comment-kept-a-story-on-screen.md)
 - [Home and End stopped at a number in Arabic](bugs/editor/home-and-end-stopped-at-a-number.md)
 - [Home and End passed a suggested line break](bugs/editor/home-passed-a-suggested-break.md)
 - [Choosing among emoji in an input method saved a wrong one too](bugs/editor/input-method-saved-two-emoji.md)
 - [A Java laptop that went on with its own run hid a clash](bugs/editor/java-run-hid-a-clash.md)
 - [Keep turned 10⁶ into 106](bugs/editor/keep-flattened-a-raised-figure.md)
+- [With Suggest on, Keep struck out one more letter at each press](bugs/editor/keep-struck-out-letters-under-suggest.md)
 - [Keys missed an empty cell](bugs/editor/keys-missed-an-empty-cell.md)
 - [Words typed after the accepted wording were lost](bugs/editor/later-words-of-an-accepted-suggestion-were-lost.md)
 - [This laptop's rows ignored the filters](bugs/editor/local-rows-ignored-the-filters.md)
@@ -403,17 +481,22 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [More keys missed suggested words](bugs/editor/more-keys-missed-suggested-words.md)
 - [A move that left the headline empty lost a colleague's correction, with no mark](bugs/editor/move-that-emptied-a-text-had-no-mark.md)
 - [A sentence that was moved to the headline lost a colleague's correction, with no mark](bugs/editor/move-to-the-headline-had-no-mark.md)
+- [Moving an embargo dropped a correction](bugs/editor/moving-an-embargo-dropped-a-correction.md)
 - [The dialog said "Nothing was sent" of a sign-off that went out](bugs/editor/nothing-was-sent-after-a-second-try.md)
 - [Notices said that edits were on the laptop when its storage had failed](bugs/editor/notices-said-edits-were-on-the-laptop.md)
+- [Overlapping cuts cost the review more than their number (open)](bugs/editor/overlapping-cuts-cost-the-review-too-much.md)
 - [The page loaded itself again every second, for ever](bugs/editor/page-loaded-itself-for-ever.md)
 - [Pasted cells shifted the columns](bugs/editor/pasted-cells-shifted-the-columns.md)
+- [Pasted cents joined their dollars](bugs/editor/pasted-cents-joined-their-dollars.md)
 - [The test of two rival contents expected a winner](bugs/editor/race-test-expected-a-winner.md)
+- [Pasted figures are raised or joined by what holds them (open)](bugs/editor/raised-figures-were-judged-by-one-element.md)
 - [A clone's merged sentence, and those of a large edit, were not marked](bugs/editor/remade-edits-lost-their-marks.md)
 - [Removing invisible characters from a headline could block the sign-off](bugs/editor/removing-invisible-characters-blocked-a-sign-off.md)
 - [Removing invisible characters joined two lines' figures](bugs/editor/removing-invisibles-joined-lines.md)
 - [Replace all changed characters that nobody had asked for](bugs/editor/replace-all-changed-other-characters.md)
 - [Replace all lost a second word's capital](bugs/editor/replace-all-lost-a-second-capital.md)
 - [Replace all revived struck-out words](bugs/editor/replace-all-revived-struck-out-words.md)
+- [With Suggest on, Replace all did nothing](bugs/editor/replace-all-suggested-nothing.md)
 - [Replace all took 10⁶ for 106](bugs/editor/replace-all-took-a-raised-figure.md)
 - [Replace dropped a link on part of a match](bugs/editor/replace-dropped-a-link.md)
 - [Replace raised a figure](bugs/editor/replace-raised-a-figure.md)
@@ -426,26 +509,38 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A colleague's selection was drawn twice](bugs/editor/selection-drawn-twice.md)
 - [Typing over a selection deleted a colleague's words](bugs/editor/selection-took-a-colleagues-words.md)
 - [Selections missed the user's suggested words](bugs/editor/selections-missed-suggested-words.md)
+- [Shift+click lost its anchor in suggested words](bugs/editor/shift-click-lost-its-anchor.md)
+- [Shift+Home took suggested paragraphs](bugs/editor/shift-home-took-suggested-paragraphs.md)
+- [Shift+Right selected a struck-out letter](bugs/editor/shift-right-selected-a-struck-letter.md)
+- [A sign-off was refused under "Saved", as its laptop moved to another node](bugs/editor/sign-off-refused-during-a-move.md)
 - [Small faults of input, and of closed stories in the npm client](bugs/editor/small-faults-of-input-and-closed-stories.md)
 - [Spare writes miss two cases](bugs/editor/spare-writes-miss-two-cases.md)
-- [With Suggest on, some actions changed the story and others went wrong](bugs/editor/suggest-let-some-actions-through.md)
+- [With Suggest on, some actions changed the story](bugs/editor/suggest-let-some-actions-through.md)
+- [Suggested digits were drawn twice](bugs/editor/suggested-digits-were-drawn-twice.md)
 - [Suggested keys hid later mentions](bugs/editor/suggested-keys-hid-later-mentions.md)
 - [Suggested keys joined two cells](bugs/editor/suggested-keys-joined-two-cells.md)
+- [Suggested keys stay raised (open)](bugs/editor/suggested-keys-stay-raised.md)
 - [Suggested keys use up a writer's share (open)](bugs/editor/suggested-keys-use-up-a-share.md)
 - [Suggestions lost their formatting](bugs/editor/suggestions-lost-their-formatting.md)
+- [The caret could not enter suggested words](bugs/editor/the-caret-missed-suggested-words.md)
 - [The npm client took any headline](bugs/editor/the-npm-client-took-any-headline.md)
+- [The offline list applies few filters](bugs/editor/the-offline-list-applies-few-filters.md)
 - [The rest of a suggestion waited for its writer](bugs/editor/the-rest-of-a-suggestion-waited-for-its-writer.md)
 - [An edit above the screen garbled it, and keys then changed other characters](bugs/editor/the-screen-differed-from-the-story.md)
+- [The rule for tables applied to a sign-off's clean-up](bugs/editor/the-tables-rule-met-a-sign-offs-clean-up.md)
+- [Home, End and Shift+Up differ with Suggest on (open)](bugs/editor/three-keys-differ-under-suggest.md)
 - [The top bar's buttons moved under the pointer](bugs/editor/top-bar-buttons-moved.md)
 - [Two desks opened no card](bugs/editor/two-desks-opened-no-card.md)
+- [Two notices about embargoes wiped each other](bugs/editor/two-embargo-notices-wiped-each-other.md)
 - [Words that came and went left a wording that nobody had seen, without a mark](bugs/editor/two-passing-words-hid-a-wording.md)
 - [Two undos flattened a figure](bugs/editor/two-undos-flattened-a-figure.md)
-- [Suggested words were joined, dropped or misplaced](bugs/editor/two-wordings-of-a-suggestion-were-joined.md)
+- [Two wordings of a suggestion were joined](bugs/editor/two-wordings-of-a-suggestion-were-joined.md)
 - [Typing over a whole row joins the next](bugs/editor/typing-over-a-row-joins-the-next.md)
 - [Other ways of moving a sentence still let an undo bring back its old wording](bugs/editor/undo-of-a-copy-brought-back-old-wording.md)
 - [Undoing a move took back a colleague's correction](bugs/editor/undo-of-a-move-reverted-a-correction.md)
 - [A move that was redone, or had another paste in it, is not known for a move](bugs/editor/undo-of-a-redone-move-brought-back-old-wording.md)
 - [Undo took off a colleague's own bold](bugs/editor/undo-took-a-colleagues-bold.md)
+- [Undo withdrew a suggestion that had a reply](bugs/editor/undo-withdrew-an-answered-suggestion.md)
 - [Undone bold stayed on what a colleague had typed at its end](bugs/editor/undone-bold-stayed-on-later-words.md)
 - [A rolling upgrade left a browser with a blank page](bugs/editor/upgrade-left-a-blank-page.md)
 - [Words that arrived just before a selection was begun were deleted with it](bugs/editor/words-just-before-a-selection-were-deleted.md)
@@ -456,68 +551,94 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A clearing with `If-Match` beat an extension](bugs/embargoes/a-clearing-beat-an-extension.md)
 - [A date that a reporter only passed through became the embargo](bugs/embargoes/a-date-on-the-way-became-the-embargo.md)
 - [One node's fast clock let a reporter clear an embargo](bugs/embargoes/a-fast-clock-let-a-reporter-clear-an-embargo.md)
+- [A given-up PATCH undid a later embargo](bugs/embargoes/a-given-up-patch-undid-a-later-embargo.md)
 - [A held-up PATCH cleared a later embargo](bugs/embargoes/a-held-up-patch-cleared-a-later-embargo.md)
 - [A node asked its own rack for the time](bugs/embargoes/a-node-asked-its-own-rack-for-the-time.md)
 - [A reporter lifted an embargo that an editor had begun to retype](bugs/embargoes/a-reporter-lifted-a-half-typed-embargo.md)
 - [An abandoned clearing landed after its sender had kept the embargo](bugs/embargoes/an-abandoned-clearing-landed-late.md)
+- [An erased half of a date blocked every sign-off](bugs/embargoes/an-erased-half-date-blocked-sign-offs.md)
 - [An undo saved a mistyped embargo](bugs/embargoes/an-undo-saved-the-mistake.md)
+- [A PATCH of fields could be called off only under an embargo (open)](bugs/embargoes/calling-off-needed-an-embargo-in-force.md)
+- [After two crossed PATCHes, a reporter lifted an embargo](bugs/embargoes/crossed-patches-let-a-reporter-lift-an-embargo.md)
 - [In Firefox, Enter after one digit did not set the embargo](bugs/embargoes/enter-set-nothing-in-firefox.md)
 - [Half of a date no longer blocked a colleague's sign-off](bugs/embargoes/half-a-date-blocked-only-its-writer.md)
 - [Nodes and pages read an embargo differently](bugs/embargoes/nodes-and-pages-read-an-embargo-differently.md)
+- [On slow disks, every PATCH of fields was refused](bugs/embargoes/slow-disks-refused-every-patch-of-fields.md)
 - [Two people in the embargo field got a date that neither had typed](bugs/embargoes/two-dates-were-mixed.md)
 
 ### Five seconds
 
+- [A browser takes minutes over a crowd's backlogs (open)](bugs/five-seconds/a-browser-took-minutes-over-a-crowds-backlogs.md)
+- [In a crowded story, a reader whose own line fails sees keys late (open)](bugs/five-seconds/a-crowds-reader-waits-for-her-own-line.md)
 - [A kill waited for the dead homes of the feed's log](bugs/five-seconds/a-filed-kill-waited-for-dead-homes.md)
 - [A flood of reads kept editors from saving in big stories](bugs/five-seconds/a-flood-of-reads-kept-editors-out-of-big-stories.md)
 - [One user's flood of reads got colleagues' reads of big stories 503](bugs/five-seconds/a-flood-of-reads-kept-others-from-reading.md)
 - [A flood of pastes takes over five seconds to save (open)](bugs/five-seconds/a-flood-takes-over-five-seconds.md)
 - [A Java laptop that knew its server by name needed 10 s after a heal](bugs/five-seconds/a-java-laptop-waited-for-dns-after-a-heal.md)
 - [A key waited for a minute behind big stories in which nobody typed](bugs/five-seconds/a-key-waited-behind-idle-big-stories.md)
+- [On full processors a kill misses its second (partly open)](bugs/five-seconds/a-kill-misses-its-second.md)
 - [A long past kept a short story from being read](bugs/five-seconds/a-long-past-kept-a-short-story-from-being-read.md)
+- [A rack that loses packets sometimes delays a key (open)](bugs/five-seconds/a-lossy-rack-delays-keys.md)
 - [A page on a slow line never caught up](bugs/five-seconds/a-page-on-a-slow-line-never-caught-up.md)
 - [A paste on a slow line was sent five to eight times](bugs/five-seconds/a-paste-on-a-slow-line-was-sent-many-times.md)
 - [A read was forgotten when its node joined or left the shard](bugs/five-seconds/a-read-was-forgotten-when-its-shard-moved.md)
 - [One reader kept editors from saving in big stories](bugs/five-seconds/a-reader-kept-editors-out-of-big-stories.md)
 - [Refilling big stories overflowed a small heap](bugs/five-seconds/a-refill-overflowed-a-small-heap.md)
 - [A returning laptop got one message into each slow turn](bugs/five-seconds/a-returning-laptop-got-one-message-a-turn.md)
+- [On a saturated core, a key waits 5 s with no refusal (open)](bugs/five-seconds/a-saturated-core-keeps-a-key-waiting.md)
 - [A script that timed out on a loaded machine gave no reason](bugs/five-seconds/a-script-gave-no-reason-on-a-loaded-machine.md)
+- [A standby that fell silent first slows a failover](bugs/five-seconds/a-silent-standby-slows-a-failover.md)
 - [A silent standby was kept for up to seven seconds](bugs/five-seconds/a-silent-standby-was-kept-for-seven-seconds.md)
 - [An idle robot used up its own rate limit](bugs/five-seconds/an-idle-robot-used-up-its-rate-limit.md)
+- [One overwhelmed story slowed the others' saves (open)](bugs/five-seconds/an-overwhelmed-story-slowed-the-others.md)
 - [On slow nodes, backlogs kept a crowd's keys waiting for seconds](bugs/five-seconds/backlogs-shut-out-keys-on-slow-nodes.md)
 - [Backlogs take over five seconds on busy processors (open)](bugs/five-seconds/backlogs-take-over-five-seconds-on-busy-processors.md)
+- [Returning reporters' backlogs were relayed again and again](bugs/five-seconds/backlogs-were-relayed-again-and-again.md)
 - [Big stories slowed the refilling of a disk](bugs/five-seconds/big-stories-slowed-a-refill.md)
 - [On full processors, catching up takes over five seconds with no lost disk (open)](bugs/five-seconds/catching-up-on-full-processors.md)
 - [Repeated cuts made a laptop wait up to 17 s for a dead node](bugs/five-seconds/cuts-made-a-laptop-wait-17-s-for-a-dead-node.md)
 - [After a cut, dead connections stopped their laptops' downloads](bugs/five-seconds/dead-connections-stopped-downloads.md)
 - [Hundreds of large pastes, sent at once, upload at a fraction of the user's rate (open)](bugs/five-seconds/hundreds-of-large-pastes-crawl.md)
+- [Hundreds of laptops on one machine take over five seconds to open the big story (open)](bugs/five-seconds/hundreds-of-opens-miss-the-five-seconds.md)
+- [Kills waited when a triple died while shards were moving (open)](bugs/five-seconds/kills-waited-when-a-triple-died-in-a-move.md)
 - [Refilling a disk took over five seconds for a few hundred stories](bugs/five-seconds/refilling-a-disk-takes-over-five-seconds.md)
 - [A large upload used up its own rate limit, and might never be saved](bugs/five-seconds/repeated-offers-used-up-the-rate.md)
+- [Saves slowed down during the fault run at full size (open)](bugs/five-seconds/saves-slowed-in-the-full-size-run.md)
+- [Saving resumes late after a power cut (partly open)](bugs/five-seconds/saving-resumes-late-after-a-power-cut.md)
 - [An empty disk fetched its small shards only 36 at a time](bugs/five-seconds/small-shards-were-refilled-a-few-at-a-time.md)
 - [After a start, the first request with a query held up the others](bugs/five-seconds/the-first-query-held-up-every-request.md)
+- [The fault run's flood filled no node](bugs/five-seconds/the-flood-filled-no-node.md)
+- [The fault run has never passed at its full size (open)](bugs/five-seconds/the-full-size-fault-run-has-never-passed.md)
 - [A program that started without DNS needed 10 s to connect after a heal](bugs/five-seconds/the-library-remembered-a-failed-name.md)
+- [A Java laptop with thousands of open stories sees changes late (open)](bugs/five-seconds/thousands-of-open-stories-lag.md)
 - [Users were told "the desk is busy" with no fault](bugs/five-seconds/users-were-told-the-desk-is-busy-with-no-fault.md)
 
 ### Membership
 
+- [A restarted node waited for a dead host only after it had caught up](bugs/membership/a-dead-host-was-waited-for-twice.md)
 - [A node whose disk failed could stop without leaving Helix](bugs/membership/a-failed-node-stayed-in-helix.md)
+- [A first start waited for every founder, and did not say why](bugs/membership/a-first-start-waited-without-a-word.md)
 - [`archive` carried on only the start of a story that was nearly full](bugs/membership/a-full-story-was-carried-on-in-part.md)
 - [A founder that started late was replaced at its first stall](bugs/membership/a-late-founder-got-no-wait.md)
 - [`init` and `up` overwrote the keys of a cluster that had lost its `cluster.json`](bugs/membership/a-new-cluster-overwrote-old-keys.md)
+- [A power cut emptied a member of ZooKeeper](bugs/membership/a-power-cut-emptied-a-member.md)
 - [After a restore, a repeated `archive` misplaced the corrections that laptops brought back](bugs/membership/a-repeated-archiving-misplaced-corrections.md)
 - [A first set-up that was stopped left a folder that `up` refused](bugs/membership/a-stopped-set-up-spoiled-its-folder.md)
 - [An empty member of ZooKeeper kept a dead node from being replaced](bugs/membership/an-empty-member-kept-a-dead-node.md)
 - [A retirement's reservation was granted although it could not be saved](bugs/membership/an-unsaved-reservation-was-granted.md)
+- [`cluster add` overwrote a key outside the new node's folder](bugs/membership/cluster-add-overwrote-a-key.md)
 - [`archive` and `revoke` hid a node's reason for refusing](bugs/membership/commands-hid-a-refusal.md)
 - [A damaged snapshot of ZooKeeper went unnoticed](bugs/membership/damaged-zookeeper-snapshot-unnoticed.md)
 - [One flipped bit in a roster spread to every node](bugs/membership/flipped-bit-in-the-roster-spread.md)
 - [Nodes could start after `restore` was killed while it opened their disks](bugs/membership/nodes-could-start-while-restore-opened-their-disks.md)
+- [With the agency's own certificates, no node could be added](bugs/membership/own-certificates-stopped-cluster-add.md)
 - [`cluster recover` kept an archiving and lost its successor](bugs/membership/recover-lost-a-successor.md)
 - [Restarts of a ZooKeeper host put off a dead node's replacement for ever](bugs/membership/restarts-put-off-a-replacement.md)
 - [`retire` returned before ZooKeeper was whole](bugs/membership/retire-returned-before-zookeeper-was-whole.md)
 - [`cluster retire` took ZooKeeper down](bugs/membership/retire-took-zookeeper-down.md)
 - [Retired founders made a second cluster](bugs/membership/retired-founders-made-a-second-cluster.md)
 - [A new node at a retired node's address could not be reached](bugs/membership/reused-address-could-not-be-reached.md)
+- [`status` could not read the nodes of 0.2.0](bugs/membership/status-could-not-read-older-nodes.md)
 - [`status` counted a home that had just woken](bugs/membership/status-counted-a-home-that-had-just-woken.md)
 - [`status` passed while no dead node could be replaced](bugs/membership/status-passed-without-zookeeper.md)
 - [Adding nodes at once left one out of `cluster.json`](bugs/membership/two-additions-lost-a-node.md)
@@ -527,12 +648,16 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A wiped member of ZooKeeper was slow to rejoin](bugs/membership/wiped-zookeeper-member-slow-to-rejoin.md)
 - [With host names, ZooKeeper never formed](bugs/membership/zookeeper-never-formed-with-host-names.md)
 - [A taken ZooKeeper port leaked files and threads](bugs/membership/zookeeper-retries-leaked-files.md)
+- [No node is replaced with one member of ZooKeeper dead, one empty and one behind (open)](bugs/membership/zookeeper-waits-with-one-dead-and-one-empty.md)
 
 ### Quotas
 
 - [A busy robot was refused for good after 3.5 hours](bugs/quotas/a-busy-robot-was-refused-for-good.md)
+- [A bystander's key waited beside huge pastes](bugs/quotas/a-bystander-waits-beside-huge-pastes.md)
+- [A cold node refused a user's first edit (unchanged)](bugs/quotas/a-cold-node-refused-a-first-edit.md)
 - [A story within its limit could not be downloaded](bugs/quotas/a-full-story-could-not-be-downloaded.md)
 - [A story within its limit could not be read](bugs/quotas/a-full-story-could-not-be-read.md)
+- [With a heap below the minimum, a huge edit waits or leaves its story too large (open)](bugs/quotas/a-huge-edit-waits-on-a-small-heap.md)
 - [Reads of a huge headline ended a node](bugs/quotas/a-huge-headline-ended-a-node.md)
 - [A paused node repeated a revocation, and voided the new token](bugs/quotas/a-late-revocation-voided-a-new-token.md)
 - [A waiting read kept a story's fields in memory, uncounted](bugs/quotas/a-read-kept-uncounted-fields.md)
@@ -540,7 +665,9 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A slow reader kept everybody else from long texts](bugs/quotas/a-slow-reader-kept-others-from-long-texts.md)
 - [A robot's tally had its whole story marked](bugs/quotas/a-tally-marked-the-whole-story.md)
 - [Abandoned PUTs killed a node](bugs/quotas/abandoned-puts-kill-a-node.md)
+- [Accept got 413 in a robot's story](bugs/quotas/accept-got-413-in-a-robots-story.md)
 - [Access lists passed the daily limit](bugs/quotas/access-lists-passed-the-daily-limit.md)
+- [An attack has others told that the desk is busy](bugs/quotas/an-attack-has-others-told-that-the-desk-is-busy.md)
 - [A stranger's body became the start of another user's request](bugs/quotas/body-taken-for-a-request.md)
 - [Closed connections used up a quota for good](bugs/quotas/closed-connections-leak-a-quota.md)
 - [PUTs that found no room were cut off, and not told "not now"](bugs/quotas/crowded-puts-got-no-answer.md)
@@ -559,6 +686,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Bodies sent a byte at a time used up a node's direct memory](bugs/quotas/slow-bodies-keep-their-buffers.md)
 - [A slow client was cut off before it could read its 503](bugs/quotas/slow-put-missed-its-refusal.md)
 - [Large edits on slow lines starved](bugs/quotas/slow-uploads-starved.md)
+- [Some bounds give their user no refusal (open)](bugs/quotas/some-bounds-give-no-refusal.md)
 - [A reporter made a story that browsers did not open](bugs/quotas/story-that-browsers-do-not-open.md)
 - [A stranger kept everybody from the editor and from signing in](bugs/quotas/strangers-block-page-and-sign-in.md)
 - [A PUT that came a line at a time was cut off](bugs/quotas/streamed-put-was-cut-off.md)
@@ -608,14 +736,22 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 
 ### Search
 
+- [A list's count was one below its rows](bugs/search/a-count-is-below-its-rows.md)
+- [A member's list lacked a story, or counted it twice](bugs/search/a-members-list-lacked-a-story.md)
+- [A minus sign before a hashtag required it](bugs/search/a-minus-before-a-hashtag-required-it.md)
+- [A name straight after an initial was not found](bugs/search/a-name-after-an-initial-was-not-found.md)
 - [A slow clock still hid a story that was saved just after a blackout](bugs/search/a-slow-clock-hid-a-story-after-a-blackout.md)
 - [A slow clock hid the newest story from the desk's list](bugs/search/a-slow-clock-hid-the-newest-story.md)
+- [A slow clock kept a reply from being the last word](bugs/search/a-slow-clock-lost-the-last-word.md)
+- [A story that was copied back stayed out of one home's lists](bugs/search/a-story-that-was-copied-back-stayed-unlisted.md)
 - [A word straight after a colon or a full stop was not found](bugs/search/a-word-after-a-colon-was-not-found.md)
 - [Archived stories used up the limit of a list](bugs/search/archived-stories-used-up-the-limit.md)
+- [Lists are partial for a minute when 1,200 editors arrive at once (open)](bugs/search/arriving-editors-make-lists-partial.md)
 - [A whole answer could have a big story in its old state](bugs/search/big-story-listed-in-its-old-state.md)
 - [A busy desk's answers were partial without need](bugs/search/busy-search-was-partial-without-need.md)
 - [A clock that was set back froze a search](bugs/search/clock-set-back-froze-search.md)
 - [A flipped bit in the search index hid a story](bugs/search/flipped-bit-hid-a-story.md)
+- ["For me" kept an answered mention](bugs/search/for-me-kept-an-answered-mention.md)
 - ["For me" listed stories that had been sent](bugs/search/for-me-listed-sent-stories.md)
 - ["For me" misread mentions](bugs/search/for-me-misread-mentions.md)
 - [A story of different words killed all its homes](bugs/search/indexer-ran-out-of-memory.md)
@@ -623,6 +759,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [One searcher emptied the others' searches](bugs/search/one-searcher-emptied-others-searches.md)
 - [One user's refusal was given to others](bugs/search/one-users-refusal-was-shared.md)
 - [Paging dropped stories across a refill or a move](bugs/search/paging-across-a-refill.md)
+- [A story that was sent back reached only one of its reporters](bugs/search/returned-copy-reached-one-reporter.md)
 - [Search cut a large story short, and said that it was whole](bugs/search/search-cut-large-stories-short.md)
 - [Search said `partial` for 20 s after a blackout](bugs/search/search-is-partial-after-a-blackout.md)
 - [Search lagged by over 3 s, and said that it was whole](bugs/search/search-lagged-and-said-whole.md)
@@ -633,6 +770,37 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [The desk called a list whole on a home that had missed a story](bugs/search/search-whole-on-a-home-that-missed-edits.md)
 - [Answers were partial whenever the indexer was behind](bugs/search/stalled-indexer-made-answers-partial.md)
 - [After a restore with more shards, the desk forgot that a story was on the wire](bugs/search/successor-lost-its-wire-state.md)
+- [A search for "US" found "used"](bugs/search/us-found-used.md)
+
+### Tests
+
+- [A test's browser would not close](bugs/tests/a-browser-would-not-close.md)
+- [A test never asserted that its forged text landed](bugs/tests/a-forgery-was-not-asserted.md)
+- [A missing favicon could fail five browser tests](bugs/tests/a-missing-favicon-failed-five-tests.md)
+- [A move began a test's upload anew](bugs/tests/a-move-began-a-tests-upload-anew.md)
+- [Property tests drew a new seed in every run](bugs/tests/a-new-seed-in-every-run.md)
+- [A test reloaded before its paste was stored](bugs/tests/a-reload-came-before-the-paste-was-stored.md)
+- [A sleep stood for two nodes hanging up](bugs/tests/a-sleep-stood-for-hanging-up.md)
+- [A stall split a test's undo step](bugs/tests/a-stall-split-a-tests-undo-step.md)
+- [A test demanded two pushes that the feed could reorder](bugs/tests/a-test-demanded-an-order-that-the-feed-lacks.md)
+- [A test typed before the caret was back](bugs/tests/a-test-typed-before-the-caret-was-back.md)
+- [The test of backlogs was made easier](bugs/tests/backlogs-got-an-easier-test.md)
+- [Some checks could not fail](bugs/tests/checks-that-showed-nothing.md)
+- [Some expected failures were not among the known issues](bugs/tests/expected-failures-were-not-listed.md)
+- [The tests of a failover were loosened](bugs/tests/failover-tests-were-loosened.md)
+- [Tests demanded five seconds beside the rest of the suite](bugs/tests/five-seconds-by-the-clock.md)
+- [Long web tests ran out of time on full processors](bugs/tests/long-web-tests-ran-out-of-time.md)
+- [Eight other checks were loosened](bugs/tests/other-checks-were-loosened.md)
+- [A backup's progress was taken for a second error](bugs/tests/progress-was-taken-for-an-error.md)
+- [A test needed readers to be waiting by luck](bugs/tests/readers-had-to-be-waiting-by-luck.md)
+- [Fault scenes ran without the access lease](bugs/tests/scenes-ran-without-the-lease.md)
+- [Slow storage stopped a test's typing](bugs/tests/slow-storage-stopped-a-tests-typing.md)
+- [A test counted ZooKeeper's sockets after a sleep](bugs/tests/sockets-were-counted-after-a-sleep.md)
+- [Tests could lose their ports](bugs/tests/tests-could-lose-their-ports.md)
+- [The simulator's oracle missed a clone's step](bugs/tests/the-oracle-missed-a-clones-step.md)
+- [The wire's judges were loosened](bugs/tests/the-wires-judges-were-loosened.md)
+- [`UpTest` deleted a folder that was in use](bugs/tests/up-test-deleted-a-folder-in-use.md)
+- [The witnesses came with looser tests](bugs/tests/witnesses-loosened-tests.md)
 
 ### Wire scripts and backups
 
@@ -644,12 +812,15 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A clock that was set back shut admins out of a node](bugs/wire-scripts-and-backups/a-clock-set-back-shut-admins-out.md)
 - [`restore` and `up` in a copied cluster folder changed the original](bugs/wire-scripts-and-backups/a-copied-folder-changed-the-original.md)
 - [A correction gave way to an update that was never pushed](bugs/wire-scripts-and-backups/a-correction-gave-way-to-nothing.md)
+- [A write that crossed its cancellation stops a story's scripts while a home is down (open)](bugs/wire-scripts-and-backups/a-crossed-cancellation-stops-scripts.md)
 - [A customer got the correction of an item that it never could have had](bugs/wire-scripts-and-backups/a-customer-got-an-item-it-never-could-have-had.md)
 - [A customer had everything unnoted, and then missed its kills](bugs/wire-scripts-and-backups/a-customer-had-everything-unnoted.md)
 - [A node that was cut off searched for revoked users](bugs/wire-scripts-and-backups/a-cut-off-node-searched-for-revoked-users.md)
 - [A cut-off node went by an old purchase](bugs/wire-scripts-and-backups/a-cut-off-node-went-by-an-old-purchase.md)
 - [A dead follower was forgotten](bugs/wire-scripts-and-backups/a-dead-follower-was-forgotten.md)
 - [With a triple down, a deliverer that took over pushed nothing](bugs/wire-scripts-and-backups/a-deliverer-could-not-take-over-without-a-triple.md)
+- [A deliverer discarded the last copy of a customer's place](bugs/wire-scripts-and-backups/a-deliverer-discarded-the-last-copy-of-a-place.md)
+- [A deliverer that got its turn back kept its old place](bugs/wire-scripts-and-backups/a-deliverer-kept-its-old-place.md)
 - [A customer fetched items as its desk was dropped, and never got their kills](bugs/wire-scripts-and-backups/a-dropped-desk-lost-its-kills.md)
 - [A node's death left a dropped desk open for good](bugs/wire-scripts-and-backups/a-dropped-desk-never-ended.md)
 - [A node that started with a fast clock broke an embargo](bugs/wire-scripts-and-backups/a-fast-clock-broke-an-embargo.md)
@@ -663,34 +834,52 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A gap in a followed folder marked finished successors as unfinished](bugs/wire-scripts-and-backups/a-gap-unfinished-successors.md)
 - [A PUT with a good tag gets 412 after 100 that changed nothing](bugs/wire-scripts-and-backups/a-good-tag-gets-412-after-many-repeats.md)
 - [A held-up request brought back an old purchase](bugs/wire-scripts-and-backups/a-held-up-request-brought-back-a-purchase.md)
+- [A held-up write landed after a later one of the other kind (open)](bugs/wire-scripts-and-backups/a-held-up-write-landed-in-a-quiet-text.md)
 - [A hold waited behind words that could not be permitted](bugs/wire-scripts-and-backups/a-hold-waited-behind-delayed-words.md)
 - [A hold waited behind delayed words if a correction followed it](bugs/wire-scripts-and-backups/a-hold-waited-behind-its-correction.md)
 - [A former buyer got a hold, and never its lifting](bugs/wire-scripts-and-backups/a-hold-was-never-lifted-for-a-former-buyer.md)
 - [After a restore, a kill missed a customer who had the item](bugs/wire-scripts-and-backups/a-kill-after-a-restore-missed-a-buyer.md)
 - [It took a request to find that homes had stalled](bugs/wire-scripts-and-backups/a-kill-found-out-about-a-stall.md)
+- [A hold or a kill that 0.1.0 listed can get 404 after the upgrade (open)](bugs/wire-scripts-and-backups/a-kill-from-0.1.0-gets-404.md)
 - [A kill in a heavy story waited behind its readers, and got 503](bugs/wire-scripts-and-backups/a-kill-waited-behind-readers.md)
 - [A story in "English" went to no buyer of en](bugs/wire-scripts-and-backups/a-language-that-was-no-tag.md)
 - [A backlog of over 2,000 revised items was slow](bugs/wire-scripts-and-backups/a-large-backlog-was-slow.md)
 - [A late buyer got old words, and not their correction](bugs/wire-scripts-and-backups/a-late-buyer-got-words-without-their-correction.md)
 - [An editor was not told that her kill was too late](bugs/wire-scripts-and-backups/a-late-kill-was-not-reported.md)
 - [A kill that was filed late was never pushed](bugs/wire-scripts-and-backups/a-late-kill-was-passed-over.md)
+- [A late copy of a PUT with no tag spoils the next tag (open)](bugs/wire-scripts-and-backups/a-late-twin-spoils-a-tag.md)
+- [A script's unanswered write can land beside later keys (open)](bugs/wire-scripts-and-backups/a-late-write-lands-beside-later-keys.md)
+- [A customer's leaked secret could not be replaced](bugs/wire-scripts-and-backups/a-leaked-secret-could-not-be-replaced.md)
 - [After a restore, an item was "held" while customers used it](bugs/wire-scripts-and-backups/a-live-item-was-called-held.md)
 - [A long headline was cut when it was read](bugs/wire-scripts-and-backups/a-long-headline-was-cut-when-read.md)
+- [The tag of a customer's lost record came back](bugs/wire-scripts-and-backups/a-lost-customers-tag-came-back.md)
 - [An item that was released after the backup could not be killed](bugs/wire-scripts-and-backups/a-lost-item-could-not-be-killed.md)
-- [A push customer whose record was lost misses a kill (open)](bugs/wire-scripts-and-backups/a-lost-push-customer-misses-a-kill.md)
+- [A push customer whose record was lost missed a kill](bugs/wire-scripts-and-backups/a-lost-push-customer-misses-a-kill.md)
+- [A lost record cancelled what its customer was owed](bugs/wire-scripts-and-backups/a-lost-record-cancelled-what-was-owed.md)
 - [A customer whose record was lost misses a correction (open)](bugs/wire-scripts-and-backups/a-lost-record-drops-a-correction.md)
+- [A customer that had an item only by a lost update misses its correction (open)](bugs/wire-scripts-and-backups/a-lost-update-hides-a-correction.md)
+- [A customer whose URL was lost, but not its record, missed a kill](bugs/wire-scripts-and-backups/a-lost-url-cost-a-kill.md)
 - [A formatted table whose rows keep moving gains marks, until its PUTs get 413](bugs/wire-scripts-and-backups/a-moving-table-gains-marks.md)
 - [A script's new line became a bullet](bugs/wire-scripts-and-backups/a-new-line-became-a-bullet.md)
 - [A PUT put a note in the wrong row, though rows had names](bugs/wire-scripts-and-backups/a-note-in-the-wrong-named-row.md)
+- [A PATCH inserted `false` as a word](bugs/wire-scripts-and-backups/a-patch-inserts-false-as-a-word.md)
 - [A paused `archive` hung (open)](bugs/wire-scripts-and-backups/a-paused-archive-hung.md)
 - [A paused node took an expired token's edits](bugs/wire-scripts-and-backups/a-paused-node-took-an-expired-tokens-edits.md)
-- [A push dropped its password, tried one address, and ignored Retry-After](bugs/wire-scripts-and-backups/a-push-ignored-parts-of-http.md)
+- [A customer whose URL and place are both lost can miss a kill (open)](bugs/wire-scripts-and-backups/a-place-that-nobody-remembers.md)
+- [A plain `put` undid a correction](bugs/wire-scripts-and-backups/a-plain-put-undid-a-correction.md)
+- [A push dropped its URL's password](bugs/wire-scripts-and-backups/a-push-ignored-parts-of-http.md)
+- [A push ignored `Retry-After`](bugs/wire-scripts-and-backups/a-push-ignored-retry-after.md)
+- [A push permit outlived a suspension](bugs/wire-scripts-and-backups/a-push-permit-outlived-a-suspension.md)
+- [A push tried only its host's first address](bugs/wire-scripts-and-backups/a-push-tried-one-address.md)
 - [A PUT dissolved a table and a ranking](bugs/wire-scripts-and-backups/a-put-dissolved-a-table.md)
 - [A PUT of new figures moved a colleague's note to another row (partly open)](bugs/wire-scripts-and-backups/a-put-moved-a-note-to-another-row.md)
 - [A PUT moved bold from a name onto a figure](bugs/wire-scripts-and-backups/a-put-moved-bold-onto-a-figure.md)
+- [A PUT gets 413 in a very long story (open)](bugs/wire-scripts-and-backups/a-put-of-a-very-long-story-gets-413.md)
 - [A PUT of a few words could end a node (fixed)](bugs/wire-scripts-and-backups/a-put-took-memory-unasked.md)
+- [A quiet text forgot that a correction was taken in](bugs/wire-scripts-and-backups/a-quiet-text-forgot-a-taken-in-correction.md)
 - [A kill that got 422 went out through an archived story's successor (open during an upgrade)](bugs/wire-scripts-and-backups/a-refused-kill-went-out-through-a-successor.md)
 - [A retry was refused for lack of room, although its first attempt went out](bugs/wire-scripts-and-backups/a-refused-retry-went-out.md)
+- [A user whose PUT got 412 was listed as a writer](bugs/wire-scripts-and-backups/a-refused-user-was-listed-as-a-writer.md)
 - [A repeated PUT got a tag that no text had had](bugs/wire-scripts-and-backups/a-repeated-put-got-a-made-up-tag.md)
 - [A repeated PUT was made twice](bugs/wire-scripts-and-backups/a-repeated-put-was-made-twice.md)
 - [A robot that repeated its file was locked out](bugs/wire-scripts-and-backups/a-repeating-robot-was-locked-out.md)
@@ -699,21 +888,26 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [A restore listed a refused update, and renumbered a hold (partly open)](bugs/wire-scripts-and-backups/a-restore-listed-a-refused-update.md)
 - [After a restore, a refused sign-off went out, and one that had gone out was called withdrawn](bugs/wire-scripts-and-backups/a-restore-lost-the-votes.md)
 - [A restore undid `customer set`](bugs/wire-scripts-and-backups/a-restore-undid-customer-set.md)
+- [A hold or a kill that was taken during a backup can lose its slug (open)](bugs/wire-scripts-and-backups/a-restored-kill-lost-its-slug.md)
 - [A restored story showed a list that was not enforced](bugs/wire-scripts-and-backups/a-restored-list-was-not-enforced.md)
 - [After an outage, a kill that was sent again got 503 for good](bugs/wire-scripts-and-backups/a-retried-kill-got-503-for-good.md)
 - [A disk that returned undid a later `customer set`](bugs/wire-scripts-and-backups/a-returned-disk-undid-customer-set.md)
+- [`restore` missed an archiving when a folder's name was used again](bugs/wire-scripts-and-backups/a-reused-folder-name-hid-an-archiving.md)
+- [A running deliverer erased a lost customer's place](bugs/wire-scripts-and-backups/a-running-deliverer-erased-a-place.md)
 - [A script stripped a replaced figure](bugs/wire-scripts-and-backups/a-script-stripped-a-figure.md)
 - [A second restore of one backup undid `customer set`](bugs/wire-scripts-and-backups/a-second-restore-undid-customer-set.md)
 - [One poll at a node with a slow clock made the feed miss an item for good](bugs/wire-scripts-and-backups/a-slow-clock-lost-a-delayed-item.md)
 - [A slow handshake made an old PUT look new](bugs/wire-scripts-and-backups/a-slow-handshake-made-an-old-put-new.md)
 - [A node that was only slow refused honest edits](bugs/wire-scripts-and-backups/a-slow-node-refused-honest-edits.md)
-- [`cluster recover` from a stale disk gave a customer every item](bugs/wire-scripts-and-backups/a-stale-disk-gave-unbought-words.md)
+- [`cluster recover` from a stale disk gave a customer every item (partly open)](bugs/wire-scripts-and-backups/a-stale-disk-gave-unbought-words.md)
 - [A story that was archived twice lost its wire items](bugs/wire-scripts-and-backups/a-successor-lost-its-wire-items.md)
 - [A successor of a story with a lost list admitted nobody](bugs/wire-scripts-and-backups/a-successor-of-stand-ins-admitted-nobody.md)
 - [A tab in a slug made NewsML-G2 invalid](bugs/wire-scripts-and-backups/a-tab-made-newsml-invalid.md)
 - [A takeover cost a slow customer a correction](bugs/wire-scripts-and-backups/a-takeover-cost-a-customer-a-correction.md)
+- [After a takeover, a revision that had been left out was pushed](bugs/wire-scripts-and-backups/a-takeover-pushed-a-revision-that-was-left-out.md)
 - [A deliverer that woke from a pause pushed old revisions](bugs/wire-scripts-and-backups/a-woken-deliverer-pushed-old-revisions.md)
 - [A machine that woke from a suspension trusted old proofs](bugs/wire-scripts-and-backups/a-woken-machine-trusted-old-proofs.md)
+- [A node that woke from a suspension ended embargoes late](bugs/wire-scripts-and-backups/a-woken-node-ended-embargoes-late.md)
 - [After a wrong `--trust-copy`, a kill came back to its story and never reached customers](bugs/wire-scripts-and-backups/a-wrong-trust-hid-a-kill.md)
 - [An abandoned PUT replaced a later text](bugs/wire-scripts-and-backups/abandoned-put-replaced-a-later-text.md)
 - [An abandoned PUT overtook a later one](bugs/wire-scripts-and-backups/an-abandoned-put-overtook-a-later-one.md)
@@ -723,6 +917,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [`backup` and `archive` could take an emptied disk for a copy, and leave out saved words](bugs/wire-scripts-and-backups/an-emptied-disk-was-read-as-a-copy.md)
 - [An empty disk vouched for a revoked admin](bugs/wire-scripts-and-backups/an-empty-disk-vouched-for-a-revoked-admin.md)
 - [One hour's embargoes could grow until they stopped the feed](bugs/wire-scripts-and-backups/an-hours-embargoes-had-no-bound.md)
+- [An id that had only an access list had fields](bugs/wire-scripts-and-backups/an-id-with-only-a-list-has-fields.md)
 - [An interrupted `archive --again` sent people to a story that did not exist](bugs/wire-scripts-and-backups/an-interrupted-archive-named-a-missing-story.md)
 - [An old follower cut off a folder's newer parts](bugs/wire-scripts-and-backups/an-old-follower-cut-off-newer-parts.md)
 - [A kill from an earlier build made the whole feed answer 500](bugs/wire-scripts-and-backups/an-old-kill-broke-the-feed.md)
@@ -731,12 +926,15 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [An older backup replaced a newer one](bugs/wire-scripts-and-backups/an-older-backup-replaced-a-newer.md)
 - [An overdue retry sent stale words after a newer correction or a kill](bugs/wire-scripts-and-backups/an-overdue-retry-sent-stale-words.md)
 - [A PUT that overlapped its own repeat got 500](bugs/wire-scripts-and-backups/an-overlapping-put-got-500.md)
+- [An `archive` that its repeat overtook ended with a stack trace](bugs/wire-scripts-and-backups/an-overtaken-archive-printed-a-stack-trace.md)
+- [A restore brought back a customer's replaced record](bugs/wire-scripts-and-backups/an-overtaken-customer-set-left-its-note.md)
 - [After the upgrade, a release was pushed again after its hold](bugs/wire-scripts-and-backups/an-upgrade-pushed-held-words-again.md)
 - [`archive` abandoned a successor in which people had saved words](bugs/wire-scripts-and-backups/archive-abandoned-saved-words.md)
 - [`archive --again` dropped an embargo](bugs/wire-scripts-and-backups/archive-again-dropped-an-embargo.md)
 - [`archive` dropped a half-typed embargo's block](bugs/wire-scripts-and-backups/archive-dropped-a-half-typed-embargo.md)
 - [`archive` gave up on homes that were running, and did not say why](bugs/wire-scripts-and-backups/archive-gave-up-on-busy-homes.md)
 - [`archive` ran out at 1,000 stories](bugs/wire-scripts-and-backups/archive-ran-out.md)
+- [`archive` saved one mark at a time](bugs/wire-scripts-and-backups/archive-saved-one-mark-at-a-time.md)
 - [Archiving can open a restricted story](bugs/wire-scripts-and-backups/archiving-opens-a-restricted-story.md)
 - [A backup exited with 0 and lacked every archiving](bugs/wire-scripts-and-backups/backup-lacked-every-archiving.md)
 - [A backup could leave a gap in the feed](bugs/wire-scripts-and-backups/backup-left-a-gap-in-the-feed.md)
@@ -746,6 +944,7 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [Commands knew only the nodes that they started with](bugs/wire-scripts-and-backups/commands-knew-only-their-first-nodes.md)
 - [`customer set` stored names that matched nothing](bugs/wire-scripts-and-backups/customer-set-misread-its-words.md)
 - [A node with a damaged `orders.json` forgot every revocation, and still vouched](bugs/wire-scripts-and-backups/damaged-orders-were-forgotten.md)
+- [With many sets of homes down, one set's delayed items wait for another (open)](bugs/wire-scripts-and-backups/delayed-items-wait-for-other-homes.md)
 - [After a takeover, each revision of a backlog waited 2.5 s](bugs/wire-scripts-and-backups/each-revision-of-a-backlog-waited.md)
 - [A followed folder could not be restored after an archiving](bugs/wire-scripts-and-backups/followed-folder-with-two-copies.md)
 - [The shipped balancer and units had gaps](bugs/wire-scripts-and-backups/gaps-in-the-shipped-configuration.md)
@@ -774,20 +973,23 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [One sign-off stopped the feed for good](bugs/wire-scripts-and-backups/one-sign-off-stopped-the-feed.md)
 - [After a rebuild, one story that did not load kept the whole wire closed](bugs/wire-scripts-and-backups/one-story-kept-the-wire-closed.md)
 - [Three things that the operations guide said were not so](bugs/wire-scripts-and-backups/operations-guide-was-untrue.md)
+- [`put` replaced a later figure after a lost answer](bugs/wire-scripts-and-backups/put-took-a-new-tag-after-a-lost-answer.md)
+- [Racing kills can make a story's sign-offs too large to load (open)](bugs/wire-scripts-and-backups/racing-kills-outgrow-a-storys-sign-offs.md)
 - [A new customer got words, and never their hold](bugs/wire-scripts-and-backups/recent-words-came-without-their-hold.md)
 - [`cluster recover` missed damage that nobody had asked for](bugs/wire-scripts-and-backups/recover-missed-unasked-damage.md)
 - [Nine refused items freeze a customer's place (open)](bugs/wire-scripts-and-backups/refused-items-freeze-a-place.md)
 - [A kill that a customer did not take stopped all its words](bugs/wire-scripts-and-backups/refused-kills-starved-all-words.md)
 - [A PUT of the headline, or one that got 412, changed the text](bugs/wire-scripts-and-backups/refused-put-changed-the-text.md)
 - [The release after a late hold had a lower revision than older words](bugs/wire-scripts-and-backups/release-after-late-hold-ignored.md)
-- [`restore` guessed which earlier clusters were real](bugs/wire-scripts-and-backups/restore-guessed-at-earlier-clusters.md)
+- [`restore` repeated an archiving from a rehearsal](bugs/wire-scripts-and-backups/restore-guessed-at-earlier-clusters.md)
 - [`restore` mishandled damaged sign-offs and customers](bugs/wire-scripts-and-backups/restore-mishandled-damaged-wire-records.md)
 - [`restore` took the folder of a cluster that had run](bugs/wire-scripts-and-backups/restore-took-a-used-folder.md)
 - [A restricted story's successor began open](bugs/wire-scripts-and-backups/restricted-successor-began-open.md)
 - [Sending a sign-off again broke a new embargo](bugs/wire-scripts-and-backups/retry-broke-a-new-embargo.md)
 - [A revoked admin read and archived stories through a node that was down](bugs/wire-scripts-and-backups/revoked-admin-gave-orders.md)
-- [A node that is alone shows a revoked admin its own copies (open)](bugs/wire-scripts-and-backups/revoked-admin-reads-local-copies.md)
+- [A node that was alone showed a revoked admin its own copies](bugs/wire-scripts-and-backups/revoked-admin-reads-local-copies.md)
 - [A revoked user's edits are saved through a node that has not heard](bugs/wire-scripts-and-backups/revoked-users-edits-saved.md)
+- [Scripts' writes starve on overloaded processors (open)](bugs/wire-scripts-and-backups/scripts-writes-starve.md)
 - [A second archiving opened a line's sign-offs](bugs/wire-scripts-and-backups/second-archiving-opened-sign-offs.md)
 - [Sign-offs, even refused ones, could fill the disks past every quota](bugs/wire-scripts-and-backups/sign-offs-passed-the-daily-limit.md)
 - [Spare lanes made a cursor too long to send](bugs/wire-scripts-and-backups/spare-lanes-made-a-cursor-too-long.md)
@@ -802,5 +1004,6 @@ Start with [the guide](guide.md). `journal/index` writes this list.
 - [`token` did not give an old folder its id](bugs/wire-scripts-and-backups/token-did-not-write-an-old-folders-id.md)
 - [Two more kinds of abandoned write landed late](bugs/wire-scripts-and-backups/two-more-abandoned-writes-landed.md)
 - [Copies of votes could outgrow the bound on a story's sign-offs](bugs/wire-scripts-and-backups/votes-outgrew-a-storys-sign-offs.md)
+- [The words before a large paste seemed to have no receipt (no bug)](bugs/wire-scripts-and-backups/words-before-a-paste-had-no-receipt.md)
 - [After sign-offs had crossed, the desk showed the wrong state](bugs/wire-scripts-and-backups/wrong-state-after-crossed-sign-offs.md)
 - [A buyer of zh-Hant got no zh-Hant-TW](bugs/wire-scripts-and-backups/zh-hant-left-out-zh-hant-tw.md)

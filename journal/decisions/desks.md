@@ -15,6 +15,14 @@ With 1,000 ready stories, a18607f3's one queue said "99+" and stopped at the new
 | Homes return all restricted matches, and the gatherer filters | The answer has no bound. |
 | **Homes say who may read a match on this page** | Chosen. Most users are not among them, and get the shared bytes. |
 
+The two answers are of different moments, and [did not add up while a list changed](../bugs/search/a-members-list-lacked-a-story.md). Only the last option here was built.
+
+| Option | Why not |
+| --- | --- |
+| Say `partial` to all while a list changes | Outsiders would learn when, and by searching, which words the story has. |
+| A member always asks one question about all stories | With over 200 restricted matches everybody counts as a member, so no search would be shared. |
+| **Each answer has a digest of the lists that it went by** | Chosen. Only a member whose answers differ asks that one question. |
+
 ## Paging
 
 Each home dates a change by its own clock, so two homes order stories that were written milliseconds apart differently. A cursor of only a time and an id

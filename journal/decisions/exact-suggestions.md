@@ -28,4 +28,4 @@ The first thought was to use the stamp that a key would get. Making a stamp chan
 Each key now writes two annotations, where each second did. By estimate that is 0.5 kB and the suggestion's length a key, and 3 MB for the longest suggestion typed by hand.
 Nothing was measured. Accept waits a second after a thread appears or moves. The annotation has five new optional members, and one of release 0.2 is accepted as before.
 
-A suggestion that somebody has replied to is no longer a part of its writer's wanted text. A change to the same words is then a second suggestion.
+At first a suggestion with a reply was left out of its writer's wanted text. That was [wrong](../bugs/editor/a-reply-split-a-suggested-figure.md).

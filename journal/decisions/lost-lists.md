@@ -13,7 +13,7 @@ Three leaks remained after a restore: a reader could write, a removal was missed
 | Whoever has the lost record may only read | No saved word would come back until an admin had found each story. |
 | Sign each record, with the public key in the backup | It helps no record or backup that exists. |
 | Take the laptop's record as true | A writer could open the story, or manage it. |
-| **A stand-in quotes the record** | Chosen. It still admits only those who have the record, and all laptops' quotations bind together. |
+| **A stand-in quotes the record** | Chosen. Unless a true list stands beside it, it admits only those who have the record. All laptops' quotations bind together. |
 
 A liar gains nothing that silence would not give him: until an honest laptop has come, the backup's list governs. Afterwards a user whom a quotation names as a reader is not believed.
 So a reader who really was made a writer later may wait for another writer's laptop, or for an admin.

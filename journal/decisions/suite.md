@@ -86,3 +86,16 @@ A browser test that fails now prints what its pages showed. The first time, that
 
 The suite now takes about 290 CPU minutes, so it would take about two and a half hours on two cores. We tried at 38992134, on two cores of a full machine, and stopped after 46 minutes, still in the browser's tests.
 One of those had failed, "an upload that breaks off saves nothing", and stopping the run lost its message. So **the suite has not been shown to pass on two cores** since it grew.
+
+## The suite on starved processors
+
+One run at f32bd2d4 had a low priority at a load average near 290, and some tests took twenty times as long as usual. It showed no wrong answer.
+
+| Failure | What we found |
+| --- | --- |
+| `FullStoryTest`, a hash that differed | It is the hash of the first 52% of the text. The refill had not ended. |
+| `JavaLibraryTest`, `CustomersAfterRestoreTest` | Each met its limit for the whole test. |
+| `HttpPutTest`, `FullMemoryTest`, `GreedyUserTest` | Requests or saves ran out of time. For the last, that is inferred. |
+| `LargeStorySearchTest` | It assumes that no index is open before its question, but one opens by itself after 120 s, and a big story's words may then lag. That is the likely cause, and we left it. |
+| `ArchiveTest` | [An order's timeout](../bugs/access/an-order-timed-out-while-its-node-waited.md) |
+| `LaptopsCommandTest` | [The test ended its input too soon](../runs/changed-tests.md#the-end-of-laptops-input). |

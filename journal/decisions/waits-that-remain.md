@@ -14,12 +14,13 @@ It is the same with a whole rack down: let A and C save while rack B is cut off,
 Suppose that they save an edit. C dies, rack A goes back to its snapshots, and all other nodes start again. Every living disk is as after a power cut that came before the edit, and cost C.
 That must be answered with no operator, and the answer lacks the edit. So one of three must go: saving here, answering after such a power cut, or surviving a rack's snapshots while a node is down. The second is a far likelier fault, and the third loses an edit.
 No promise names a rack's snapshots, but [the limits](../../docs/limits.md#disks-and-machines) call for care only with snapshots in two racks.
+[The bug's entry](../bugs/replication/a-rack-cut-off-just-after-a-witness-died.md#no-safe-rule-exists-with-two-nodes-a-rack) has this proof in full.
 
 ## Not forced
 
 | Wait | The cure | Why it is not built |
 | --- | --- | --- |
-| The same cut with three or more nodes a rack | Let any of four witnesses note a write. | All four must then answer to clear a node, so far more power cuts would stop shards. Today's window is the 1.5 s in which a dead witness is replaced. |
+| The same cut with three or more nodes a rack | Let any of four witnesses note a write. | All four must then answer to clear a node, so far more power cuts would stop shards. Today's window is the 1.5 s in which a dead witness is replaced. [Another cure](../bugs/replication/a-rack-cut-off-just-after-a-witness-died.md#with-three-or-more-nodes-a-rack) needs a new R18. |
 | A reboot while one home and one witness are dead, with three or more nodes a rack | Have more nodes note each write, so that fewer clear it. | It is the same trade the other way: more faults would stop saving. |
 | Two witnesses that died together are not replaced | Have enough other nodes witness the new list, and ask as many before clearing. | It is a second way to be cleared, which the model lacks. |
 | A suspended machine is not cleared, though its witnesses answer | Have them check its trail of writes, as after a reboot. | A running node keeps no trail in memory. We did not try it. |

@@ -1175,3 +1175,118 @@ It now also demands the first kind there, which it never did.
 `fiftyAreSavedWithinFiveSeconds` had gone from 5 µs an edit to 2. At 5 µs the fifty are ten seconds of work, so no node could pass.
 A real core thread [took 1.4 µs](crowds-and-a-laptop-of-its-own.md#fifty-backlogs), so that test stays. `onSlowerProcessorsFifty…` puts the 5 µs back, with ten colleagues typing.
 It allows 12 s, and 1 s for a key. It took 10.2 s and 660 ms. It has had no second reader.
+
+`sign-out.test.ts`, "half a comment keeps no story on the screen", now answers the sign-out's new question. It demands the same afterwards.
+## The last second reading for 0.3.0
+
+The reader wrote neither these tests nor the product. Every test that they changed was run, and passed. Their own changes have had no second reader.
+Only one of them excuses anything: [the judge of promise 32](promises-compared.md#words-that-give-way-to-their-hold).
+
+| Change | Verdict | Now |
+| --- | --- | --- |
+| `PartialUploadsTest` and `LaptopPoolTest` | Stricter. Since 0.2.0 they have only gained cases, and all forty uploads must end where seven had to. | Unchanged |
+| `SlowProcessorsTest` | Stricter than in 0.2.0. Ten seconds of work cannot fit in five, so `onSlowerProcessorsFifty…` rightly bounds what is added to the work, by a fifth. Neither test shows that real nodes meet five seconds. | Unchanged |
+| `BrowserBench`'s others type for 12 spare seconds, not 2 (not listed) | As strict. That check only guards that the browser is measured while others type, and it still does. An open over 1 s is still a miss. The benchmark also takes the count of marks and claims from a colleague's copy, but still demands exactly the typed keys. | Unchanged |
+| `RestoredRestrictionTest` | Stricter. The outsider's words now show that his laptop has returned all that it had. With receipt keys, a needless stand-in would have passed. | It forbids that, and a list that comes back without keys. |
+| `PushPermitsTest` took any `LeftOut`, once that could name a successor (not listed) | **Looser.** A hold that was never put in the outbox would have passed. | All four cases demand the exact successor. |
+| `tooLate` in `judge-wire.js` | Right to follow `signedAt`, but **looser** than it had to be. It took a hold there, or another story's id. It allowed words there for a stop that named older ones, and did not demand them. | All three are closed, so that what `signedAt` excuses it also demands, within 50 ms. |
+| `judge-rest.js` | Stricter. Three excuses are gone, and two rules are new. | Unchanged |
+| `PROMISES.md` | [Compared with the old promises](promises-compared.md) | |
+
+These had been judged looser or weak.
+
+| Test | Now |
+| --- | --- |
+| `PerformancePageTest` | Each load that Hocuspocus ran needs a target that a loss to it would miss. The page must speak of the machine and of TLS, and a row must say so if it ran on several machines. Most results do not record TLS, so that sentence is **not** checked against them. |
+| `ZooKeeperSecurityTest` | The excess must be closed within 5 s again. It is `timed`. |
+| `review-cost.test.ts` | The 120 s are back, as a processor's time, which load hardly changes. It took 16 s. |
+| `ScriptedCluster` | A scene must be staged under each of the four sets of rules. That showed that two tests of `CopyingHomeTest` never reach their assertion with witnesses, since they leave none in reach. They now say so, and must be staged with the lease and without. |
+| `own-suggestions.test.ts` | The finished suggestion at the story's end is back. Nothing of it can be accepted until its writer has heard, and then only the rest. |
+| `DeliveryTest` | The API must keep a desk with a comma. `aDroppedDeskEnds…` still has no gate, but also demands that a change leaves its purchase's end undated, which needs no race. |
+| `CommandsTest.assertFails` | As in 0.2.0. One backup and one restore may print progress, and only before their error. |
+| `RevocationTest.aNodeThatIsAlone…` | A node that always answered 503 would have passed. Once the others are back, the revoked admin must get 401, and an honest one the copy, with her own token. |
+| `MessageTap` | As strict, and unchanged. A clone's first content always comes from some node. The steps that fill a gap go through `onPublished`, so they must be on two disks at that moment, and bind every later answer. A copy that cannot fill the gap is a violation. |
+
+### The times of a failover
+
+These **stay looser** than they once were. They were not raised to pass a failure: they follow [a design that hides a delay without a move](../decisions/standing-in.md).
+
+| A laptop gives up | Once, ms | Now, ms | Why the old limit is not back |
+| --- | --: | --: | --- |
+| A silent node | 1,200 | 2,800 | Release 0.2.0 promises 2.8 s, and the test is exact. |
+| A node, when its standby cannot serve it | 40 | 241 | Another test forbids a move after stalls of 200 ms, so no product could pass both. |
+| A node that stops saving a backlog | 140 | 1,300 | The old scene needs a message that the protocol no longer has. A wait of 3 s is promised. |
+| A silent standby | 3,200 | 14,800 | Nothing promises it. The browser's test allows 16,400. |
+
+Only the last could cost a promise, if the laptop's own node failed meanwhile, and no test of the laptop staged that.
+`LaptopStandbyTest.aSilentNodeIsLeftWithinFiveSeconds…` now does, at 51 moments. Eight that we timed took 3.0 to 4.6 s. The browser [can take 6.1 s](../bugs/five-seconds/a-silent-standby-slows-a-failover.md), so its twin is expected to fail.
+
+### Checks that showed nothing
+
+| Check | Now |
+| --- | --- |
+| A planted false vote [passed 16 seeds](../decisions/a-key-between-homes.md) | **The gap was real.** We planted `one-home-votes-early`, and stopped the simulator after 18 minutes of CPU with no failure. `VoteTap` checks votes against disks, and `TrueVotesTest` catches that bug with 20 seeds. The product passed it in 1,500 seeds. Our first rule covered pledges too, and failed on seed 0, because a pledge of saved steps rightly needs no write. |
+| The search of an outsider's socket | It had already been replaced by a test with a control, in `restricted-story.test.ts`. |
+| `--doctor` on seed 4101 | We do not have that record. On those of 9101 and 9102, 150 of 198 spoilings were caught, none was missed, and 48 had no case. One was missed at first, since it chose a race that was broken already. |
+| The model has no ranges, sealed pages or standbys. The simulator has no commit journal, restore or second clock rate. | **Still so**, and docs/testing.md now says it. We found no test of the access lease with clocks whose rates differ. |
+
+### Marks and skips
+
+Two expected failures in `StandInTest` were in no list, and are now known issues. Every other one is listed there, or in docs/limits.md. No test is disabled.
+A fresh clone has no reference data, so the suite always skips the editing traces and IPTC's schemas. We ran both tests with that data, and they passed.
+
+## The fault run's `flood`
+
+It [could no longer fill a node](../bugs/five-seconds/the-flood-filled-no-node.md). It has the same ten feeds, pastes, refusal and five seconds, in 2,880 stories where it had 320.
+The node that runs until the first is full is now a home, so two homes have the pastes before the heal. That is less work afterwards, and nine times the stories is more.
+An independent tester read it: the bytes and the assertions are the same, but no story has a deep queue any more. `SlowProcessorsTest` still has those.
+## A browser that would not close
+
+In one run with a load average of 200, "a provider that cannot end it" in `providers.test.ts` passed, and closing its browser then hung for 60 s.
+That test ended in the middle of a navigation, which we take for the cause, unproven. It now also demands the provider's form.
+## A second reading of the rule for words that give way to a hold
+
+The reader did not write [the change](promises-compared.md#words-that-give-way-to-their-hold) to `judge-delivery.js`, and judged it by reading alone. **It is at least as strict as promises 32 and N55, and stays as it is.**
+
+- N55 says that overtaken words are left out, and sets no condition. A correction is words too, and 32 had the same limit in 0.2.0, whose judge took any later push as the excuse.
+- The rule excuses only some of those cases: a later hold of that item must be the customer's next push, after 5 s and a fault.
+- It never excuses a hold or a kill. The words must still be in the customer's feed, and still may not be pushed after the hold.
+
+It differs from delivery.md in two ways, and neither touches those promises. It counts the 5 s from the words, where the page counts the hold's wait. It takes any cut for the fault, since the record does not name the records' homes.
+
+## The form of the nodes' search messages
+
+`PartialResultTest` has two more fields, `withOpen` and `access`, for [a member's list](../bugs/search/a-members-list-lacked-a-story.md). It compares as strictly as before. Protocol 3 is unreleased.
+
+`paste.test.ts`, "raised cents", first took digits of the same size that are aligned by `top` for raised. Those are level, so that case now has a smaller font, and a new one demands 1250.
+Its two cases with a length were given a smaller font too, which was weaker. A tester saw that, and they are back as they were.
+
+## The last second readings
+
+Independent testers read these, and did not run them.
+
+| Test | Verdict |
+| --- | --- |
+| `PartialResultTest`, `ScatterGatherTest`, `EmptiedHomeTest`, `RemovedUserTest`, `EmbargoesTest` | As strict |
+| `page/comments.test.ts`, "cut, replaced and then pasted" | It has the same assertions, but now supplies the paste's note. |
+| `paste.test.ts`, "raised cents" | Two inputs had been weakened, and were then restored. |
+| `judge-delivery.js` | One reader found it as strict as the promises. Another called it **looser**, since any cut counts as the fault that lets words give way to their hold. |
+
+## The end of `laptops`' input
+
+`LaptopsCommandTest` ended its input at once, and an `open` then has 3 s, as the manual says. On a starved machine, reading four million emoji off the disk took longer.
+The input now ends once the story is open. The assertions are the same, and the last request is still read only at the end.
+
+## Races in the web tests
+
+A developer who wrote none of these changes read them.
+
+| Change | Verdict |
+| --- | --- |
+| Waits for presence, a caret, "Saved" or an item; a frozen date during one undo step; a favicon's 404 | As strict |
+| `differential.test.ts` in five parts | The same cases, so five times the runner's time for them all |
+| Unit tests' polls wait 20 s, and not 1 s | Longer, but they wait only for storage. The limits that they test are on a fake clock. |
+| `forgive` lasts until a test's pages close | Slightly looser |
+| "an upload that breaks off" gets no advice to move | Narrower. What a move does to an upload is now a known issue. |
+| Longer limits for two slow tests, and allowing a 503 that the page gets over | Looser, so not taken. One stalled node can still fail a browser test. |
+| `LaptopsCommandTest`, `StalledIndexerTest`, `HeavyStoryPutTest` | As strict |

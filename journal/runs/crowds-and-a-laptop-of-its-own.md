@@ -40,7 +40,7 @@ It answered our script throughout, and said "Saved". The generator was 8 s late,
 | The review | 15 |
 
 **This stays open.** Five seconds needs at least twenty times the speed, so no one of those parts would do. The page would have to merge in bulk, as Java does,
-while its review and its guard against deleting unseen words each want to hear of every edit. We did not try that. `backlog.test.ts` has the expected failure.
+while its review and its guard against deleting unseen words each want to hear of every edit. We [tried that later](../decisions/bulk-merging-in-a-browser.md).
 
 ## Six hundred opens
 

@@ -904,5 +904,11 @@ Every new rule held, and each break is of an old one.
 
 - **19 was the judge's mistake.** It did not know that `tooLate` now goes by `signedAt`. Both records hold under the new rule.
 - **21: two PUTs against one text both got 412,** with no fault and no change of the text. We think that a late twin of the story's first PUT voided their tag.
-- **32: a release and its correction were never pushed,** and their hold was. That was in `split-triples`, and fits the rule that words give way to their hold while the customers' records are out of reach. The judge does not excuse it.
+- **32: a release and its correction were never pushed,** and their hold was. That was in `split-triples`, and fits the rule that words give way to their hold while the customers' records are out of reach. That [was the judge's mistake](promises-compared.md#words-that-give-way-to-their-hold).
 - **D4: a hold that was taken during the backup was restored without its slug.** That is a known issue for kills.
+
+## Seed 9201, for the judge's new rules
+
+One run at 8bfc6dbc had `late-stops`, `split-triples` and `paused-deliverers`, with six nodes and 12 laptops on three cores of an overloaded machine.
+Promises 19 and 32 held, but no stop met an embargo's end. **Promise 21 was broken**: three PUTs got only 503 or no answer for three minutes.
+The two that we looked at began before any fault, and later PUTs of their story succeeded. Nothing was lost. We did not trace it, or repeat the run.

@@ -61,6 +61,24 @@ In `power+site-lost` the nodes took 4.0 to 5.8 s to catch up. We did not trace t
 - When a refill is covered, `RefillCover` has the shard forget its proofs. After a blackout that comes just as the copy could end, so its stories subscribe again.
 - A rebooted home compares each story that has a log with both other homes, though it may already be in sync by itself.
 
+## Is a timer to blame?
+
+We found none, and changed nothing. In the simulator work takes no time, so what is left is timers and round trips. These are six nodes and 40 laptops, after a blackout of 12 s.
+A *step* is one message between nodes, or one read or write of a disk. Slow steps stand for the long turns of a starved node.
+
+| Each step, ms | All saved, s | All in sync, s | With an empty disk: saved, s | In sync, s |
+| --- | --: | --: | --: | --: |
+| A few | 0.9 | 0.6 | 0.9 | 0.7 |
+| 100 | 2.3 | 2.6 | 3.3 | 3.1 |
+| 200 | 5.0 | 3.8 | 5.4 | 5.7 |
+
+So timers take under a second, and a start then takes 15 to 25 steps in a row. With `RefillCover` turned off every figure was the same, which speaks against the first lead above.
+`BlackoutCostTest.timersLeaveThreeOfTheFiveSeconds…` keeps the first row.
+
+Real nodes agree. We ran the check at 0922fa62 on **four** cores, with 15 laptops and other work at an eighth of its pace. The cores were 100% busy, and at most 1% was stolen.
+Copies matched after 9.6 s in `power+site-lost`, and after 11.3 and 11.9 s in `blackout-one-empty`, where all was saved and read after 10.8 and 7.6 s. We ended the run before its last reads.
+Half the cores thus took about twice as long to save. **The five seconds are still missed on full processors**, and only less work or fewer steps would keep them.
+
 ## The full-size run
 
 We also sampled the processes of [the full-size run](full-size-in-0.3.0.md). The hypervisor mostly took 9 to 13 of the 32 cores, and the 30 core threads got about 3.5 between them.
@@ -76,5 +94,5 @@ taskset -c 0-7 ./quillhouse faults --nodes 6 --laptops 200 --hot-characters 2000
 **This one run failed.** It is smaller than those in which the two later rounds had missed their times, so it shows neither to be cured.
 
 - `long-merge` held its five seconds.
-- `flood` timed nothing. Its node gave no refusal for being full within 120 s, so the run gave up, which counts against NO_SILENT_LOSS and STAYS_UP. We did not find whether the round, its size or the product is at fault.
-- In `attack`, honest laptops were told twice in 12,550 edits that the desk was busy. That breaks OWN_SHARE, whose bar was 0 since the run had no calm round.
+- `flood` timed nothing. Its node gave no refusal for being full within 120 s, so the run gave up, which counts against NO_SILENT_LOSS and STAYS_UP. [The round was at fault](../bugs/five-seconds/the-flood-filled-no-node.md).
+- In `attack`, honest laptops were told twice in 12,550 edits that the desk was busy. That breaks OWN_SHARE, whose bar was 0 since the run had no calm round ([more](../bugs/quotas/an-attack-has-others-told-that-the-desk-is-busy.md)).

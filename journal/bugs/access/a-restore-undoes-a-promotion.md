@@ -1,16 +1,15 @@
-# A restore undoes a member's promotion
+# A restore undid a member's promotion
 
-**Open.** The fix for [a reader who returned his lost grant](../../decisions/lost-lists.md) caused it. That fix stays, since a leak is worse than a refusal that an admin can mend.
+**Found by** an independent tester, with the Java client, the npm client and Chromium. The fix for [a reader who returned his lost grant](a-demoted-reader-returned-his-grant.md) had caused it.
 
-**Who found it.** An independent tester, with the Java client, the npm client and Chromium.
+**How it showed.** The backup had Ben as a reader, and he was made a writer since. His laptop returned that list to a story that nobody had changed, and he could still only read.
+If the story had been handed over to him, only an admin could manage it.
 
-**How it shows.** The backup has Ben as a reader, and he was made a writer since. His laptop returns that list to a story that nobody has changed, and he may still only read.
-If the story was handed over to him, nobody but an admin can manage it.
+**Cause.** A reader returned his list after his catch-up, which uses up the version that he opened with. So every story counted as changed.
 
-In one of 33 such stories, a browser's own words had not come back after 25 s. That run had not waited for "Saved", so they may have been unsaved, and refused for this reason. It was not traced.
+**Fix.** Every laptop is now asked for its lost records before it is admitted, as writers and outsiders were. One that can prove none, and is not believed, is then admitted by the present list.
+One that falls silent is not. Keeping the version would have leaked: a reader could catch up with the new words and open the story again, which would then seem unchanged.
 
-**Cause.** By reading: `Subscriber` drops the laptop's version when its catch-up begins, so `SubscriptionAccess.prepareFor` takes every story for changed.
-Keeping the version is not enough. A reader could catch up with the new words and open the story again, and it would then seem unchanged.
-So a member must be asked for lost records before he is admitted. We have not tried that.
+It costs a reader who cannot prove his list one round trip at each opening. [In a changed story a promotion is still withheld](a-changed-story-withholds-a-grant.md).
 
-**Test.** `RemovedUserTest.butHeDoesIfItHasNot` is expected to fail.
+**Tests.** `RemovedUserTest.butHeDoesIfItHasNot`, which failed before. `aReaderWhoCannotProveHisLostListStillReads` guards the new path.

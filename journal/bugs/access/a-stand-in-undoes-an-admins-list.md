@@ -1,11 +1,12 @@
-# Without receipt keys, a late laptop undoes an admin's list (partly open)
+# Without receipt keys, a late laptop undid an admin's list
 
 **Found by** an independent tester of our fixes.
 
 **How it showed.** `…/access` named nobody while two could read. And seconds after an admin had set the list, only one user was left on it.
 
-**Cause.** Stand-ins were shown by what they had in common. And a laptop that the new list admits gets a stand-in, which stands beside that list.
+**Cause.** Stand-ins were shown by what they had in common. And a laptop that the new list admitted got a stand-in, which admitted only those whose laptops had the lost record.
 
-**Fix.** The first is fixed: they are shown as one list, as `archive` already took them. For the second, a node must tell that a list is newer than the restore. Setting the list again mends it.
+**Fix.** Stand-ins are shown as one list, as `archive` already took them. Beside a true list, a stand-in binds only by the lists that it quotes. So each user gets the lesser of the two lists, as with keys.
+We had thought that a node must know which list is newer than the restore. It need not, since no lie can widen a true list of any age.
 
-**Tests.** `RemovedUserTest.withoutKeysAListThatIsSetAgain…` is expected to fail. Only `ArchivingOracleTest.allWhoStandIn…` covers the first.
+**Tests.** `RemovedUserTest.withoutKeysAListThatIsSetAgain…`, `withoutKeysEachGetsTheLesser…` and `heDoesOnceHeIsAddedAgain`. `ArchivingOracleTest.allWhoStandIn…` covers what is shown.

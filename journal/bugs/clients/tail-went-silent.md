@@ -1,6 +1,6 @@
 # `tail` went silent when its folder failed
 
-An independent tester found it on real nodes. After one failed write it printed nothing more, and never ended. On a story that was restricted, it ended with a stack trace.
+An independent tester found it on real nodes. After one failed write it printed nothing more, and never ended.
 
 ## The cause
 
@@ -12,4 +12,4 @@ It exits with 1, and says why. Keeping its copy in memory would spare it the fai
 
 ## The test
 
-`WatchersTest.tailSays…`, both.
+`WatchersTest.tailSaysThatItsFolderHasFailed`.

@@ -1,16 +1,12 @@
-# `upToDate` gave old text
+# The npm client called a story up to date that lacked saved edits
 
-An independent tester found it on real nodes. If another part of a program had the story open, `open` and `upToDate` after a PUT gave the old text in over half of 200 tries.
+**How it showed.** A tester of the clients found it. Ana's node was paused, and she closed a story with an unsaved edit. Ben's "not" was
+saved through other nodes. She opened the story again, and `upToDate` resolved at once without it.
 
-## The cause
+**Cause.** A closed story stays in memory while it has edits to send. Opening it reused its subscription, which had caught up earlier.
 
-All opens of a story share one subscription, and `upToDate` asked only whether that was live. An edit could still be on its way.
+**Fix.** Such a story subscribes anew when it is opened. The Java library has no such wait, and promises nothing of `isLive` at an opening.
 
-## The fix
+**Test.** `renewed-token.test.ts`, "opened again".
 
-Each `open` notes the subscription that it found, and only a later one counts. That is begun when somebody asks `upToDate`, and only after the present one has caught up.
-Beginning it at each `open` would let frequent opens keep a long download from ever ending. The cost is one round trip, during which other opens are not `live`.
-
-## The test
-
-`copies.test.ts`, "`upToDate` waits for what was saved before this open", with the line silenced.
+**Cost.** One more catch-up, which is usually empty.

@@ -9,9 +9,8 @@ RocksDB has checksums of its own, so this takes a fault before the write, in mem
 
 **The fix.** A load already adds up the digest, so the check costs one look-up. Stories are copied singly from memory, so that is covered too. The separate check before a backup is gone.
 
-**A second fault.** If the sound source was away for over 2 s when a refill met the damage, the refill went past it. The story then came singly, and the shard waited for ever: the new home for the damaged one, and that for two complete homes.
-A home that is being filled now waits for the other source's range.
+**A second fault.** [A refill could go past such damage](a-refill-went-past-damage.md).
 
 **Not covered.** `inspect`, `?copy=local`, and the search index with its copies of access lists read the disk as it stands. When `archive` reads disks, it compares two.
 
-**The tests.** `RangeCopyTest.norIsDamageThatStillDecodesGivenToAReader` and `soItDoesThoughItIsAwayForLong…`.
+**The tests.** `RangeCopyTest.norIsDamageThatStillDecodesGivenToAReader`.

@@ -12,7 +12,7 @@ All three read through `DigestCheck`, which adds up the entries as they pass. `?
 `inspect` has no configuration, so the data folder now keeps the digests' key. A folder that only an earlier release has used has none, and is printed unchecked.
 
 It costs each such read one more pass over the edits, which we did not time.
-Three readers are still unchecked: a list's copies of sign-offs and of access records, and the pages by which `archive` reads a story.
+Three more were [checked later](lists-and-archive-skipped-the-digest.md): a list's copies of sign-offs and of access records, and the pages by which `archive` reads a story.
 
 ## The test
 

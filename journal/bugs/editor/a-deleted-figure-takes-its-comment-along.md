@@ -6,6 +6,6 @@
 
 **Cause.** The history does not say which key made a delete, so this looks like a cut and its paste.
 
-**Fix.** None yet. It needs the history to tell a cut from a delete, which is a change of format.
+**Fix.** The page [notes where a short paste came from](../../decisions/paste-notes.md), which needed no new format after all.
 
-**Test.** `browser/comments.test.ts`, "a deleted figure's comment", which is expected to fail.
+**Test.** `browser/comments.test.ts`, "a deleted figure's comment".

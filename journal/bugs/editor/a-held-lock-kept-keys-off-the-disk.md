@@ -10,6 +10,6 @@
 Unlike [the first spare writes](../clients/spare-writes-were-missed-or-dropped.md), these are never reported as "on this laptop", and typing still stops after 900 ms.
 They are still lost if another tab rebases a cloned laptop's log before any page has loaded.
 
-[Two cases are still open](spare-writes-miss-two-cases.md).
+[Two more cases were fixed later](spare-writes-miss-two-cases.md).
 
 **Test.** `offline.test.ts`, "keys that are typed offline beside a tab that has stopped mid-write", which kills the browser while the lock is held.

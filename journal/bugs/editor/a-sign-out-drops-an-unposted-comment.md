@@ -6,6 +6,7 @@
 
 **Cause.** [The browser's prompt was removed](half-a-comment-kept-a-story-on-screen.md), since it kept the story on the screen. The sign-out's own question knows only of stored edits.
 
-**Fix.** None yet, and none was tried. A tab with an unposted comment could hold a Web Lock, for which the sign-out looks. The earlier fix stays, since its leak was worse.
+**Fix.** A tab with an unposted comment or reply leaves a mark, with no words, in local storage. The sign-out and a switch of user ask first if they find one.
+A Web Lock was weighed, but plain HTTP has none. A question to the other tabs would miss a frozen one. The mark's cost is one needless question after such a tab has crashed.
 
-**Test.** `sign-out.test.ts`, "a sign-out asks", which is expected to fail.
+**Test.** `sign-out.test.ts`, "a sign-out asks".

@@ -6,6 +6,8 @@
 
 **Cause.** A spreadsheet ends even one cell with a line break. So the rule for tables takes it for a whole cell, which may not join a part of another.
 
-**Fix.** None yet. Taking it for plain words could join two figures, so the rule would have to tell a figure from a unit.
+**Fix.** A single cell may go among a cell's words, unless it would carry on a word, or two figures would have no space or only spaces between them.
+The first fix took a letter for enough to part two figures, and a tester showed that it saved 10k20k.
+With a bare caret at a row's edge it still becomes a row of its own, except after a currency sign, an opening bracket or a space. The table's oracle is unchanged.
 
-**Test.** `pasted-cell.test.ts`, which is expected to fail.
+**Test.** `pasted-cell.test.ts`, and `tables.test.ts`, "goes after a pound sign".

@@ -1,11 +1,11 @@
 # A suggestion's first second was not saved
 
-**How it showed.** A reload lost it, under "Saved". After an input method's suggestion was accepted, the old text stayed for 15 s.
+**Found by** an independent tester, in Chromium against three real nodes.
 
-**Found by.** An independent tester, using the page in Chromium against three real nodes.
+**How it showed.** A reload lost it, under "Saved".
 
-**Cause.** It was stored on a timer. The editor waited for the end of a composition that had moved to another box.
+**Cause.** It was stored on a timer.
 
-**Fix.** Each key stores it. The editor is not told of that composition.
+**Fix.** Each key stores it.
 
-**Test.** `exact-suggestions.test.ts`.
+**Test.** `exact-suggestions.test.ts`, "a suggestion's key is saved".

@@ -16,7 +16,7 @@ table rounds down beyond 512 unseen authors and a walk does not, and cards must 
 
 The benchmark was wrong to fail. It now demands exactly the characters that were typed, and counts marks and claims apart.
 
-**Test.** `cost.test.ts`, "just after opening", which read 3,000 stamps and now may read 100. `replica.test.ts` compares both ways of answering with vector clocks.
+**Test.** It was left out with the change. It is "just after opening" in `cost.test.ts`, which read 3,000 stamps and now may read 100. `replica.test.ts` compares both ways of answering with vector clocks.
 The stall came by chance, so later runs without it prove nothing.
 
 **Cost.** A second way to answer one question, of 20 lines.

@@ -6,6 +6,7 @@
 
 **Cause.** The rule for tables spares the tab, so the deleted text is 110120, which is not in the paste. And [a short passage whose place is taken](comments-left-their-words.md) counts as replaced.
 
-**Fix.** None yet, and none was tried. The first needs the spared tabs in the text that is looked for. The second needs the history to tell a cut from a delete, which is a change of format.
+**Fix.** A cut and a paste are compared without their tabs and line breaks. And the page [notes where a short paste came from](../../decisions/paste-notes.md).
+The same note lets a comment follow a single digit, which no build had done, since one character's cut is no transaction.
 
-**Test.** `page/comments.test.ts`, "two cells" and "a name that is cut", which are expected to fail.
+**Test.** `moved-comments.test.ts`, and `page/comments.test.ts`, "two cells" and "a name that is cut".

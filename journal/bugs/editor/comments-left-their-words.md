@@ -8,6 +8,6 @@
 
 **Fix.** Words of under 16 characters were replaced, and not cut, if their deleter's next words took their place. A long passage is looked for as it read when it was deleted, and failing that by its opening.
 
-The history does not say which key made a delete. So a figure that is deleted with nothing in its place, and then pasted by the same user, still counts as moved. One that is cut, replaced and then pasted loses its highlight, and its comment says that the words were deleted or moved.
+The history does not say which key made a delete. So a figure that is deleted with nothing in its place, and then pasted by the same user, still counts as moved. One that is cut, replaced and then pasted loses its highlight, and its comment says that the words were deleted or moved. [Notes on pastes](../../decisions/paste-notes.md) later cured both.
 
 **Test.** `comments.test.ts`, "a comment on a figure" and "a comment on a long paragraph".

@@ -6,6 +6,9 @@
 
 **Cause.** A tab looks for spare writes only once. It makes none until it has read which copy of the story is its own.
 
-**Fix.** None yet, and none was tried. For the first, a tab could look again whenever it looks for unsent edits. But that removes a living tab's spare writes, on which its later ones may build. For the second, the copy must be chosen when the spare write is appended.
+**Fix.** A connected tab looks for other tabs' spare writes whenever it looks for unsent edits, which is every 2 s. It takes those whose tab has kept none for 2 s.
+That wait only saves work: a living tab's are removed only once the log has their keys, so its later ones build on the log.
 
-**Test.** `spare-writes.test.ts`, "already open" and "opened under the lock", which are expected to fail.
+A tab that could not read storage makes spare writes all the same, and marks them so. Whoever appends them first chooses the copy, by the same code as a first read.
+
+**Test.** `offline.test.ts`, "a story that was opened meanwhile" and "a tab that stays open", and their twins in `spare-writes.test.ts`.

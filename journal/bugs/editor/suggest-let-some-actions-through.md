@@ -1,11 +1,11 @@
-# With Suggest on, some actions changed the story and others went wrong
+# With Suggest on, some actions changed the story
 
-**How it showed.** Undo, redo, a restore and the dateline changed the story. Keep struck out one more letter at each press. Replace all did nothing.
+**Found by** an independent tester, in Chromium against three real nodes.
 
-**Found by.** An independent tester, using the page in Chromium against three real nodes.
+**How it showed.** Undo, redo, a restore and the dateline changed the story.
 
-**Cause.** The mode was a transaction filter, which undo and restores skip, and whose result Replace all threw away.
+**Cause.** The mode was a transaction filter, which undo and restores skip.
 
-**Fix.** `StoryBinding` refuses any real edit in this mode. Keep and the fields are refused, and Replace all makes suggestions.
+**Fix.** `StoryBinding` refuses any real edit in this mode. The fields are refused too.
 
-**Test.** `exact-suggestions.test.ts`.
+**Test.** `exact-suggestions.test.ts`, "with Suggest on, undo, redo".

@@ -1,6 +1,6 @@
 # Suggestions lost their formatting
 
-**How it showed.** A moved 10⁶ became 106, a pasted list lost its numbers, and a new item split a list.
+**How it showed.** A moved 10⁶ became 106, and a pasted list lost its numbers.
 
 **Found by.** An independent tester, using the page in Chromium against three real nodes.
 

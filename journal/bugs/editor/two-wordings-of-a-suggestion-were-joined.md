@@ -1,12 +1,11 @@
-# Suggested words were joined, dropped or misplaced
+# Two wordings of a suggestion were joined
 
-**How it showed.** Changing a struck-out 12 to 15 under "14 people" gave "1514 people". A cut sentence lost its suggested "not". Left, Left and "o" in "nt "
-gave "ios nt guilty".
+**Found by** an independent tester, in Chromium against three real nodes.
 
-**Found by.** An independent tester, using the page in Chromium against three real nodes.
+**How it showed.** Changing a struck-out 12 to 15 under "14 people" gave "1514 people".
 
-**Cause.** Keys and the clipboard worked on the real text, and overlapping suggestions were joined as strings.
+**Cause.** Overlapping suggestions were joined as strings.
 
-**Fix.** Every action edits the text as its user wants it (`Proposal`). A change to a part of struck-out words that has no place in the new ones is refused.
+**Fix.** Every action [edits the text as its user wants it](../../decisions/exact-suggestions.md). A change to a part of struck-out words that has no place in the new ones is refused.
 
-**Test.** `exact-suggestions.test.ts`.
+**Test.** `exact-suggestions.test.ts`, "a change to struck-out words".

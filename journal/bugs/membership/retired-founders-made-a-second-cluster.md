@@ -20,7 +20,7 @@ An empty founder waits 2 s for that greeting. A node that meets a peer which is 
 
 **Behind a cut.** An empty founder used to give each other member one second. So any three that shared a shard founded it again if they were cut off together, retired or not.
 It now waits for every member that it knows of, since any of them may remember it. `norDoThreeOfSixFounders…` gave an old read without that.
-The cost is that a first start without the data folders from `init` needs every founder. A tester showed that `status` does not name that cause.
+The cost is that a first start without the data folders from `init` [needs every founder](a-first-start-waited-without-a-word.md).
 
 **Still open.** If *every* founder has been erased, retired or not, and all start where the cluster cannot reach them, they answer by themselves until it does.
 

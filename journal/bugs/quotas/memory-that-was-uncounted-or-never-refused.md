@@ -20,6 +20,25 @@ With nothing on loan, a home still takes all of another home's edits, since thre
 What is queued for other nodes lies outside the heap, and a connection is dropped if there is no room for it.
 A read that waits for its thread can also keep an old array of stamps uncounted.
 
+## A second reading
+
+The owner of the replication rules asked whether refusing a peer can lose an edit, acknowledge one falsely or stall for good, and found no such case.
+
+- The refusal comes before anything is applied, so there is no vote. The sender keeps the edits, and offers again at each tick whatever lacks that vote.
+- A small part that follows a refused one is held or dropped, as after any gap.
+- A parked stream is ignored whole, and opened again from the story's version. Reports still count, so a read waits.
+- Past 13/16 nothing new is lent, so the loans only end. But not all end at once. A PUT keeps its loan while its own edit waits, until it gives up.
+  A long answer keeps its loan for as long as its reader goes on reading. Large edits wait meanwhile, and so do that node's readers of a parked story.
+
+The simulator's faults lend no memory, so no seed had been staged to meet the rule. In a patched copy, each fault also put up to two nodes in that state for a while.
+
+| What counts as typing | Seeds | Peers' offers refused | Streams parked | Seeds that failed |
+| --- | --- | --: | --: | --: |
+| As shipped | 96001000 to 96001299 | 294 | 239 | 0 |
+| Only a weight of 40, or 250 bytes of a stream | 96000000 to 96000599 | 22,716 | 8,802 | 0 |
+
+[The patch](forced-loans.patch.txt) is not applied, since it makes every seed another run.
+
 ## The test
 
 `MemoryInTransitTest.soDoManySmallPastes` and `aSlowDisksQueue…`, `DroppedStoriesTest.soAreTheArrays…` and `LiveHeapTest.theRecordOfArchivedStories…`.

@@ -29,4 +29,4 @@ with other homes than any that it names. Shards with the same homes come back to
 
 **Still open.** That room holds about six sets of homes, and one with the longest ids. If more are down at once, the items of the
 rest wait until one of those is back. They are counted in `delayed` meanwhile. Going back every few seconds would send
-everything else again each time (`ManyOutagesFeedTest`, which is expected to fail).
+everything else again each time ([its entry](delayed-items-wait-for-other-homes.md)).

@@ -1,9 +1,11 @@
-# A push dropped its password, tried one address, and ignored Retry-After
+# A push dropped its URL's password
 
-**How it showed.** A reviewer showed each with a mock customer, and read that a leaked secret could not be changed.
+**Found by** a reviewer and an independent tester, with mock customers.
 
-**Cause.** The JDK's client resolves one address and ignores a URL's user. Nothing read the header, and nothing drew a second secret.
+**How it showed.** `customer set` took a URL with a user and a password, and posts had no `Authorization`.
 
-**Fix.** Pushes use Apache's HttpClient 5, and send the user as Basic. `Retry-After` counts for up to 5 s. `customer set --new-secret` replaces the secret at once: an overlap would only help whoever had stolen it.
+**Cause.** The JDK's client ignores a URL's user.
 
-**Test.** `WebhooksTest`, `OutboxTest.retryAfter…` and `DeliveryTest.aSecretIsReplacedOnlyOnRequest`.
+**Fix.** Pushes use Apache's HttpClient 5, and send the user as Basic.
+
+**Test.** `WebhooksTest.aUrlsPasswordIsSent…`.

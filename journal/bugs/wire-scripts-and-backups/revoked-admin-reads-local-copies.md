@@ -1,4 +1,6 @@
-# A node that is alone shows a revoked admin its own copies (open)
+# A node that was alone showed a revoked admin its own copies
+
+This was [fixed later](../access/a-lone-node-showed-a-revoked-admin-its-copies.md).
 
 **How it showed.** A node is down during `revoke`, and returns while it can reach no other. A void
 admin's token gets any story's history from its disk, the lists of archived stories and revoked

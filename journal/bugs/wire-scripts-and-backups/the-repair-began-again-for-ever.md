@@ -2,7 +2,7 @@
 
 A step of the repair that gets 503 is now repeated by itself, and a node that stands in waits as soon as the first node is back.
 
-**Who found it.** The lead engineer, in [the full-size fault run](../../runs/full-size-in-0.3.0.md).
+**Who found it.** A developer, in [the full-size fault run](../../runs/full-size-in-0.3.0.md).
 
 **How it showed.** Nine minutes after `cluster recover` began, every sign-off and poll still got 503. There were only 36 stories with sign-offs.
 

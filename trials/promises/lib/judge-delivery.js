@@ -1,9 +1,12 @@
 // Judges what each customer was listed, served and pushed against what it has bought (promise 32, docs/delivery.md).
 const { isStop, name, revisionOf, study } = require('./judge-wire');
+const { mayHaveLackedTwoHomes } = require('./judging');
 const { seconds } = require('./util');
 
 /** Words may already be on their way when their kill is acknowledged. */
 const IN_FLIGHT_MS = 1000;
+/** How long words that cannot be permitted keep their hold waiting. */
+const HOLD_WAIT_MS = 5000;
 
 /** Whether a sign-off is for a customer with these terms, if just the words for which `isOut` holds have gone out. */
 function isFor(terms, entry, known, isOut) {
@@ -46,13 +49,21 @@ function judgePushes({ name: who, pushed }, known, check) {
   }
 }
 
-function judgeCompleteness({ name: who, terms, listed, pushed, completeAt }, known, check) {
+/** Whether the customer's next push of the item was a hold, after these words could have waited for the records' homes. */
+function gaveWayToHold(words, pushed, known, record) {
+  const next = pushed.find(({ id }) => known.after(words).includes(known.byId.get(id)));
+  if (known.byId.get(next?.id)?.kind !== 'hold') return false;
+  const out = Math.max(words.sent, words.embargo ?? 0);
+  return next.at - out >= HOLD_WAIT_MS && mayHaveLackedTwoHomes(record, out, next.at);
+}
+
+function judgeCompleteness({ name: who, terms, listed, pushed, completeAt }, known, record, check) {
   const isOut = words => known.goesOut(words) && !known.mayStillHold(words, completeAt, completeAt);
   const [wasListed, wasPushed] = [listed, pushed].map(got => new Set(got.map(({ id }) => id)));
   for (const entry of known.taken.filter(each => each.acknowledged < completeAt && isOut(each) && isFor(terms, each, known, isOut))) {
     check(32, wasListed.has(entry.id), () => `${name(entry)} was never listed to ${who}`);
-    // Only words that were killed may be left out.
-    check(32, wasPushed.has(entry.id) || (!isStop(entry) && wasPushed.has(known.killOf(entry)?.id)), () => `${name(entry)}, acknowledged at ${seconds(entry.acknowledged)}, was never pushed to ${who}`);
+    const wasStopped = () => wasPushed.has(known.killOf(entry)?.id) || gaveWayToHold(entry, pushed, known, record);
+    check(32, wasPushed.has(entry.id) || (!isStop(entry) && wasStopped()), () => `${name(entry)}, acknowledged at ${seconds(entry.acknowledged)}, was never pushed to ${who}`);
   }
 }
 
@@ -61,7 +72,7 @@ function judgeDelivery(record, { check }) {
   for (const buyer of record.buyers) {
     judgeEntitlement(buyer, known, check);
     judgePushes(buyer, known, check);
-    if (buyer.completeAt) judgeCompleteness(buyer, known, check);
+    if (buyer.completeAt) judgeCompleteness(buyer, known, record, check);
   }
 }
 

@@ -116,12 +116,15 @@ function judgeLists({ lists, backups }, known, check) {
       if (!isStop(entry)) check(19, item.withdrawn ? mayBeWithdrawn(entry) : !isWithdrawn(entry), () => `${name(entry)} has withdrawn: ${item.withdrawn}`, 0);
     }
     const tooLate = new Set(items.flatMap(item => item.tooLate));
+    for (const { uri, tooLate: ids } of covers ? [] : items) {
+      for (const id of ids) check(19, listed.some(item => item.id === id && item.uri === uri), () => `${uri} has ${id} in tooLate, which is none of its sign-offs`, 0);
+    }
     for (const entry of covers ? [] : signOffsOf.get(story) ?? []) {
       const [next] = known.after(entry);
-      const isDatedUnder = words => next?.signedAt < words?.embargo;
-      const wasMeantInTime = mayBeWithdrawn(entry) || [entry, byId.get(next?.follows)].some(isDatedUnder);
+      const isDatedUnder = slackMs => !isStop(entry) && [entry, byId.get(next?.follows)].some(words => next?.signedAt + slackMs < words?.embargo);
+      const wasMeantInTime = mayBeWithdrawn(entry) || isDatedUnder(0);
       if (tooLate.has(entry.id)) check(19, wasMeantInTime && known.goesOut(entry), () => `${name(entry)} is in tooLate, but no stop came too late for it`);
-      else if (next?.signedAt + CLOCK_SLACK_MS < entry.embargo) check(19, !known.goesOut(entry), () => `${name(entry)} went out, though a stop was dated under its embargo, and is not in tooLate`);
+      else if (isDatedUnder(CLOCK_SLACK_MS)) check(19, !known.goesOut(entry), () => `${name(entry)} went out, though a stop was dated under its embargo, and is not in tooLate`);
     }
   }
 }

@@ -19,4 +19,17 @@ function wasHarmed({ faults }, { node, asked, answered }) {
   return last !== undefined && (last.at > asked || !['start', 'SIGCONT'].includes(last.what));
 }
 
-module.exports = { INDEX_LAG_MS, callsOf, clip, differ, isAnswer, isInCalm, told, tries, wasHarmed };
+/** Whether a line was cut, or two nodes were dead or paused at once, at any moment between two times. */
+function mayHaveLackedTwoHomes({ faults }, from, to) {
+  const away = new Set();
+  let isCut = false;
+  for (const { what, node, at } of faults.filter(fault => fault.at < to)) {
+    if (at > from && (isCut || away.size > 1)) return true;
+    if (node === undefined) isCut = what === 'cut';
+    else if (['start', 'SIGCONT'].includes(what)) away.delete(node);
+    else away.add(node);
+  }
+  return isCut || away.size > 1;
+}
+
+module.exports = { INDEX_LAG_MS, callsOf, clip, differ, isAnswer, isInCalm, mayHaveLackedTwoHomes, told, tries, wasHarmed };

@@ -26,7 +26,7 @@ const overtaken = book => book.signOffs.find(entry => entry.refused && !entry.fl
 const killed = book => book.signOffs.filter(kill => kill.id && kill.kind === 'kill').map(kill => [book.signOffs.find(entry => entry.id === kill.answer.follows), kill]).find(([words]) => words?.fields && !words.embargo);
 const list = (book, entry, more) => book.polls.findLast(poll => !poll.covers).items.push({ ...listing(entry), ...more });
 const serve = (book, { id, text }, asked, status = 200) => book.fetches.push({ who: 'snooper', id, text, what: 'x', status, asked, answered: asked });
-const raced = (record, how, winners) => record.races.find(race => race.how === how && race.winners === winners);
+const raced = (record, how, winners) => record.races.find(race => race.how === how && race.winners === winners && race.writes.filter(({ status }) => status === 200).length === winners);
 const embargoed = record => record.signOffs.find(entry => entry.id && entry.story !== 'tomorrow' && entry.embargo > entry.acknowledged + 500 && !record.signOffs.some(other => other !== entry && other.story === entry.story));
 const listing = entry => ({ id: entry.id, uri: entry.answer?.uri, revision: entry.answer?.revision, kind: entry.kind, reason: entry.reason, fields: entry.fields, words: sha256(entry.text) });
 const pageStory = record => record.checkpoints.find(entry => /^page/.test(entry.story)).story;
@@ -51,6 +51,17 @@ const withheld = (how, test) => record => {
   const { uri } = record.signOffs.find(entry => entry.follows && test(entry) && buyer[how].some(({ id }) => id === entry.id)).answer;
   buyer[how] = buyer[how].filter(({ id }) => !record.signOffs.some(entry => entry.id === id && entry.follows && entry.answer.uri === uri));
 };
+/** Takes from a customer's pushes some words that a hold follows, and has that come `waitMs` after they were sent. */
+const leftOutForHold = (waitMs, faults, kind = 'hold') => record => {
+  const { after, byId, killOf } = study(record);
+  const [buyer] = record.buyers;
+  const words = buyer.pushed.map(({ id }) => byId.get(id)).find(entry => entry?.fields && !entry.embargo && !killOf(entry) && after(entry)[0]?.kind === kind && after(entry).some(next => next.kind === 'hold'));
+  buyer.pushed = buyer.pushed.filter(({ id }) => id !== words.id);
+  for (const push of buyer.pushed.filter(({ id }) => after(words).includes(byId.get(id)))) push.at = words.sent + waitMs;
+  record.faults = [...record.faults.filter(({ what, at }) => what === 'start' && at < words.sent), ...faults.map(fault => ({ ...fault, at: words.sent - 1 }))];
+};
+const CUT = { what: 'cut', senders: [], receivers: [] };
+const lastItems = record => record.lists.filter(each => !each.covers).flatMap(each => each.items);
 const reformatted = change => ({ formats: [entry] }) => { for (const copy of entry.copies) copy.html = change(copy.html); };
 const lostSite = record => record.backups.find(backup => backup.destroyed && backup.isRead);
 const offline = (why, change) => record => { const copy = record.offlineCopies.find(each => each.why === why); Object.assign(copy, change(copy, record.about[0].epoch)); };
@@ -294,6 +305,12 @@ const SPOILERS = [
   [32, 'an old revision is pushed again', /after a later revision/, ({ buyers: [{ pushed }] }) => { pushed.push(...pushed); }],
   ['N55', 'killed words are pushed', /was killed at/, record => { const [{ id }, { acknowledged }] = killed(record); record.buyers[0].pushed.push({ id, at: acknowledged + 1100 }); }],
   [19, 'an editor is not told that she was too late', /not in tooLate/, record => { for (const item of record.lists.flatMap(each => each.items)) item.tooLate = []; }],
+  [19, 'words that nothing follows are in tooLate', /no stop came too late/, record => { for (const item of lastItems(record)) item.tooLate = [item.latest]; }],
+  [19, "another item's words are in tooLate", /none of its sign-offs/, record => { const [one, other] = lastItems(record); one.tooLate = [other.latest]; }],
+  [32, 'words give way to a hold after a heal', /never pushed/, leftOutForHold(6000, [CUT, { what: 'heal' }])],
+  [32, 'words give way with one node down', /never pushed/, leftOutForHold(6000, [{ what: 'SIGKILL', node: 'n0' }])],
+  [32, 'words give way to a hold after 4.9 s', /never pushed/, leftOutForHold(4900, [CUT])],
+  [32, 'words give way to an update', /never pushed/, leftOutForHold(6000, [CUT], 'update')],
   ...CALL_SPOILERS,
 ];
 

@@ -10,15 +10,22 @@ export function versionName(story: Story): string {
     .replaceAll("/", "_");
 }
 
-/** Waits up to 3 s until the replica is live and all its edits are acknowledged. */
-export function waitUntilSynced(story: Story): Promise<void> {
-  const isSynced = () => story.live && story.isAcknowledged;
+/**
+ * Waits up to 3 s until the replica is live and all its edits are acknowledged. It judges that in
+ * the task in which its caller goes on, since a move to another node can begin in any task.
+ */
+export function waitUntilSynced(
+  story: Pick<Story, "live" | "isAcknowledged" | "onStatus">,
+): Promise<void> {
   return new Promise((resolve) => {
     const finish = () => {
       stop();
       resolve();
     };
-    const stop = story.onStatus(() => isSynced() && finish());
-    setTimeout(finish, isSynced() ? 0 : SYNC_TIMEOUT_MILLIS);
+    // Not at once: listeners have yet to hear of the last changes of a catch-up.
+    const checkSoon = () => setTimeout(() => story.live && story.isAcknowledged && finish());
+    const stop = story.onStatus(checkSoon);
+    checkSoon();
+    setTimeout(finish, SYNC_TIMEOUT_MILLIS);
   });
 }

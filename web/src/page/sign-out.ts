@@ -6,6 +6,7 @@
 import { IndexedDbStorage, type Laptop } from "../laptop";
 import { isForFeed, issuerOf } from "../laptop/token";
 import { askCluster } from "./api";
+import { forgetUnpostedComments, hasUnpostedComments } from "./comments/unposted-comments";
 import { ask } from "./confirm-dialog";
 import type { Leaver } from "./durable-token";
 import { element } from "./element";
@@ -23,6 +24,8 @@ const LOOK_MILLIS = 500;
 /** A silent desk must not keep anybody signed in. */
 const ASK_MILLIS = 3_000;
 const COVERED_TITLE = "Unsent edits · Quillhouse";
+const UNPOSTED =
+  "A comment that was begun in this browser has not been posted. Signing out discards it.";
 
 /** Signs out of every tab, after asking if there are unsent edits. */
 export async function signOut(): Promise<void> {
@@ -56,8 +59,13 @@ async function isOfAnotherCluster(token: string, laptop: Laptop | undefined): Pr
   }
 }
 
-/** What signing `user` out would mean for their unsent edits; nothing if there are none. */
+/** What signing `user` out would mean for their unsent edits and unposted comments; nothing if there are none. */
 export async function unsentEditsWarning(user: string): Promise<string[]> {
+  const stored = await storedEditsWarning(user);
+  return hasUnpostedComments() ? [UNPOSTED, ...stored] : stored;
+}
+
+async function storedEditsWarning(user: string): Promise<string[]> {
   const stories = await withStorage(user, (storage) => storage.headers("unsaved"));
   if (!stories) {
     return [
@@ -111,6 +119,7 @@ export function leaveWhenSignedOut(user: string, laptopNow: () => Laptop | undef
     leaving = true;
     hideUntilReload();
     forgetReadingPositions();
+    forgetUnpostedComments();
     await laptop?.stop();
     await eraseSavedStories(await leaver());
     loadAgain();

@@ -6,6 +6,7 @@ import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/f
 import { JavaLaptop } from "./support/java-laptop";
 import type { Tab } from "./support/tab";
 import { apartWith, replace, twoWith, warnings } from "./support/two-writers";
+import { asOneUndoStep } from "./support/undo-steps";
 
 const LEAD = "The minister said he would resign over the affair.";
 const TOLL = "At least 12 people died.";
@@ -318,7 +319,7 @@ test("a passage that both moved has a card that underlines both copies", async (
 
 test("an undo over a colleague's rewrite has a card, however much later", async () => {
   const [ana, ben] = await twoWithTheDraft();
-  await replace(ana, "gilty", "guilty");
+  await asOneUndoStep(ana, () => replace(ana, "gilty", "guilty"));
   await ben.shows(DRAFT.replace("gilty", "guilty"));
   await ben.page.waitForTimeout(3_100);
   await replace(ben, "guilty", "innocent");

@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import { ON } from "../../src/text";
 import { arrive, Machine, savedText, tokenOf } from "./support/fixtures";
 
 /**
@@ -164,4 +165,36 @@ test("a cloned browser's edit over words that it had not noticed stays marked", 
   clone.proxy.mend();
 
   for (const tab of [ben, clone]) await tab.cards(["He said he will not ."]);
+});
+
+test.each([
+  ["Delete", "Home"],
+  ["Backspace", "End"],
+])("a clone's undo of several presses of %s brings a raised figure back", async (key, edge) => {
+  const [twin, clone] = [await arriveAsClone(), await arriveAsClone()];
+  clone.proxy.cut();
+  await twin.headline.fill("Twin");
+  await twin.says("Saved");
+  const copied = { text: "106 m", spans: [{ from: 2, to: 3, style: "superscript", value: ON }] };
+  await clone.paste({
+    "text/plain": copied.text,
+    "application/x-quillhouse+json": JSON.stringify(copied),
+  });
+  const raised = clone.editor.locator("sup, .style-superscript");
+  await raised.waitFor();
+  await clone.press(edge);
+  // In one turn, so that they are one undo step however slow the machine is.
+  await clone.editor.evaluate((editor, key) => {
+    for (let pressed = 0; pressed < 5; pressed++)
+      editor.dispatchEvent(new KeyboardEvent("keydown", { key, cancelable: true }));
+  }, key);
+  await clone.shows("");
+  clone.proxy.mend();
+  await clone.shows("Twin", clone.headline);
+  await clone.says("Saved");
+
+  await clone.press("ControlOrMeta+z");
+
+  await clone.shows("106 m");
+  expect(await raised.allTextContents()).toEqual(["6"]);
 });

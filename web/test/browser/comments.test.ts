@@ -1,6 +1,5 @@
 import { execFileSync } from "node:child_process";
 import { expect, test } from "vitest";
-import { knownBug } from "../known-bug";
 import { Machine as ScriptedMachine } from "../laptop/support/machine";
 import { expectNothingFromAxe } from "./support/accessibility";
 import { LAUNCHER } from "./support/cluster";
@@ -345,7 +344,7 @@ test("a comment on a long paragraph comes back with it from History", async () =
   await highlighted(dev, long);
 });
 
-knownBug("a deleted figure's comment stays off another that is pasted", /lit up/, async () => {
+test("a deleted figure's comment stays off another that is pasted", async () => {
   const ana = await arrive("ana");
   await ana.paste("Police said 12 died. Ward ");
   await ana.select("12");

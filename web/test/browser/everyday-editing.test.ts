@@ -1,4 +1,4 @@
-import { expect, test } from "vitest";
+import { expect, test, vi } from "vitest";
 import { expectNothingFromAxe } from "./support/accessibility";
 import { arrive, cluster, Machine, savedText, story, tokenOf } from "./support/fixtures";
 import type { Tab } from "./support/tab";
@@ -48,7 +48,14 @@ test("on a phone, with four people in the story, nothing is off screen, and each
       .evaluateAll((faces) =>
         faces.map((face) => `${face.dataset.initials} ${face.style.cssText}`).sort(),
       );
-  for (const tab of [ana, ben]) await expect.poll(async () => (await hues(tab)).length).toBe(4);
+  // A tab that moves to another node shows nobody for a moment, so each is read just once with all four.
+  const allFour = (tab: Tab) =>
+    vi.waitFor(async () => {
+      const faces = await hues(tab);
+      expect(faces).toHaveLength(4);
+      return faces;
+    }, 20_000);
+  const seen = [await allFour(ana), await allFour(ben)];
   const offScreen = () =>
     ana.page.evaluate(() =>
       [document.documentElement, ...document.querySelectorAll("button, dialog, input")]
@@ -56,7 +63,7 @@ test("on a phone, with four people in the story, nothing is off screen, and each
         .map((each) => each.outerHTML.slice(0, 80)),
     );
 
-  expect(await hues(ana)).toEqual(await hues(ben));
+  expect(seen[0]).toEqual(seen[1]);
   expect(await offScreen()).toEqual([]);
   await ana.button("History").click();
   expect(await offScreen()).toEqual([]);

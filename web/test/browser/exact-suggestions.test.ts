@@ -3,48 +3,17 @@ import { expect, test } from "vitest";
 import { type Id, ON, spellId } from "../../src/laptop";
 import { Machine } from "../laptop/support/machine";
 import { arrive, cluster, savedText, story, tokenOf } from "./support/fixtures";
-import { type Tab, UP_TO_DATE } from "./support/tab";
+import {
+  acceptAll,
+  acceptFirst,
+  DRAFT,
+  desk,
+  expectSameEitherWay,
+  offers,
+  savedHtml,
+  threads,
+} from "./support/suggesting";
 import { replace } from "./support/two-writers";
-
-const DRAFT = "Police said 12 people died on Monday. The mayor is guilty, police say.";
-
-/** Dev has Suggest on, and Ana has the comments open. */
-async function desk(write = (tab: Tab) => tab.paste(DRAFT)) {
-  const dev = await arrive("dev", 1);
-  await write(dev);
-  await dev.says("Saved");
-  await dev.button("Suggest").click();
-  const ana = await arrive("ana");
-  await ana.button(/^Comments/).click();
-  return { ana, dev };
-}
-
-function threads(tab: Tab) {
-  return tab.page.getByRole("article", { name: /^Suggestion by/ });
-}
-
-async function offers(tab: Tab, ...newWords: string[]): Promise<void> {
-  await expect.poll(() => threads(tab).locator("ins").allTextContents()).toEqual(newWords);
-}
-
-async function acceptFirst(tab: Tab): Promise<void> {
-  const thread = await threads(tab).first().elementHandle();
-  await threads(tab).first().locator(".outcome:not([aria-disabled]) .primary").click();
-  await thread?.waitForElementState("hidden");
-}
-
-/** By their writer, whose own list is never behind. */
-async function acceptAll(tab: Tab): Promise<void> {
-  await tab.says("Saved");
-  await tab.button(/^Comments/).click();
-  while ((await threads(tab).count()) > 0) await acceptFirst(tab);
-}
-
-async function savedHtml(id = story): Promise<string> {
-  const headers = { Authorization: `Bearer ${tokenOf("ana")}` };
-  const answer = await fetch(`${cluster.node(2).url}/api/stories/${id}/html`, { headers });
-  return (await answer.text()).replaceAll("\n", "");
-}
 
 test("what was typed offline after the wording that was accepted becomes a new suggestion", async () => {
   const { ana, dev } = await desk();
@@ -348,24 +317,6 @@ test.each([
   );
 });
 
-async function expectSameEitherWay(copied: Record<string, string>, after: string, keys: string[]) {
-  const write = (tab: Tab) => tab.paste(copied);
-  const { dev } = await desk(write);
-  const direct = await dev.machine.visit(`${cluster.node(1).url}/stories/${story}-direct`);
-  await direct.says(UP_TO_DATE);
-  await write(direct);
-  for (const tab of [direct, dev]) {
-    await tab.caretAfter(after);
-    for (const key of keys) await tab.press(key);
-  }
-
-  await acceptAll(dev);
-
-  await expect.poll(() => savedText(`${story}-direct`)).toBe(await direct.text());
-  expect(await savedText(), keys.join()).toBe(await direct.text());
-  expect(await savedHtml(), keys.join()).toBe(await savedHtml(`${story}-direct`));
-}
-
 const [tableKeys = []] = fc.sample(
   fc.array(fc.constantFrom("7", "Tab", "Enter", "Backspace", "Delete", "ArrowLeft", "ArrowRight"), {
     minLength: 12,
@@ -585,6 +536,28 @@ test.each([
 
   expect(await savedText()).toBe(wanted);
 });
+
+test.each([
+  ["after", "a 105"],
+  ["before", "50 b"],
+])(
+  "Shift and a click on plain words %s a suggestion selects from inside it",
+  async (where, wanted) => {
+    const { dev } = await desk((tab) => tab.paste("a 1 b"));
+    await dev.caretAfter("1");
+    await dev.type("00");
+    await dev.press("ArrowLeft");
+    const line = dev.editor.locator(".cm-line");
+    const { width, height } = (await line.boundingBox()) ?? expect.fail("no line");
+    const position = { x: where === "after" ? width - 5 : 1, y: height / 3 };
+    await line.click({ modifiers: ["Shift"], position });
+    await dev.type("5");
+
+    await acceptAll(dev);
+
+    expect(await savedText()).toBe(wanted);
+  },
+);
 
 test("after an early acceptance, a colleague can accept the rest though its writer has left", async () => {
   const { ana, dev } = await desk();

@@ -26,14 +26,15 @@ test("a node that goes silent behind a load balancer is left for another", async
 test("a reader whose node is paused goes on reading from her standby, without a new socket", async () => {
   const ben = await arrive("ben", 0);
   const machine = await Machine.start();
-  const ana = await machine.open(tokenOf("ana"), 1);
+  const ana = await machine.visit("about:blank");
   const watched = new Promise<void>((resolve) => {
     ana.page.on("websocket", (socket) =>
       socket.on("framesent", ({ payload }) => payload[0] === RequestTag.WATCH && resolve()),
     );
   });
-  await ana.page.reload();
+  await ana.page.goto(`${cluster.node(1).url}/stories/${story}#token=${tokenOf("ana")}`);
   await watched;
+  await ana.editor.waitFor();
   const footer = (await ana.page.getByRole("contentinfo").textContent()) ?? "";
   const paused = [0, 1, 2].map((i) => cluster.node(i)).find(({ name }) => footer.includes(name));
   if (!paused) throw new Error(`no node is named in "${footer}"`);

@@ -4,6 +4,7 @@ import { FirefoxTab, launchFirefox } from "./support/firefox-tab";
 import { arrive, cluster, savedText, story, tokenOf } from "./support/fixtures";
 import { SocksProxy } from "./support/socks-proxy";
 import { UP_TO_DATE } from "./support/tab";
+import { asOneUndoStep } from "./support/undo-steps";
 
 const { FIREFOX = "" } = process.env;
 
@@ -44,7 +45,7 @@ describe.skipIf(FIREFOX === "")("in Firefox, with a colleague in Chromium", () =
     await Promise.all([ana.type(" dead", 30), ben.type("URGENT: ", 30)]);
     await ana.shows("URGENT: Train derails, 12 dead", "Headline");
     await ana.press("Enter");
-    await ana.type("Twelve died");
+    await asOneUndoStep(ana, () => ana.type("Twelve died"));
     await ben.shows("Twelve died");
     await ben.editor.focus();
     await ben.press("Home");

@@ -3,6 +3,7 @@ import { expectNothingFromAxe } from "./support/accessibility";
 import { arrive, cluster, forgive, story, tokenOf } from "./support/fixtures";
 import { JavaLaptop } from "./support/java-laptop";
 import type { Tab } from "./support/tab";
+import { asOneUndoStep } from "./support/undo-steps";
 
 // Chromium reports the styles and handlers in pasted HTML, though that is only parsed.
 afterEach(() => forgive(/inline (style|event handler)/));
@@ -105,7 +106,7 @@ test("undo takes back formatting, and brings deleted words back with theirs", as
   await ana.button("Bold").click();
   await ana.button("Subhead").click();
   await ana.caretAfter("Top");
-  await ana.press("Delete", 5);
+  await asOneUndoStep(ana, () => ana.press("Delete", 5));
   await isSavedAs("<p>Topguilty</p>");
 
   await ana.press("ControlOrMeta+z");

@@ -4,6 +4,7 @@ import { Machine } from "../laptop/support/machine";
 import { expectNothingFromAxe } from "./support/accessibility";
 import { arrive, cluster, savedText, story, tokenOf } from "./support/fixtures";
 import { JavaLaptop } from "./support/java-laptop";
+import { asOneUndoStep } from "./support/undo-steps";
 
 const HEADLINE = "Train derails near Porto, 12";
 
@@ -32,7 +33,7 @@ test("a caret in the headline stays put while a colleague types, and each sees t
   const merged = `URGENT: UPDATE 1 - ${HEADLINE} dead, officials say`;
   for (const tab of [ana, ben]) await tab.shows(merged, tab.headline);
   await ana.page.locator(".headline .caret[data-user=ben]").waitFor({ state: "attached" });
-  expect(await ana.page.locator(".caret").count()).toBe(1);
+  await expect.poll(() => ana.page.locator(".caret").count()).toBe(1);
   await expect.poll(() => ana.page.title()).toBe(`${merged} · Quillhouse`);
   await ana.says("Saved");
   expect((await saved(`stories/${story}/proof`)).fields).toEqual({ headline: merged });
@@ -44,7 +45,7 @@ test("undo in the headline takes back my words only, and leaves the body alone",
   const [ana, ben] = await twoInTheHeadline();
   await ben.editor.fill("Body");
   await ben.headline.focus();
-  await ben.type("URGENT: ");
+  await asOneUndoStep(ben, () => ben.type("URGENT: "));
   await ana.type(" dead");
   await ben.shows(`URGENT: ${HEADLINE} dead`, ben.headline);
 

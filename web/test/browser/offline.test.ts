@@ -10,6 +10,7 @@ import {
   story,
   tokenOf,
 } from "./support/fixtures";
+import type { Tab } from "./support/tab";
 
 /** A `Rejected` reply that may not be retried. */
 const EXPIRED = Buffer.from([2, 0, 7, ...Buffer.from("expired")]);
@@ -197,13 +198,15 @@ test("a tab that asks whether to leave does not keep another from storing", () =
 test("nor does one that stops without warning", () => typeBesideAStoppedTab("alert"));
 
 /** Ana has saved "He is ", and is offline. */
-async function withLockedStorage() {
+async function withLockedStorage({ hasSurvivor = false } = {}) {
   const profile = newProfile();
   const doomed = await Machine.start({}, profile);
   const before = await doomed.open(tokenOf("ana"));
   await before.type("He is ");
   await before.says("Saved");
-  const other = await doomed.visit(`${cluster.node(0).url}/icon.svg`);
+  const survivor = hasSurvivor ? await doomed.open() : undefined;
+  await survivor?.says("Saved");
+  const other = await doomed.visitIcon();
   doomed.proxy.cut();
   // It holds the lock on storage, as only a process that is stopped inside a call can.
   await other.page.evaluate(async () => {
@@ -221,7 +224,7 @@ async function withLockedStorage() {
     });
   });
   await before.page.bringToFront();
-  return { profile, doomed, before, other };
+  return { profile, doomed, before, other, survivor };
 }
 
 test("keys that are typed offline beside a tab that has stopped mid-write outlive a crash", async () => {
@@ -250,9 +253,53 @@ test("keys that are typed offline beside a tab that has stopped mid-write outliv
   await expect.poll(() => savedText()).toBe("He is not guilty");
 });
 
+/** Types in one go, and waits until that is in a spare write. */
+async function typeUnderLock({ page }: Tab, words: string): Promise<void> {
+  await page.keyboard.insertText(words);
+  const spareWrites = async () => {
+    const name = "quillhouse.spare/ana";
+    if (!(await indexedDB.databases()).some((it) => it.name === name)) return [];
+    const opening = indexedDB.open(name);
+    await new Promise((resolve) => opening.addEventListener("success", resolve));
+    const reading = opening.result.transaction("writes").objectStore("writes").getAll();
+    await new Promise((resolve) => reading.addEventListener("success", resolve));
+    return reading.result.map(({ header }) => header.opening);
+  };
+  await expect.poll(async () => String(await page.evaluate(spareWrites))).toContain(words);
+}
+
+test("so do the keys of a story that was opened meanwhile", async () => {
+  const { profile, doomed } = await withLockedStorage();
+  doomed.proxy.mend();
+  const late = await doomed.open();
+  await late.shows("He is ");
+  doomed.proxy.cut();
+  await late.editor.press("ControlOrMeta+End");
+  await typeUnderLock(late, "not guilty");
+
+  await doomed.crash();
+
+  const after = await (await Machine.start({}, profile)).open(tokenOf("ana"));
+  await after.shows("He is not guilty");
+  await expect.poll(() => savedText()).toBe("He is not guilty");
+});
+
+test("a tab that stays open sends the keys of one that died meanwhile", async () => {
+  const { doomed, before, other, survivor } = await withLockedStorage({ hasSurvivor: true });
+  await typeUnderLock(before, "not guilty");
+  await before.page.close();
+
+  await other.page.close();
+  doomed.proxy.mend();
+
+  await survivor?.shows("He is not guilty");
+  await expect.poll(() => savedText()).toBe("He is not guilty");
+});
+
 test("typing stops while storage is held up, goes on only at a click, and then outlives a crash", async () => {
   const { profile, doomed, before, other } = await withLockedStorage();
-  await before.type("not");
+  // In one go, so that the typing is not stopped in mid-word.
+  await before.page.keyboard.insertText("not");
   await before.page.getByRole("alertdialog").waitFor();
   await expectNothingFromAxe(before);
   await other.page.close();
@@ -260,6 +307,8 @@ test("typing stops while storage is held up, goes on only at a click, and then o
   await before.type(" at all\n");
   await before.button("Go on typing").click();
   await before.shows("He is not");
+  // The editor puts its caret back in a timer, just after it gets the focus.
+  await before.page.locator(".cm-focused").waitFor();
   await before.type(" guilty");
   await before.says("Offline, 10 edits on this laptop");
 
@@ -289,7 +338,7 @@ test("a tab that cannot read storage never says Saved, and sends what was there 
   const before = await arrive("ana");
   await before.type("He is ");
   await before.says("Saved");
-  const frozen = await before.machine.visit(`${cluster.node(0).url}/icon.svg`);
+  const frozen = await before.machine.visitIcon();
   before.proxy.cut();
   await before.type("not guilty");
   await before.says("Offline, 10 edits on this laptop");

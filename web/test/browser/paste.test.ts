@@ -1,4 +1,5 @@
 import { afterEach, expect, test } from "vitest";
+import { knownBug } from "../known-bug";
 import { arrive, forgive, savedText } from "./support/fixtures";
 import type { Tab } from "./support/tab";
 
@@ -112,6 +113,43 @@ test("what formatting alone says is spelled out, however a program writes it", a
     ],
     ["", "12\u001e15", "12 15"],
   ]);
+});
+
+test("raised cents and a fraction stay apart from the figure before them", async () => {
+  const aligned = (how: string, words: string) =>
+    `<span style="vertical-align:${how}">${words}</span>`;
+  const half = "<math><mn>3</mn><mfrac><mn>1</mn><mn>2</mn></mfrac></math>";
+  await expectPastes([
+    [`$19${aligned("top;font-size:60%", "99")}`, "$1999", "$19⁹⁹"],
+    [`$19${aligned(".5em", "99")}`, "$1999", "$19⁹⁹"],
+    [`101${aligned("-3px", "2")}`, "1012", "101₂"],
+    [
+      `Ward ${aligned("top", "1")}${aligned("top", "2")}${aligned("0px", "3")}`,
+      "Ward 123",
+      "Ward 123",
+    ],
+    [`12${aligned("top", "50")}`, "1250", "1250"],
+    [half, "312", "3 1/2"],
+    [half, "3\n1\n2", "3 1/2"],
+    [
+      "<math><mfrac><mrow><mn>1</mn><mo>+</mo><mn>5</mn></mrow><mn>2</mn></mfrac></math>",
+      "1+52",
+      "(1+5)/2",
+    ],
+  ]);
+});
+
+test("figures that only a missing style sheet kept apart are questioned", async () => {
+  const ana = await expectPastes([["10<span class=up>6</span>", "106", "106"]]);
+
+  await ana.page.getByText("Two figures may have run together").waitFor();
+});
+
+knownBug("such figures are not joined", /joined/, async () => {
+  const ana = await arrive("ana");
+  await ana.paste({ "text/html": "10<span class=up>6</span>", "text/plain": "106" });
+
+  expect(await ana.text(), "joined").not.toBe("106");
 });
 
 test("a paste keeps the lines and columns of what was copied, and has no stray controls", async () => {

@@ -120,4 +120,5 @@ test("a provider that cannot end it asks who the new user is", async () => {
   await page.goto(`${address}/sign-in`, { waitUntil: "commit" });
 
   expect((await asking).url()).toContain("prompt=login");
+  await page.locator("input[name=user]").waitFor();
 });

@@ -204,6 +204,67 @@ test("changing the embargo after a sign-off says that the item keeps its time, a
   await ana.page.getByText("Version 3 is out meanwhile.").waitFor();
 });
 
+test("that warning stays when another field is changed", async () => {
+  const ana = await editorWith("Rates rise.");
+  await ana.page.getByLabel("Embargo").fill("2099-01-06T09:30");
+  await release(ana);
+  await ana.page.getByLabel("Embargo").fill("2099-01-07T12:00");
+  await ana.page.getByText("keeps its old embargo").waitFor();
+
+  await ana.page.getByLabel("Urgency").selectOption("3");
+
+  await ana.says("Saved");
+  expect(await ana.page.getByText("keeps its old embargo").count()).toBe(1);
+});
+
+test("a reporter's refused change of an embargo stays on screen when a sign-off comes", async () => {
+  const [ana, dev] = await Promise.all([editorWith("Rates rise."), arrive("dev", 1)]);
+  const embargo = dev.page.locator("input[name=embargo]");
+  await ana.page.getByLabel("Embargo").fill("2099-01-06T09:30");
+  await expect.poll(() => embargo.inputValue()).not.toBe("");
+  await embargo.fill("");
+  await dev.page.getByText("Only an editor can shorten").waitFor();
+
+  await release(ana);
+
+  await showsState(dev, "Embargoed");
+  expect(await dev.page.getByText("Only an editor can shorten").count()).toBe(1);
+});
+
+test.each(["Release it…", "Update…", "Lift the hold…"])(
+  "%s keeps a correction that waited for an embargo, with its reason",
+  async (opener) => {
+    const ana = await editorWith("12 died.", { timezoneId: "UTC", locale: "en-GB" });
+    const embargo = ana.page.locator("input[name=embargo]");
+    await release(ana);
+    await embargo.fill("2099-01-06T09:30");
+    await ana.page.getByText("This story is already out.").waitFor();
+    await ana.button("Correct").click();
+    await dialogOf(ana).locator(".reason input").fill("The toll was wrong");
+    await send(ana);
+    await embargo.fill("2099-01-07T12:00");
+    await release(ana, "Move it…");
+    await ana.page.getByText(/Until .*7 Jan 2099/).waitFor();
+    await embargo.fill("");
+    await ana.button("Release it…").waitFor();
+    if (opener === "Lift the hold…") {
+      await ana.button("Hold").click();
+      await dialogOf(ana).locator(".reason input").fill("Checking");
+      await send(ana);
+    }
+
+    await release(ana, opener);
+
+    await showsState(ana, "Released");
+    expect((await onTheWire()).at(-1)).toMatchObject({
+      kind: "correction",
+      reason: "The toll was wrong",
+    });
+    await ana.button("Update…").click();
+    await ana.button("Send the update").waitFor();
+  },
+);
+
 test("an embargoed story shows as released when its time comes", async () => {
   const [ana, rui] = await Promise.all([editorWith("Rates rise."), arrive("rui", 2)]);
   const script = await new Machine(tokenOf("ben"), cluster.node(1).url).tab();
@@ -239,6 +300,8 @@ test("no value of a field stops the page from opening, or lets an embargo be dro
     }
     await expect.poll(() => ana.page.getByLabel("Slug").inputValue()).toBe(value);
     await ana.page.reload();
+    // Her stored copy may be from before this value.
+    await ana.says("Saved");
     await ana.shows("The jury is out.");
     await ana.page.getByLabel("Embargo").focus();
     await ana.button("Wire").click();
@@ -300,7 +363,10 @@ test("a flash is a headline alone, its writethru is the same item, and everybody
   await ana.editor.focus();
   await ana.type("It struck at dawn.");
   await release(ana, "Update…");
+  await ana.page.getByText("2 · Update").waitFor();
   await release(ana, "Separate item…");
+  // The dialog closes before the pane has fetched the new item.
+  await ana.button("Hold").nth(1).waitFor();
   await ana.button("Hold").first().click();
   await ana.page.getByLabel("Reason").fill("Checking");
   await ana.page.getByLabel("Only this one").check();
@@ -609,6 +675,9 @@ test("a past embargo, a release that crossed a colleague's and a blank reason ar
   await ana.button("Send to the wire").click();
 
   await ana.page.getByText(/ben signed this story off at the same time/).waitFor();
+  // His page may have told him too, in a dialog, if it looked only after hers had gone.
+  await ben.page.reload();
+  await ben.button("Wire").click();
   await ben.button("Kill").nth(1).click();
   await ben.page.getByLabel("Only this one").check();
   await ben.page.getByLabel("Reason").fill("  ");
@@ -739,6 +808,7 @@ const savedEmbargo = async () => (await (await patchFields({})).json()).embargo;
 
 test("a colleague's embargo does not mix with the one that is being typed", async () => {
   const ana = await editorWith("Rates rise.", { timezoneId: "UTC", locale: "en-US" });
+  await ana.says("Saved");
   await ana.page.getByLabel("Embargo").focus();
   await ana.type("05022099");
 
@@ -752,6 +822,7 @@ test("a colleague's embargo does not mix with the one that is being typed", asyn
 
 test("a digit that is typed and deleted offline leaves a colleague's embargo alone", async () => {
   const ana = await editorWith("Rates rise.", { timezoneId: "UTC", locale: "en-US" });
+  await ana.says("Saved");
   ana.proxy.cut();
   await patchFields({ embargo: "2099-05-01T06:00:00Z" });
   await ana.page.getByLabel("Embargo").focus();
@@ -766,6 +837,7 @@ test("a digit that is typed and deleted offline leaves a colleague's embargo alo
 
 test("an undo drops a mistyped embargo, and nothing else", async () => {
   const ana = await editorWith("Rates rise.", { timezoneId: "UTC", locale: "en-US" });
+  await ana.says("Saved");
   const field = ana.page.locator("input[name=embargo]");
   await patchFields({ embargo: "2099-05-01T06:00:00Z" });
   await expect.poll(() => field.inputValue()).toBe("2099-05-01T06:00");
@@ -782,7 +854,7 @@ test("an undo drops a mistyped embargo, and nothing else", async () => {
 });
 
 test("setting the same embargo again with its tag shuts out an abandoned clearing", async () => {
-  await editorWith("Rates rise.");
+  await (await editorWith("Rates rise.")).says("Saved");
   const embargo = "2099-05-01T06:00:00Z";
   const tagged = { "If-Match": (await patchFields({ embargo })).headers.get("ETag") };
 

@@ -1,5 +1,4 @@
 import { expect, test } from "vitest";
-import { knownBug } from "../known-bug";
 import { expectNothingFromAxe } from "./support/accessibility";
 import {
   arrive,
@@ -331,11 +330,12 @@ test("half a comment keeps no story on the screen after a sign-out", async () =>
   const home = await ana.machine.visit(desk);
 
   await home.button("Sign out").click();
+  await home.button("Sign out anyway").click();
 
   await ana.page.getByText("Sign in to the desk").waitFor();
 });
 
-knownBug("a sign-out asks before it drops another tab's unposted comment", /unasked/, async () => {
+test("a sign-out asks before it drops another tab's unposted comment", async () => {
   const ana = await arrive("ana");
   await ana.type("The source is Vera.");
   await ana.says("Saved");
@@ -347,4 +347,11 @@ knownBug("a sign-out asks before it drops another tab's unposted comment", /unas
   const signedOut = home.page.getByText("Sign in to the desk");
   const shown = await signedOut.or(home.page.locator("dialog[open]")).textContent();
   expect(shown, "unasked").toContain("comment");
+  await home.button("Stay signed in").click();
+  await ana.button("Comment").click();
+  await ana.page.getByRole("article").getByText("Half a").waitFor();
+  await ana.says("Saved");
+  await home.button("Sign out").click();
+  const then = await signedOut.or(home.page.locator("dialog[open]")).textContent();
+  expect(then).not.toContain("comment");
 });

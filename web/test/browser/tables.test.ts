@@ -74,6 +74,16 @@ test.each([
   await hasRows(ROWS);
 });
 
+test("a spreadsheet's cell goes after a pound sign, or in place of a figure among words", async () => {
+  const ana = await withTable("North|£|130\nSouth|210 seats|230");
+  await ana.caretAfter("£");
+  await ana.paste(copied("7", "\r\n"));
+  await ana.select("210");
+  await ana.paste(copied("8", "\r\n"));
+
+  await hasRows("North|£7|130\nSouth|8 seats|230");
+});
+
 test("a spreadsheet's cell leaves a line of plain tabs whole", async () => {
   const ana = await arrive("ana");
   await ana.paste(ROWS.replaceAll("|", "\t"));
@@ -99,6 +109,78 @@ test("a row that is dragged to another's end becomes the row below it", async ()
 
   await hasRows("2024|210|230\n2023|110|130");
   expect(await ana.editor.locator(".style-row").count()).toBe(2);
+});
+
+test.each([
+  ["pasted row", (tab: Tab) => tab.paste(copied("West||320")), "West", "\nWest|7|320", "\n|7"],
+  ["new cell", (tab: Tab) => tab.press("Tab"), "230", "|7", "|7"],
+])(
+  "undoing a %s leaves a colleague's figure in its own cell",
+  async (_, add, left, made, undone) => {
+    const ben = await arrive("ben");
+    await ben.paste(copied(ROWS));
+    await hasRows(ROWS);
+    const ana = await arrive("ana");
+    await ana.caretAfter("230");
+    await add(ana);
+    await ben.shows(await ana.text());
+    await ben.caretAfter(left);
+    for (const key of ["Tab", "7"]) await ben.press(key);
+    await ana.shows(await ben.text());
+
+    for (const [key, rows] of [
+      ["z", undone],
+      ["y", made],
+      ["z", undone],
+      ["y", made],
+    ]) {
+      await ana.press(`Control+${key}`);
+      await ana.shows((ROWS + rows).replaceAll("|", "\t"));
+      await hasRows(ROWS + rows);
+      expect(await ana.editor.locator(".cm-line:not(.style-row)").count()).toBe(0);
+    }
+  },
+);
+
+/** Ana has pasted a row at one edge of the last, Ben has filled its empty cell, and she has undone it. */
+async function withUndoneRow(edge: "Home" | "End") {
+  const ben = await arrive("ben");
+  await ben.paste(copied(ROWS));
+  await hasRows(ROWS);
+  const ana = await arrive("ana");
+  await ana.caretAfter("210");
+  await ana.press(edge);
+  await ana.paste(copied("West||320", "\r\n"));
+  await ben.shows(await ana.text());
+  await ben.caretAfter("West");
+  for (const key of ["Tab", "7"]) await ben.press(key);
+  await ana.shows(await ben.text());
+  await ana.press("Control+z");
+  await ben.shows(await ana.text());
+  return [ana, ben] as const;
+}
+
+test("so does undoing a row that was pasted above another", async () => {
+  const [ana] = await withUndoneRow("Home");
+  await hasRows("2023|110|130\n|7\n2024|210|230");
+
+  await ana.press("Control+y");
+
+  await hasRows("2023|110|130\nWest|7|320\n2024|210|230");
+});
+
+test("a redo joins nothing that a colleague has typed in the row that was left", async () => {
+  const [ana, ben] = await withUndoneRow("End");
+  await ben.caretAfter("7");
+  for (const key of ["Home", "9"]) await ben.press(key);
+  await ana.shows(await ben.text());
+
+  await ana.press("Control+y");
+
+  const rows = (await ana.text()).split("\n").map((row) => row.trimEnd().replaceAll("\t", "|"));
+  expect(rows.slice(0, 2).join("\n")).toBe(ROWS);
+  const cells = (column: number) => rows.slice(2).flatMap((row) => row.split("|")[column] || []);
+  expect([cells(0).sort(), cells(1), cells(2)]).toEqual([["9", "West"], ["7"], ["320"]]);
 });
 
 const MOVES = ["ArrowLeft", "ArrowRight", "ArrowUp", "ArrowDown", "Home", "End", "Tab"];

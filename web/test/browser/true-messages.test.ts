@@ -1,4 +1,5 @@
 import { expect, test } from "vitest";
+import { knownBug } from "../known-bug";
 import { arrive, cluster, forgive, Machine, savedText, story, tokenOf } from "./support/fixtures";
 import type { Tab } from "./support/tab";
 
@@ -84,12 +85,27 @@ test("a laptop's own list says which filters it cannot apply", async () => {
   await sees(ana, "They are not filtered by For me and Desk");
 });
 
+knownBug("a laptop's own list leaves out another desk's story", /listed offline/, async () => {
+  const ana = await withStory();
+  await ana.readyForOffline();
+  ana.proxy.cut();
+  await ana.page.goto(cluster.node(0).url);
+  await sees(ana, "These are the stories on this laptop.");
+  await rowOf(ana).waitFor();
+
+  await ana.page.getByLabel("Desk", { exact: true }).fill("croquet");
+  // The list is drawn in the same turn as its address is set.
+  await ana.page.waitForURL(/desk=croquet/);
+
+  expect(await rowOf(ana).count(), "listed offline").toBe(0);
+});
+
 test("a story with unsaved edits is not listed under another desk", async () => {
   const ana = await withStory();
   await ana.page.routeWebSocket(/./, (socket) => socket.close());
   await ana.page.reload();
   await ana.editor.press("x");
-  await ana.says(/on this laptop/);
+  await ana.says("Offline, 1 edit on this laptop");
   await ana.page.goto(`${cluster.node(0).url}/?view=laptop`);
   await rowOf(ana).getByText("1 edit not saved yet").waitFor();
 
@@ -175,4 +191,26 @@ test("an embargo that is typed but not entered is not called saved", async () =>
   await dev.says("Embargo not entered yet");
   await field.press("Enter");
   await dev.says("Saved");
+});
+
+test("an editor's Backspace in the embargo lets no reporter shorten or remove it", async () => {
+  const options = { timezoneId: "UTC", locale: "en-US" };
+  const [ana, dev] = [await arrive("ana", 0, options), await arrive("dev", 1, options)];
+  const embargoOf = ({ page }: Tab) => page.locator("input[name=embargo]");
+  const stands = (tab: Tab) =>
+    expect.poll(() => embargoOf(tab).inputValue()).toBe("2099-01-09T18:00");
+  await embargoOf(ana).fill("2099-01-09T18:00");
+  await stands(dev);
+  await embargoOf(ana).press("Backspace");
+  await ana.editor.focus();
+  await sees(dev, "The embargo is unfinished.");
+
+  await dev.button("Remove it").click();
+  await sees(dev, "Only an editor can shorten");
+  await embargoOf(dev).fill("2099-01-08T18:00");
+  await dev.press("Enter");
+
+  await stands(dev);
+  await dev.says("Saved");
+  await stands(await arrive("ben", 2, options));
 });

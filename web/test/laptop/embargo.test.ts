@@ -49,5 +49,7 @@ test.each(shared("embargo-changes.tsv"))("%s stands after %s, %s", (standing, ..
   }
 
   const embargo = embargoOf(story.history);
-  expect(`${embargo.isUnfinished ? "?" : ""}${embargo.standing?.value ?? ""}`).toBe(standing);
+  expect(`${embargo.isUnfinished ? "?" : ""}${embargo.standing?.value ?? ""}`).toBe(
+    standing.replace("none", ""),
+  );
 });

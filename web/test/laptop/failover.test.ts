@@ -19,13 +19,12 @@ test("a tab finds a node that joined while it was connected, and so does the nex
   fixture.pass(2_000);
 
   expect(fixture.dialled).toContain("b3");
-  await vi.waitFor(async () => expect(await tab.storage.members()).toMatchObject([{ url: "b3" }]));
+  await expect.poll(() => tab.storage.members()).toMatchObject([{ url: "b3" }]);
   const later = new LaptopFixture();
-  await later.tab(machine);
-  await vi.waitFor(() => {
-    later.pass(1_000);
-    expect(later.dialled).toContain("b3");
-  });
+  // This read ends after the tab's own.
+  await (await later.tab(machine)).storage.members();
+  later.pass(5_000);
+  expect(later.dialled).toContain("b3");
 });
 
 test.each([

@@ -2,6 +2,7 @@ import { readFileSync } from "node:fs";
 import { expect, test, vi } from "vitest";
 import type { Field, Story } from "../../src/client/api";
 import { Client } from "../../src/client/client";
+import { knownBug } from "../known-bug";
 import { Line, Machine, unsignedToken } from "./support/machine";
 
 const until = (check: () => unknown) => vi.waitFor(check, { timeout: 20_000, interval: 1 });
@@ -136,6 +137,29 @@ test("a transaction that would wait for a promise is refused, and changes nothin
 
   const reopened = await client.open("budget");
   expect([reopened.text(), reopened.field("slug")]).toEqual(["He is not guilty.", ""]);
+});
+
+knownBug("nor does it change the formatting, whatever it had deleted", /from-\d+-to/, async () => {
+  const client = new Client((await new Machine().offlineTab()).laptop);
+  const text = "Top\n106 m\n\na\tb";
+  for (let from = 0; from < text.length; from++) {
+    for (let to = from + 1; to <= text.length; to++) {
+      const story = await client.open(`from-${from}-to-${to}`);
+      story.insert(0, text);
+      story.format(0, 3, "subhead");
+      story.format(6, 7, "superscript");
+      story.format(2, 5, "bold");
+      story.format(4, 14, "row");
+      const before = story.html();
+
+      const deleteAndWait = () => Promise.resolve(story.delete(from, to));
+      expect(() => story.transact(deleteAndWait)).toThrow("cannot wait");
+
+      const reopened = await client.open(story.id);
+      expect(reopened.html(), story.id).toBe(before);
+      reopened.close();
+    }
+  }
 });
 
 test("an argument of the wrong type changes nothing, and later keys are stored", async () => {

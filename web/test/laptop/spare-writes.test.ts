@@ -4,9 +4,8 @@ import type { LaptopContext } from "../../src/laptop/laptop-context";
 import { SpareWriter } from "../../src/laptop/store/spare-writer";
 import type { SpareWrite } from "../../src/laptop/store/storage";
 import type { UnsavedEdits } from "../../src/laptop/store/unsaved-edits";
-import { knownBug } from "../known-bug";
 import { LaptopFixture } from "./support/laptop-fixture";
-import { Machine, pause } from "./support/machine";
+import { Line, Machine, pause } from "./support/machine";
 
 test.each(["after", "during"])(
   "a colleague's batch is kept again, if it was dropped %s its spare write and the log lacks it",
@@ -77,18 +76,31 @@ test("keys outlive a crash under a lock on storage", async () => {
   expect(await textInNewTab(machine)).toBe("Not guilty");
 });
 
-knownBug("so they do in a story that was opened under the lock", /her keys/, async () => {
+test("so they do in a story that was opened under the lock", async () => {
   const machine = new Machine();
   await dieUnderLock(machine, { isLockedAtOpening: true });
 
   expect(await textInNewTab(machine), "her keys").toBe("Not guilty");
 });
 
-knownBug("a tab that was already open finds them", /left to send/, async () => {
+test("a tab that was already open finds them", async () => {
   const machine = new Machine();
   const survivor = await machine.offlineTab();
   await survivor.open("budget");
   await dieUnderLock(machine);
 
   expect(await survivor.storage.headers("unsaved"), "left to send").toHaveLength(1);
+});
+
+test("keys of a story that was opened under the lock stay out of another desk's copy", async () => {
+  const tokenAt = (iss: string) => `.${btoa(JSON.stringify({ sub: "ana", iss }))}.`;
+  const machine = new Machine(tokenAt("this desk"));
+  const earlier = await machine.tab(new Line(() => "refused"), { token: tokenAt("another") });
+  await earlier.storage.rememberCluster({ issuer: "this desk", deskId: "this desk" });
+  (await earlier.open("budget")).type("A rehearsal");
+  await earlier.laptop.stop();
+
+  await dieUnderLock(machine, { isLockedAtOpening: true });
+
+  expect(await textInNewTab(machine)).toBe("Not guilty");
 });

@@ -1,8 +1,9 @@
-import { expect, test } from "vitest";
+import { expect, onTestFinished, test, vi } from "vitest";
 import { ReplyTag } from "../../src/laptop/protocol/reply";
 import { RequestTag } from "../../src/laptop/protocol/request";
 import { Author, ByteWriter, decodeRows, type Edit, encodeBatch } from "../../src/text";
 import { insertEdit } from "../../src/text/edit/edit";
+import { knownBug } from "../known-bug";
 import { LaptopFixture } from "./support/laptop-fixture";
 import { Machine } from "./support/machine";
 
@@ -266,6 +267,27 @@ test("a standby that answers no ping is replaced by one in the third rack", asyn
 
   expect(fixture.dialled[2]).toBe("b1");
 });
+
+knownBug(
+  "a silent node is left within five seconds, though its standby fell silent first",
+  /beats earlier/,
+  async () => {
+    // This tab has the last turn to replace a standby.
+    const random = vi.spyOn(Math, "random").mockReturnValue(0.99);
+    onTestFinished(() => random.mockRestore());
+    for (let beatsEarlier = 0; beatsEarlier <= 50; beatsEarlier++) {
+      const { fixture, laptop, current } = await tabWithStandby();
+      for (let beats = 0; beats < beatsEarlier; beats++) {
+        fixture.passWithHealthyOthers(400, "b");
+        current.answerPing();
+      }
+
+      fixture.passWithHealthyOthers(5_000, "b");
+
+      expect(laptop.node, `${beatsEarlier} beats earlier`).toMatch(/^b/);
+    }
+  },
+);
 
 test("when its node dies, the standby takes over without a dial", async () => {
   const { fixture, laptop, current, standby } = await tabWithStandby();

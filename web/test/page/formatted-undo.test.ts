@@ -42,13 +42,14 @@ class Page {
   readonly view = this as unknown as EditorView;
   state: EditorState;
   millis = 1_000;
+  readonly rebases: { follow(caret: unknown): unknown }[] = [];
 
   constructor() {
     const replica = this.#replica;
     const local = {
       replica,
       room: { inserted: Infinity, pieces: Infinity },
-      rebases: [],
+      rebases: this.rebases,
       presence: { here() {} },
       fieldListeners: { tell() {} },
       edit: (make: (author: Author, seconds: number) => void) => make(ANA, 0),
@@ -223,6 +224,28 @@ test("undo, redo and a restore give exactly the earlier text and formatting", ()
           page.run(command);
           expect(page.shown).toEqual(byRedos[redoDepth(page.state)]);
         }
+    }),
+    { numRuns: 1_000 },
+  );
+});
+
+test("so does undo after a rebase, when it may not go by ids", () => {
+  fc.assert(
+    fc.property(fc.array(action, { maxLength: 14, size: "max" }), (actions) => {
+      const page = new Page();
+      const byDepth = [page.shown];
+      for (const each of actions) {
+        edit(page, each);
+        // The page makes Replace all a step of its own.
+        if (each.kind === "replace") page.millis += 1_000;
+        byDepth[undoDepth(page.state)] = page.shown;
+      }
+      page.rebases.push({ follow: (caret) => caret });
+
+      while (undoDepth(page.state) > 0) {
+        page.run(undoMine);
+        expect(page.shown).toEqual(byDepth[undoDepth(page.state)]);
+      }
     }),
     { numRuns: 1_000 },
   );

@@ -66,13 +66,14 @@ function desk() {
       );
     },
     /** As a node does. */
-    accept(thread: Thread) {
+    accept(thread: Thread, beforeItsWriterHears?: () => void) {
       const { from, to, text } = changeOf(story, thread) ?? expect.fail("It cannot be accepted.");
       const ana = Author.of("ana", String(++acceptances).padStart(16, "0"));
       if (from < to) replica.delete(ana, from, to, 0);
       if (text) replica.insert(ana, from, text, 0);
       const claim = encodeComment({ kind: "accept", atMillis: 0, thread: thread.id, seen: 0 });
       replica.annotate(ana, false, claim);
+      beforeItsWriterHears?.();
       own.followAcceptances(body());
     },
     acceptable: () => open().flatMap((thread) => changeOf(story, thread) ?? []),
@@ -117,6 +118,19 @@ test.each([
     expect(acceptable()).toEqual([{ from: at, to: at, text }]);
   },
 );
+
+test("nor can accepted words be accepted again at the end of the story, as part of the finished suggestion", () => {
+  const { suggest, open, accept, acceptable, body } = desk();
+  suggest("say[| now]", true);
+  const early = open()[0] as Thread;
+  suggest("say[|.]");
+
+  accept(early, () => expect(acceptable(), "while its writer is away").toEqual([]));
+  accept(open()[0] as Thread);
+
+  expect(body().toString()).toBe(`${DRAFT} now.`);
+  expect(acceptable()).toEqual([]);
+});
 
 test("accepting every suggestion gives what the same edits give directly, even if an early form is accepted first", () => {
   const edits = fc.record({

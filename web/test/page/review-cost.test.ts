@@ -50,10 +50,17 @@ function costOfCuts(cuts: number): number {
 
 describe("1,200 overlapping cuts cost a review", () => {
   let cost = 0;
-  // The cost is counted and not timed. Counting it has taken two minutes on full processors.
+  let cpuSeconds = 0;
+  // On full processors this has taken two minutes by the clock.
   beforeAll(() => {
+    const before = process.cpuUsage();
     cost = costOfCuts(1_200);
+    cpuSeconds = process.cpuUsage(before).user / 1e6;
   }, 600_000);
+
+  test("under two minutes of a processor's time, with the counting", () => {
+    expect(cpuSeconds).toBeLessThan(120);
+  });
 
   test("a bounded amount for each deleted character", () => {
     expect(cost / (1_200 * 128)).toBeLessThan(100);

@@ -1,11 +1,16 @@
 import { expect, test } from "vitest";
-import { bestHit, termOf, termsOf } from "../../src/page/search-terms";
+import { bestHit, ruledOutIn, termOf, termsOf } from "../../src/page/search-terms";
 
 test.each([
   ["«\u202fMacron\u202f»", "Macron"],
   ["10:30\u202fAM", "AM"],
   ["Apple\u200f", "Apple"],
   ["Bundes\u00adkanzler", "Bundeskanzler"],
+  ["L.Messi", "Messi"],
+  ["J.K.Rowling", "JK Rowling"],
+  ["J.O'Brien", "O'Brien"],
+  ["U.S.와", "US"],
+  ["$1,200m", "1200m"],
   ["FLOOD_INQUIRY", "inquiry"],
   ["à l’Élysée", "Elysee"],
   ["เดินทางไปกรุงเทพวันนี้", "กรุงเทพ"],
@@ -25,4 +30,18 @@ test.each([
 
 test.each(["UN", "Dell"])("%s with a possessive is not taken for an elided article", (name) => {
   expect(termOf(`${name}’s`)).toBe(termOf(name));
+});
+
+test.each([
+  ["used", "use", "US"],
+  ["using", "uses", "U.S"],
+  ["aged", "ageing", "AG"],
+  ["EVs", "EV", "eve"],
+])("%s is a form of %s, and not of %s", (written, alike, other) => {
+  expect(termOf(written)).toBe(termOf(alike));
+  expect(termOf(written)).not.toBe(termOf(other));
+});
+
+test("a minus sign rules out a word that begins with a sign, but not a figure", () => {
+  expect(ruledOutIn("-#MeToo -@ana -$TSLA -$5 -.5 --and")).toEqual(["-#MeToo", "-@ana", "-$TSLA"]);
 });

@@ -58,8 +58,11 @@ export class Database {
           failed ??= event.target as IDBRequest;
         };
         transaction.oncomplete = () => (failed ? reject(failed.error) : resolve(requests));
-        transaction.onabort = () =>
-          reject(transaction.error ?? failed?.error ?? new Error("a write was abandoned"));
+        transaction.onabort = () => {
+          // Chromium gives the transaction only an UnknownError when a request's key was taken.
+          const cause = isKeyTaken(failed?.error) ? failed?.error : transaction.error;
+          reject(cause ?? failed?.error ?? new Error("a write was abandoned"));
+        };
       });
       const requests = await inTime(committed);
       await inTime(Promise.all([requests].flat().map(answered)));

@@ -1,6 +1,7 @@
 import type { ClusterIdentity, Member } from "../protocol/reply";
 import { Database, type Schema } from "./database";
 import { upgradeLogs } from "./format-1";
+import { KnownClusters } from "./known-clusters";
 import { Logs } from "./logs";
 import { SpareWrites } from "./spare-writes";
 import {
@@ -35,9 +36,9 @@ export class IndexedDbStorage implements Storage {
   #isClosed = false;
 
   constructor(user: string) {
-    this.#spares = new SpareWrites(user);
     this.#database = new Database(`quillhouse/${user}`, SCHEMA);
     this.#logs = new Logs(this.#database);
+    this.#spares = new SpareWrites(user, this.#logs, () => new KnownClusters(this));
     this.#channel = new BroadcastChannel(`quillhouse/${user}`);
   }
 
@@ -63,7 +64,10 @@ export class IndexedDbStorage implements Storage {
   }
 
   async headers(which: "all" | "unsaved"): Promise<LogHeader[]> {
-    return (await this.#upgraded()).headers(which);
+    const logs = await this.#upgraded();
+    // A failure must not keep what is in the logs from being sent. The next call tries again.
+    if (which === "unsaved") await this.#spares.moveAbandoned().catch(() => {});
+    return logs.headers(which);
   }
 
   /** Removes every story whose edits are all saved in the cluster that is named `issuer`. */
@@ -108,7 +112,7 @@ export class IndexedDbStorage implements Storage {
   }
 
   async #upgraded(): Promise<Logs> {
-    this.#importing ??= this.#spares.moveTo(this.#logs).catch((failure) => {
+    this.#importing ??= this.#spares.moveToLogs().catch((failure) => {
       this.#importing = undefined;
       throw failure;
     });

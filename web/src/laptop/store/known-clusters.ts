@@ -46,9 +46,33 @@ export class KnownClusters {
     // A cluster that was never restored is its own first.
     return (origin.deskId ?? this.of(origin.issuer) ?? origin.issuer) !== deskId;
   }
+
+  /**
+   * Reads the copy of a story that belongs to the cluster `issuerNow()`. It begins with the one that
+   * is named `copy`, and tells `onRenamed` as soon as it knows that it must be another.
+   */
+  async readOwnCopy(
+    logs: Pick<Storage, "read">,
+    copy: string,
+    issuerNow: () => string,
+    onRenamed: (copy: string) => void,
+  ): ReturnType<Storage["read"]> {
+    const named = await logs.read(copy, 0);
+    await this.recalled;
+    const issuer = issuerNow();
+    const deskId = this.of(issuer);
+    const isTaken = this.differ(named.header, issuer);
+    if (deskId === undefined || (named.header && !isTaken)) return named;
+    const name = copyFor(storyOf(copy), deskId);
+    if (isTaken) onRenamed(name);
+    // If the name is free, the other cluster's copy may have had it until a sign-out.
+    const own = await logs.read(name, 0);
+    if (own.header) onRenamed(name);
+    return own;
+  }
 }
 
-export function copyFor(story: string, deskId: string): string {
+function copyFor(story: string, deskId: string): string {
   return `${story}~${deskId}`;
 }
 

@@ -1,11 +1,15 @@
 import { MalformedError } from "../../text";
 import { firstDifference } from "../rebase";
 import { Database, inTime, type Schema } from "./database";
+import type { KnownClusters } from "./known-clusters";
 import type { Logs } from "./logs";
 import { owedIn } from "./owed-steps";
 import type { LogHeader, Revision, SpareWrite } from "./storage";
 import { replicaOf, storedRows } from "./stored-batches";
 import { mergeStepCounts, unsavedIn } from "./unsaved-edits";
+
+/** A tab that has kept none for this long has probably died. */
+const ABANDONED_MILLIS = 2_000;
 
 const SCHEMA: Schema = {
   stores: ["writes"],
@@ -18,13 +22,19 @@ const SCHEMA: Schema = {
 export class SpareWrites {
   readonly #name: string;
   readonly #database: Database;
+  readonly #logs: Logs;
+  readonly #recallClusters: () => KnownClusters;
+  readonly #ownWriters = new Set<string>();
 
-  constructor(user: string) {
+  constructor(user: string, logs: Logs, recallClusters: () => KnownClusters) {
+    this.#logs = logs;
+    this.#recallClusters = recallClusters;
     this.#name = `quillhouse.spare/${user}`;
     this.#database = new Database(this.#name, SCHEMA);
   }
 
   async keep(write: SpareWrite): Promise<void> {
+    this.#ownWriters.add(write.writer);
     await this.#database.transact("readwrite", (store) => store("writes").put(write));
   }
 
@@ -34,30 +44,56 @@ export class SpareWrites {
   }
 
   /** Appends them to their logs, and removes them. It is harmless to repeat, or while their tabs live. */
-  async moveTo(logs: Logs): Promise<void> {
+  async moveToLogs(isDue = (_last: SpareWrite) => true): Promise<void> {
     if (!(await inTime(indexedDB.databases())).some(({ name }) => name === this.#name)) return;
     const all: SpareWrite[] = (
       await this.#database.transact("readonly", (store) => store("writes").getAll())
     ).result;
     for (const last of new Map(all.map((write) => [write.writer, write])).values()) {
+      if (!isDue(last)) continue;
       const batches = all
-        .filter((it) => it.writer === last.writer && it.timesSetAside === last.timesSetAside)
+        .filter((it) => it.writer === last.writer)
+        .filter((it) => (it.timesSetAside ?? last.timesSetAside) === last.timesSetAside)
         .flatMap((it) => it.batches);
-      await append(logs, { ...last, batches });
+      await append(this.#logs, { ...last, header: await this.#withOwnCopy(last), batches });
       await this.drop(last.writer, last.number + 1);
     }
   }
 
+  /** The same for dead tabs' alone. Moving one loads its story, which is too slow to do beside every late write. */
+  moveAbandoned(): Promise<void> {
+    return this.moveToLogs(
+      ({ writer, header }) =>
+        !this.#ownWriters.has(writer) &&
+        Math.abs(Date.now() - header.changedAtMillis) >= ABANDONED_MILLIS,
+    );
+  }
+
   close(): void {
     this.#database.close();
+  }
+
+  async #withOwnCopy({ header, isUnread }: SpareWrite): Promise<LogHeader> {
+    let { id } = header;
+    if (isUnread)
+      await this.#recallClusters().readOwnCopy(
+        this.#logs,
+        id,
+        () => header.issuer ?? "",
+        (copy) => {
+          id = copy;
+        },
+      );
+    return { ...header, id };
   }
 }
 
 async function append(storage: Logs, write: SpareWrite): Promise<void> {
   const { id, tallies } = write.header;
   const { header, batches } = await storage.read(id, 0);
+  const times = header?.timesSetAside ?? 0;
   // The user has given those edits up, or another tab has made them again under new ids.
-  if ((header?.timesSetAside ?? 0) !== write.timesSetAside) return;
+  if (times !== (write.timesSetAside ?? times)) return;
   const isNews = Object.entries(tallies).some(
     ([nonce, { stored }]) => stored > (header?.tallies[nonce]?.stored ?? 0),
   );

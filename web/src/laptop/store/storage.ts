@@ -77,8 +77,10 @@ export interface SpareWrite {
   number: number;
   /** As it would be if the log had been empty. */
   header: LogHeader;
-  /** That of the log which the edits belong to. */
-  timesSetAside: number;
+  /** That of the log which the edits belong to. A tab that has never seen it may append to any. */
+  timesSetAside: number | undefined;
+  /** The tab could not read storage, so `header.id` may name an unrelated cluster's copy. */
+  isUnread?: boolean;
   batches: readonly Uint8Array[];
 }
 
@@ -101,7 +103,7 @@ export interface Storage {
     story: string,
     revise: (header: LogHeader | undefined) => Revision | undefined,
   ): Promise<LogHeader | undefined>;
-  /** The next `Storage` of this user appends it to its log, unless it has been dropped. */
+  /** Unless it is dropped, another `Storage` of this user appends it to its log: at its start, or in `headers`. */
   keepSpareWrite(write: SpareWrite): Promise<void>;
   dropSpareWrites(writer: string, below: number): Promise<void>;
   headers(which: "all" | "unsaved"): Promise<LogHeader[]>;

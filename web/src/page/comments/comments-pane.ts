@@ -17,6 +17,7 @@ import { throttle } from "../throttle";
 import { commentHighlights, highlightComments } from "./comment-highlights";
 import { Composer } from "./composer";
 import { findPassage, passageAt, quoteOf } from "./passages";
+import { pasteNotes } from "./paste-notes";
 import { announceReplies, offerThread } from "./reply-notice";
 import { ThreadCard } from "./thread-card";
 import { quotedIn } from "./thread-quote";
@@ -147,7 +148,12 @@ export class CommentsPane implements Pane {
       if (!isOnThread || !view.state.selection.main.empty || detail > 1) return;
       this.#onWordsClicked(view.posAtCoords({ x, y }, false), x);
     };
-    return [commentHighlights, plugin, EditorView.domEventObservers({ click })];
+    return [
+      commentHighlights,
+      plugin,
+      pasteNotes(this.#story),
+      EditorView.domEventObservers({ click }),
+    ];
   }
 
   refresh(): void {
@@ -182,6 +188,8 @@ export class CommentsPane implements Pane {
 
   onSuggested(unfinished: readonly Id[]): void {
     this.#unfinished = unfinished.map(spellId);
+    // With any left unread, the draft's earlier form would be drawn beside it.
+    if (this.#threads.read(Infinity)) this.#lists = undefined;
     this.#onWritten();
   }
 

@@ -1,6 +1,7 @@
 import { MAX_COMMENT_LENGTH } from "../../laptop";
 import { button, element, say } from "../element";
 import { figure } from "../format";
+import { noteUnposted } from "./unposted-comments";
 
 /** A box to write a comment or a reply in. Enter posts it, and Shift+Enter starts a new line. */
 export class Composer {
@@ -21,6 +22,7 @@ export class Composer {
       if (text === "" || text.length > MAX_COMMENT_LENGTH) return;
       box.value = "";
       onPost(text);
+      noteUnposted(this, false);
     };
     box.addEventListener("keydown", (event) => {
       if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
@@ -30,6 +32,7 @@ export class Composer {
       post();
     });
     box.addEventListener("input", () => {
+      noteUnposted(this, this.hasDraft);
       const excess = box.value.trim().length - MAX_COMMENT_LENGTH;
       say(this.#problem, excess > 0 ? `Too long, by ${figure(excess)}.` : "");
     });

@@ -1,48 +1,78 @@
-import type { Id, ReadonlyReplica, Step } from "../../laptop";
+import type { Id, IdRange, ReadonlyReplica, Step } from "../../laptop";
 import type { AnchoredRange } from "../anchored-range";
+import { DISTINCTIVE_LENGTH, noteOn, withoutBreaks } from "./paste-notes";
 
 /** So much of what was cut on each side must have been pasted with the words. */
 const CONTEXT_LENGTH = 40;
 /** A paste is looked for in so many of its author's steps after the cut, and no longer cut is followed. */
 const STEPS_SEARCHED = 20_000;
-/** Shorter words could well be elsewhere by chance, so unless they were cut they count only at their old place. */
-export const DISTINCTIVE_LENGTH = 16;
 
 type Cut = NonNullable<ReturnType<typeof lastCutOf>>;
 
 /**
  * The copy of some deleted words that was made by whoever cut them, if they pasted it in one go, with
  * the words that were cut around it. So "12" is followed when its sentence moves, however far.
+ *
+ * @param earlier the words of which these are a copy. The clipboard may still have those.
  */
 export function pastedCopyOf(
   replica: ReadonlyReplica,
   words: AnchoredRange,
+  earlier: readonly AnchoredRange[] = [],
 ): AnchoredRange | undefined {
   const { history } = replica;
   const cut = lastCutOf(replica, words);
   if (!cut) return undefined;
   const { author, first, last } = cut;
-  const deletedBy = (from: number, to: number) => textDeleted(replica, cut, from, to);
+  const deletedBy = (from: number, to: number) =>
+    withoutBreaks(textDeleted(replica, cut, from, to));
   const before = deletedBy(first - CONTEXT_LENGTH, first).trimStart();
   const own = deletedBy(first, last + 1);
+  if (own === "") return undefined;
   const all = before + own + deletedBy(last + 1, last + CONTEXT_LENGTH).trimEnd();
+  const isWholeCut =
+    cut.from >= first - CONTEXT_LENGTH &&
+    textDeleted(replica, cut, last + CONTEXT_LENGTH, last + CONTEXT_LENGTH + 1) === "";
   const inserts = history
     .editsOf(author, cut.from, cut.to + STEPS_SEARCHED)
     .filter((edit) => edit.kind === "insert");
-  const next = inserts.find(({ number, text }) => number > last && text.trim() !== "");
-  const isReplaced =
-    all.length < DISTINCTIVE_LENGTH && next && tookPlaceOf(replica, words, cut, next);
+  const isMovedBy = (paste: IdRange) => {
+    const note = noteOn(replica, paste);
+    if (note) return [words, ...earlier].some((it) => wasCutWith(replica, it, note.source));
+    const next = inserts.find(({ number, text }) => number > last && text.trim() !== "");
+    return cut.to - cut.from > 1 && !(next && tookPlaceOf(replica, words, cut, next));
+  };
   for (const edit of inserts) {
-    const at = edit.text.indexOf(all);
+    const at = withoutBreaks(edit.text).indexOf(all);
     const paste = at >= 0 && history.transactionOf(author, edit.number);
-    if (!paste || (isReplaced && !tookPlaceOf(replica, words, cut, edit))) continue;
+    if (!paste) continue;
     // A few letters could well be in other words by chance, so they must be all that was pasted.
-    const pasted = [...edit.text].slice(0, paste.to - edit.number).join("");
-    if (all.length < CONTEXT_LENGTH && pasted.trim() !== all.trim()) continue;
-    const number = edit.number + [...edit.text.slice(0, at + before.length)].length;
-    return { first: { author, number }, last: { author, number: number + [...own].length - 1 } };
+    const pasted = withoutBreaks([...edit.text].slice(0, paste.to - edit.number).join(""));
+    if (isWholeCut && all.length < CONTEXT_LENGTH && pasted.trim() !== all.trim()) continue;
+    const isShort = isWholeCut && all.length < DISTINCTIVE_LENGTH;
+    if (isShort && !isMovedBy(paste) && !tookPlaceOf(replica, words, cut, edit)) continue;
+    const idAt = (offset: number) => ({ author, number: edit.number + stepAt(edit.text, offset) });
+    return { first: idAt(at + before.length), last: idAt(at + before.length + own.length - 1) };
   }
   return undefined;
+}
+
+/** Which character of `text` has this UTF-16 unit of `withoutBreaks(text)`. */
+function stepAt(text: string, offset: number): number {
+  let passed = 0;
+  return [...text].findIndex((character) => {
+    passed += withoutBreaks(character).length;
+    return passed > offset;
+  });
+}
+
+function wasCutWith(replica: ReadonlyReplica, words: AnchoredRange, id: Id | undefined): boolean {
+  const cut = lastCutOf(replica, words);
+  if (!cut || !id) return false;
+  return replica.history
+    .editsOf(cut.author, cut.from, cut.to)
+    .flatMap((edit) => (edit.kind === "delete" ? edit.target : []))
+    .some(({ author, from, to }) => author === id.author && from <= id.number && id.number < to);
 }
 
 /** How some deleted words last read, if one edit took them. */
@@ -97,8 +127,11 @@ function lastCutOf(replica: ReadonlyReplica, { first, last }: AnchoredRange) {
     return end === undefined && deletions.length < 2 * STEPS_SEARCHED;
   });
   const [latest] = deletions.toSorted((a, b) => b.burst - a.burst || b.step - a.step);
-  const cut = latest && replica.history.transactionOf(latest.author, latest.step);
-  if (!cut || cut.to - cut.from > STEPS_SEARCHED) return undefined;
+  if (!latest) return undefined;
+  // A single character's delete is no transaction.
+  const single = { author: latest.author, from: latest.step, to: latest.step + 1 };
+  const cut = replica.history.transactionOf(latest.author, latest.step) ?? single;
+  if (cut.to - cut.from > STEPS_SEARCHED) return undefined;
   const own = deletions.filter(
     ({ author, step }) => author === cut.author && cut.from <= step && step < cut.to,
   );

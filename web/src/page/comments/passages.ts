@@ -2,7 +2,8 @@ import type { Text } from "@codemirror/state";
 import { type Id, MAX_QUOTE_LENGTH, type Passage, type Story } from "../../laptop";
 import { type AnchoredRange, anchor, locate, placeOf, type Range } from "../anchored-range";
 import { remakesOf } from "./known-remakes";
-import { DISTINCTIVE_LENGTH, lastWordingOf, pastedCopyOf } from "./moved-words";
+import { lastWordingOf, pastedCopyOf } from "./moved-words";
+import { DISTINCTIVE_LENGTH, withoutBreaks } from "./paste-notes";
 
 const MAX_MOVES = 8;
 /** How far from their old place deleted words are looked for. */
@@ -31,11 +32,13 @@ export function findPassage(story: Story, doc: Text, passage: Passage): Range | 
   const [first, last] = [placeOf(story, passage.first), placeOf(story, passage.last)];
   const isWhole = [first, last].every((end) => end && end.from < end.to);
   const copied = isWhole ? undefined : findCopy(story, passage);
-  if (copied) return copied;
-  if (!first || !last) return undefined;
-  if (first.from < last.to) return { from: first.from, to: last.to };
-  const moved = followMoves(story, passage, MAX_MOVES);
+  if (!first || !last) return copied;
+  const left = copied ?? { from: first.from, to: last.to };
+  // A cut of cells leaves their tabs.
+  const isGone = left.from >= left.to || (!isWhole && withoutBreaks(quoteOf(doc, left)) === "");
+  const moved = isGone && followMoves(story, passage);
   if (moved) return moved;
+  if (left.from < left.to) return left;
 
   const { quote } = passage;
   // Of a long passage, the quote has only the opening.
@@ -56,10 +59,14 @@ function findNear(doc: Text, place: number, words: string): Range | undefined {
   return isUnique ? { from: start + at, to: start + at + words.length } : undefined;
 }
 
-function followMoves(story: Story, words: AnchoredRange, moves: number): Range | undefined {
-  const copy = moves > 0 ? pastedCopyOf(story.replica, words) : undefined;
+function followMoves(
+  story: Story,
+  words: AnchoredRange,
+  earlier: AnchoredRange[] = [],
+): Range | undefined {
+  const copy = earlier.length < MAX_MOVES ? pastedCopyOf(story.replica, words, earlier) : undefined;
   const range = copy && locate(story, copy);
-  return range && (range.from < range.to ? range : followMoves(story, copy, moves - 1));
+  return range && (range.from < range.to ? range : followMoves(story, copy, [...earlier, words]));
 }
 
 /** Between other forms of the passage's ends: those that are shown, or else two that one author typed. */

@@ -316,7 +316,8 @@ function reselectsMore(transaction: Transaction): boolean {
 function keepsItsWords(state: EditorState, changes: readonly Replacement[]): boolean {
   const cut = changes.map(({ from, to }) => state.sliceDoc(from, to)).join("");
   const cleaned = state
-    .facet(EditorView.clipboardInputFilter)
+    .facet(EditorView.clipboardOutputFilter)
+    .concat(state.facet(EditorView.clipboardInputFilter))
     .reduce((text, clean) => clean(text, state), cut);
   return cleaned === changes.map(({ insert }) => insert.toString()).join("");
 }

@@ -1,5 +1,5 @@
 import { invertedEffects } from "@codemirror/commands";
-import { type Extension, StateEffect, type Transaction } from "@codemirror/state";
+import { type Extension, Facet, StateEffect, type Transaction } from "@codemirror/state";
 import { type EditorView, keymap, runScopeHandlers } from "@codemirror/view";
 import type { Story } from "../../laptop";
 import type { SectionViews } from "./editor";
@@ -15,7 +15,16 @@ export interface UndoStep {
   /** Puts the focus where it was taken. */
   show(): void;
   isSuggestion?: true;
+  /** It makes more than one edit. */
+  hasSequel?: boolean;
 }
+
+/** It is given the number of the undo or redo that it follows. */
+type Sequel = (view: EditorView, action: number) => void;
+
+/** Each is shown a coming undo or redo with the action that it reverses, and may give an edit to follow it. */
+export const afterReversal =
+  Facet.define<(reversal: Transaction, action: number) => Sequel | undefined>();
 
 const COMMANDS = { undo: undoMine, redo: redoMine };
 const DIRECTIONS: Record<string, Direction> = { historyUndo: "undo", historyRedo: "redo" };
@@ -86,7 +95,7 @@ export class UndoOrder {
 
   reverse(direction: Direction): true {
     const steps = [
-      ...Object.values(this.#views()).flatMap((view) => nextStep(view, direction) ?? []),
+      ...Object.values(this.#views()).flatMap((view) => nextStep(view, direction, this) ?? []),
       ...this.#otherSteps.flatMap((nextSteps) => nextSteps(direction)),
     ];
     const last = Math.max(...steps.map(({ action }) => action));
@@ -95,7 +104,7 @@ export class UndoOrder {
     const takeAll = () => {
       for (const part of parts) part.take();
     };
-    if (parts.length > 1) this.#story.transact(takeAll);
+    if (parts.length > 1 || parts[0]?.hasSequel) this.#story.transact(takeAll);
     else takeAll();
     parts[0]?.show();
     return true;
@@ -103,15 +112,24 @@ export class UndoOrder {
 }
 
 /** CodeMirror does not show its history, so the command is first run with nothing dispatched. */
-function nextStep(view: EditorView, direction: Direction): UndoStep | undefined {
+function nextStep(view: EditorView, direction: Direction, order: UndoOrder): UndoStep | undefined {
   const trial: Transaction[] = [];
   COMMANDS[direction]({ state: view.state, dispatch: (each) => trial.push(each) });
   const { effects = [] } = trial.at(-1) ?? {};
   const actions = effects.flatMap((effect) => (effect.is(partOf) ? [effect.value] : []));
   if (actions.length === 0) return undefined;
+  const action = Math.max(...actions);
+  const sequels = view.state
+    .facet(afterReversal)
+    .flatMap((ask) => ask(trial.at(-1) as Transaction, action) ?? []);
   return {
-    action: Math.max(...actions),
-    take: () => COMMANDS[direction](view),
+    action,
+    hasSequel: sequels.length > 0,
+    take() {
+      const { doc } = view.state;
+      COMMANDS[direction](view);
+      if (view.state.doc !== doc) for (const sequel of sequels) sequel(view, order.action);
+    },
     show: () => view.hasFocus || view.focus(),
   };
 }

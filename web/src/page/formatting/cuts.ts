@@ -14,6 +14,10 @@ export interface Cut extends FormattedText {
 /** What one edit deleted, in order. */
 export interface Deletion {
   readonly cuts: readonly Cut[];
+  /** Whether they were ahead of the caret, and so of all that earlier keys of their undo step deleted. */
+  readonly isAhead: boolean;
+  /** The story's count at the time. After another rebase, the ids here may be a twin's or nobody's. */
+  readonly rebaseCount: number;
   /** The first character that the edit typed. It is set once the story has that. */
   firstTyped?: Id | undefined;
 }
@@ -109,7 +113,7 @@ function noteParagraphs(
   }
 }
 
-function partsOf({ replica }: Story, deletions: readonly Deletion[]): Part[] {
+function partsOf({ replica, rebaseCount }: Story, deletions: readonly Deletion[]): Part[] {
   if (deletions.length === 1)
     return deletions.flatMap(({ cuts }) =>
       cuts.map((cut) => ({ from: 0, to: cut.text.length, cut, age: 0 })),
@@ -117,12 +121,13 @@ function partsOf({ replica }: Story, deletions: readonly Deletion[]): Part[] {
   const typedFrom = new Map(
     deletions.map(({ firstTyped }) => [firstTyped?.author, firstTyped?.number]),
   );
-  const pieces = deletions.flatMap(({ cuts }, age) =>
-    cuts.flatMap((cut) => cut.pieces.map((piece) => ({ ...piece, cut, age }))),
-  );
-  // A rebase may have replaced some ids. They are then left in the order that Backspace gives.
-  if (pieces.every(({ first }) => replica.rangeOf(first, first)))
+  const pieces = deletions.flatMap(({ cuts, isAhead }, age) => {
+    const place = (deletions.length - age) * (isAhead ? 1 : -1);
+    return cuts.flatMap((cut) => cut.pieces.map((piece) => ({ ...piece, cut, age, place })));
+  });
+  if (deletions.every((each) => each.rebaseCount === rebaseCount))
     pieces.sort((a, b) => (replica.precedes(a.first, b.first) ? -1 : 1));
+  else pieces.sort((a, b) => a.place - b.place);
   const parts: Part[] = [];
   for (const { first, ...part } of pieces) {
     const older = Math.max(0, (typedFrom.get(first.author) ?? Infinity) - first.number);

@@ -111,9 +111,11 @@ export function carriedOver(formatting: Styles, doc: Text, old: Range, text: str
 export function planEdit(story: Story, transaction: Transaction, pending: Looks): EditPlan {
   const { changes, startState } = transaction;
   const cuts: Cut[] = [];
-  changes.iterChangedRanges(
-    (from, to) => from < to && cuts.push(cutOf(story, startState.doc, { from, to })),
-  );
+  let isAhead = true;
+  changes.iterChangedRanges((from, to) => {
+    if (from < to) cuts.push(cutOf(story, startState.doc, { from, to }));
+    isAhead &&= from >= startState.selection.main.from;
+  });
   const moved = transaction.isUserEvent("move") ? cuts[0] : undefined;
   const isReversal = transaction.isUserEvent("undo") || transaction.isUserEvent("redo");
   const returned = returnedBy(story, transaction);
@@ -124,7 +126,7 @@ export function planEdit(story: Story, transaction: Transaction, pending: Looks)
     returned,
     moved,
   );
-  return { ...plan, deletion: { cuts } };
+  return { ...plan, deletion: { cuts, isAhead, rebaseCount: story.rebaseCount } };
 }
 
 /**

@@ -5,7 +5,7 @@ import { redraw } from "../editor/unreported-selection";
 import { element, say } from "../element";
 import { iconButton } from "../icons";
 import { paragraphKeys, selectedLooks, toggle } from "./commands";
-import { formattedCopy } from "./formatted-copy";
+import { copyOf, formattedCopy } from "./formatted-copy";
 import { keptFormatting, pendingLooks } from "./kept-formatting";
 import { askForLink, selectedLink } from "./link-dialog";
 import { type StyleSource, styledText } from "./styled-text";
@@ -78,7 +78,7 @@ export class FormatBar {
     story.onArrival(drawNewMarks);
     this.extension = [
       keptFormatting(story),
-      formattedCopy(story),
+      formattedCopy((doc, range) => copyOf(story.formatting, doc, range)),
       tableInput(story, onRefused),
       styledText(styles, (state) => state.field(pendingLooks).paragraph),
       keymap.of([

@@ -6,7 +6,6 @@ import {
   layerOf,
   type Span,
   STYLES,
-  type Story,
   spansBetween,
   takes,
 } from "../../laptop";
@@ -17,25 +16,27 @@ import type { Edit } from "./table-rule";
 /** HTML would lose blank lines and exact spaces, so a copy also has the text and its spans. */
 const OWN_TYPE = "application/x-quillhouse+json";
 
-/** Adds the formatting to the plain text that the editor has put on the clipboard. */
-export function formattedCopy(story: Story): Extension {
+/** Adds the formatting to the plain text that a view has put on the clipboard, or in a drag. */
+export function formattedCopy(copyIn: (doc: Text, range: Range) => FormattedText): Extension {
   return ViewPlugin.define((view) => {
-    for (const type of ["copy", "cut"] as const) {
-      let copied: FormattedText;
+    const listening = new AbortController();
+    const { signal } = listening;
+    let copied: FormattedText;
+    const read = () => {
+      const { doc, selection } = view.state;
+      copied = copyIn(doc, selection.main.empty ? doc.lineAt(selection.main.head) : selection.main);
+    };
+    const write = (event: ClipboardEvent | DragEvent) => {
+      const data = "clipboardData" in event ? event.clipboardData : event.dataTransfer;
+      if (copied.spans.length > 0 && data?.getData("text/plain") === copied.text)
+        putOnClipboard(data, copied);
+    };
+    for (const type of ["copy", "cut", "dragstart"] as const) {
       // A cut has deleted the words by the time that it bubbles.
-      view.dom.addEventListener(
-        type,
-        () => {
-          copied = copyOf(story.formatting, view.state.doc, view.state.selection.main);
-        },
-        true,
-      );
-      view.dom.addEventListener(type, ({ clipboardData }) => {
-        if (copied.spans.length > 0 && clipboardData?.getData("text/plain") === copied.text)
-          putOnClipboard(clipboardData, copied);
-      });
+      view.dom.addEventListener(type, read, { capture: true, signal });
+      view.dom.addEventListener(type, write, { signal });
     }
-    return {};
+    return { destroy: () => listening.abort() };
   });
 }
 

@@ -14,6 +14,7 @@ import { formattedAs } from "./edit-plan";
 import { asMoved } from "./formatted-copy";
 import { tableKeys } from "./table-keys";
 import { type Edit, keepingCells } from "./table-rule";
+import { tableUndo } from "./table-undo";
 
 /** Keeps keys in the cell that the user pointed at, and each figure in its own cell and row. */
 export function tableInput(story: Story, onRefused: (reason: string) => void): Extension {
@@ -84,6 +85,7 @@ export function tableInput(story: Story, onRefused: (reason: string) => void): E
   return [
     // It runs last, on what is really to change. An edit that has become a suggestion has met the rule there.
     Prec.highest(EditorState.transactionFilter.of(keepCells)),
+    tableUndo(story),
     EditorView.domEventObservers({
       // An input method replaces the selection in the DOM, and would lose its place if tabs came back.
       compositionstart(_, view) {

@@ -4,6 +4,7 @@
  *
  * So an edit spares the tabs and the line break that those cells need. Text that has tabs or line breaks
  * of its own is whole cells. If they do not fit, they become a row beside this one, or are refused.
+ * A spreadsheet's single cell may also go among a cell's words, if it runs into no word or figure there.
  * `table-rule.test.ts` checks random edits against an oracle.
  */
 import type { Line, Text } from "@codemirror/state";
@@ -84,8 +85,18 @@ function fittedEdit(doc: Text, styles: ParagraphStyles, edit: Edit): Edit[] | st
   const refusal = hasLines ? SPLITS : SHIFTS;
   let [before, after] = ["", ""];
 
+  // At a row's edge a single cell is a row of its own, unless it replaces words or follows a sign such as £.
+  const isAtEdge = from === to && (head === "" || (tail === "" && !/[\p{Sc}\p{Ps} ]$/u.test(head)));
+  const isWords =
+    isOneLine &&
+    !isAtEdge &&
+    !/[\t\n]/.test(words) &&
+    !runTogether(head, words) &&
+    !runTogether(words, tail);
+  const staysApart = isCells && !isWords;
+
   const followsCell = /[^\t]$/.test(head);
-  const joinsHead = hasLines ? head !== "" : isCells && followsCell && /^[^\t]/.test(words);
+  const joinsHead = hasLines ? head !== "" : staysApart && followsCell && /^[^\t]/.test(words);
   if (startsInRow && joinsHead && !words.startsWith("\n")) {
     if (from < endOf(first) || !followsCell) return refusal;
     before = "\n";
@@ -102,7 +113,7 @@ function fittedEdit(doc: Text, styles: ParagraphStyles, edit: Edit): Edit[] | st
     const lacking = brought - spared.length;
     if (!hasLines && lacking > 0 && lacking <= room)
       return fittedEdit(doc, styles, { ...edit, to: to + lacking });
-    const joinsTail = isCells && !words.endsWith("\t") && !tail.startsWith("\t");
+    const joinsTail = staysApart && !words.endsWith("\t") && !tail.startsWith("\t");
     if (hasLines || brought + Number(joinsTail) > spared.length) {
       if (to > last.from) return refusal;
       after = "\n";
@@ -121,6 +132,17 @@ function fittedEdit(doc: Text, styles: ParagraphStyles, edit: Edit): Edit[] | st
       ...(index === 0 ? inserted : { text: "" }),
     }))
     .filter((each) => each.from < each.to || each.text !== "");
+}
+
+/** Whether they would read as one word, or as one figure: 210 and 7 do in "210-7" and "210 7", but not in "210 (7". */
+function runTogether(left: string, right: string): boolean {
+  if (/[\p{L}\p{M}]$/u.test(left) && /^[\p{L}\p{N}]/u.test(right)) return true;
+  if (/\p{N}[^\p{N}\s]*$/u.test(left) && /^\S*\p{N}/u.test(right)) return true;
+  const [end, start] = [
+    /\p{N}([^\p{N}\p{L}\t]*)$/u.exec(left),
+    /^([^\p{N}\p{L}\t]*)\p{N}/u.exec(right),
+  ];
+  return !!end && !!start && /^\s*$/.test(`${end[1]}${start[1]}`);
 }
 
 function tabsIn(line: Line, { from, to }: Range): Range[] {

@@ -22,6 +22,8 @@ export class CopiedPage {
   /** The description of each picture that the plain text joins to the word after it, and that word. */
   readonly icons: [string, string][] = [];
   readonly #plain: string;
+  /** The pictures' descriptions that the plain text has more often than the page's own words do. */
+  readonly #described: Set<string>;
   readonly #sheetStyles = new Map<Element, string>();
   readonly #parts: string[] = [];
   #letters = 0;
@@ -32,6 +34,12 @@ export class CopiedPage {
     const page = new DOMParser().parseFromString(html, "text/html");
     for (const { textContent } of page.querySelectorAll("style"))
       this.#readSheet(textContent, page);
+    const words = page.body.textContent;
+    this.#described = new Set(
+      [...new Set([...page.querySelectorAll("img")].map(({ alt }) => alt))].filter(
+        (alt) => alt !== "" && plain.split(alt).length > words.split(alt).length,
+      ),
+    );
     this.#read(page.body, false);
     this.text = this.#parts
       .join("")
@@ -46,9 +54,13 @@ export class CopiedPage {
       .join("\n");
   }
 
+  isStyled(element: Element): boolean {
+    return element.hasAttribute("style") || this.#sheetStyles.has(element);
+  }
+
   /** What the element itself declares. The content security policy leaves `element.style` empty. */
   style(element: Element | null, property: string): string {
-    if (!element || !(element.hasAttribute("style") || this.#sheetStyles.has(element))) return "";
+    if (!element || !this.isStyled(element)) return "";
     const all = `;${this.#sheetStyles.get(element) ?? ""};${element.getAttribute("style") ?? ""}`;
     const declarations = all
       .toLowerCase()
@@ -68,6 +80,11 @@ export class CopiedPage {
     }
   }
 
+  /** Such a description is left unread, so that its paste is still doubted. */
+  #wouldJoinFigures(alt: string): boolean {
+    return /\d$/.test(this.#parts.at(-1) ?? "") && /^\d/.test(alt);
+  }
+
   #read(node: Node, keepsSpaces: boolean): void {
     if (node instanceof Text) {
       const text = node.data.replaceAll(TAB, " ");
@@ -82,7 +99,8 @@ export class CopiedPage {
       if (word && this.#plain.includes(node.alt + word)) {
         this.icons.push([node.alt, word]);
         this.#read(new Text(`${node.alt} `), false);
-      }
+      } else if (this.#described.has(node.alt) && !this.#wouldJoinFigures(node.alt))
+        this.#read(new Text(node.alt), false);
     }
     const isBlock =
       !node.matches(INLINE) ||

@@ -1,12 +1,15 @@
 import type { Extension } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 import type { FormattedText, Story } from "../../laptop";
+import { drawId } from "../../laptop/store/logs";
 import { ownCopyIn } from "../formatting/formatted-copy";
 import { isRow } from "../formatting/table-rule";
 import { filtered, insertion } from "./insertion";
 import { spellOut } from "./spell-out";
 import { readTextFiles } from "./text-files";
 
+/** Names the editor in which a drag began. */
+const SOURCE_TYPE = "application/x-quillhouse-source";
 const NO_TEXT = "The clipboard has no text. A story cannot hold a picture or a file.";
 
 export interface PasteListener {
@@ -21,6 +24,7 @@ export interface PasteListener {
  */
 export function truthfulPaste({ onRefused, onDoubt }: PasteListener, story: Story): Extension {
   const isBody = story.sectionName === "body";
+  const editorId = drawId();
   const textOf = (data: DataTransfer): FormattedText => {
     const own = isBody && ownCopyIn(data);
     if (own) return own;
@@ -35,8 +39,11 @@ export function truthfulPaste({ onRefused, onDoubt }: PasteListener, story: Stor
   return [
     EditorView.clipboardInputFilter.of(withoutControls),
     EditorView.domEventObservers({
-      // The browser adds the page's highlights, which are no part of the text.
-      dragstart: ({ dataTransfer }) => dataTransfer?.clearData("text/html"),
+      dragstart({ dataTransfer }) {
+        // The browser adds the page's highlights, which are no part of the text.
+        dataTransfer?.clearData("text/html");
+        dataTransfer?.setData(SOURCE_TYPE, editorId);
+      },
     }),
     EditorView.domEventHandlers({
       paste({ clipboardData }, view) {
@@ -68,8 +75,10 @@ export function truthfulPaste({ onRefused, onDoubt }: PasteListener, story: Stor
           );
           return true;
         }
+        // CodeMirror moves a passage of this text, unless this key is held.
+        const isCopy = /Mac/.test(navigator.platform) ? event.altKey : event.ctrlKey;
+        if (dataTransfer.getData(SOURCE_TYPE) === editorId && !isCopy) return false;
         const dropped = textOf(dataTransfer);
-        // CodeMirror knows whether it is a passage of this text, which is to be moved.
         if (dropped.spans.length === 0 && dropped.text === dataTransfer.getData("text/plain"))
           return false;
         dropText(story, dropped, event, view);

@@ -24,6 +24,9 @@ const CUT_SHORT = "If you began to copy in the middle of a table’s row, its co
 const UNNUMBERED =
   "A list’s numbers may be missing. To keep them, copy the list with the words around it.";
 
+/** Firefox copies a page's classes without its style sheets. */
+const RUN_TOGETHER = "Two figures may have run together, if one was raised or struck out.";
+
 type Spelling = (text: AlignedText, letters: Letters) => void;
 
 /** A box of one line gets no links' addresses, and only the body has styles. */
@@ -71,6 +74,10 @@ export function spellOut(plain: string, html: string, into: Destination): Spelle
     const [address, number, cell] = [addressOf(element), numbers.get(element), cells.get(element)];
     if (is("sup, msup > :nth-child(2)", "super")) spell(offTheLine(RAISED, styled("superscript")));
     if (is("sub, msub > :nth-child(2)", "sub")) spell(offTheLine(LOWERED));
+    if (element.matches("mfrac > *")) spell(inFraction(element));
+    const mayBeLevel =
+      element.matches("span") && !!liftOf(element, page) && !shiftOf(element, page);
+    if (mayBeLevel || isUnstyledFigure(element, page)) doubt ??= RUN_TOGETHER;
     if (address && (into === "body" ? !linkOf(element) : into === "lines"))
       spell(between("", ` (${address})`));
     if (beginsStrike(element, page)) spell(between("[struck out: ", "]"));
@@ -88,11 +95,62 @@ export function spellOut(plain: string, html: string, into: Destination): Spelle
 
 /** Word and some sites raise a figure by moving it. Longer words are moved only for the layout's sake. */
 function shiftOf(element: Element, page: CopiedPage): "super" | "sub" | undefined {
-  if (!element.matches("span") || page.style(element, "position") !== "relative") return undefined;
-  if (!/^[-−+]?\d+$/.test(element.textContent.trim())) return undefined;
+  if (!element.matches("span, small") || !/^[-−+]?\d+$/.test(element.textContent.trim()))
+    return undefined;
   const offset = (side: string) => Number.parseFloat(page.style(element, side));
-  const down = offset("top") || -offset("bottom");
+  const moved =
+    page.style(element, "position") === "relative" ? offset("top") || -offset("bottom") : 0;
+  const isLevel =
+    page.style(element, "vertical-align").endsWith("top") && !isSmaller(element, page);
+  const down = moved || (isLevel ? 0 : -liftOf(element, page));
   return down < 0 ? "super" : down > 0 ? "sub" : undefined;
+}
+
+/** Positive if it is aligned above a figure that it touches, as cents are on a price, and negative if below. */
+function liftOf(element: Element, page: CopiedPage): number {
+  const [before, alignment] = [element.previousSibling, page.style(element, "vertical-align")];
+  const isLevel = before instanceof Element && page.style(before, "vertical-align") === alignment;
+  if (isLevel || !figuresTouch(before, element)) return 0;
+  return /^(text-)?top$/.test(alignment) ? 1 : Number.parseFloat(alignment);
+}
+
+/** Whether its font is smaller than that of the letter before it. Aligning one of the same size at the top raises nothing. */
+function isSmaller(element: Element, page: CopiedPage): boolean {
+  let before: Node | null = element.previousSibling;
+  while (before?.lastChild) before = before.lastChild;
+  return !!before && fontPixels(element, page) < fontPixels(before.parentElement, page);
+}
+
+/** NaN if it is given in another way than these. */
+function fontPixels(element: Element | null, page: CopiedPage): number {
+  const size = page.style(element, "font-size") || (element?.matches("small") ? "80%" : "1em");
+  if (!element || size === "medium") return 16;
+  const [, figure, unit = ""] = /^([\d.]+)(.*)$/.exec(size) ?? [];
+  const outer = fontPixels(element.parentElement, page);
+  return Number(figure) * ({ px: 1, pt: 4 / 3, rem: 16, em: outer, "%": outer / 100 }[unit] ?? NaN);
+}
+
+function isUnstyledFigure(element: Element, page: CopiedPage): boolean {
+  return (
+    element.matches("span[class]") &&
+    !page.isStyled(element) &&
+    (figuresTouch(element.previousSibling, element) || figuresTouch(element, element.nextSibling))
+  );
+}
+
+function figuresTouch(left: Node | null, right: Node | null): boolean {
+  return /\d$/.test(left?.textContent ?? "") && /^[-−+]?\d/.test(right?.textContent ?? "");
+}
+
+function inFraction(part: Element): Spelling {
+  return (text, letters) => {
+    const { from } = letters;
+    if (!part.matches("mn, mi")) text.wrap(letters, "(", ")");
+    text.changeGaps({ from, to: from + 1 }, (gap) => {
+      if (part.previousElementSibling) return "/";
+      return from > 0 && (gap === "" || part.parentElement?.previousElementSibling) ? " " : gap;
+    });
+  };
 }
 
 /** A browser copies a picture as its description, with no space before the next word. */

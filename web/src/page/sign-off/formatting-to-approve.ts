@@ -2,6 +2,7 @@ import type { Extension } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 import { type FormattedText, layerOf, type ParagraphStyle, spansBetween } from "../../laptop";
 import { listed } from "../format";
+import { copyOf, formattedCopy } from "../formatting/formatted-copy";
 import { type StyleSource, styledText } from "../formatting/styled-text";
 import type { Range } from "./excerpt";
 import { confirmation, warning } from "./warning";
@@ -28,7 +29,11 @@ export function styledExcerpt({ spans }: FormattedText, { from, to }: Range): Ex
     inlineSpans: (start, end) => spansBetween(inline, start, end),
     paragraphStyle: (start) => paragraphs.get(start),
   };
-  return [styledText(() => source), EditorView.editorAttributes.of({ class: "with-addresses" })];
+  return [
+    styledText(() => source),
+    formattedCopy((doc, range) => copyOf(source, doc, range)),
+    EditorView.editorAttributes.of({ class: "with-addresses" }),
+  ];
 }
 
 /** Clients also get the plain text, in which a raised figure runs into the one before it. */

@@ -126,6 +126,18 @@ function itemsOf({ items, signOffs }: Listing): ItemHistory[] {
     .sort((a, b) => Date.parse(b.head.signedAt) - Date.parse(a.head.signedAt));
 }
 
+/** The latest correction of the words that clients have, if it waits for its embargo or was withdrawn meanwhile. */
+export function unsentCorrection({ head, signOffs, until }: ItemHistory): SignOff | undefined {
+  const byId = new Map(signOffs.map((signOff) => [signOff.id, signOff]));
+  let correction: SignOff | undefined;
+  for (let each = byId.get(head.id); each; each = byId.get(each.follows ?? "")) {
+    const isWaiting = each.id === head.id && until !== null;
+    if (each.words && !each.withdrawn && !isWaiting) return correction;
+    if (each.kind === "correction") correction ??= each;
+  }
+  return undefined;
+}
+
 /** What people call an item. */
 export function titleOf({ lastWords }: ItemHistory): string {
   return lastWords.fields.headline ?? lastWords.fields.slug ?? "Untitled";

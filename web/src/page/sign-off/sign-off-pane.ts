@@ -11,8 +11,10 @@ import type { Pane } from "../story/side-panel";
 import { STATE_LABELS, stateTags } from "../wire-state";
 import { watchEmbargo } from "./embargo-notice";
 import { fieldList } from "./field-list";
+import { styledExcerpt } from "./formatting-to-approve";
 import { invisibleBadges, withInvisibleBadges } from "./invisible-badges";
 import { findInvisible } from "./invisible-characters";
+import { sentStyles } from "./sent-styles";
 import { askToSignOff, type SignOffContext } from "./sign-off-dialog";
 import { extentOf, type ItemHistory, SignOffHistory, titleOf } from "./sign-off-history";
 import { type Kind, Refusal, type SignOff } from "./sign-offs";
@@ -209,12 +211,15 @@ export class SignOffPane implements Pane {
     );
   }
 
-  #read({ id, kind, revision, by, fields }: SignOff): void {
+  #read({ id, kind, revision, by, fields, words }: SignOff): void {
     const { history } = this.#context;
-    history.signOffs.text(id).then(
-      (text) => {
+    const { signOffs } = history;
+    Promise.all([signOffs.text(id), words?.htmlSha256 ? signOffs.html(id) : ""]).then(
+      ([text, html]) => {
+        const sent = { text, spans: sentStyles(text, html) };
+        const styles = styledExcerpt(sent, { from: 0, to: text.length });
         const readOnlyView = new ReadOnlyView("Words signed off");
-        readOnlyView.show(text, invisibleBadges(text, findInvisible(text)));
+        readOnlyView.show(text, styles, invisibleBadges(text, findInvisible(text)));
         readOnlyView.element.dataset.empty =
           text === "" ? "No text: only the fields above were sent." : "";
         const dialog = openDialog(

@@ -102,6 +102,10 @@ export class SignOffs {
     return new TextDecoder("utf-8", { ignoreBOM: true }).decode(bytes);
   }
 
+  async html(id: string): Promise<string> {
+    return (await this.#ask(`/${id}/html`)).text();
+  }
+
   async #ask(path: string, request: RequestInit = {}): Promise<Response> {
     let tries = 0;
     const answer = await askCluster(

@@ -16,13 +16,16 @@ export function reportRestoredCluster(story: Story, notices: Notices): void {
 function noticeOf(story: Story): Notice | undefined {
   const { awaitedUsers, differsFromCluster, refusal } = story;
   if (!refusal || (awaitedUsers.length === 0 && !differsFromCluster)) return undefined;
-  const writers = new Intl.ListFormat("en").format(awaitedUsers);
+  const writers = new Intl.ListFormat("en").format(story.awaitedWriters);
+  const lacked = writers
+    ? `It lacks words by ${writers} that you see here. They come back when their writers next connect. Until then, your later edits wait on this laptop.`
+    : "It lacks a change to who may open this story, so your later edits wait on this laptop. Set this copy aside to get the desk’s, and have the story’s list checked.";
   return {
     alarm: true,
     title: "The desk was restored from a backup.",
     detail: differsFromCluster
       ? "It now has other words in place of some that you see. Set this copy aside to get the desk’s."
-      : `It lacks words by ${writers} that you see here. They come back when their writers next connect. Until then, your later edits wait on this laptop.`,
+      : lacked,
     actions: {
       "Download a copy": () => download(story),
       "Set this copy aside": () => askToSetAside(story, refusal.reason),

@@ -31,10 +31,10 @@ export async function showStory(laptop: Laptop, story: Story): Promise<SectionVi
   const undoOrder = new UndoOrder(story, () => views);
   const { setField } = new FieldUndo(story, undoOrder);
   const setIfAllowed: SetField = (name, value) => {
-    notices.set("embargo", undefined);
+    notices.set("refused embargo", undefined);
     if (name === "embargo" && !laptop.isEditor && isShortened(story.field(name), value))
       notices.tell(
-        "embargo",
+        "refused embargo",
         "Only an editor can shorten or clear an embargo.",
         "It stays as it was.",
       );

@@ -44,9 +44,11 @@ export const draft = StateField.define<Draft | undefined>({
     return { ...moved(old, anchor), far: old.far && moved(old.far, head) };
   },
   provide: (field) =>
-    EditorView.decorations.from(field, (own) => {
+    EditorView.decorations.compute([field, "selection"], (state) => {
+      const [own, { main }] = [state.field(field), state.selection];
       if (!own) return Decoration.none;
-      const { anchor, head, far } = own;
+      const { anchor, far } = own;
+      const head = main.empty ? own.head : main.head < main.anchor ? 0 : own.text.length;
       const near = drawn(own, { from: Math.min(anchor, head), to: Math.max(anchor, head) });
       if (!far) return Decoration.set(near, true);
       const chosen =

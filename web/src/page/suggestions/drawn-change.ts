@@ -1,5 +1,5 @@
 import type { Range as Decorated } from "@codemirror/state";
-import { Decoration, WidgetType } from "@codemirror/view";
+import { Decoration, type EditorView, WidgetType } from "@codemirror/view";
 import { type FormattedText, spansBetween } from "../../laptop";
 import type { Range } from "../anchored-range";
 import { element } from "../element";
@@ -27,23 +27,25 @@ export function drawn(
   ];
 }
 
-/** How many units of a suggestion's new words come before a point in the element that draws some of them. */
-export function offsetAt(words: HTMLElement, x: number, y: number): number {
-  let start = Number(words.dataset.start);
-  let nearest = { offset: start, distance: Infinity };
-  const [caret, nodes] = [
-    new globalThis.Range(),
-    document.createTreeWalker(words, NodeFilter.SHOW_TEXT),
-  ];
-  while (nodes.nextNode()) {
-    const text = nodes.currentNode.nodeValue ?? "";
-    for (const { index } of [...new Intl.Segmenter().segment(text), { index: text.length }]) {
-      caret.setStart(nodes.currentNode, index);
-      const { left, top, bottom } = caret.getBoundingClientRect();
-      const distance = Math.abs(left - x) + innerWidth * Math.max(0, top - y, y - bottom);
-      if (distance < nearest.distance) nearest = { offset: start + index, distance };
+/** How many units of a suggestion's new words come before the place in them that is nearest to a point. */
+export function offsetAt(view: EditorView, change: SuggestedChange, x: number, y: number): number {
+  let nearest = { offset: 0, distance: Infinity };
+  const [caret, shown] = [new globalThis.Range(), change.text.replaceAll("\n", "¶")];
+  for (const words of view.contentDOM.querySelectorAll<HTMLElement>("ins.suggested")) {
+    let start = Number(words.dataset.start);
+    // A colleague's suggestion may be drawn at the same place.
+    if (view.posAtDOM(words) !== change.to || !shown.startsWith(words.textContent, start)) continue;
+    const nodes = document.createTreeWalker(words, NodeFilter.SHOW_TEXT);
+    while (nodes.nextNode()) {
+      const text = nodes.currentNode.nodeValue ?? "";
+      for (const { index } of [...new Intl.Segmenter().segment(text), { index: text.length }]) {
+        caret.setStart(nodes.currentNode, index);
+        const { left, top, bottom } = caret.getBoundingClientRect();
+        const distance = Math.abs(left - x) + innerWidth * Math.max(0, top - y, y - bottom);
+        if (distance < nearest.distance) nearest = { offset: start + index, distance };
+      }
+      start += text.length;
     }
-    start += text.length;
   }
   return nearest.offset;
 }

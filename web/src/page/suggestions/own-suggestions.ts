@@ -1,7 +1,16 @@
 import type { Text } from "@codemirror/state";
-import { type Id, type Passage, type Replaced, type Story, spellId } from "../../laptop";
+import {
+  type Id,
+  MAX_COMMENT_LENGTH,
+  MAX_QUOTE_LENGTH,
+  type Passage,
+  type Replaced,
+  type Story,
+  spellId,
+} from "../../laptop";
 import { type Thread, Threads } from "../comments/threads";
 import type { Direction } from "../editor/undo-order";
+import { shortened } from "../review/tracked-passage";
 import { acceptedEarly, passageNow, restAfterAcceptance } from "./after-acceptance";
 import { type OwnChange, Proposal } from "./proposal";
 import {
@@ -51,27 +60,27 @@ export class OwnSuggestions {
     return this.#draft?.id;
   }
 
-  /** Whether a colleague has accepted, rejected or answered the draft. */
+  /** Whether a colleague has accepted or rejected the draft. */
   get isDraftAnswered(): boolean {
-    return !!this.#draft && !isUnanswered(this.#threadOf(this.#draft));
+    return !!this.#draft && !isOpen(this.#threadOf(this.#draft));
   }
 
   /** The same for another of the user's suggestions. */
   isAnswered({ sources }: OwnChange): boolean {
     this.#threads.read(Infinity);
-    return sources.some((id) => !isUnanswered(this.#threads.find(id)));
+    return sources.some((id) => !isOpen(this.#threads.find(id)));
   }
 
   get isDraftStale(): boolean {
     const thread = this.#threadOf(this.#draft);
-    return isUnanswered(thread) && !changeOf(this.#story, thread);
+    return isOpen(thread) && !changeOf(this.#story, thread);
   }
 
   /** @param shown how the draft is drawn. It takes keys even if its passage has changed, so that it stays whole. */
   proposal(doc: Text, shown?: SuggestedChange): Proposal {
     const changes: OwnChange[] = [];
     // Two laptops of one user may have suggested changes to the same words. The later counts.
-    for (const thread of this.#own.filter(isUnanswered).reverse()) {
+    for (const thread of this.#own.filter(isWanted).reverse()) {
       const isDraft = this.#draft && thread.comment.key === spellId(this.#draft.id);
       const change = changeOf(this.#story, thread) ?? (isDraft ? shown : undefined);
       if (change && changes.every(({ from, to }) => change.to < from || to < change.from))
@@ -98,6 +107,13 @@ export class OwnSuggestions {
       .filter((each) => !next.changes.includes(each))
       .flatMap((each) => this.#sourcesOf(each));
     const stale = this.isDraftStale ? this.#draft : undefined;
+    const revived = this.#revivedAt([
+      ...old.changes.filter((each) => !next.changes.includes(each)),
+      ...next.changes.filter((each) => !old.changes.includes(each)),
+    ]);
+    // A reply ends the step, or undoing a later key would withdraw the words that were answered.
+    const isSameStep =
+      isKey && this.#growing?.made.every((each) => isUnanswered(this.#threadOf(each)));
     const made: Posted[] = [];
     this.#story.transact(() => {
       this.#draft = undefined;
@@ -107,9 +123,9 @@ export class OwnSuggestions {
         if (isNew) made.push(this.#post(change, doc, sources, stale));
         if (change.to === caret) this.#draft = isNew ? made.at(-1) : sources[0];
       }
-      this.#withdraw(gone);
+      this.#withdraw(gone.concat(revived));
     });
-    const earlier = isKey && this.#growing ? this.#steps.undo.pop() : undefined;
+    const earlier = isSameStep ? this.#steps.undo.pop() : undefined;
     const step = {
       action,
       made: (earlier?.made ?? []).filter((each) => !gone.includes(each)).concat(made),
@@ -177,6 +193,16 @@ export class OwnSuggestions {
     return this.#threads.startedBy(this.#user);
   }
 
+  /** The withdrawn forms at these places that a late reply has opened again. They would be drawn beside the new. */
+  #revivedAt(changes: readonly OwnChange[]): Posted[] {
+    return this.#own
+      .filter((thread) => {
+        const form = !isWanted(thread) && isOpen(thread) && changeOf(this.#story, thread);
+        return form && changes.some(({ from, to }) => from <= form.to && form.from <= to);
+      })
+      .map((thread) => this.#postedOf(thread));
+  }
+
   /** The earliest first. */
   #sourcesOf(change: OwnChange | undefined): Posted[] {
     const seen = ({ replaces }: Posted) =>
@@ -226,9 +252,28 @@ export class OwnSuggestions {
 
   #withdraw(all: readonly Posted[]): void {
     for (const each of all) {
-      if (isUnanswered(this.#threadOf(each))) this.#threads.resolve(each, 0);
+      const thread = this.#threadOf(each);
+      if (isOpen(thread)) {
+        const seen = thread.replyCount;
+        if (seen > 0) {
+          this.#keepRepliesOpen(thread);
+          this.#threads.reply(thread, seen, "I have changed this suggestion.");
+        }
+        this.#threads.resolve(thread, seen > 0 ? seen + 1 : 0);
+      }
       this.#posted.delete(spellId(each.id));
     }
+  }
+
+  /** A colleague's objection must reach whoever accepts the next form, or signs the story off. */
+  #keepRepliesOpen({ replies, passage, comment }: Thread): void {
+    const said = replies.flatMap(({ user, text }) => (text ? `${user}: “${text}”` : []));
+    if (said.length === 0) return;
+    const heading = `Replies to my earlier suggestion, “${shortened(comment.text)}”:`;
+    this.#threads.start(
+      shortened([heading, ...said].join("\n"), MAX_COMMENT_LENGTH - 1),
+      passage && { ...passage, quote: shortened(passage.quote, MAX_QUOTE_LENGTH - 1) },
+    );
   }
 
   #threadOf(posted: Posted | undefined): Thread | undefined {
@@ -237,6 +282,15 @@ export class OwnSuggestions {
   }
 }
 
-function isUnanswered(thread: Thread | undefined): thread is Thread {
-  return !!thread?.replaces && !thread.resolved && thread.replyCount === 0;
+function isOpen(thread: Thread | undefined): thread is Thread {
+  return !!thread?.replaces && !thread.resolved;
+}
+
+/** A form that its writer has withdrawn counts again only after Reopen, which is a reply with no words. */
+function isWanted(thread: Thread): boolean {
+  return isOpen(thread) && (!thread.wasTakenBack || thread.replies.some(({ text }) => text === ""));
+}
+
+function isUnanswered(thread: Thread | undefined): boolean {
+  return isOpen(thread) && thread.replyCount === 0;
 }

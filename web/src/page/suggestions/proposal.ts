@@ -166,7 +166,12 @@ export class Proposal implements Styles {
       selection: { anchor: end },
     });
     const { newDoc } = edit;
-    const plan = planWishes(this, edit, pending);
+    const paragraph = this.doc.lineAt(from).length === 0 && this.paragraphStyle(from, from);
+    const plan = planWishes(
+      this,
+      edit,
+      paragraph && from === to ? { paragraph, ...pending } : pending,
+    );
     const wished = plan.wishes.flatMap(({ spans }) => spans);
     const { old, wanted, absorbed } = this.#extentOf({ from, to });
     const text = newDoc.sliceString(wanted.from, wanted.to + end - to);

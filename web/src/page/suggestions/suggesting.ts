@@ -3,6 +3,7 @@ import {
   EditorState,
   type Extension,
   StateEffect,
+  StateField,
   Transaction,
   type TransactionSpec,
 } from "@codemirror/state";
@@ -16,15 +17,17 @@ import { isEdit } from "../editor/undo";
 import type { Direction, UndoOrder, UndoStep } from "../editor/undo-order";
 import { readFinalSelection } from "../editor/unreported-selection";
 import { button, element } from "../element";
-import { formattedAs } from "../formatting/edit-plan";
+import { formattedAs, type Looks } from "../formatting/edit-plan";
 import { asMoved } from "../formatting/formatted-copy";
 import { pendingLooks } from "../formatting/kept-formatting";
 import { type Edit, keepingCells } from "../formatting/table-rule";
 import { icon } from "../icons";
-import { draft, setDraft } from "./draft";
+import { type Draft, draft, setDraft } from "./draft";
 import { OwnSuggestions } from "./own-suggestions";
 import type { Proposal } from "./proposal";
 import { proposalInput } from "./proposal-input";
+import { proposalMotion } from "./proposal-motion";
+import { proposalPointer } from "./proposal-pointer";
 import { selecting, selectionKind, wantedRange } from "./proposal-view";
 import { isTooLong } from "./suggested-change";
 
@@ -38,9 +41,28 @@ const TOO_STYLED = "That has too much formatting for one suggestion. Suggest it 
 const STRUCK_OUT =
   "You have struck out those words already. Change your new words, or select all the old ones.";
 const STALE = "A colleague has changed the words under your suggestion.";
+const SELECTION_ENDED = "An answer to your suggestion has ended your selection. Select again.";
+const NOT_AT_CARET = "That key cannot delete from inside your suggestion. Select the words first.";
 
 /** An action that has become suggestions. */
-const propose = StateEffect.define<{ old: Proposal; next: Proposal; isKey: boolean }>();
+const propose = StateEffect.define<{
+  old: Proposal;
+  next: Proposal;
+  isKey: boolean;
+  pending?: Looks;
+}>();
+
+/** The styles for the next key, which no draft holds if the last key has made the old words again. */
+const looksAfterKey = StateField.define<Looks>({
+  create: () => ({}),
+  update(looks, transaction) {
+    const { effects, selection, docChanged } = transaction;
+    if (transaction.annotation(Transaction.remote) || !(selection || docChanged)) return looks;
+    const { paragraph: _, ...inline } =
+      effects.find((each) => each.is(propose))?.value.pending ?? {};
+    return inline;
+  },
+});
 
 export interface SuggestingOptions {
   user: string;
@@ -82,14 +104,18 @@ export class Suggesting {
   #isOn = history.state?.isSuggesting === true;
   #annotationsFollowed = 0;
   #wasStale = false;
+  /** The user may still think that they have a selection, so a delete must not take its neighbour. */
+  #isSelectionEnded = false;
 
   constructor(story: Story, options: SuggestingOptions) {
     this.#story = story;
     this.#own = new OwnSuggestions(story, options.user);
     this.#options = options;
     this.#toggle.ariaPressed = String(this.#isOn);
+    const proposalIn = (state: EditorState) => (this.#isOn ? this.#proposalIn(state) : undefined);
     this.extension = [
       draft,
+      looksAfterKey,
       selectionKind,
       wantedText.of((state) => (this.#isOn ? this.#wantedText(state) : undefined)),
       editVeto.of(() => (this.#isOn ? REAL_CHANGE : undefined)),
@@ -98,10 +124,12 @@ export class Suggesting {
       ),
       EditorView.updateListener.of((update) => this.#onUpdate(update)),
       proposalInput(
-        (state) => (this.#isOn ? this.#proposalIn(state) : undefined),
+        proposalIn,
         (range, text, userEvent) => this.#replace(range, text, userEvent),
         (at) => this.#unstyle(at),
       ),
+      proposalMotion(proposalIn),
+      proposalPointer(proposalIn),
       ViewPlugin.define((view) => this.#listenTo(view)),
     ];
     options.undoOrder.include((direction) => this.#nextSteps(direction));
@@ -196,6 +224,12 @@ export class Suggesting {
     });
     let edits = found.filter((each) => each !== undefined);
     if (edits.length < found.length) return this.#refuse(STRUCK_OUT);
+    const isAtDraft = state.field(draft) && state.selection.main.empty;
+    const caret = isAtDraft && transaction.isUserEvent("delete") && wantedRange(proposal, state);
+    // The editor's own command has measured from beside the new words, and not from inside them.
+    if (caret && caret.from < caret.to) edits = [{ ...caret, text: "" }];
+    else if (caret && edits.some(({ from, to }) => from !== caret.to && to !== caret.to))
+      return this.#refuse(NOT_AT_CARET);
     if (transaction.isUserEvent("move")) edits = asMoved(proposal, proposal.doc, edits);
     const userEvent = transaction.annotation(Transaction.userEvent) ?? "input";
     return this.#proposing(state, proposal, edits, userEvent);
@@ -227,6 +261,9 @@ export class Suggesting {
   ): TransactionSpec[] {
     if (state.doc.length === 0)
       return this.#refuse("An empty story has nothing to suggest a change to.");
+    const wasSelectionEnded = this.#isSelectionEnded;
+    this.#isSelectionEnded = false;
+    if (wasSelectionEnded && userEvent.startsWith("delete")) return this.#refuse(SELECTION_ENDED);
     const kept = keepingCells(old.doc, old, asked, wantedRange(old, state));
     if (typeof kept === "string") return this.#refuse(kept);
     if (kept?.edits.length === 0) return [selecting(old, kept.caret)];
@@ -234,7 +271,8 @@ export class Suggesting {
     if (edits.length > MAX_AT_ONCE || edits.some(({ text }) => isTooLong({ from: 0, to: 0, text })))
       return this.#refuse(TOO_LARGE);
     const own = state.field(draft);
-    let [next, pending] = [old, { ...own?.pending, ...state.field(pendingLooks) }];
+    const waiting = own?.pending ?? state.field(looksAfterKey);
+    let [next, pending] = [old, { ...waiting, ...state.field(pendingLooks) }];
     for (const { text, spans, ...range } of edits.toReversed()) {
       const annotations = spans
         ? formattedAs.of({ spans: spansBetween(spans, 0, Infinity, range.from) })
@@ -253,10 +291,10 @@ export class Suggesting {
     const leading = edits.slice(0, Math.max(1, edits.findIndex(({ text }) => text !== "") + 1));
     const grown = leading.reduce((sum, { from, to, text }) => sum + text.length - (to - from), 0);
     const caret = kept?.caret ?? (leading.at(-1)?.to ?? 0) + grown;
-    return [
-      selecting(next, caret, caret, pending),
-      { effects: propose.of({ old, next, isKey: asked.length === 1 }) },
-    ];
+    const { effects = [], ...selection } = selecting(next, caret, caret, pending);
+    const proposed = propose.of({ old, next, isKey: asked.length === 1, pending });
+    // In joining two specs, CodeMirror would drop the effect that ends the draft, since its value is undefined.
+    return [{ ...selection, effects: [effects, proposed].flat() }];
   }
 
   #onUpdate({ transactions, docChanged, startState, state, view }: ViewUpdate): void {
@@ -264,6 +302,7 @@ export class Suggesting {
     const proposed = effects.find((effect) => effect.is(propose))?.value;
     const [was, is] = [startState.field(draft), state.field(draft)];
     const isMoved = effects.some((effect) => effect.is(setDraft)) || (was && !is);
+    if (transactions.some((each) => each.isUserEvent("select"))) this.#isSelectionEnded = false;
     if (proposed) {
       const [{ old, next, isKey }, { action }] = [proposed, this.#options.undoOrder];
       this.#own.write(old, next, state.doc, is?.to ?? -1, action, isKey);
@@ -289,22 +328,40 @@ export class Suggesting {
     this.#annotationsFollowed = annotations.length;
     if (!own && !annotations.some(({ author }) => author.user === this.#options.user)) return;
     const start = this.#own.followAcceptances(state.doc);
-    if (own && start !== undefined) {
-      const caret = start + own.head;
-      const spec = selecting(this.#own.proposal(state.doc), caret, caret, own.pending);
-      view.dispatch({ ...spec, scrollIntoView: false });
-    } else if (this.#own.isDraftAnswered) {
-      this.#endDraft();
-      if (!this.#box.hidden) view.focus();
-    } else if (own?.far && this.#own.isAnswered(own.far)) {
-      const caret = { ...own, head: own.anchor, isReversed: false, far: undefined };
-      view.dispatch({ selection: { anchor: own.to }, effects: setDraft.of(caret) });
-    } else if (annotations.length > this.#annotationsFollowed) {
-      this.#onWritten(state);
-    }
+    const isAnswered = this.#own.isDraftAnswered || (own?.far && this.#own.isAnswered(own.far));
+    if (own && (start !== undefined || isAnswered)) this.#leaveCaret(view, own, start);
+    else if (this.#own.isDraftAnswered) this.#endDraft();
+    else if (annotations.length > this.#annotationsFollowed) this.#onWritten(state);
     const isStale = this.#own.isDraftStale;
     if (isStale && !this.#wasStale) this.#options.onStale(STALE);
     this.#wasStale = isStale;
+  }
+
+  /**
+   * Leaves only a caret, once a suggestion at either end of the selection is accepted or rejected.
+   *
+   * @param start the wanted position of the draft's words, if they were accepted
+   */
+  #leaveCaret(view: EditorView, own: Draft, start: number | undefined): void {
+    const wasSelection =
+      this.#isSelectionEnded || !view.state.selection.main.empty || own.anchor !== own.head;
+    const head = view.state.selection.main.empty ? own.head : own.anchor;
+    if (start !== undefined) {
+      const caret = start + head;
+      const spec = selecting(this.#own.proposal(view.state.doc), caret, caret, own.pending);
+      view.dispatch({ ...spec, scrollIntoView: false });
+    } else {
+      const left = this.#own.isDraftAnswered
+        ? undefined
+        : { ...own, anchor: head, head, isReversed: false, far: undefined };
+      view.dispatch({
+        selection: { anchor: own.to },
+        effects: setDraft.of(left),
+        userEvent: "delete.selection",
+      });
+      if (!left && !this.#box.hidden) view.focus();
+    }
+    this.#isSelectionEnded = wasSelection;
   }
 
   #nextSteps(direction: Direction): UndoStep[] {

@@ -22,6 +22,7 @@ export let story = "";
 
 let machines: Machine[] = [];
 let complaints: string[] = [];
+let forgiven: RegExp[] = [];
 
 const MEMORY = "/dev/shm";
 let profiles: string | undefined;
@@ -49,7 +50,8 @@ export class Machine {
       // A request through a cut proxy is expected to fail. Any other error, the CSP's included, is
       // a bug.
       const expected = /WebSocket connection|net::ERR_|fetching the script/.test(message.text());
-      if (message.type() === "error" && !expected) complaints.push(message.text());
+      if (message.type() === "error" && !expected)
+        complaints.push(`${message.text()} at ${message.location().url}`);
     });
     machines.push(this);
   }
@@ -70,7 +72,14 @@ export class Machine {
     const system = await this.context.browser()?.newBrowserCDPSession();
     const processes = (await system?.send("SystemInfo.getProcessInfo"))?.processInfo ?? [];
     const gone = this.context.waitForEvent("close");
-    for (const { id } of processes) process.kill(id, "SIGKILL");
+    for (const { id } of processes) {
+      try {
+        process.kill(id, "SIGKILL");
+      } catch (failure) {
+        // One may have ended by itself, at the death of another.
+        if ((failure as NodeJS.ErrnoException).code !== "ESRCH") throw failure;
+      }
+    }
     await gone;
   }
 
@@ -78,6 +87,13 @@ export class Machine {
     const tab = new Tab(await this.context.newPage());
     await tab.page.goto(url);
     return tab;
+  }
+
+  /** A tab that shares the editor's storage, and runs none of its code. */
+  visitIcon(): Promise<Tab> {
+    // Only a page can name its icon, so the browser guesses.
+    forgive(/status of 404.*\/favicon\.ico$/);
+    return this.visit(`${cluster.node(0).url}/icon.svg`);
   }
 
   async open(token?: string, node = 0): Promise<Tab> {
@@ -108,14 +124,15 @@ export function expectRefusal(status: number): void {
   expect(complaints.splice(0)).toEqual([expect.stringContaining(`status of ${status}`)]);
 }
 
-/** Forgets the errors of this kind that the browser has logged, for a test that must cause them. */
+/** Allows errors of this kind in a test that must cause them. A page can log one until it is closed. */
 export function forgive(kind: RegExp): void {
-  complaints = complaints.filter((each) => !kind.test(each));
+  forgiven.push(kind);
 }
 
 beforeEach(() => {
   story = randomUUID();
   complaints = [];
+  forgiven = [];
 });
 
 /** A wait that times out does not say what the page showed instead. */
@@ -133,7 +150,7 @@ afterEach(async ({ task }) => {
     proxy.close();
   }
   machines = [];
-  expect(complaints).toEqual([]);
+  expect(complaints.filter((each) => !forgiven.some((kind) => kind.test(each)))).toEqual([]);
 });
 
 afterAll(async () => {

@@ -53,10 +53,11 @@ export class LaptopFixture implements Clock {
   }
 
   /** Lets time pass while every node but the first answers at once, so that the tab could move. */
-  passWithHealthyOthers(millis: number): void {
+  passWithHealthyOthers(millis: number, rack = ""): void {
     for (let passed = 0; passed < millis; passed++) {
       this.pass(1);
       for (const call of this.#calls.slice(1).filter(({ isClosed }) => !isClosed)) {
+        if (!call.node.startsWith(rack)) continue;
         if (call.isWelcomed) call.answerPing();
         else call.welcome();
       }

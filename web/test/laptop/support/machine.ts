@@ -132,6 +132,8 @@ export class Line {
   receivedBytes = 0;
   /** The line is cut as soon as this is true after a message. */
   cutWhen = () => false;
+  /** The tag of replies that the tab does not get. */
+  droppedTag: number | undefined;
   readonly #open = new Set<{ silent: boolean; unheard: boolean; drop(): void }>();
 
   /** @param route where a dial really goes, or that it is "refused", or "lost" with no answer */
@@ -154,7 +156,7 @@ export class Line {
     const connection = target.startsWith("http")
       ? sockets(target, {
           onMessage: (message) => {
-            if (state.silent) return;
+            if (state.silent || message[0] === this.droppedTag) return;
             receiver.onMessage(message);
             this.receivedBytes += message.length;
             if (this.cutWhen()) this.cut();

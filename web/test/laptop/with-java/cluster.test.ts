@@ -6,6 +6,7 @@ import { WebSocket } from "ws";
 import { type Clock, type Network, type Story, webSockets } from "../../../src/laptop";
 import { systemClock } from "../../../src/laptop/clock";
 import { probingFirst } from "../../../src/laptop/connection/ready-probe";
+import { ReplyTag } from "../../../src/laptop/protocol/reply";
 import { Cluster } from "../../browser/support/cluster";
 import { JavaLaptop } from "../../browser/support/java-laptop";
 import { sharedCluster } from "../../browser/support/shared-cluster";
@@ -402,8 +403,10 @@ function noise(length: number): string {
 
 test("an upload that breaks off saves nothing, and goes on at the node that has its parts", async () => {
   const paste = noise(1_000_000);
-  const { tab, editor } = await typing(machineOf("ana"));
-  const { line } = tab;
+  const line = new Line();
+  // A second or two after an open, a node may advise a move, which would begin the upload anew.
+  line.droppedTag = ReplyTag.NEARER;
+  const { tab, editor } = await typing(machineOf("ana"), line);
   line.cutWhen = () => line.sentBytes > 1_600_000;
 
   editor.type(paste);

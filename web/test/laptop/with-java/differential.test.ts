@@ -1,7 +1,7 @@
 import { spawn } from "node:child_process";
 import { createInterface } from "node:readline";
 import fc from "fast-check";
-import { expect, onTestFinished, test } from "vitest";
+import { describe, expect, onTestFinished, test } from "vitest";
 import {
   type Author,
   ByteWriter,
@@ -161,29 +161,35 @@ function unitsIn(replica: Replica, codePoints: number): number {
   return [...replica.text()].slice(0, codePoints).join("").length;
 }
 
-test.each<[string, typeof formattingMoves]>([
+/** All the cases make thousands of round trips to Java, so several tests share them. */
+const PARTS = [1, 2, 3, 4, 5];
+const CASES_IN_A_PART = Math.ceil(Number(process.env.RUNS ?? 150) / PARTS.length);
+
+describe.each<[string, typeof formattingMoves]>([
   ["edits, and get the same story", moves],
   ["marks, and get the same HTML", formattingMoves],
-])("Java and TypeScript make the same %s from each other's", async (_, scripts) => {
-  const java = new JavaReplicas();
-  onTestFinished(() => java.stop());
+])("Java and TypeScript make the same %s from each other's", (_, scripts) => {
+  test.each(PARTS)("part %i", async (part) => {
+    const java = new JavaReplicas();
+    onTestFinished(() => java.stop());
 
-  await fc.assert(
-    fc.asyncProperty(scripts, async (script) => {
-      await java.ask(AUTHORS[0] as Author, { does: "forget" });
-      const desk = new TwinDesk(java);
+    await fc.assert(
+      fc.asyncProperty(scripts, async (script) => {
+        await java.ask(AUTHORS[0] as Author, { does: "forget" });
+        const desk = new TwinDesk(java);
 
-      for (const move of script) await desk.play(move);
-      for (const from of AUTHORS.keys()) await desk.receive(0, from, 1 << 20);
-      for (const to of AUTHORS.keys()) await desk.receive(to, 0, 1 << 20);
+        for (const move of script) await desk.play(move);
+        for (const from of AUTHORS.keys()) await desk.receive(0, from, 1 << 20);
+        for (const to of AUTHORS.keys()) await desk.receive(to, 0, 1 << 20);
 
-      for (const section of SECTIONS) {
-        expect(new Set(desk.replicas.map((replica) => replica.textOf(section))).size).toBe(1);
-      }
-      const spans = naiveSpans(desk.replicas[0] as Replica);
-      for (const replica of desk.replicas)
-        expect(Formatting.of(replica).spansOf(replica.text())).toEqual(spans);
-    }),
-    { numRuns: Number(process.env.RUNS ?? 150) },
-  );
+        for (const section of SECTIONS) {
+          expect(new Set(desk.replicas.map((replica) => replica.textOf(section))).size).toBe(1);
+        }
+        const spans = naiveSpans(desk.replicas[0] as Replica);
+        for (const replica of desk.replicas)
+          expect(Formatting.of(replica).spansOf(replica.text())).toEqual(spans);
+      }),
+      { numRuns: CASES_IN_A_PART, path: String((part - 1) * CASES_IN_A_PART) },
+    );
+  });
 });

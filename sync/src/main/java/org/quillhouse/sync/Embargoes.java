@@ -64,7 +64,9 @@ public final class Embargoes {
 
   /// The same, without those that are empty.
   public static SortedMap<String, String> fieldsOf(TextSnapshot story) {
-    return corrected(story.fields(), story.fieldChanges());
+    SortedMap<String, String> fields = corrected(story.fields(), story.fieldChanges());
+    fields.remove(FIELD, "");
+    return fields;
   }
 
   /// The value that counts.
@@ -137,7 +139,7 @@ public final class Embargoes {
     var fields = new TreeMap<>(latest);
     fields.remove(NOTES);
     String standing = standingAmong(changes);
-    if (!standing.isEmpty()) {
+    if (!standing.isEmpty() || fields.containsKey(FIELD)) {
       fields.put(FIELD, standing);
     }
     return fields;

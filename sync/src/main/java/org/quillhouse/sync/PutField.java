@@ -17,6 +17,9 @@ public final class PutField {
   /// The step that either begins a write's transaction or cancels the write.
   public static final int DECIDING_STEP = 1;
 
+  /// Stands for the request in the record of a write that only changed the tag, and was refused.
+  public static final String WOKEN = "woken";
+
   private static final String CANCELLED = "cancelled";
   private static final String RECORD = "wrote ";
 
@@ -29,6 +32,13 @@ public final class PutField {
 
   public static boolean isCancellation(Edit edit) {
     return edit instanceof Edit.Field && edit.equals(cancellationOf(edit.author()));
+  }
+
+  /// Whether a write that was refused can have left this stamped step: an opening or a waking.
+  public static boolean mayBeOfRefusedWrite(Edit edit) {
+    return edit instanceof Edit.Field step
+        && step.name().equals(NAME)
+        && (step.value().isEmpty() || step.value().endsWith(" " + WOKEN + " "));
   }
 
   /// The openings of the writes that have neither landed nor been cancelled.

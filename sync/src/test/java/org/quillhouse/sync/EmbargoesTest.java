@@ -11,6 +11,7 @@ import org.junit.jupiter.params.aggregator.ArgumentsAccessor;
 import org.junit.jupiter.params.provider.CsvFileSource;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
 
 /// The browser's `embargo.test.ts` passes the same cases.
 class EmbargoesTest {
@@ -41,7 +42,12 @@ class EmbargoesTest {
       }
     }
 
+    String expected = Objects.requireNonNull(row.getString(0)).replace("none", "");
     String mark = Embargoes.isUnfinishedAmong(changes) ? "?" : "";
-    assertThat(mark + Embargoes.standingAmong(changes)).isEqualTo(row.getString(0));
+    assertThat(mark + Embargoes.standingAmong(changes)).isEqualTo(expected);
+    var story = new History();
+    changes.forEach(story::apply);
+    assertThat(mark + Embargoes.fieldsOf(story).getOrDefault(Embargoes.FIELD, ""))
+        .isEqualTo(expected);
   }
 }

@@ -215,20 +215,25 @@ public final class TextSnapshot {
 
   /// Visits the body in order, with its tombstones, as in [#textKeeping]. O(story).
   public void visitBody(ToIntFunction<Author> keptSteps, CharactersVisitor visitor) {
+    visit(Section.BODY, keptSteps, visitor);
+  }
+
+  /// The same for any section.
+  public void visit(Section wanted, ToIntFunction<Author> keptSteps, CharactersVisitor visitor) {
     TreeWalk.visit(
         logs,
         tombstonesKeeping(log -> keptSteps.applyAsInt(log.author)),
         new TreeWalk.Visitor() {
-          private boolean inBody;
+          private boolean isWanted;
 
           @Override
           public void begin(Section section) {
-            inBody = section == Section.BODY;
+            isWanted = section == wanted;
           }
 
           @Override
           public void visit(long piece, int rightDepth, int leftDepth) {
-            if (inBody) {
+            if (isWanted) {
               AuthorLog log = logs.get(Piece.author(Piece.first(piece)));
               int step = log.step(Piece.first(piece));
               var characters = new IdRange(log.author, step, step + Piece.length(piece));

@@ -51,6 +51,8 @@ public record ArchivingRecords(BackupOrigin cluster) {
     try (var file = new BackupFile(folder().resolve(successor.story() + SUFFIX))) {
       file.writer().add(successor);
       file.finish(orders, cluster, new BackupMoment(Instant.now(), Rebuilds.NONE));
+    } catch (BackupFile.OvertakenException _) {
+      // A repeat of the command has recorded this same successor.
     }
   }
 

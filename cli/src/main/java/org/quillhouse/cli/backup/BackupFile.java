@@ -23,6 +23,14 @@ final class BackupFile implements AutoCloseable {
     void date(Path file, FileTime time) throws IOException;
   }
 
+  static final class OvertakenException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    OvertakenException() {
+      super("a backup that began later, by its date, has been put there meanwhile");
+    }
+  }
+
   private final Path path;
   private final Path draft;
   private final Dater dater;
@@ -87,7 +95,7 @@ final class BackupFile implements AutoCloseable {
     }
     Optional<FileTime> present = timeOf(name);
     if (!present.equals(previous) && present.filter(it -> it.compareTo(began) > 0).isPresent()) {
-      throw new IOException("a backup that began later, by its date, has been put there meanwhile");
+      throw new OvertakenException();
     }
     DurableFiles.move(draft, name.toAbsolutePath());
   }

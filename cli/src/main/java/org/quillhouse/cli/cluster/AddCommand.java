@@ -63,6 +63,9 @@ final class AddCommand implements Callable<Integer> {
       String config = folder.exclusively(() -> enrol(folder, member, roster)).config();
       spec.commandLine().getOut().println(config);
       spec.commandLine().getOut().flush();
+      for (Path file : ClusterFolder.tlsFilesToProvide(Path.of(config))) {
+        progress.say("The cluster uses your own certificates, so first provide " + file);
+      }
       progress.say("Start it on its machine with: quillhouse node " + config);
       if (!noWait) {
         follow(member, nodes, progress);

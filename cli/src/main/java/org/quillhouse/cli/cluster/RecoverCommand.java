@@ -119,7 +119,7 @@ final class RecoverCommand implements Callable<Integer> {
         awaitWire(nodes, progress);
         nameLostSuccessors(lost, nodes, progress);
         progress.say("Repeat any revocation or archiving that only the lost disks may have had.");
-        progress.say("Repeat `customer set` for any customer that `customer list` now lacks.");
+        progress.say("Repeat any `customer set` that `customer list` no longer shows.");
       }
       if (lost.size() < stranded.size()) {
         throw new SetupException(

@@ -1,6 +1,11 @@
 package org.quillhouse.cli.common;
 
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import org.quillhouse.node.config.DurableFiles;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.node.signoff.item.SignedText;
 import tools.jackson.core.JacksonException;
@@ -22,6 +28,25 @@ public record CustomerNotes(Path clusterFolder) {
   private record Note(Instant at, Customer customer) {
     String name() {
       return customer.terms().name();
+    }
+  }
+
+  /// Gives this process the one turn to change a customer and [#save] it, until the result is
+  /// closed. Otherwise the command that ends last would leave its note, though the cluster had
+  /// taken another's record after it.
+  public Closeable takeTurn(String name) {
+    try {
+      DurableFiles.createPrivateFolder(folder());
+      var lock = FileChannel.open(fileOf(name, ".lock"), CREATE, WRITE);
+      if (lock.tryLock() == null) {
+        lock.close();
+        throw new SetupException(
+            "another `customer set` of " + name + " is under way; let it finish, or end it");
+      }
+      return lock;
+    } catch (IOException _) {
+      // Nor can a note be saved here, and `save` says why.
+      return () -> {};
     }
   }
 
@@ -66,8 +91,11 @@ public record CustomerNotes(Path clusterFolder) {
 
   private void write(Note note) throws IOException {
     DurableFiles.createPrivateFolder(folder());
-    DurableFiles.writeSecret(
-        folder().resolve(SignedText.sha256Of(note.name()) + SUFFIX), Json.pretty(note));
+    DurableFiles.writeSecret(fileOf(note.name(), SUFFIX), Json.pretty(note));
+  }
+
+  private Path fileOf(String name, String suffix) {
+    return folder().resolve(SignedText.sha256Of(name) + suffix);
   }
 
   private List<Note> all() throws IOException {

@@ -13,7 +13,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
@@ -32,6 +34,8 @@ import org.quillhouse.text.history.History;
 /// Brings a story's whole history into this process, which may have more memory than a node.
 public record HistoryReader(AdminClient admin) {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final String IS_DAMAGED =
+      " is damaged. If `status` goes on saying so, see `cluster recover`";
   private static final int TRIES = 3;
   private static final Duration BETWEEN_TRIES = Duration.ofSeconds(1);
 
@@ -57,13 +61,35 @@ public record HistoryReader(AdminClient admin) {
         return Optional.of(historyOf(entryIn(afterFormat(home, saved.get()))));
       }
     }
-    return fromDisks(story);
+    return fromSoundDisks(story, HistoryReader::onAnyTwo);
   }
 
   /// For a story that no node can load: all that is saved, and nothing else. It is empty if the
   /// disks that answer do not show what that is.
   public Optional<History> savedOnDisks(String story) {
-    return savedOn(homesInSync(story), home -> diskOf(home, story).map(HistoryReader::historyOf));
+    return fromSoundDisks(story, HistoryReader::savedOn);
+  }
+
+  /// Passes over a disk that its node calls damaged, and throws if the others are then not enough.
+  private Optional<History> fromSoundDisks(
+      String story,
+      BiFunction<List<String>, Function<String, Optional<History>>, Optional<History>> combine) {
+    var damaged = new AtomicBoolean();
+    Optional<History> history =
+        combine.apply(
+            homesInSync(story),
+            home -> {
+              Optional<BackupEntry> disk = diskOf(home, story);
+              if (disk.filter(BackupEntry::isMarkedDamaged).isPresent()) {
+                damaged.set(true);
+                return Optional.empty();
+              }
+              return disk.map(HistoryReader::historyOf);
+            });
+    if (history.isEmpty() && damaged.get()) {
+      throw new SetupException(story + IS_DAMAGED);
+    }
+    return history;
   }
 
   /// What any one home has of a story, unchecked.
@@ -103,13 +129,10 @@ public record HistoryReader(AdminClient admin) {
 
   /// Any two homes together have every saved edit, and perhaps others. It is empty if fewer answer,
   /// or if they differ on an edit, since only a node can tell which was saved.
-  private Optional<History> fromDisks(String story) {
+  private static Optional<History> onAnyTwo(
+      List<String> homes, Function<String, Optional<History>> read) {
     List<History> disks =
-        homesInSync(story).stream()
-            .flatMap(home -> diskOf(home, story).stream())
-            .map(HistoryReader::historyOf)
-            .limit(2)
-            .toList();
+        homes.stream().flatMap(home -> read.apply(home).stream()).limit(2).toList();
     if (disks.size() < 2 || !agree(disks.getFirst(), disks.getLast())) {
       return Optional.empty();
     }
@@ -206,8 +229,7 @@ public record HistoryReader(AdminClient admin) {
     try {
       return entry.history();
     } catch (MalformedException e) {
-      throw new SetupException(
-          entry.story() + " is damaged. If `status` goes on saying so, see `cluster recover`", e);
+      throw new SetupException(entry.story() + IS_DAMAGED, e);
     }
   }
 }

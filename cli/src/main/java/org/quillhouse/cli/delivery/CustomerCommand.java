@@ -84,7 +84,9 @@ public final class CustomerCommand {
               new Customer.Purchase(desks, languages, subjects),
               push,
               format.name().toLowerCase(Locale.ROOT));
-      try (var admin = new AdminClient(dir.folder())) {
+      var notes = new CustomerNotes(dir.folder().path());
+      try (var admin = new AdminClient(dir.folder());
+          var _ = notes.takeTurn(name)) {
         Map<String, String> condition =
             recordsAt(admin)
                 .filter(it -> it.at("/terms/name").asString().equals(name))
@@ -94,7 +96,7 @@ public final class CustomerCommand {
             admin.askAny("POST", path, condition, terms, ObjectNode.class).without("tag");
         Customer customer = Json.MAPPER.treeToValue(set, Customer.class);
         print(set);
-        new CustomerNotes(dir.folder().path()).save(customer, Instant.now());
+        notes.save(customer, Instant.now());
       } catch (IOException e) {
         System.err.println("It is set, but no restore of an earlier backup will repeat it: " + e);
       }

@@ -16,7 +16,9 @@ public final class DeliverCommand implements Callable<Integer> {
   @Override
   public Integer call() throws InterruptedException {
     var deliverer =
-        new Deliverer(new DeliverySource(dir.folder()), new Webhooks(InstantSource.system()));
+        new Deliverer(
+            new DeliverySource(dir.folder(), InstantSource.system()),
+            new Webhooks(InstantSource.system()));
     Runtime.getRuntime().addShutdownHook(new Thread(deliverer::leave, "leave"));
     deliverer.runUntilLeaving();
     return 0;

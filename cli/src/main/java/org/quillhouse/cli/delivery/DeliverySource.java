@@ -47,18 +47,20 @@ final class DeliverySource {
   /// The timeout grows to this many times its first, for an answer that is merely long.
   private static final int MOST_TIMEOUTS = 12;
 
-  record Granted(PushPermit permit, long askedMillis) {}
+  record Granted(PushPermit permit, long askedMillis, long askedEpochMillis) {}
 
   private final AdminClient admin;
   private final Tokens tokens;
+  private final InstantSource timeOfDay;
   private final Map<String, FutureTask<Optional<HttpAnswer>>> items = new ConcurrentHashMap<>();
   private final Map<String, FutureTask<Optional<Granted>>> permits = new ConcurrentHashMap<>();
   private volatile String lastToAnswer = "";
   private volatile long quietUntilMillis = Long.MIN_VALUE;
 
-  DeliverySource(ClusterFolder folder) {
+  DeliverySource(ClusterFolder folder, InstantSource timeOfDay) {
+    this.timeOfDay = timeOfDay;
     admin = new AdminClient(folder);
-    tokens = new Tokens(folder.secret(), InstantSource.system());
+    tokens = new Tokens(folder.secret(), timeOfDay);
   }
 
   /// Asks all nodes at once, and returns the answers that come in time.
@@ -126,10 +128,20 @@ final class DeliverySource {
         answer -> answer.stream().noneMatch(it -> it.permit.unclaimed().contains(customer)),
         () -> {
           long askedMillis = Daemons.nowMillis();
+          long askedEpochMillis = timeOfDay.millis();
           return send(
                   DeliveryRoutes.PERMITS, claim.get(), Duration.ofMillis(PushPermit.VALID_MILLIS))
-              .map(it -> new Granted(read(it, PushPermit.class), askedMillis));
+              .map(it -> new Granted(read(it, PushPermit.class), askedMillis, askedEpochMillis));
         });
+  }
+
+  /// By both clocks, since the steady one stands still while a machine is suspended, and the time
+  /// of day can be set back.
+  boolean isValid(Granted granted) {
+    return Math.max(
+            Daemons.nowMillis() - granted.askedMillis,
+            timeOfDay.millis() - granted.askedEpochMillis)
+        < PushPermit.VALID_MILLIS;
   }
 
   /// The item as customers get it, or a 404 or a 410. Empty if no node gives any of those.

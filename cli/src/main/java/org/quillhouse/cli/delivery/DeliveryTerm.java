@@ -11,11 +11,9 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.delivery.DeliveryProgress;
 import org.quillhouse.node.delivery.DeliveryProgress.Checkpoint;
 import org.quillhouse.node.delivery.DeliveryRoutes;
-import org.quillhouse.node.signoff.customer.FeedPlace;
 
 /// All that a deliverer does from taking the turn until another may have had it. It reads the
 /// customers' places, keeps a [CustomerPusher] running for each, and saves the places. For any
@@ -30,8 +28,15 @@ final class DeliveryTerm {
   private final BooleanSupplier hasTurn;
   private final CompletableFuture<Map<String, Checkpoint>> saved = new CompletableFuture<>();
   private final Map<String, CustomerPusher> pushers = new ConcurrentSkipListMap<>();
+
+  /// Where the pushers that were dropped had got. A customer that gets a URL again goes on there.
+  private final Map<String, Checkpoint> dropped = new ConcurrentSkipListMap<>();
+
   private final List<Thread> threads = new ArrayList<>();
   private final AtomicBoolean hasUnsavedProgress = new AtomicBoolean();
+
+  /// Whether a pusher's record or URL has gone. Its saved place may have been lost with it.
+  private final AtomicBoolean hasMissedCustomer = new AtomicBoolean();
 
   /// Since when posts have got no answer from anybody.
   private final AtomicLong unreachedSinceMillis = new AtomicLong(Long.MAX_VALUE);
@@ -78,20 +83,31 @@ final class DeliveryTerm {
   /// Says whether there was any, and it is saved.
   boolean saveProgress() throws InterruptedException {
     pushers.values().forEach(it -> hasUnsavedProgress.compareAndSet(false, it.takeProgress()));
+    hasUnsavedProgress.compareAndSet(false, hasMissedCustomer.getAndSet(false));
     if (!saved.isDone() || !hasTurn.getAsBoolean() || !hasUnsavedProgress.get()) {
       return false;
     }
-    var all = new TreeMap<>(saved.join());
-    pushers.forEach((name, pusher) -> pusher.checkpoint().ifPresent(it -> all.put(name, it)));
-    boolean isSaved = source.save(DeliveryProgress.of(all));
+    boolean isSaved = source.save(progress());
     hasUnsavedProgress.set(!isSaved);
     return isSaved;
   }
 
+  private synchronized DeliveryProgress progress() {
+    var all = new TreeMap<>(saved.join());
+    all.putAll(dropped);
+    pushers.forEach((name, pusher) -> pusher.checkpoint().ifPresent(it -> all.put(name, it)));
+    return DeliveryProgress.of(all);
+  }
+
   private synchronized void follow(DeliveryRoutes.Pushed pushed) {
+    if (!pushed.from().keySet().containsAll(pushers.keySet())) {
+      hasMissedCustomer.set(true);
+    }
     for (String name : List.copyOf(pushers.keySet())) {
       if (pushed.isWhole() && !pushed.from().containsKey(name)) {
-        Objects.requireNonNull(pushers.remove(name)).stop();
+        CustomerPusher pusher = Objects.requireNonNull(pushers.remove(name));
+        pusher.checkpoint().ifPresent(it -> dropped.put(name, it));
+        pusher.stop();
       }
     }
     pushed
@@ -100,17 +116,12 @@ final class DeliveryTerm {
           if (!isOver && !pushers.containsKey(name)) {
             var pusher = new CustomerPusher(name, source, live, poster, this::noteReach);
             pushers.put(name, pusher);
-            pusher.start(saved.thenApply(all -> startOf(all.get(name), first)));
+            // Any known place wins, since a URL that was taken away looks like one that was lost.
+            var anew = new Checkpoint(first, List.of());
+            pusher.start(
+                saved.thenApply(all -> dropped.getOrDefault(name, all.getOrDefault(name, anew))));
           }
         });
-  }
-
-  /// A place from before the customer's first is from a time when it had another URL, and then
-  /// none.
-  private static Checkpoint startOf(@Nullable Checkpoint saved, FeedPlace first) {
-    return saved == null || saved.place().at().isBefore(first.at())
-        ? new Checkpoint(first, List.of())
-        : saved;
   }
 
   private void noteReach(Outcome outcome) {

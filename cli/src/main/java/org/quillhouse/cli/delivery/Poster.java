@@ -98,7 +98,7 @@ final class Poster {
     private final PushPermit.Target target;
     private final PushPermit.Claim claim;
     private final long beganMillis = Daemons.nowMillis();
-    private volatile long endMillis = Long.MIN_VALUE;
+    private volatile Optional<DeliverySource.Granted> granted = Optional.empty();
 
     Lease(String customer, PushPermit.Target target, PushPermit.Claim claim) {
       this.customer = customer;
@@ -107,7 +107,7 @@ final class Poster {
     }
 
     boolean isValid() {
-      return Daemons.nowMillis() < endMillis;
+      return granted.filter(source::isValid).isPresent();
     }
 
     void renew() throws InterruptedException {
@@ -116,7 +116,7 @@ final class Poster {
           .permit(customer, () -> claim)
           .filter(it -> target.equals(it.permit().targets().get(customer)))
           .filter(it -> !(isLong && it.permit().nextFor(customer).isPresent()))
-          .ifPresent(it -> endMillis = it.askedMillis() + PushPermit.VALID_MILLIS);
+          .ifPresent(it -> granted = Optional.of(it));
     }
   }
 }

@@ -2,6 +2,7 @@ package org.quillhouse.cli.backup;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
@@ -9,6 +10,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -105,6 +107,30 @@ final class BackupFileTest {
         .extracting(BackupEntry::time)
         .containsExactly(Optional.empty(), Optional.of(new ChangeTime(5, 6)), Optional.empty());
     assertThat(entries.getLast().batches()).containsExactly("batch".getBytes(ISO_8859_1));
+  }
+
+  @Test
+  void anArchivingWhoseRepeatHasRecordedItMeanwhileGoesOn(@TempDir Path dir) throws IOException {
+    var records = new ArchivingRecords(new BackupOrigin(7, 9, dir));
+    var orders = List.of(new Succession("new", "next", "first", 8, "last", true));
+    var repeatedWhileWritten =
+        new AbstractList<Succession>() {
+          @Override
+          public Succession get(int index) {
+            assertThatCode(() -> records.save("next", orders, List.of()))
+                .doesNotThrowAnyException();
+            return orders.get(index);
+          }
+
+          @Override
+          public int size() {
+            return orders.size();
+          }
+        };
+
+    records.save("next", repeatedWhileWritten, List.of());
+
+    assertThat(records.orders()).isEqualTo(orders);
   }
 
   @Test

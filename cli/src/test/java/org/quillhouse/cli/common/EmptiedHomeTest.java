@@ -58,9 +58,24 @@ class EmptiedHomeTest {
     }
   }
 
+  @Test
+  void bothPassOverADiskThatItsNodeCallsDamaged(@TempDir Path dir) throws IOException {
+    var damaged = new BackupEntry(STORY, List.of(typed("Now"))).markedDamaged();
+    var homes = List.of(home(false, damaged.batches()), home(false, "Not"), home(false, "Not"));
+    try (var admin = adminIn(dir, homes)) {
+      var reader = new HistoryReader(admin);
+      assertThat(textOf(reader.read(STORY))).isEqualTo("Not");
+      assertThat(reader.savedOnDisks(STORY).map(EmptiedHomeTest::textOf)).contains("Not");
+    }
+  }
+
   /// The second word was saved by the first and the third home.
   private AdminClient adminIn(Path dir) throws IOException {
-    var homes = List.of(home(true, "Not guilty"), home(false, "Not"), home(false, "Not guilty"));
+    return adminIn(
+        dir, List.of(home(true, "Not guilty"), home(false, "Not"), home(false, "Not guilty")));
+  }
+
+  private static AdminClient adminIn(Path dir, List<ClusterFile.Entry> homes) throws IOException {
     Files.writeString(dir.resolve("cluster.key"), "0".repeat(64));
     var folder = new ClusterFolder(dir);
     folder.write(new ClusterFile(homes, null));
@@ -68,6 +83,10 @@ class EmptiedHomeTest {
   }
 
   private ClusterFile.Entry home(boolean losesIt, String text) throws IOException {
+    return home(losesIt, List.of(typed(text)));
+  }
+
+  private ClusterFile.Entry home(boolean losesIt, List<byte[]> batches) throws IOException {
     var isEmptied = new AtomicBoolean();
     var server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext("/api/status", call -> answer(call, status(!isEmptied.get())));
@@ -76,7 +95,7 @@ class EmptiedHomeTest {
         call -> {
           isEmptied.set(losesIt);
           boolean hasPage = !losesIt && call.getRequestURI().getQuery().startsWith("from=0&");
-          var page = new BackupEntry(STORY, hasPage ? List.of(typed(text)) : List.of());
+          var page = new BackupEntry(STORY, hasPage ? batches : List.of());
           answer(call, BackupEntry.join(new byte[0], List.of(page), BackupEntry.UNDATED));
         });
     server.start();

@@ -8,12 +8,15 @@ import java.io.ByteArrayOutputStream;
 import java.nio.file.Path;
 import java.util.Base64;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.laptop.LaptopPool;
 
 /// `quillhouse laptops` with real disks and no node. Lines are written with ' for ".
+@Timeout(300)
 class LaptopsCommandTest {
   private static final String TOKEN =
       "x." + Base64.getUrlEncoder().encodeToString("{\"sub\":\"ana\"}".getBytes(UTF_8)) + ".y";
@@ -78,6 +81,7 @@ class LaptopsCommandTest {
   void aLineThatIsNotARequestIsAnsweredAndEndsNothing() throws Exception {
     List<String> replies =
         run(
+            0,
             Stream.of(
                 "not json",
                 "",
@@ -103,6 +107,7 @@ class LaptopsCommandTest {
   void aLaptopThatWaitsInOpenHoldsUpNoOtherAndNotTheEnd() throws Exception {
     List<String> replies =
         run(
+            3,
             Stream.of(
                 "{'id':1,'laptop':'waiting'," + START + "}",
                 "{'id':2,'laptop':'waiting','do':'open','story':'budget'}",
@@ -118,17 +123,31 @@ class LaptopsCommandTest {
   private List<String> inBudget(String... requests) throws Exception {
     List<String> replies =
         run(
+            2,
             Stream.concat(Stream.of("'offline':true," + START, "'do':'open'"), Stream.of(requests))
                 .map(fields -> "{'id':1,'laptop':'ana','story':'budget'," + fields + "}"));
     return replies.subList(2, replies.size());
   }
 
-  private List<String> run(Stream<String> lines) throws Exception {
+  /// The input ends after `repliesBeforeEnd`. From then on an `open` has 3 s, even for the disk.
+  private List<String> run(int repliesBeforeEnd, Stream<String> lines) throws Exception {
     byte[] in = String.join("\n", lines.toList()).replace('\'', '"').getBytes(UTF_8);
     var out = new ByteArrayOutputStream();
+    var input =
+        new ByteArrayInputStream(in) {
+          @Override
+          public synchronized int read(byte[] into, int from, int length) {
+            while (available() == 0
+                && out.toString(UTF_8).lines().count() < repliesBeforeEnd
+                && !Thread.currentThread().isInterrupted()) {
+              LockSupport.parkNanos(1_000_000);
+            }
+            return super.read(into, from, length);
+          }
+        };
     try (var output = new JsonLineWriter(out);
         var pool = new LaptopPool()) {
-      new RequestDispatcher(dir, pool, output).serve(new ByteArrayInputStream(in));
+      new RequestDispatcher(dir, pool, output).serve(input);
     }
     return out.toString(UTF_8).replace('"', '\'').lines().toList();
   }

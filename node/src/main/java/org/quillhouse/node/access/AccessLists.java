@@ -21,6 +21,7 @@ import org.quillhouse.sync.node.feature.StatementLog;
 import org.quillhouse.sync.node.feature.StoryReads;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Edit;
 
 /// Reads and changes stories' access lists, for the threads that serve requests.
@@ -88,12 +89,16 @@ public final class AccessLists {
 
   /// By the copies on this node's disk, asking no other node.
   StoryAccess onThisDisk(String story) {
-    return on(disk, story);
+    try {
+      return on(disk, story);
+    } catch (MalformedException _) {
+      throw HttpProblem.notNow("This node's copy of the story's list is damaged.");
+    }
   }
 
+  /// @throws MalformedException if the copies are damaged
   public static StoryAccess on(RocksDisk disk, String story) {
-    List<byte[]> batches =
-        disk.readNow(DiskLayout.storyPrefix(AccessRecord.copiesOf(story)), DiskLayout::batches);
+    List<byte[]> batches = disk.readStoryNow(AccessRecord.copiesOf(story), DiskLayout::batches);
     return StoryAccess.of(
         story,
         batches.stream()

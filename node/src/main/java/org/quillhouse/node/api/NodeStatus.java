@@ -125,6 +125,12 @@ public record NodeStatus(
             faults.add(
                 "the story %s is too large to load, and needs a heap of about %d MB"
                     .formatted(story, Math.ceilDiv(heapBytes, 32 << 20) * 32)));
+    List<String> awaited = node.awaitedAtFirstStart();
+    if (!awaited.isEmpty()) {
+      faults.add(
+          "began with no data, and cannot tell a first start from a lost disk: start "
+              + String.join(" and ", awaited));
+    }
     List<String> witnesses = node.lostWitnesses();
     if (!witnesses.isEmpty()) {
       faults.add(

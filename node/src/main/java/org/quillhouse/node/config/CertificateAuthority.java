@@ -10,10 +10,12 @@ import java.security.PrivateKey;
 import java.security.PublicKey;
 import java.security.SecureRandom;
 import java.security.cert.X509Certificate;
+import java.security.interfaces.ECPrivateKey;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.Optional;
 import javax.security.auth.x500.X500Principal;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -36,6 +38,8 @@ final class CertificateAuthority {
   /// So that a machine whose clock is behind still accepts a new certificate.
   private static final Duration BACKDATING = Duration.ofDays(1);
 
+  private static final String NAME_PREFIX = "CN=Quillhouse ";
+
   /// Both as PEM.
   record Issued(String certificate, String key) {}
 
@@ -52,7 +56,7 @@ final class CertificateAuthority {
   static Issued found(String clusterId) {
     try {
       KeyPair keys = newKeys();
-      var name = new X500Principal("CN=Quillhouse " + clusterId);
+      var name = new X500Principal(NAME_PREFIX + clusterId);
       var authority = new CertificateAuthority(name, keys.getPublic(), keys.getPrivate());
       return authority.sign(
           authority
@@ -66,12 +70,26 @@ final class CertificateAuthority {
     }
   }
 
-  static CertificateAuthority read(Path certificateFile, Path keyFile) {
-    X509Certificate certificate = Pem.certificates(certificateFile).getFirst();
-    return new CertificateAuthority(
-        certificate.getSubjectX500Principal(),
-        certificate.getPublicKey(),
-        Pem.keyOf(certificate, keyFile));
+  /// The authority in `certificateFile` that can sign with `keyFile`. Empty if there is none
+  /// because the agency has put its own in place of the one from [#found].
+  static Optional<CertificateAuthority> read(Path certificateFile, Path keyFile) {
+    SetupException lostKey = null;
+    for (X509Certificate certificate : Pem.certificates(certificateFile)) {
+      X500Principal name = certificate.getSubjectX500Principal();
+      try {
+        if (Pem.keyOf(certificate, keyFile) instanceof ECPrivateKey key) {
+          return Optional.of(new CertificateAuthority(name, certificate.getPublicKey(), key));
+        }
+      } catch (SetupException e) {
+        if (name.getName().matches(NAME_PREFIX + "[0-9a-f-]{36}")) {
+          lostKey = e;
+        }
+      }
+    }
+    if (lostKey != null) {
+      throw lostKey;
+    }
+    return Optional.empty();
   }
 
   Issued issue(String node, NodeAddress address, Duration lifetime) {

@@ -14,9 +14,11 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.Triples;
@@ -252,7 +254,7 @@ public final class ClusterFolder {
     return new ClusterFile(entries, tls ? dir.resolve(CA).toString() : null);
   }
 
-  /// Writes one node's folder, with a new certificate if `file` asks for TLS.
+  /// Writes one node's folder, but for the [#tlsFilesToProvide].
   public ClusterFile.Entry writeNode(Member member, ConfigFile file) {
     Path folder = dir.resolve(NODES).resolve(member.name());
     Path config = folder.resolve("node.json");
@@ -262,12 +264,7 @@ public final class ClusterFolder {
       FirstClusterIdFile.write(folder, firstClusterId());
       ConfigFile.Tls tls = file.tls();
       if (tls != null) {
-        CertificateAuthority.Issued issued =
-            CertificateAuthority.read(dir.resolve(CA), dir.resolve(CA_KEY))
-                .issue(member.name(), NodeAddress.of(member.url()), certificateLifetime);
-        DurableFiles.write(folder.resolve(tls.certificate()), issued.certificate());
-        DurableFiles.writeSecret(folder.resolve(tls.key()), issued.key());
-        DurableFiles.write(folder.resolve(tls.ca()), Files.readString(dir.resolve(CA)));
+        writeTlsFiles(member, folder, tls);
       }
       DurableFiles.write(config, Json.pretty(file));
     } catch (IOException e) {
@@ -279,6 +276,40 @@ public final class ClusterFolder {
         member.url(),
         config.toString(),
         folder.resolve(file.data()).toString());
+  }
+
+  /// A file outside the node's folder is the agency's, and another node may be using it.
+  private void writeTlsFiles(Member member, Path folder, ConfigFile.Tls tls) throws IOException {
+    if (isIn(folder, tls.certificate()) && isIn(folder, tls.key())) {
+      Optional<CertificateAuthority> authority =
+          CertificateAuthority.read(dir.resolve(CA), dir.resolve(CA_KEY));
+      if (authority.isPresent()) {
+        CertificateAuthority.Issued issued =
+            authority.get().issue(member.name(), NodeAddress.of(member.url()), certificateLifetime);
+        DurableFiles.write(folder.resolve(tls.certificate()), issued.certificate());
+        DurableFiles.writeSecret(folder.resolve(tls.key()), issued.key());
+      }
+    }
+    if (isIn(folder, tls.ca())) {
+      DurableFiles.write(folder.resolve(tls.ca()), Files.readString(dir.resolve(CA)));
+    }
+  }
+
+  /// The files that a node's configuration names, and that the operator must put in place.
+  public static List<Path> tlsFilesToProvide(Path config) {
+    ConfigFile.Tls tls = Files.exists(config) ? ConfigFile.read(config).tls() : null;
+    if (tls == null) {
+      return List.of();
+    }
+    Path folder = config.resolveSibling("");
+    return Stream.of(tls.certificate(), tls.key(), tls.ca())
+        .filter(name -> !isIn(folder, name) || Files.notExists(folder.resolve(name)))
+        .map(folder::resolve)
+        .toList();
+  }
+
+  private static boolean isIn(Path folder, String file) {
+    return folder.equals(folder.resolve(file).normalize().getParent());
   }
 
   /// Keeps other processes from changing `cluster.json` while `change` reads and writes it.

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.signoff.FeedRoutes;
 
 /// Says to whom a revision is to be posted now. A deliverer needs one for each post, and sends
@@ -15,13 +16,20 @@ import org.quillhouse.node.signoff.FeedRoutes;
 /// @param isFinal whether all other customers are to go without it. Otherwise they must ask again.
 /// @param rivalRevisions for each target, the highest earlier one that another deliverer has
 ///   claimed, or 0. That one's permit may still be valid.
+/// @param recorded the customers that have a record, or null if no loss of one can matter
 public record PushPermit(
     Map<String, Target> targets,
     List<FeedRoutes.Push> next,
     Set<String> unclaimed,
     boolean isFinal,
-    Map<String, Integer> rivalRevisions) {
+    Map<String, Integer> rivalRevisions,
+    @Nullable Set<String> recorded) {
   public static final long VALID_MILLIS = 2_000;
+
+  /// Nothing is final for a customer whose record may have been lost.
+  public boolean isFinalFor(String customer) {
+    return isFinal && (recorded == null || recorded.contains(customer));
+  }
 
   public Optional<FeedRoutes.Push> nextFor(String customer) {
     return next.stream()

@@ -47,7 +47,7 @@ public record PushPermits(SignOffStore store, Feed feed) {
     String id = claim.id();
     if (!signOffs.fateOf(id).equals(Optional.of(Fate.OUT))
         || (signOffs.isKilled(id) && signOffs.find(id).orElseThrow().kind().hasWords())) {
-      return new PushPermit(Map.of(), List.of(), Set.of(), true, Map.of());
+      return new PushPermit(Map.of(), List.of(), Set.of(), true, Map.of(), null);
     }
     CustomerRecords records = customers.run();
     var entitlement = Entitlement.to(id, signOffs);
@@ -94,7 +94,8 @@ public record PushPermits(SignOffStore store, Feed feed) {
         nextAfter(entitlement, signOffs, records),
         unclaimed,
         records.isConfirmed(),
-        rivalRevisions);
+        rivalRevisions,
+        records.lacksSome() ? Set.copyOf(records.byName().keySet()) : null);
   }
 
   /// Takes out those who may have been posted a later revision.

@@ -14,6 +14,7 @@ import org.quillhouse.node.topics.MediaTopics;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.EmbargoTime;
 import org.quillhouse.sync.Embargoes;
+import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
@@ -89,15 +90,16 @@ record FieldChanges(JsonNode body) {
   static List<Edit> editsFor(
       Map<String, String> wanted, History saved, Author author, Instant now) {
     var edits = new ArrayList<Edit>();
+    var whole = new CausalStamp(now.getEpochSecond(), List.of(), 1 + wanted.size());
+    edits.add(new Edit.Field(author, PutField.DECIDING_STEP, whole, PutField.NAME, ""));
     wanted.forEach((name, value) -> {
       List<Id> saw =
           Stream.ofNullable(saved.field(name)).map(it -> new Id(it.author(), it.number())).toList();
-      int transactionSteps = edits.isEmpty() && wanted.size() > 1 ? wanted.size() : 0;
       edits.add(
           new Edit.Field(
               author,
-              edits.size(),
-              new CausalStamp(now.getEpochSecond(), saw, transactionSteps),
+              edits.getLast().end(),
+              new CausalStamp(now.getEpochSecond(), saw),
               name,
               value));
     });

@@ -16,7 +16,6 @@ import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.feature.StoryReads;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
 
 /// One request's story, as this node reaches it. It reads the node's own history and copies none.
@@ -44,12 +43,13 @@ final class NodeWriteTarget implements WriteTarget {
   private final long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
   private String whyWaiting = "too few of its homes answer";
 
-  NodeWriteTarget(Ports node, WriteCaller caller, Section section, MemoryLoans.Loan loan) {
+  /// @param part of the story, whose writes take turns
+  NodeWriteTarget(Ports node, WriteCaller caller, String part, MemoryLoans.Loan loan) {
     this.node = node;
     this.caller = caller;
     this.loan = loan;
     story = caller.story();
-    ledger = Names.attachedTo(story, section.fieldName() + "-turns");
+    ledger = Names.attachedTo(story, part + "-turns");
   }
 
   @Override

@@ -10,18 +10,28 @@ import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.text.edit.Unicode;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.cfg.CoercionAction;
+import tools.jackson.databind.cfg.CoercionInputShape;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.type.LogicalType;
 
 /// The JSON of a PATCH.
 ///
 /// @param changes in any order, with every position in the text of `version`
 record PatchBody(String version, List<Splice> changes) {
-  /// A position that a script has worked out wrongly, such as 2.5 or null, must not be rounded.
+  /// A position that a script has worked out wrongly, such as 2.5 or null, must not be rounded. Nor
+  /// must `false` become a word.
   static final JsonMapper MAPPER =
       Json.MAPPER
           .rebuild()
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
           .disable(MapperFeature.ALLOW_COERCION_OF_SCALARS)
+          .withCoercionConfig(
+              LogicalType.Textual,
+              text ->
+                  text.setCoercion(CoercionInputShape.Boolean, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Integer, CoercionAction.Fail)
+                      .setCoercion(CoercionInputShape.Float, CoercionAction.Fail))
           .changeDefaultNullHandling(_ -> JsonSetter.Value.construct(Nulls.FAIL, Nulls.FAIL))
           .build();
 

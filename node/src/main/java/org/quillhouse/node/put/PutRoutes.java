@@ -90,7 +90,7 @@ public final class PutRoutes implements Feature {
             core, reads, acceptLaptop, new Ledgers(new CoreStatementStore(core, statements)));
     long heapBytes = Runtime.getRuntime().maxMemory();
     loans = new MemoryLoans(heapBudget, heapBytes, () -> System.nanoTime() / 1_000_000);
-    fieldRoutes = new FieldRoutes(ports, loans, stalls, embargoClock);
+    fieldRoutes = new FieldRoutes(ports, loans, stalls, embargoClock, cluster);
     saved.listen(abandoned::onSaved);
   }
 
@@ -136,7 +136,7 @@ public final class PutRoutes implements Feature {
               new Author(request.user(), random.nextLong()),
               clock.instant().getEpochSecond(),
               new PutMemory(request.body().length, loan::growTo));
-      var target = new NodeWriteTarget(ports, WriteCaller.of(request), section, loan);
+      var target = new NodeWriteTarget(ports, WriteCaller.of(request), section.fieldName(), loan);
       return handler.answer(request, planner, new TurnTaker(target, cluster, clock));
     }
   }
@@ -144,9 +144,10 @@ public final class PutRoutes implements Feature {
   private void cancel(AbandonedWrites.Write write) throws InterruptedException {
     String token = tokens.issue(NodeClient.USER, UserRole.ADMIN, Duration.ofMinutes(5));
     var caller = new WriteCaller(write.story(), NodeClient.USER, token, () -> {}, () -> false);
-    for (Section section : List.of(Section.BODY, Section.HEADLINE)) {
+    for (String part :
+        List.of(Section.BODY.fieldName(), Section.HEADLINE.fieldName(), FieldRoutes.TURNS)) {
       try (var loan = loans.open(caller.user())) {
-        var target = new NodeWriteTarget(ports, caller, section, loan);
+        var target = new NodeWriteTarget(ports, caller, part, loan);
         new TurnTaker(target, cluster, clock).cancelIfInTurn(write.author());
       }
     }

@@ -1,6 +1,8 @@
 package org.quillhouse.node.put;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.quillhouse.node.api.TextTag;
 import org.quillhouse.node.config.TextHash;
@@ -79,7 +81,9 @@ final class Replacement implements ScriptWrite {
     }
     boolean mayFill = text.isEmpty() && !record.wasMadeBy(planner.user(), history);
     boolean isMade = record.isLatestBy(planner.user(), history);
-    if (aim == Aim.REPEAT ? isQuiet || (isMade && cameBeforeAnyTwin) : isMade) {
+    if (aim == Aim.REPEAT
+        ? (isQuiet && wasPutLast(history)) || (isMade && cameBeforeAnyTwin)
+        : isMade) {
       plan = List.of();
       return plan;
     } else if (aim == Aim.REPEAT || (holds && (namesTheText || mayFill))) {
@@ -126,6 +130,11 @@ final class Replacement implements ScriptWrite {
     return !failsIfMatch && !failsIfNoneMatch;
   }
 
+  /// False if a laptop has made the text read as wanted since the last write, which must exist.
+  private boolean wasPutLast(History history) {
+    return WriteRecord.allIn(section, history).getLast().text().equals(record.text());
+  }
+
   private List<Edit> planFrom(String text, FrozenStory story) {
     if (plan.isEmpty()) {
       if (onlyOwnWords
@@ -141,7 +150,7 @@ final class Replacement implements ScriptWrite {
     return plan;
   }
 
-  /// Whether the user last put this text, or it would read the same without anybody else's edits.
+  /// Whether the user last put this text, or nobody else has typed or deleted in it.
   private boolean isUsersOwn(String text, History history) {
     String user = planner.user();
     if (WriteRecord.latestBy(user, section, history)
@@ -149,9 +158,12 @@ final class Replacement implements ScriptWrite {
         .isPresent()) {
       return true;
     }
-    return TextSnapshot.of(history)
-        .borrowingFrom(planner.memory()::reserveMore)
-        .textKeeping(section, author -> author.user().equals(user) ? history.count(author) : 0)
-        .equals(text);
+    var story = TextSnapshot.of(history).borrowingFrom(planner.memory()::reserveMore);
+    var typists = new HashSet<String>();
+    story.visit(section, history::count, (ids, _, _) -> typists.add(ids.author().user()));
+    return typists.equals(Set.of(user))
+        && story
+            .textKeeping(section, author -> author.user().equals(user) ? history.count(author) : 0)
+            .equals(text);
   }
 }

@@ -31,7 +31,7 @@ record WriteRecord(Section section, String request, String text) {
 
   /// The record with which a [QuietText] is woken.
   static WriteRecord waking(Section section) {
-    return new WriteRecord(section, "woken", "");
+    return new WriteRecord(section, PutField.WOKEN, "");
   }
 
   /// Everybody's, with the latest last.

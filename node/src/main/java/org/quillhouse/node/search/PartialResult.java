@@ -20,9 +20,10 @@ record PartialResult(
     List<Integer> covered,
     List<StoryCount.Part> counts,
     Map<String, Integer> readers,
-    Map<Integer, Long> datings) {
+    Map<Integer, Long> datings,
+    AccessSeen access) {
   static final PartialResult NOTHING =
-      new PartialResult(List.of(), List.of(), List.of(), Map.of(), Map.of());
+      new PartialResult(List.of(), List.of(), List.of(), Map.of(), Map.of(), AccessSeen.NONE);
 
   /// What a home is asked.
   record Request(SearchQuery question, List<Integer> shards) {

@@ -7,6 +7,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,8 @@ final class ScatterGather {
   private final ListSources earlier;
   private final List<Integer> slots;
   private final Map<String, StoryCount> counts = new TreeMap<>();
+  private final Map<Integer, Long> restrictions = new TreeMap<>();
+  private final Set<String> withheldFrom = new HashSet<>();
   private long dating;
   private int awaited;
 
@@ -116,7 +119,8 @@ final class ScatterGather {
         !wanted.isEmpty() || isFromOtherHomes,
         counts,
         readers,
-        sources);
+        sources,
+        new AccessSeen(restrictions, withheldFrom));
   }
 
   /// Of each shard, only the first answer that covers it counts.
@@ -130,10 +134,11 @@ final class ScatterGather {
     part.counts().stream()
         .filter(it -> covered.contains(it.shard()))
         .forEach(it -> counts.merge(it.desk(), it.stories(), StoryCount::plus));
+    withheldFrom.addAll(part.access().withheldFrom());
     for (int shard : covered) {
       wanted.remove(shard);
       dating += part.datings().getOrDefault(shard, 0L);
-
+      restrictions.put(shard, part.access().digests().getOrDefault(shard, 0L));
       slots.set(shard, placements.get(shard).names().indexOf(home.name()));
     }
   }

@@ -2,6 +2,9 @@ package org.quillhouse.node.search;
 
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.quillhouse.node.search.index.StoryCount;
 import org.quillhouse.node.search.index.StorySummary;
 
@@ -16,9 +19,31 @@ record SearchResult(
     boolean partial,
     Map<String, StoryCount> counts,
     Map<String, Integer> readers,
-    ListSources sources) {
+    ListSources sources,
+    AccessSeen access) {
   static final SearchResult NOTHING =
-      new SearchResult(List.of(), true, Map.of(), Map.of(), ListSources.ANY);
+      new SearchResult(List.of(), true, Map.of(), Map.of(), ListSources.ANY, AccessSeen.NONE);
+
+  /// This answer about the open stories, with one about restricted ones.
+  SearchResult plus(SearchResult restricted) {
+    var sums = new TreeMap<>(counts);
+    restricted.counts.forEach((desk, count) -> sums.merge(desk, count, StoryCount::plus));
+    return new SearchResult(
+        Stream.concat(stories.stream(), restricted.stories.stream()).toList(),
+        partial || restricted.partial,
+        sums,
+        readers,
+        sources.and(restricted.sources),
+        access);
+  }
+
+  /// With only some of its stories. It is partial if any are gone, since they used up the limit.
+  SearchResult keeping(Predicate<StorySummary> isKept) {
+    List<StorySummary> kept = stories.stream().filter(isKept).toList();
+    return kept.size() == stories.size()
+        ? this
+        : new SearchResult(kept, true, counts, readers, sources, access);
+  }
 
   /// Changes whenever the counted stories of this desk do, or with no desk those of any.
   int digestOf(String desk) {

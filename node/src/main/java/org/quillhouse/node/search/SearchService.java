@@ -17,8 +17,10 @@ import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.search.index.Indexer;
 import org.quillhouse.node.search.index.PendingChanges;
 import org.quillhouse.node.search.index.WatchedDisk;
+import org.quillhouse.node.signoff.item.SignOffs;
 import org.quillhouse.node.topics.MediaTopics;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.feature.ClusterView;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.feature.StoryReads;
@@ -82,6 +84,11 @@ public final class SearchService implements Feature {
             changes,
             new SignOffStates(watched.disk(), archived::originOf),
             story -> AccessLists.on(watched.disk(), story),
+            story ->
+                core.execute(() -> {
+                  reads.readText(AccessRecord.copiesOf(story), _ -> {});
+                  reads.readText(SignOffs.storedAs(archived.originOf(story)), _ -> {});
+                }),
             archived);
     var lists = new SharedLists(config.self(), core, node, localSearch, others, audit, archived);
     routes = new SearchRoutes(core, node, lists, localSearch, topics);

@@ -2,12 +2,9 @@ package org.quillhouse.node.search;
 
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -123,32 +120,15 @@ final class SharedLists {
     String user = request.user();
     Answer answer = sharedAnswer(asked, news, user);
     SearchResult open = answer.open();
-    var stories = new ArrayList<>(open.stories());
-    boolean partial = open.partial();
-    ListSources sources = open.sources();
-    var counts = new TreeMap<>(open.counts());
     Authenticator.Pass pass = Objects.requireNonNull(request.pass());
-    boolean mayReadMore =
-        !open.readers().isEmpty()
-            && !Collections.disjoint(open.readers().keySet(), Labels.ofReader(pass));
-    if (mayReadMore) {
-      Authenticator.Pass reader = Labels.alike(pass, open.readers().keySet());
-      var own =
-          new ListRequest(asked.query().restrictedTo(reader), partial ? ListSources.ANY : sources);
-      SearchResult restricted = sharedAnswer(own, news, user).open();
-      stories.addAll(restricted.stories());
-      partial |= restricted.partial();
-      sources = sources.and(restricted.sources());
-      restricted.counts().forEach((desk, count) -> counts.merge(desk, count, StoryCount::plus));
-    }
-    // Last, since an answer may be shared from before an archiving. The router checks the token.
-    boolean hadArchived = stories.removeIf(it -> !request.may(UserAction.FIND, it.id()));
-    if (!mayReadMore && !hadArchived) {
+    SearchResult result =
+        RestrictedMatches.addTo(open, asked, pass, own -> sharedAnswer(own, news, user).open())
+            // Last, since an answer may be from before an archiving. The router checks the token.
+            .keeping(it -> request.may(UserAction.FIND, it.id()));
+    if (result.equals(open)) {
       return answer;
     }
-    StoryListing listing =
-        listingOf(
-            asked, new SearchResult(stories, partial || hadArchived, counts, Map.of(), sources));
+    StoryListing listing = listingOf(asked, result);
     for (StorySummary row : listing.stories()) {
       if (row.routing().restricted()) {
         audit.recordRead(user, row.id(), "excerpt", true);
@@ -225,7 +205,7 @@ final class SharedLists {
         part.stories().stream().filter(it -> archived.find(it.id()).isEmpty()).toList();
     return stories.size() == part.stories().size()
         ? part
-        : new PartialResult(stories, List.of(), List.of(), part.readers(), Map.of());
+        : new PartialResult(stories, List.of(), List.of(), part.readers(), Map.of(), part.access());
   }
 
   static <T> T await(CompletableFuture<T> answer) throws InterruptedException {

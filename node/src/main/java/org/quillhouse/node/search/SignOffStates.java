@@ -47,20 +47,25 @@ final class SignOffStates {
   private synchronized Remembered of(String story, Instant now) {
     String stored = SignOffs.storedAs(origins.apply(story));
     List<byte[]> batches = disk.readNow(DiskLayout.storyPrefix(stored), DiskLayout::batches);
-    if (batches.isEmpty()) {
+    if (batches.isEmpty() && checked(stored).isEmpty()) {
       return new Remembered(0, Instant.MAX, List.of(), Optional.empty());
     }
     var checksum = new CRC32C();
     batches.forEach(checksum::update);
     Remembered known = remembered.get(story);
     if (known == null || known.checksum != checksum.getValue() || !now.isBefore(known.validUntil)) {
-      known = work(stored, batches, checksum.getValue(), now);
+      known = work(stored, checked(stored), checksum.getValue(), now);
       remembered.put(story, known);
       if (remembered.size() > MAX_REMEMBERED) {
         remembered.pollFirstEntry();
       }
     }
     return known;
+  }
+
+  /// Throws if they do not match their digest. That decodes them, so it is not done for each row.
+  private List<byte[]> checked(String stored) {
+    return disk.readStoryNow(stored, DiskLayout::batches);
   }
 
   /// Whether customers may use one of the story's items, now or when its embargo ends.

@@ -221,6 +221,44 @@ class ReplacementTest {
   }
 
   @Test
+  void aCorrectionBackToTheUsersOldFigureIsNotTheUsersOwn() {
+    put("robot", "Dead: 12");
+    correctTo("21");
+    put("robot", "Dead: 21", desk.tag());
+    correctTo("12");
+
+    assertThat(putOverOwnWords("Dead: 21")).isEqualTo(409);
+    assertThat(desk.story.text()).isEqualTo("Dead: 12");
+  }
+
+  @Test
+  void norIsATextFromWhichAColleagueTookBackWordsThatTheUserHadTakenIn() {
+    put("robot", "He is guilty.");
+    desk.story.insert(ANA, 6, "not ", 0);
+    put("robot", "He is not guilty.", desk.tag());
+    desk.story.delete(ANA, 6, 10, 0);
+
+    assertThat(putOverOwnWords("He is not guilty.")).isEqualTo(409);
+  }
+
+  @Test
+  void aColleaguesHeadlineLeavesTheTextTheUsersOwn() {
+    desk.story.insert(new Author("robot", 99), 0, "Dead: 12", 0);
+    desk.story.insert(ANA, Section.HEADLINE, 0, "Quake", 0);
+
+    assertThat(putOverOwnWords("Dead: 13")).isEqualTo(200);
+  }
+
+  @Test
+  void aCorrectionOfAQuietTextCanBeTakenIn() {
+    repeatUntilQuiet();
+    correctTo("21");
+    assertThat(put("robot", "Dead: 21", desk.tag())).isEqualTo(200);
+
+    assertThat(putOverOwnWords("Dead: 22")).isEqualTo(200);
+  }
+
+  @Test
   void whatTheFirstReleaseStoredOfAnUnfinishedPutMakesNoStoryAndStopsNoOther() {
     store("part 7 AAAA", "change 7 5 abc", "arrived 1", "vote 1 1 7", "vote 1 2 7");
     assertThat(exists()).isFalse();
@@ -234,6 +272,11 @@ class ReplacementTest {
     store("arrived 1", "vote 1 1 7");
 
     assertThat(exists()).isTrue();
+  }
+
+  private void correctTo(String figure) {
+    desk.story.delete(ANA, 6, 8, 0);
+    desk.story.insert(ANA, 6, figure, 0);
   }
 
   private void store(String... values) {

@@ -15,7 +15,7 @@ final class PartialResultTest {
         """
         {"question": {"words": "jury", "writer": "ana", "state": "ready", "urgency": 3, "limit": 50,
           "labels": [["desk sport"]], "changed": {"from": 1, "to": 2}, "order": "WAITING",
-          "after": {"rank": 1, "id": "a"}, "counts": true,
+          "after": {"rank": 1, "id": "a"}, "counts": true, "withOpen": false,
           "reader": {"user": "ana", "role": "EDITOR", "expiresAtEpochMillis": 3, "groups": ["g"]}},
          "shards": [0, 7]}
         """);
@@ -33,6 +33,7 @@ final class PartialResultTest {
                       "desk": "sport", "assignee": "ana", "language": "en", "subjects": ["15000000"],
                       "readySinceMillis": 0, "restricted": false, "wire": ["released"]}],
          "covered": [7], "datings": {"7": 3},
+         "access": {"digests": {"7": 4}, "withheldFrom": ["user eve"]},
          "counts": [{"shard": 7, "desk": "sport", "stories": {"count": 1, "digest": 9}}], "readers": {"user ana": 5}}
         """);
   }

@@ -38,11 +38,13 @@ final class ScatterGatherTest {
           false,
           Routing.NONE);
   private static final PartialResult BEHIND =
-      new PartialResult(List.of(VERDICT), List.of(), List.of(), Map.of(), Map.of());
+      new PartialResult(
+          List.of(VERDICT), List.of(), List.of(), Map.of(), Map.of(), AccessSeen.NONE);
 
   @Test
   void aWholeAnswerHasNothingFromAHomeThatIsBehind() throws InterruptedException {
-    var upToDate = new PartialResult(List.of(), SHARDS, List.of(), Map.of(), Map.of());
+    var upToDate =
+        new PartialResult(List.of(), SHARDS, List.of(), Map.of(), Map.of(), AccessSeen.NONE);
 
     assertThat(search(home -> home.equals("a") ? BEHIND : upToDate))
         .returns(List.of(), SearchResult::stories)

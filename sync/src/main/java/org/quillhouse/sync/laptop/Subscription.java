@@ -10,6 +10,7 @@ import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.EditLists;
+import org.quillhouse.sync.Names;
 import org.quillhouse.sync.laptop.connection.NodeConnection;
 import org.quillhouse.sync.protocol.Protocol;
 import org.quillhouse.sync.protocol.ReplicationReply;
@@ -655,7 +656,12 @@ final class Subscription implements NodeConnection.Stream {
   private void tellWhoIsAwaited() {
     List<String> users = lostEdits.awaitedUsers();
     if (!users.isEmpty() && !lostEdits.differs()) {
-      String reason = "the desk was restored, and awaits edits by " + String.join(", ", users);
+      List<String> writers = users.stream().filter(it -> !it.equals(Names.ACCESS_USER)).toList();
+      String awaited =
+          writers.isEmpty()
+              ? "a lost change to this story’s list"
+              : "edits by " + String.join(", ", writers);
+      String reason = "the desk was restored, and awaits " + awaited;
       context.listener().onRefused(localStory.story(), true, reason);
     }
   }

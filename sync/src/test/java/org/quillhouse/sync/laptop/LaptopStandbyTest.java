@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.laptop.LaptopFixture.Call;
 import org.quillhouse.sync.protocol.Reply;
@@ -302,6 +305,20 @@ class LaptopStandbyTest {
     assertThat(current.closed).isFalse();
   }
 
+  /// A standby is seldom pinged, so it can be dead for a long time unnoticed.
+  @ParameterizedTest
+  @MethodSource("twentySecondsOfBeats")
+  void aSilentNodeIsLeftWithinFiveSecondsThoughItsStandbyFellSilentFirst(int beatsEarlier) {
+    for (int beats = 0; beats < beatsEarlier; beats++) {
+      passWithOnlyTheThirdRack(400);
+      current.answerPing();
+    }
+
+    passWithOnlyTheThirdRack(5_000);
+
+    assertThat(fixture.links().getLast()).startsWith("c");
+  }
+
   @Test
   void aSilentNodeIsLeftForAStandbyThatTakesHalfASecondToAnswer() {
     fixture.pass(2_400);
@@ -355,6 +372,24 @@ class LaptopStandbyTest {
     standby.say(new Reply.Rejected(false, "the token is revoked"));
 
     assertThat(fixture.calls).allMatch(call -> call.closed);
+  }
+
+  static IntStream twentySecondsOfBeats() {
+    return IntStream.rangeClosed(0, 50);
+  }
+
+  private void passWithOnlyTheThirdRack(int millis) {
+    for (int passed = 0; passed < millis; passed++) {
+      fixture.pass(1);
+      for (Call call :
+          fixture.calls.stream().filter(it -> it.node.startsWith("c") && !it.closed).toList()) {
+        if (call.welcomed) {
+          call.answerPing();
+        } else {
+          call.welcome();
+        }
+      }
+    }
   }
 
   private static Reply edits(Edit... edits) {

@@ -180,6 +180,12 @@ final class Operator {
                         ? " in sync"
                         : it.copied() ? " doubted" : it.fit() ? " complete" : ""))
             .orElse(" down")
+        + server
+            .node()
+            .map(it -> it.lostWitnesses())
+            .filter(it -> !it.isEmpty())
+            .map(it -> " without its witnesses " + it)
+            .orElse("")
         + (server.neverComplete.contains(shard) ? " never complete" : "")
         + (losses.lostBy(shard).contains(server) ? " lost" : "");
   }

@@ -30,6 +30,7 @@ class PushPermitsTest {
   private final SortedMap<String, Customer> records = new TreeMap<>();
   private PostedItem deliverer = new PostedItem(1, 1);
   private boolean areRecordsInReach = true;
+  private boolean wereRecordsLost;
 
   PushPermitsTest() {
     buy("times", Customer.Purchase.EVERYTHING);
@@ -50,7 +51,7 @@ class PushPermitsTest {
     deliverer = new PostedItem(2, 2);
 
     assertThat(objectionTo("times", correction, 0)).isEmpty();
-    assertThat(objectionTo("post", correction, 0)).containsInstanceOf(Outcome.LeftOut.class);
+    assertThat(objectionTo("post", correction, 0)).contains(leftOutFor(update));
   }
 
   @Test
@@ -64,7 +65,7 @@ class PushPermitsTest {
     SignOffSummary hold = wire.sign(wire.next(SignOffKind.HOLD, correction));
 
     assertThat(objectionTo("times", update, 4_999)).containsInstanceOf(Outcome.NotYet.class);
-    assertThat(objectionTo("times", update, 5_000)).containsInstanceOf(Outcome.LeftOut.class);
+    assertThat(objectionTo("times", update, 5_000)).contains(leftOutFor(hold));
     assertThat(objectionTo("times", hold, 5_000)).isEmpty();
   }
 
@@ -80,7 +81,7 @@ class PushPermitsTest {
     wire.stories.remove(SignOffs.storedAs("toll"));
     wire.node().enterAll(SignOffs.storedAs("toll"), statements);
 
-    assertThat(objectionTo("times", first, 0)).containsInstanceOf(Outcome.LeftOut.class);
+    assertThat(objectionTo("times", first, 0)).contains(leftOutFor(hold));
     assertThat(objectionTo("times", hold, 0)).isEmpty();
   }
 
@@ -130,10 +131,25 @@ class PushPermitsTest {
   void wordsThatCannotBePermittedGiveWayToAHoldThatACorrectionFollows() throws Exception {
     SignOffSummary update =
         wire.sign(wire.next(SignOffKind.UPDATE, wire.sign(wire.release("toll"))));
-    wire.sign(wire.next(SignOffKind.CORRECTION, wire.sign(wire.next(SignOffKind.HOLD, update))));
+    SignOffSummary hold = wire.sign(wire.next(SignOffKind.HOLD, update));
+    wire.sign(wire.next(SignOffKind.CORRECTION, hold));
     areRecordsInReach = false;
 
-    assertThat(objectionTo("times", update, 5_000)).containsInstanceOf(Outcome.LeftOut.class);
+    assertThat(objectionTo("times", update, 5_000)).contains(leftOutFor(hold));
+  }
+
+  @Test
+  void aKillStaysOwedToACustomerWhoseRecordIsLost() throws Exception {
+    SignOffSummary release = wire.sign(wire.release("toll"));
+    SignOffSummary kill = wire.sign(wire.next(SignOffKind.KILL, release));
+    records.remove("times");
+    wereRecordsLost = true;
+
+    assertThat(objectionTo("times", release, 60_000)).containsInstanceOf(Outcome.LeftOut.class);
+    assertThat(objectionTo("times", kill, 60_000)).containsInstanceOf(Outcome.NotYet.class);
+
+    buy("times", Customer.Purchase.EVERYTHING);
+    assertThat(objectionTo("times", kill, 60_000)).isEmpty();
   }
 
   @Test
@@ -154,6 +170,10 @@ class PushPermitsTest {
     items.closeFor("times", "toll");
     backlog.run();
     assertThat(items.openFor("times", "toll")).isNotSameAs(waiting);
+  }
+
+  private static Outcome leftOutFor(SignOffSummary next) {
+    return new Outcome.LeftOut(Optional.of(pushOf(next)));
   }
 
   private static FeedRoutes.Push pushOf(SignOffSummary it) {
@@ -177,7 +197,8 @@ class PushPermitsTest {
         new PushPermits(node, node.feed)
             .grant(
                 deliverer.claimOf(customer, attempt.push()),
-                () -> new CustomerRecords(records, areRecordsInReach, Instant.MIN));
+                () ->
+                    new CustomerRecords(records, areRecordsInReach, Instant.MIN, wereRecordsLost));
     return deliverer.tryBegin(customer, attempt, permit, waitedMillis);
   }
 }

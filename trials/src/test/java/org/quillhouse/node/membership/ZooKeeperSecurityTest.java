@@ -11,6 +11,7 @@ import java.nio.channels.SocketChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
@@ -70,7 +71,11 @@ class ZooKeeperSecurityTest {
         flood.getLast().connect(new InetSocketAddress(address.host(), address.port()));
         flood.getLast().configureBlocking(false);
       }
-      ProcessWaits.until("the excess to be closed", () -> countOpen(flood) <= 256);
+      long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(5);
+      ProcessWaits.until(
+          "the excess to be closed",
+          () -> countOpen(flood) <= 256 || System.nanoTime() - deadlineNanos > 0);
+      assertThat(countOpen(flood)).as("open after 5 s").isLessThanOrEqualTo(256);
       // Giving up on their handshakes closes sockets too, but the oldest first.
       assertThat(countOpen(flood.subList(0, 44))).as("of the oldest").isGreaterThan(22);
       assertThat(cluster.metric(keeper, "quillhouse_joined")).isOne();

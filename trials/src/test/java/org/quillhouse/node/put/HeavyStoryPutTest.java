@@ -2,6 +2,7 @@ package org.quillhouse.node.put;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -14,6 +15,7 @@ import org.quillhouse.node.api.TextTag;
 import org.quillhouse.node.api.VersionName;
 import org.quillhouse.node.config.TextHash;
 import org.quillhouse.node.http.Conditions;
+import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.Replica;
@@ -129,6 +131,41 @@ class HeavyStoryPutTest {
     }
   }
 
+  @Test
+  @KnownBug("the held-up PUT")
+  void anEmptyPatchOfAQuietTextShutsOutAnEarlierPut() {
+    story.insert(mallory, 0, "Dead: 12", 0);
+    for (int repeats = 0; repeats < 100; repeats++) {
+      write("Dead: 12", patch());
+    }
+    List<String> abandoned = List.of(tag());
+    write("Dead: 12", patch());
+
+    assertThat(catchThrowable(() -> put("Dead: 120", abandoned)))
+        .as("the held-up PUT")
+        .isInstanceOf(HttpProblem.class);
+  }
+
+  @Test
+  @KnownBug("the held-up PATCH")
+  void anUnchangedPutOfAQuietTextShutsOutAnEarlierPatch() {
+    story.insert(mallory, 0, "Dead: 12", 0);
+    for (int repeats = 0; repeats <= 100; repeats++) {
+      put("Dead: 12");
+    }
+    Function<Planner, ScriptWrite> abandoned = patch(new Splice(8, 0, "0"));
+    put("Dead: 12");
+
+    assertThat(catchThrowable(() -> write("Dead: 120", abandoned)))
+        .as("the held-up PATCH")
+        .isInstanceOf(HttpProblem.class);
+  }
+
+  private Function<Planner, ScriptWrite> patch(Splice... changes) {
+    var body = new PatchBody(VersionName.of(story.history().version()), List.of(changes));
+    return planner -> new Patch(body, planner);
+  }
+
   private void typeApart(int letters) {
     for (int pieces = 0; pieces < letters; pieces++) {
       story.insert(mallory, 0, "x", 0);
@@ -166,7 +203,11 @@ class HeavyStoryPutTest {
       List<Edit> plan = write.planFor(story.history().frozen());
       story.setField(eve, PutField.NAME, "", 0);
       plan.forEach(story::apply);
-      write.onLanded();
+      if (!plan.isEmpty()) {
+        write.onLanded();
+      }
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
     }
     assertThat(story.text()).isEqualTo(wanted);
   }

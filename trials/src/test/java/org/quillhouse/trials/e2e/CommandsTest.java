@@ -225,10 +225,14 @@ final class CommandsTest {
     return JsonMapper.shared().readTree(dir.resolve(folder).resolve("cluster.json"));
   }
 
+  /// For a backup or a restore, which on a slow machine has told of its progress by then.
+  static void assertFailsMidway(Launcher.Result result, String... reason) {
+    String said = result.stderr().replaceFirst("^((Copied .*, and|Wrote) \\d+% of .*[.]\n)*", "");
+    assertFails(new Launcher.Result(result.status(), result.stdout(), said), reason);
+  }
+
   static void assertFails(Launcher.Result result, String... reason) {
-    // On a slow machine, a backup or a restore has told of its progress by then.
-    String said = result.stderr().replaceAll("(?m)^(Copied .*, and|Wrote) \\d+% of .*[.]\n", "");
-    assertThat(said).startsWith("quillhouse: ").hasLineCount(1).contains(reason);
+    assertThat(result.stderr()).startsWith("quillhouse: ").hasLineCount(1).contains(reason);
     assertThat(result.stdout()).isEmpty();
     assertThat(result.status()).isEqualTo(1);
   }

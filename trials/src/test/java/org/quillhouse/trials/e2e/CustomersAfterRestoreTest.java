@@ -7,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,6 +18,8 @@ import org.quillhouse.node.disk.FileTrees;
 import org.quillhouse.node.signoff.customer.Customer;
 import org.quillhouse.node.signoff.customer.Customers;
 import org.quillhouse.sync.Placement;
+import org.quillhouse.trials.KnownBug;
+import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
 
 /// What was set and sent after the backup from which a cluster is restored.
@@ -48,6 +52,25 @@ final class CustomersAfterRestoreTest {
   }
 
   @Test
+  void noCommandOvertakesOneThatHasYetToNoteTheSameCustomer() throws IOException {
+    try (var cluster = small().start()) {
+      String record = ApiUser.command(cluster, "customer", "set", "times", "--desk", "sport");
+
+      try (var _ = new CustomerNotes(cluster.dir()).takeTurn("times")) {
+        Launcher.Result rival =
+            Launcher.run("customer", "set", "times", "--dir", cluster.dir().toString());
+
+        assertThat(rival.stderr()).contains("another `customer set` of times is under way");
+        assertThat(rival.status()).isEqualTo(1);
+        assertThat(ApiUser.command(cluster, "customer", "list")).isEqualTo(record);
+        assertThat(ApiUser.command(cluster, "customer", "set", "post")).contains("post");
+      }
+      assertThat(ApiUser.command(cluster, "customer", "set", "times", "--desk", "arts"))
+          .contains("arts");
+    }
+  }
+
+  @Test
   void anEditorWhoIsNotOnTheListStopsAnItemByItsUriBeforeAndAfter(@TempDir Path dir) {
     Path backup = dir.resolve("desk.backup");
     try (var old = small().start();
@@ -68,6 +91,31 @@ final class CustomersAfterRestoreTest {
       var otto = new ApiUser(fresh, fresh.node("n1"), fresh.token("otto", "editor"));
       otto.sign("libel", "kill", uri);
       assertThat(otto.json("/wire").at("/items/0/uri").asString()).isEqualTo(uri);
+    }
+  }
+
+  @Test
+  @KnownBug("the answer to a kill of a made-up item")
+  void butNotOneThatHeHasMadeUp(@TempDir Path dir) {
+    Path backup = dir.resolve("desk.backup");
+    try (var old = small().start()) {
+      var eve = new ApiUser(old, old.node("n1"), old.token("eve", "editor"));
+      eve.json("PUT", "/stories/libel/text", "Untrue.");
+      eve.share("libel", "{'users':{'eve':'manage'}}");
+      ApiUser.command(old, "backup", backup.toString());
+    }
+    try (var fresh = small().init()) {
+      fresh.restore(backup).orThrow();
+      fresh.nodes().forEach(fresh::start);
+      fresh.awaitReady();
+      var otto = new ApiUser(fresh, fresh.node("n1"), fresh.token("otto", "editor"));
+      var kill =
+          SignOffFixture.request("kill").put("follows", "urn:quillhouse:libel:" + "0".repeat(32));
+
+      assertThat(otto.send("POST", "/stories/libel/sign-offs", kill.toString()).status())
+          .isIn(200, 404)
+          .as("the answer to a kill of a made-up item")
+          .isEqualTo(404);
     }
   }
 
@@ -126,6 +174,56 @@ final class CustomersAfterRestoreTest {
       var times = new ApiUser(cluster, cluster.node("n3"), cluster.token("times", "wire"));
       assertThat(times.json("/wire").get("items")).isEmpty();
     }
+  }
+
+  @Test
+  @KnownBug("the unbought items")
+  void norDoesItIfEveryDiskThatKnewOfItIsLost() {
+    try (var cluster = small().start()) {
+      loseWithTwoDisks(
+          cluster, () -> ApiUser.command(cluster, "customer", "set", "times", "--desk", "sport"));
+
+      var eve = new ApiUser(cluster, cluster.node("n3"), cluster.token("eve", "editor"));
+      eve.json("PUT", "/stories/toll/text", "Forty dead.");
+      eve.sign("toll", "release", null);
+
+      var times = new ApiUser(cluster, cluster.node("n3"), cluster.token("times", "wire"));
+      assertThat(times.json("/wire").get("items")).as("the unbought items").isEmpty();
+    }
+  }
+
+  @Test
+  void theTagOfALostRecordNamesNoLaterOne() {
+    try (var cluster = small().start()) {
+      var root = new ApiUser(cluster, cluster.node("n1"), cluster.token("root", "admin"));
+      UnaryOperator<String> tagAfterBuying =
+          desk -> {
+            ApiUser.command(cluster, "customer", "set", "times", "--desk", desk);
+            return root.json("/customers").findValuesAsString("tag").getLast();
+          };
+
+      String lost = loseWithTwoDisks(cluster, () -> tagAfterBuying.apply("sport"));
+
+      assertThat(tagAfterBuying.apply("world")).isNotEqualTo(lost);
+    }
+  }
+
+  /// Makes a change while one of three nodes is down, and rebuilds from that node. It has one
+  /// customer's record.
+  private static String loseWithTwoDisks(LocalCluster cluster, Supplier<String> change) {
+    cluster.kill(cluster.node("n1"));
+    ApiUser.command(cluster, "customer", "set", "post", "--desk", "arts");
+    cluster.start(cluster.node("n1"));
+    cluster.awaitReady();
+    cluster.kill(cluster.node("n3"));
+    String result = change.get();
+    var lost = cluster.nodes().subList(0, 2);
+    cluster.kill(lost);
+    lost.forEach(cluster::wipe);
+    cluster.nodes().forEach(cluster::start);
+    cluster.nodes().forEach(cluster::awaitReady);
+    ApiUser.command(cluster, "cluster", "recover");
+    return result;
   }
 
   private static LocalCluster.Options small() {

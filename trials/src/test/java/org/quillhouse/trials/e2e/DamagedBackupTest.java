@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.zip.GZIPInputStream;
@@ -13,8 +14,13 @@ import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.node.config.Json;
+import org.quillhouse.node.delivery.DeliveryProgress;
+import org.quillhouse.node.delivery.DeliveryProgress.Checkpoint;
 import org.quillhouse.node.signoff.customer.Customers;
+import org.quillhouse.node.signoff.customer.FeedPlace;
 import org.quillhouse.sync.node.access.AccessRecord;
+import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
@@ -190,6 +196,172 @@ final class DamagedBackupTest {
     try (var again = startedFrom(next)) {
       var herald = new ApiUser(again, again.node("n1"), again.token("herald", "wire"));
       assertThat(herald.json("/wire").get("items")).isEmpty();
+    }
+  }
+
+  @Test
+  void theirPushesGoOnFromWhereTheyHadGot() throws IOException {
+    Path file = dir.resolve("desk.backup");
+    try (var herald = PushReceiver.start()) {
+      String[] set = {"customer", "set", "herald", "--push", herald.url()};
+      String libel;
+      try (var old = small().start()) {
+        var eve = new ApiUser(old, old.node("n1"), old.token("eve", "admin"));
+        ApiUser.command(old, set);
+        eve.json("PUT", "/stories/libel/text", "He lied.");
+        libel = eve.sign("libel", "release", null);
+        var place = new FeedPlace(eve.json("/wire").get("cursor").asString(), Instant.now());
+        var progress = DeliveryProgress.of(Map.of("herald", new Checkpoint(place, List.of())));
+        eve.json("POST", "/delivery/progress", Json.MAPPER.writeValueAsString(progress));
+        ApiUser.command(old, "backup", file.toString());
+      }
+      damage(file, Customers.STORED_AS);
+
+      try (var fresh = startedFrom(file)) {
+        var eve = new ApiUser(fresh, fresh.node("n2"), fresh.token("eve", "editor"));
+        ApiUser.command(fresh, "cluster", "recover");
+        String kill = eve.sign("libel", "kill", libel);
+        eve.json("PUT", "/stories/toll/text", "Forty dead.");
+        for (int i = 0; i < 100; i++) {
+          eve.sign("toll", "release", null);
+        }
+
+        ApiUser.command(fresh, set);
+
+        Process deliverer = DeliveryTest.delivererOf(fresh);
+        try {
+          Eventually.eventually(() -> assertThat(herald.ids()).contains(kill));
+        } finally {
+          Launcher.kill(deliverer);
+        }
+      }
+    }
+  }
+
+  /// A deliverer cannot tell a record that is lost from one that no longer has a URL.
+  @Test
+  void aDelivererThatStaysUpKeepsTheirPlaces() throws IOException {
+    try (var receiver = PushReceiver.start();
+        var cluster = small().start()) {
+      var root = new ApiUser(cluster, cluster.node("n1"), cluster.token("root", "admin"));
+      ApiUser.command(cluster, "customer", "set", "herald", "--push", receiver.url());
+      root.json("PUT", "/stories/toll/text", "Forty dead.");
+      root.sign("toll", "release", null);
+      Process deliverer = DeliveryTest.delivererOf(cluster);
+      try {
+        Eventually.eventually(
+            () -> assertThat(root.json("/delivery/progress").toString()).contains("herald"));
+
+        ApiUser.command(cluster, "customer", "set", "herald");
+        ApiUser.command(cluster, "customer", "set", "tribune", "--push", receiver.url());
+
+        Eventually.eventually(
+            () -> assertThat(root.json("/delivery/progress").toString()).contains("tribune"));
+        assertThat(root.json("/delivery/progress").toString()).contains("herald");
+      } finally {
+        Launcher.kill(deliverer);
+      }
+    }
+  }
+
+  /// That is also what a rebuild leaves, if it loses only the change that gave the URL.
+  @Test
+  void aRecordThatHasHadNoUrlMeanwhileMissesNoKill() throws IOException {
+    try (var herald = PushReceiver.start();
+        var cluster = small().start()) {
+      var root = new ApiUser(cluster, cluster.node("n1"), cluster.token("root", "admin"));
+      ApiUser.command(cluster, "customer", "set", "herald", "--push", herald.url());
+      root.json("PUT", "/stories/libel/text", "He lied.");
+      String libel = root.sign("libel", "release", null);
+      whileDelivering(cluster, () -> awaitHeraldsPlace(root));
+
+      ApiUser.command(cluster, "customer", "set", "herald");
+
+      awaitPush(cluster, herald, killAndSetAgain(cluster, herald, libel));
+    }
+  }
+
+  @Test
+  void aPlaceThatWasLostWithItsUrlIsSavedAgainForTheNextDeliverer() throws IOException {
+    try (var herald = PushReceiver.start();
+        var cluster = small().start()) {
+      var root = new ApiUser(cluster, cluster.node("n1"), cluster.token("root", "admin"));
+      ApiUser.command(cluster, "customer", "set", "herald", "--push", herald.url());
+      root.json("PUT", "/stories/libel/text", "He lied.");
+      String libel = root.sign("libel", "release", null);
+
+      whileDelivering(
+          cluster,
+          () -> {
+            awaitHeraldsPlace(root);
+            root.json("POST", "/delivery/progress", "{\"groups\":[]}");
+            ApiUser.command(cluster, "customer", "set", "herald");
+            awaitHeraldsPlace(root);
+          });
+
+      awaitPush(cluster, herald, killAndSetAgain(cluster, herald, libel));
+    }
+  }
+
+  @Test
+  @KnownBug("what was pushed")
+  void aKillIsPushedThoughNoDelivererRemembersThePlace() throws IOException {
+    Path file = dir.resolve("desk.backup");
+    try (var herald = PushReceiver.start()) {
+      String libel;
+      try (var old = small().start()) {
+        var root = new ApiUser(old, old.node("n1"), old.token("root", "admin"));
+        ApiUser.command(old, "customer", "set", "herald", "--push", herald.url());
+        root.json("PUT", "/stories/libel/text", "He lied.");
+        libel = root.sign("libel", "release", null);
+        ApiUser.command(old, "backup", file.toString());
+        whileDelivering(old, () -> awaitHeraldsPlace(root));
+      }
+      damage(file, Customers.STORED_AS);
+
+      try (var fresh = startedFrom(file)) {
+        ApiUser.command(fresh, "cluster", "recover");
+        String kill = killAndSetAgain(fresh, herald, libel);
+        var eve = new ApiUser(fresh, fresh.node("n2"), fresh.token("eve", "editor"));
+
+        awaitPush(fresh, herald, eve.sign("toll", "release", null));
+
+        assertThat(herald.ids()).as("what was pushed").contains(kill);
+      }
+    }
+  }
+
+  /// Returns the kill, which is no longer a recent item when the customer gets its URL.
+  private static String killAndSetAgain(LocalCluster cluster, PushReceiver herald, String libel) {
+    var eve = new ApiUser(cluster, cluster.node("n2"), cluster.token("eve", "editor"));
+    String kill = eve.sign("libel", "kill", libel);
+    eve.json("PUT", "/stories/toll/text", "Forty dead.");
+    for (int i = 0; i < 100; i++) {
+      eve.sign("toll", "release", null);
+    }
+    ApiUser.command(cluster, "customer", "set", "herald", "--push", herald.url());
+    return kill;
+  }
+
+  private static void awaitPush(LocalCluster cluster, PushReceiver herald, String id) {
+    whileDelivering(
+        cluster, () -> Eventually.eventually(() -> assertThat(herald.ids()).contains(id)));
+  }
+
+  /// Waits for a saved place at which nothing is owed.
+  private static void awaitHeraldsPlace(ApiUser root) {
+    Eventually.eventually(() ->
+        assertThat(root.json("/delivery/progress").toString())
+            .contains("herald")
+            .doesNotContain("libel"));
+  }
+
+  private static void whileDelivering(LocalCluster cluster, Runnable steps) {
+    Process deliverer = DeliveryTest.delivererOf(cluster);
+    try {
+      steps.run();
+    } finally {
+      Launcher.kill(deliverer);
     }
   }
 

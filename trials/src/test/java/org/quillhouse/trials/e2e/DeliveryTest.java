@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.http.HttpRequest;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -218,6 +219,10 @@ class DeliveryTest {
     assertThat(buy(admin, "mail\u00a0", "sport", "").status()).isEqualTo(400);
     assertThatThrownBy(() -> command("customer", "set", "mail", "--desk", "sport,world"))
         .hasMessageContaining("no commas");
+    assertThat(
+            SignOffFixture.json(buy(admin, "post-and-mail", "sport,world", ""))
+                .at("/terms/purchase/desks"))
+        .hasToString("[\"sport,world\"]");
   }
 
   @Test
@@ -237,10 +242,12 @@ class DeliveryTest {
         tags.put(it, SignOffFixture.json(buy(admin, it, "racing", "")).get("tag").asString()));
 
     var lastInUse = new HashMap<String, Instant>();
+    var answers = new CopyOnWriteArrayList<Answer>();
     List<Thread> changes =
         names.stream()
             .map(it ->
-                Thread.startVirtualThread(() -> buy(admin, it, "chess", tags.getOrDefault(it, ""))))
+                Thread.startVirtualThread(
+                    () -> answers.add(buy(admin, it, "chess", tags.getOrDefault(it, "")))))
             .toList();
     while (changes.stream().anyMatch(Thread::isAlive)) {
       Instant asked = Instant.now();
@@ -251,6 +258,11 @@ class DeliveryTest {
           .forEach(it -> lastInUse.put(it.at("/terms/name").asString(), asked));
     }
 
+    // No change may have had to wait. Another node may date an end before its change is answered.
+    assertThat(answers)
+        .map(it -> Instant.parse(SignOffFixture.json(it).at("/earlier/0/until").asString()))
+        .as("the end that is saved with the change itself")
+        .anyMatch(Instant.now().plus(Duration.ofDays(365))::isBefore);
     assertThat(
             admin
                 .json("/customers")

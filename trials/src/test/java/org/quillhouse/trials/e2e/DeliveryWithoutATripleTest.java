@@ -3,15 +3,11 @@ package org.quillhouse.trials.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
 
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.net.http.HttpRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -28,19 +24,8 @@ final class DeliveryWithoutATripleTest {
   /// The triple that has the records dies, and another node restarts.
   @Test
   void killsAreListedAndPushedMeanwhileAndWordsFollowOnceItIsBack() throws IOException {
-    Set<String> pushed = ConcurrentHashMap.newKeySet();
-    HttpServer receiver =
-        HttpServer.create(
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            0,
-            "/",
-            exchange -> {
-              try (exchange) {
-                pushed.add(exchange.getRequestHeaders().getFirst("webhook-id"));
-                exchange.sendResponseHeaders(204, -1);
-              }
-            });
-    receiver.start();
+    var receiver = PushReceiver.start();
+    Set<String> pushed = receiver.ids();
     var deliverers = new ArrayList<Process>();
     try (var cluster = LocalCluster.brief(6).start()) {
       List<Node> harmed = AfterRecoverTest.homesOf(cluster, "_settings.customers");
@@ -49,13 +34,7 @@ final class DeliveryWithoutATripleTest {
       String story = AfterRecoverTest.storiesOn(cluster, node).findFirst().orElseThrow();
       var eve = new ApiUser(cluster, node, cluster.token("eve", "editor"));
       var times = new ApiUser(cluster, node, cluster.token("times", "wire"));
-      ApiUser.command(
-          cluster,
-          "customer",
-          "set",
-          "times",
-          "--push",
-          "http://127.0.0.1:" + receiver.getAddress().getPort());
+      ApiUser.command(cluster, "customer", "set", "times", "--push", receiver.url());
       eve.json("PUT", "/stories/" + story + "/text", "Nine dead.");
       String first = eve.sign(story, "release", null);
       eventually(() -> assertThat(listedTo(times)).contains(first));
@@ -76,7 +55,7 @@ final class DeliveryWithoutATripleTest {
       eventually(() -> assertThat(pushed).containsOnly(kill, words));
     } finally {
       deliverers.forEach(Launcher::kill);
-      receiver.stop(0);
+      receiver.close();
     }
   }
 

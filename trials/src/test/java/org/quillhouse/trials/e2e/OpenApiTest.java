@@ -172,6 +172,20 @@ class OpenApiTest {
     }
   }
 
+  /// An acceptance has the story's version, which passes 64 KB after 1,400 writes by a robot.
+  @Test
+  void aReportersLongAcceptanceIsReadLikeAShortOne() {
+    var ana = new ApiUser(cluster, node, cluster.token("ana", "reporter"));
+    ana.json("PUT", "/stories/count/text", "Counted: 1400.");
+    String version =
+        new ApiUser(cluster, node, token).json("/stories/count/proof").get("version").asString();
+    String body =
+        "{\"suggestion\":\"none\",%s\"version\":\"%s\"}".formatted(" ".repeat(500_000), version);
+
+    assertThat(ana.send("POST", "/stories/count/acceptances", body).body())
+        .contains("There is no such suggestion.");
+  }
+
   /// A new route has to be named here before a customer can reach it.
   @Test
   void aCustomerIsGivenTheFeedAndItsItemsAndNothingElse() {

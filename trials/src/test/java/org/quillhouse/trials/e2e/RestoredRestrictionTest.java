@@ -83,7 +83,7 @@ class RestoredRestrictionTest {
                   .map(JsonMapper.shared()::readTree)
                   .map(it -> it.get("user").asString() + " " + it.get("action").asString()))
           .contains(hasKeys ? "ana share" : "eve lost-list")
-          .doesNotContain("eve share");
+          .doesNotContain("eve share", hasKeys ? "eve lost-list" : "ana share");
     }
   }
 

@@ -393,6 +393,32 @@ class RestrictedStoryTest {
         .isEqualTo(reader.status("/stories/unused/homes"));
   }
 
+  @Test
+  void anIdThatHasOnlyAListHasNoFields() {
+    ana.json("PUT", "/stories/reserved/access", ANA_ALONE);
+
+    assertThat(ana.status("/stories/reserved/text")).isEqualTo(404);
+    assertThat(ana.status("/stories/reserved/fields"))
+        .as("the fields of an id with only a list")
+        .isEqualTo(404);
+    assertThat(ana.send("PATCH", "/stories/reserved/fields", "{\"desk\":\"sport\"}").status())
+        .isEqualTo(404);
+    assertThat(ana.status("/stories/reserved/text")).isEqualTo(404);
+  }
+
+  @Test
+  @KnownBug("the PATCH that was called off")
+  void aPatchCanBeCalledOffWithNoEmbargoInForce() {
+    String path = "/stories/called-off/fields";
+    ana.json("PUT", "/stories/called-off/text", "Two nil.");
+    String tag = ana.send("GET", path, "").headers().firstValue("ETag").orElseThrow();
+    assertThat(statusIfMatch(tag, "PATCH", path, "{\"embargo\":\"\"}")).isEqualTo(200);
+
+    assertThat(statusIfMatch(tag, "PATCH", path, "{\"urgency\":\"1\"}"))
+        .as("the PATCH that was called off")
+        .isEqualTo(412);
+  }
+
   private int statusIfMatch(String tag, String method, String path, String body) {
     var request =
         cluster

@@ -301,6 +301,7 @@ class RevocationTest {
     try (LocalCluster cluster = LocalCluster.brief(3).start()) {
       Node away = cluster.node("n3");
       String old = cluster.token("mallory", "admin");
+      String anas = cluster.token("ana", "admin");
       String text = "/api/stories/verdict/text";
       var put = cluster.request(away, text).PUT(BodyPublishers.ofString("Guilty."));
       SignOffFixture.firstAnswer(() -> cluster.send(put.copy(), old).join());
@@ -318,7 +319,18 @@ class RevocationTest {
       assertThat(SignOffFixture.firstAnswer(() -> cluster.localText(away, "verdict")).status())
           .as("what the holder of the cluster's key gets")
           .isIn(200, 404);
-      assertThat(cluster.send(local, old).join().status()).as("the node's own copy").isEqualTo(503);
+      assertThat(List.of(old, anas))
+          .map(token -> cluster.send(local.copy(), token).join().status())
+          .as("the node's own copy, while it cannot tell who is revoked")
+          .containsOnly(503);
+
+      cluster.nodes().subList(0, 2).forEach(cluster::start);
+      cluster.awaitReady();
+      assertThat(SignOffFixture.firstAnswer(() -> cluster.send(local.copy(), old).join()).status())
+          .isEqualTo(401);
+      assertThat(SignOffFixture.firstAnswer(() -> cluster.send(local.copy(), anas).join()).status())
+          .as("what an admin who is not revoked must get")
+          .isIn(200, 404);
     }
   }
 

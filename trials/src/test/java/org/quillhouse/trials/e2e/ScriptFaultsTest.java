@@ -3,10 +3,12 @@ package org.quillhouse.trials.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
 
+import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
@@ -74,6 +76,36 @@ class ScriptFaultsTest {
     assertThat(saved).hasSameSizeAs(text.split(" ", -1)).allMatch(text::startsWith);
     for (Node node : cluster.nodes()) {
       eventually(() -> assertThat(cluster.localText(node, "roll").body()).isEqualTo(text));
+    }
+  }
+
+  @Test
+  void ofThreePatchesOfTheFieldsWithOneTagOnlyOneLands() {
+    var eve = new ApiUser(cluster, cluster.node("n1"), cluster.token("eve", "editor"));
+    String path = "/stories/roll/fields";
+    eve.json("PUT", "/stories/roll/text", "Profits fell.");
+    for (int year = 2090; year > 2070; year--) {
+      String tag = eve.send("GET", path, "").headers().firstValue("ETag").orElseThrow();
+      var answers = new TreeMap<String, CompletableFuture<Answer>>();
+      for (Node node : cluster.nodes()) {
+        String time = "%d-05-0%dT06:00:00Z".formatted(year, 1 + answers.size());
+        var patch =
+            cluster
+                .request(node, "/api" + path)
+                .header("If-Match", tag)
+                .method(
+                    "PATCH", HttpRequest.BodyPublishers.ofString("{\"embargo\":\"" + time + "\"}"));
+        answers.put(
+            time,
+            CompletableFuture.supplyAsync(
+                () ->
+                    SignOffFixture.firstAnswer(
+                        () -> cluster.send(patch.copy(), eve.token()).join()),
+                Thread::startVirtualThread));
+      }
+
+      answers.values().removeIf(it -> it.join().status() == 412);
+      assertThat(answers).containsOnlyKeys(eve.json(path).get("embargo").asString());
     }
   }
 

@@ -65,7 +65,7 @@ class SecondRestoreTest {
   @Test
   void unlessItIsNamedTheOperatorIsAskedWhetherThatWasARehearsal() {
     try (var third = small().init()) {
-      CommandsTest.assertFails(
+      CommandsTest.assertFailsMidway(
           third.restore(backup()), "has archived budget", "--old-dir " + dir.resolve("second"));
 
       third.restore(backup(), "--rehearsal=" + dir.resolve("second")).orThrow();

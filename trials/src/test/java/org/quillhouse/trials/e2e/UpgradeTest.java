@@ -161,7 +161,7 @@ final class UpgradeTest {
       String backup = dir.resolve("backup").toString();
       current.run("backup", backup, "--dir", desk).orThrow();
       // An operator's machine that runs another release than the nodes.
-      assertFails(
+      CommandsTest.assertFailsMidway(
           distant.run("backup", backup, "--dir", desk),
           "sends stories in backup format 5, and this build writes format 9");
       assertThat(distant.firstComplaintOf("tail", STORY, "--dir", desk))

@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.trials.bench.harness.BenchReport.Row;
@@ -16,6 +17,9 @@ import org.quillhouse.trials.cluster.Launcher;
 import tools.jackson.databind.json.JsonMapper;
 
 final class PerformancePageTest {
+  private static final Path TEMPLATE =
+      Launcher.root().resolve("trials/results/performance.template");
+
   @TempDir Path results;
 
   @Test
@@ -26,6 +30,35 @@ final class PerformancePageTest {
                 .as("%s is out of date: run ./quillhouse bench page", path)
                 .content()
                 .isEqualTo(content));
+  }
+
+  @Test
+  void eachLoadThatHocuspocusRanHasATargetThatALossToItWouldMiss() throws IOException {
+    assertThat(machinesBySeries().keySet())
+        .filteredOn(it -> it.startsWith("hocuspocus-"))
+        .isNotEmpty()
+        .map(it -> it.substring("hocuspocus-".length()))
+        .allSatisfy(load ->
+            assertThat(TEMPLATE)
+                .content()
+                .containsPattern(
+                    "; %1$s (.*p99; 0[.]\\d+|.*laptops.*; [1-9][.\\d]*) x hocuspocus-%1$s "
+                        .formatted(load)));
+  }
+
+  @Test
+  void thePageNamesTheMachinesAndSaysWhichRunsHadTls() throws IOException {
+    assertThat(TEMPLATE)
+        .content()
+        .contains("machine of 32 cores unless a row says otherwise", "have no TLS");
+    machinesBySeries()
+        .forEach((series, machines) -> {
+          if (!machines.startsWith("one machine of 32 cores")) {
+            assertThat(TEMPLATE)
+                .content()
+                .containsPattern("[{]row [^;\n]* machines\\b.* " + series + " ");
+          }
+        });
   }
 
   @Test
@@ -88,6 +121,16 @@ final class PerformancePageTest {
     write("current/desk-1.json", "abc", Map.of("seen p99", 99));
 
     assertThatThrownBy(() -> page("{{row Seen; hot seen p99}}")).hasMessage("no table shows desk");
+  }
+
+  private static Map<String, String> machinesBySeries() throws IOException {
+    try (var runs = Files.list(TEMPLATE.resolveSibling("current"))) {
+      return runs.collect(
+          Collectors.toMap(
+              it -> it.getFileName().toString().replaceFirst("-\\d+[.]json$", ""),
+              it -> JsonMapper.shared().readTree(it).at("/setup/machines").asString(),
+              (first, _) -> first));
+    }
   }
 
   private String page(String template) throws IOException {

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
+import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.protocol.ReplicationRequest;
 import org.quillhouse.sync.protocol.Reply;
@@ -89,6 +92,30 @@ class BlackoutCostTest {
 
     assertThat(emptied.meter(Meter.RANGE_STORIES_TOTAL)).isPositive();
     assertThat(emptied.meter(Meter.STORIES_REPAIRED_TOTAL)).isZero();
+  }
+
+  /// Work takes no time here, so this is all that timers and back-offs add.
+  @ParameterizedTest(name = "one disk is empty: {0}")
+  @ValueSource(booleans = {false, true})
+  void timersLeaveThreeOfTheFiveSecondsForWork(boolean isOneEmpty) {
+    type();
+    cluster.servers.forEach(it -> it.process().pause());
+    stories.forEach(story -> story.insert(0, "y"));
+    cluster.pass(12_000);
+
+    reboot(cluster.servers);
+    if (isOneEmpty) {
+      cluster.wipe(cluster.servers.getFirst());
+    }
+    cluster.pass(2_000);
+
+    assertThat(stories).allMatch(it -> it.unsaved() == 0);
+    for (Server server : cluster.servers) {
+      assertThat(server.node.shards())
+          .filteredOn(it -> it.placement().hasHome(server.member.name()))
+          .isNotEmpty()
+          .allMatch(ShardStatus::vouches);
+    }
   }
 
   private void reboot(List<Server> servers) {

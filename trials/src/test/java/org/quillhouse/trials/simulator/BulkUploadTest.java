@@ -10,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 
-/// One feed of the fault run's `flood`, when neither processors nor network are short. Its rate
+/// One feed that pastes into many stories, when neither processors nor network are short. Its rate
 /// limit allows 8.4 MB at once, and then 1 MB a second.
 class BulkUploadTest {
   private final UncheckedCluster cluster = new UncheckedCluster(9, 512 << 20);

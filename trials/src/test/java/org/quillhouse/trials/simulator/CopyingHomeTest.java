@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.simulator.ScriptedCluster.NOT_NOW;
 import static org.quillhouse.trials.simulator.ScriptedCluster.STORY;
 import static org.quillhouse.trials.simulator.ScriptedCluster.inEachThatCanBeStaged;
+import static org.quillhouse.trials.simulator.ScriptedCluster.inEachThatNeedsNoWitness;
 import static org.quillhouse.trials.simulator.ScriptedCluster.nodeOf;
 
 import java.util.List;
@@ -145,7 +146,7 @@ class CopyingHomeTest {
 
   @Test
   void whatASourcePledgesBeforeItKnowsOfTheNewDiskIsTakenOver() {
-    inEachThatCanBeStaged(
+    inEachThatNeedsNoWitness(
         6,
         3,
         scene -> {
@@ -198,7 +199,7 @@ class CopyingHomeTest {
   @ParameterizedTest(name = "it is known to be a copy: {0}")
   @ValueSource(booleans = {false, true})
   void anOldDiskThatIsStillWritingTheWordsIsNoEvidenceAgainstThem(boolean isCopy) {
-    inEachThatCanBeStaged(
+    inEachThatNeedsNoWitness(
         6,
         4,
         scene -> {

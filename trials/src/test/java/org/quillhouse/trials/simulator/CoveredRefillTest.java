@@ -65,6 +65,38 @@ class CoveredRefillTest {
     assertThat(scene.read(c)).isEqualTo(NOT_NOW);
   }
 
+  @Test
+  void norIsOneThatMeetsItsSourcesOnlyInTurn() {
+    refillFromOneSourceAtATime();
+
+    scene.reboot(List.of(a, b, c));
+    scene.pass(10_000);
+
+    assertThat(scene.read(c)).isEqualTo(NOT_NOW);
+  }
+
+  @Test
+  void butTwoSecondsWithBothAreEnough() {
+    refillFromOneSourceAtATime();
+    a.start();
+    scene.pass(2_000);
+
+    scene.reboot(List.of(a, b, c));
+    scene.pass(5_000);
+
+    assertThat(scene.read(c)).isEqualTo("guilty");
+  }
+
+  private void refillFromOneSourceAtATime() {
+    beginSlowRefill();
+    c.crash(false);
+    b.readsHang = false;
+    scene.pass(5_000);
+    a.crash(false);
+    c.start();
+    scene.pass(5_000);
+  }
+
   private void awaitCover() {
     scene.passUntil(() -> b.durableState().has(DiskLayout.fact(Fact.COVERED, SHARD)));
     assertThat(b.facts().isComplete(SHARD)).isFalse();

@@ -252,7 +252,6 @@ class RemovedUserTest {
   }
 
   @Test
-  @KnownBug("what the promoted reader may do")
   void butHeDoesIfItHasNot() {
     laptopThatWrote("ana", "Sources say").machine.offline();
     share(Map.of("ana", AccessLevel.MANAGE, "ben", AccessLevel.READ));
@@ -266,6 +265,158 @@ class RemovedUserTest {
     assertThat(savedLevelOf("ben"))
         .as("what the promoted reader may do")
         .isEqualTo(AccessLevel.WRITE);
+  }
+
+  @Test
+  void aReaderWhoCannotProveHisLostListStillReads() {
+    laptopThatWrote("ana", "Sources say").machine.offline();
+    share(Map.of("ana", AccessLevel.MANAGE, "ben", AccessLevel.READ));
+    List<byte[]> backup = cluster.savedBatches(STORY);
+    share(Map.of("ana", AccessLevel.WRITE, "ben", AccessLevel.READ));
+    Laptop ben = laptopThatWrote("ben", "");
+    Replica his = ben.open(STORY).replica();
+    restore(backup, false, ben);
+
+    connect(ben);
+    laptopThatWrote("ana", "§");
+
+    assertThat(his.text()).contains("§");
+    assertThat(savedLevelOf("ana")).isEqualTo(AccessLevel.MANAGE);
+  }
+
+  @Test
+  @KnownBug("what the new manager may do")
+  void aHandoverComesBackThoughTheStoryHasChanged() {
+    laptopThatWrote("ana", "Sources say").machine.offline();
+    share(Map.of("ana", AccessLevel.MANAGE, "ben", AccessLevel.WRITE));
+
+    restoreAndReturnByBen(Map.of("ana", AccessLevel.WRITE, "ben", AccessLevel.MANAGE));
+
+    assertThat(savedLevelOf("ben")).as("what the new manager may do").isEqualTo(AccessLevel.MANAGE);
+  }
+
+  @Test
+  @KnownBug("what the removed user reads")
+  void oneWhoWasAddedAndRemovedStaysOutThoughHeComesFirst() {
+    laptopThatWrote("ana", "Sources say").machine.offline();
+    share(Map.of("ana", AccessLevel.MANAGE));
+    List<byte[]> backup = cluster.savedBatches(STORY);
+    share(Map.of("ana", AccessLevel.MANAGE, "ben", AccessLevel.WRITE));
+    Laptop ben = laptopThatWrote("ben", "Two ");
+    Replica his = ben.open(STORY).replica();
+    ben.machine.offline();
+    share(Map.of("ana", AccessLevel.MANAGE));
+    restore(backup, true);
+
+    connect(ben);
+    laptopThatWrote("ana", "§");
+
+    assertThat(his.text()).as("what the removed user reads").doesNotContain("§");
+  }
+
+  @Test
+  @KnownBug("what the demoted reader may do")
+  void norIsAPromotionThatWasTakenBackReturned() {
+    laptopThatWrote("ana", "Sources say").machine.offline();
+    Map<String, AccessLevel> right = Map.of("ana", AccessLevel.MANAGE, "ben", AccessLevel.READ);
+    share(right);
+    List<byte[]> backup = cluster.savedBatches(STORY);
+    share(Map.of("ana", AccessLevel.MANAGE, "ben", AccessLevel.MANAGE));
+    Laptop ben = laptopThatWrote("ben", "");
+    ben.machine.offline();
+    share(right);
+    restore(backup, true);
+
+    connect(ben);
+
+    assertThat(savedLevelOf("ben"))
+        .as("what the demoted reader may do")
+        .isEqualTo(AccessLevel.READ);
+  }
+
+  @Test
+  @KnownBug("what the removed user may do")
+  void norDoesAColleagueWhoMissedTheRemovalBringHimBack() {
+    laptopThatWrote("ana", "Sources say").machine.offline();
+    Map<String, AccessLevel> right = Map.of("ana", AccessLevel.MANAGE, "ben", AccessLevel.WRITE);
+    share(right);
+    List<byte[]> backup = cluster.savedBatches(STORY);
+    share(Map.of("ana", AccessLevel.MANAGE, "ben", AccessLevel.WRITE, "otto", AccessLevel.READ));
+    Laptop ben = laptopThatWrote("ben", "");
+    ben.machine.offline();
+    share(right);
+    restore(backup, true);
+    laptopThatWrote("ana", "§");
+
+    connect(ben);
+
+    assertThat(savedLevelOf("otto")).as("what the removed user may do").isEqualTo(AccessLevel.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ben", "otto"})
+  @KnownBug("the text once his laptop is back")
+  void withoutKeysANewWriterReturnsHisWords(String readerInTheBackup) {
+    returnWithoutKeysByANewWriter(readerInTheBackup);
+
+    assertThat(savedText()).as("the text once his laptop is back").contains("§");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ben", "otto"})
+  void heDoesOnceHeIsAddedAgain(String readerInTheBackup) {
+    Laptop ben = returnWithoutKeysByANewWriter(readerInTheBackup);
+    ben.machine.offline();
+
+    share(Map.of("ana", AccessLevel.MANAGE, "ben", AccessLevel.WRITE, "otto", AccessLevel.READ));
+    connect(ben);
+
+    assertThat(savedText()).contains("§");
+    assertThat(Stream.of("ana", "ben", "otto").map(this::savedLevelOf))
+        .containsExactly(AccessLevel.MANAGE, AccessLevel.WRITE, AccessLevel.NONE);
+  }
+
+  @Test
+  void heIsToldThatALostListIsAwaited() {
+    Laptop ben = returnWithoutKeysByANewWriter("ben");
+
+    assertThat(ben.refusals)
+        .contains("the desk was restored, and awaits a lost change to this story’s list")
+        .noneMatch(it -> it.contains("(access)"));
+  }
+
+  private Laptop returnWithoutKeysByANewWriter(String readerInTheBackup) {
+    laptopThatWrote("ana", "Sources say").machine.offline();
+    share(Map.of("ana", AccessLevel.MANAGE, readerInTheBackup, AccessLevel.READ));
+    List<byte[]> backup = cluster.savedBatches(STORY);
+    share(Map.of("ana", AccessLevel.MANAGE, "ben", AccessLevel.WRITE));
+    Laptop ben = laptopThatWrote("ben", "§");
+    restore(backup, false, ben);
+    connect(ben);
+    return ben;
+  }
+
+  @Test
+  void withoutKeysEachGetsTheLesserOfThePresentListAndTheLostOne() {
+    laptopThatWrote("ana", "Sources say").machine.offline();
+    var users = new TreeMap<>(Map.of("ana", AccessLevel.MANAGE, "rui", AccessLevel.READ));
+    Stream.of("ben", "carl", "mallory").forEach(it -> users.put(it, AccessLevel.WRITE));
+    share(users);
+    List<byte[]> backup = cluster.savedBatches(STORY);
+    users.remove("mallory");
+    users.putAll(Map.of("ben", AccessLevel.MANAGE, "otto", AccessLevel.READ));
+    share(users);
+    Laptop[] laptops =
+        Stream.of("ben", "rui", "ana").map(it -> laptopThatWrote(it, "")).toArray(Laptop[]::new);
+    restore(backup, false, laptops);
+
+    Stream.of(laptops).forEach(this::connect);
+
+    assertThat(Stream.of("ana", "ben", "carl", "rui", "mallory", "otto").map(this::savedLevelOf))
+        .map(AccessLevel::toString)
+        .containsExactly("manage", "write", "write", "read", "none", "none");
+    assertThat(AccessRecord.listsOf(savedAccess().standing()))
+        .allMatch(it -> it.users().containsKey("carl"));
   }
 
   @Test
@@ -290,14 +441,14 @@ class RemovedUserTest {
     ben.machine.offline();
   }
 
-  @Test
-  @KnownBug("what the admin's list lets Ana do")
-  void withoutKeysAListThatIsSetAgainOutlastsTheLaptopThatItAdmits() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void withoutKeysAListThatIsSetAgainOutlastsTheLaptopThatItAdmits(boolean wasOpened) {
     laptopThatWrote("ana", "Sources say").machine.offline();
     share(Map.of("ana", AccessLevel.WRITE));
     List<byte[]> backup = cluster.savedBatches(STORY);
     Map<String, AccessLevel> both = Map.of("ana", AccessLevel.WRITE, "ben", AccessLevel.WRITE);
-    share(both);
+    share(wasOpened ? Map.of() : both);
     Laptop ben = laptopThatWrote("ben", "");
     restore(backup, false, ben);
     share(both);

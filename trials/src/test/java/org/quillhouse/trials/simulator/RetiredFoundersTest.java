@@ -40,6 +40,24 @@ class RetiredFoundersTest {
     assertThat(six.read(six.a)).isEqualTo(NOT_NOW);
   }
 
+  /// These five cannot tell this from a first start at which the sixth is late.
+  @Test
+  void norDoFiveOfSixWhoseLastIsDown() {
+    var six = new ScriptedCluster(6, 1);
+    SimServer last = six.spareBeside(six.c);
+    List<SimServer> rest = six.world.cluster.servers().stream().filter(it -> it != last).toList();
+    Author author = six.offer(six.a, "guilty");
+    six.passUntil(() -> six.isSaved(author));
+    six.hangUp();
+
+    six.world.cluster.servers().forEach(server -> server.crash(true));
+    rest.forEach(server -> six.restartWith(server, new DurableState()));
+    six.pass(10_000);
+
+    assertThat(six.read(six.a)).isEqualTo(NOT_NOW);
+    assertThat(ScriptedCluster.nodeOf(six.a).awaitedAtFirstStart()).containsExactly(last.name());
+  }
+
   private void assertNoOldReadWhenTheyStartAgain(List<SimServer> cutOff) {
     var cluster = scene.world.cluster;
     List<SimServer> founders = cluster.servers();

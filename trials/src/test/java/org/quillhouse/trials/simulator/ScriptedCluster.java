@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.quillhouse.sync.Placement;
@@ -107,20 +109,30 @@ final class ScriptedCluster {
   }
 
   /// Runs `test` with each of the first `seeds` seeds, and each of the [Rules]. Chance may keep it
-  /// from staging its faults in some ([#stagedIf]), but not in all.
+  /// from staging its faults in some ([#stagedIf]), but each of the rules needs one.
   static void inEachThatCanBeStaged(int nodes, int seeds, Consumer<ScriptedCluster> test) {
-    int staged = 0;
+    assertThat(rulesThatStage(nodes, seeds, test)).containsExactly(Rules.values());
+  }
+
+  /// The same for a scene that leaves no witness in reach, and so ends early if nodes need one.
+  static void inEachThatNeedsNoWitness(int nodes, int seeds, Consumer<ScriptedCluster> test) {
+    assertThat(rulesThatStage(nodes, seeds, test))
+        .contains(Rules.NO_WITNESSES, Rules.NO_LEASE_OR_WITNESSES);
+  }
+
+  private static Set<Rules> rulesThatStage(int nodes, int seeds, Consumer<ScriptedCluster> test) {
+    var staged = EnumSet.noneOf(Rules.class);
     for (int seed = 1; seed <= seeds; seed++) {
       for (Rules rules : Rules.values()) {
         try {
           test.accept(new ScriptedCluster(nodes, seed, rules));
-          staged++;
+          staged.add(rules);
         } catch (NotStaged _) {
           // Another seed will do.
         }
       }
     }
-    assertThat(staged).as("scenes staged").isPositive();
+    return staged;
   }
 
   /// Ends the scene unless its faults have had the effect that it needs.

@@ -154,8 +154,8 @@ class SlowProcessorsTest {
     }
   }
 
-  /// The fault run's `flood` once it has healed: ten feeds bring one node 18 pastes for each of 320
-  /// stories. Here a paste is one letter, and costs what 15,000 do.
+  /// As many pastes as the fault run's `flood` has: ten feeds bring one node 18 pastes for each of
+  /// 320 stories. Here a paste is one letter, and costs what 15,000 do.
   private int millisToSaveAFlood(int microsAPaste) {
     Server server = cluster.servers.getFirst();
     for (int i = 0; i < 10; i++) {

@@ -259,6 +259,29 @@ class WitnessesTest {
     assertThat(scene.read(c)).as("the answer of two racks").isEqualTo("guilty");
   }
 
+  /// Why those two racks must wait. Only `c` and rack A hear of the edit, and the rest is a power
+  /// cut that costs `c`, which must be answered.
+  @Test
+  void anEditThatTheySavedWouldBeMissingAfterOneRacksSnapshot() {
+    besideC.crash(true);
+    scene.pass(1_000);
+    List.of(b, besideB).forEach(server -> server.crash(true));
+    DurableState ofA = a.durableState().copy();
+    DurableState ofBesideA = besideA.durableState().copy();
+    Author author = scene.offer(a, "guilty");
+    scene.pass(10_000);
+    assertThat(scene.isSaved(author)).isFalse();
+    scene.hangUp();
+
+    c.crash(true);
+    scene.restartWith(a, ofA.markedAsRebooted());
+    scene.restartWith(besideA, ofBesideA.markedAsRebooted());
+    scene.reboot(List.of(b, besideB, besideC));
+    scene.pass(5_000);
+
+    assertThat(scene.read(a)).isEmpty();
+  }
+
   /// If they saved, nobody could later tell a snapshot of one from a reboot.
   @Test
   void twoHomesThatAreSuddenlyAloneSaveOnlyWhenAWitnessIsBack() {

@@ -42,6 +42,11 @@ record RejoinPolicy(List<String> hosts, Map<String, ZxidReport> answers, long ea
     return members().size() == hosts.size();
   }
 
+  /// Whether a host was asked and gave no answer. One that is merely starting its member does.
+  boolean hasSilentHost() {
+    return !answers.isEmpty() && !answers.keySet().containsAll(hosts);
+  }
+
   boolean admits(String self) {
     Map<String, ZxidReport> members = members();
     long newestZxid = newestZxid();
@@ -78,7 +83,7 @@ record RejoinPolicy(List<String> hosts, Map<String, ZxidReport> answers, long ea
   /// Where a disk is known to be empty or a copy, the hosts' own memory is too little. So a node
   /// that is no host must remember ZooKeeper, and the missing host must not merely be starting.
   private boolean mayRelyOnOtherNodes() {
-    return !answers.keySet().containsAll(hosts)
+    return hasSilentHost()
         && answers.entrySet().stream()
             .anyMatch(it -> !hosts.contains(it.getKey()) && it.getValue().toldZxid() > 0);
   }

@@ -46,6 +46,11 @@ public final class ZooKeeperSupervisor implements Runnable {
   private final LastZxidFile lastZxid;
   private final NodeClient neighbours;
   private final ZooKeeperFolder folder;
+
+  /// When this turn of [#run] became due. The first is due from the node's start, but comes only
+  /// after its catching up. The wait for a host that is down counts from here.
+  private long dueNanos = System.nanoTime();
+
   private volatile Supplier<ZxidReport> zxidReport;
   private volatile int connections;
   private volatile boolean copied;
@@ -99,6 +104,7 @@ public final class ZooKeeperSupervisor implements Runnable {
         connections = 0;
         serving = false;
         Thread.sleep(1_000);
+        dueNanos = System.nanoTime();
       }
     } catch (InterruptedException _) {
       LOG.debug("No longer keeping ZooKeeper");
@@ -124,7 +130,8 @@ public final class ZooKeeperSupervisor implements Runnable {
     boolean explained = false;
     var policy = new RejoinPolicy(names, Map.of());
     while (wantedHosts.get().equals(zooKeeperHosts)) {
-      boolean overdue = System.nanoTime() - startNanos > TIMEOUT.toNanos();
+      long sinceNanos = policy.hasSilentHost() ? dueNanos : startNanos;
+      boolean overdue = System.nanoTime() - sinceNanos > TIMEOUT.toNanos();
       policy = askAgain(policy, zooKeeperHosts, overdue);
       if (isAdmitted(policy, overdue)) {
         // Another member may have started meanwhile. Each reports VOTING before it asks again, so

@@ -73,7 +73,7 @@ public final class Labels {
         pass.groups().stream().filter(it -> labels.contains("group " + it)).sorted().toList());
   }
 
-  static Set<String> ofReaders(StoryAccess access) {
+  public static Set<String> ofReaders(StoryAccess access) {
     var labels = new TreeSet<String>();
     access.ownerTag().ifPresent(it -> labels.add("owner " + it));
     access.standing().stream()

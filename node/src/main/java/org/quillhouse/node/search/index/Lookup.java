@@ -45,11 +45,27 @@ public final class Lookup implements AutoCloseable {
   /// @param covered the shards of which nothing is missing or too old
   /// @param counts how many match in each shard, if that was asked
   /// @param readers see [StoryIndex#readers]
+  /// @param restrictions see [StoryIndex#restrictions]
   public record Answer(
       List<StorySummary> summaries,
       BitSet covered,
       List<StoryCount.Part> counts,
-      Map<String, Integer> readers) {}
+      Map<String, Integer> readers,
+      Map<Integer, Long> restrictions) {}
+
+  /// What one answer is made from. A story's row and its count come from the same one of these.
+  ///
+  /// @param fresh see [#freshSummary]
+  /// @param verdicts see [#isListedIn]
+  private record Sources(
+      Map<String, Boolean> verdicts,
+      Map<String, StorySummary> fresh,
+      StoryIndex.Snapshot index,
+      StoryIndex.@Nullable Snapshot own) {
+    List<StoryIndex.Snapshot> indexes() {
+      return own == null ? List.of(index) : List.of(index, own);
+    }
+  }
 
   private final SearchQuery query;
   private final Predicate<StorySummary> isListed;
@@ -138,18 +154,89 @@ public final class Lookup implements AutoCloseable {
     var others = new BitSet();
     caughtUpAt.keySet().forEach(others::set);
     others.andNot(covered);
-    var doubtful = new HashSet<>(read);
+    var doubtful = new HashSet<String>();
     changes.all().stream().filter(Change::affectsList).forEach(it -> doubtful.add(it.story()));
-    StoryIndex.Found sure = latestIn(covered, stored, index);
+    var fresh = new HashMap<String, StorySummary>();
+    changes.all().forEach(change -> freshSummary(change).ifPresent(it -> fresh.put(it.id(), it)));
+    var overlaid = new HashSet<>(read);
+    overlaid.addAll(fresh.keySet());
+    fresh.keySet().removeAll(read);
+    if (own != null) {
+      own.refresh();
+    }
+    try (StoryIndex.Snapshot ofNode = index.snapshot();
+        StoryIndex.Snapshot ofOwn = own == null ? null : own.snapshot()) {
+      var sources = new Sources(new HashMap<>(), fresh, ofNode, ofOwn);
+      StoryIndex.Found sure = latestIn(covered, stored, sources);
+      List<StorySummary> summaries =
+          withLatestWords(sure.summaries(), unread.keySet(), covered, deadlineMillis);
+      // Before and after, since the indexer may have cut a story meanwhile, or read all of it.
+      Stream.concat(cut.stream(), index.cutStories(query).stream())
+          .filter(story -> mayMislead(story, sure.summaries()))
+          .forEach(story -> covered.clear(shards.of(story.id())));
+      summaries.addAll(latestIn(others, stored, sources).summaries());
+      boolean complete = sure.complete();
+      var counts = new ArrayList<StoryCount.Part>();
+      var readers = new TreeMap<String, Integer>();
+      long lastRank =
+          sure.summaries().size() < query.limit()
+              ? Long.MAX_VALUE
+              : query.order().positionOf(sure.summaries().getLast()).rank();
+      List<Integer> unwanted = unwanted(asked, stored);
+      var restrictions = new HashMap<Integer, Long>();
+      if (query.counts()) {
+        sources.verdicts().entrySet().stream()
+            .filter(verdict -> !verdict.getValue())
+            .forEach(verdict -> doubtful.add(verdict.getKey()));
+        List<StorySummary> typedIn =
+            fresh.values().stream()
+                .filter(it -> asked.get(shards.of(it.id())))
+                .filter(isListedIn(sources))
+                .toList();
+        counts.addAll(StoryIndex.count(typedIn, query, shards));
+      }
+      for (StoryIndex.Snapshot each : sources.indexes()) {
+        Set<String> leftOut = each.equals(ofNode) ? overlaid : Set.of();
+        StoryIndex.restrictions(each, query, unwanted, leftOut)
+            .forEach((shard, digest) -> restrictions.merge(shard, digest, Long::sum));
+        StoryIndex.readers(each, query, unwanted, lastRank)
+            .forEach((label, digest) -> readers.merge(label, digest, Integer::sum));
+        if (query.counts()) {
+          StoryIndex.Counted counted =
+              StoryIndex.count(
+                  each,
+                  query,
+                  unwanted,
+                  leftOut,
+                  Stream.concat(archived.get().stream(), doubtful.stream()).toList(),
+                  isListedIn(sources));
+          counts.addAll(counted.parts());
+          complete &= counted.complete();
+        }
+      }
+      return new Answer(
+          summaries, complete ? covered : new BitSet(), counts, readers, restrictions);
+    }
+  }
+
+  /// Asks once about each story, since the disk may change between an answer's rows and its count.
+  private Predicate<StorySummary> isListedIn(Sources sources) {
+    return story -> sources.verdicts().computeIfAbsent(story.id(), _ -> isListed.test(story));
+  }
+
+  /// Clears in `covered` the shard of each row whose words cannot be given.
+  private List<StorySummary> withLatestWords(
+      List<StorySummary> rows, Set<String> unread, BitSet covered, long deadlineMillis)
+      throws IOException {
     long passagesUntilMillis = clock.nowMillis() + PASSAGES_MILLIS;
     var summaries = new ArrayList<StorySummary>();
-    for (StorySummary row : sure.summaries()) {
-      if (!unread.containsKey(row.id())) {
+    for (StorySummary row : rows) {
+      if (!unread.contains(row.id())) {
         summaries.add(clock.nowMillis() < passagesUntilMillis ? withPassage(row) : row);
         continue;
       }
       IndexInput story = clock.nowMillis() < deadlineMillis ? read(row.id()) : null;
-      if (story != null && !query.mayShow(story.access())) {
+      if (story != null && !mayUpdate(row, story)) {
         // It has been restricted since it was indexed, and has taken another's place on the page.
         covered.clear(shards.of(row.id()));
         continue;
@@ -159,34 +246,14 @@ public final class Lookup implements AutoCloseable {
       }
       summaries.add(story == null ? row : row.withWordsOf(story.summary(0)));
     }
-    // Before and after, since the indexer may have cut a story meanwhile, or read all of it.
-    Stream.concat(cut.stream(), index.cutStories(query).stream())
-        .filter(story -> mayMislead(story, sure.summaries()))
-        .forEach(story -> covered.clear(shards.of(story.id())));
-    summaries.addAll(latestIn(others, stored, index).summaries());
-    boolean complete = sure.complete();
-    var counts = new ArrayList<StoryCount.Part>();
-    var readers = new TreeMap<String, Integer>();
-    long lastRank =
-        sure.summaries().size() < query.limit()
-            ? Long.MAX_VALUE
-            : query.order().positionOf(sure.summaries().getLast()).rank();
-    List<Integer> unwanted = unwanted(asked, stored);
-    for (StoryIndex each : own == null ? List.of(index) : List.of(index, own)) {
-      each.readers(query, unwanted, lastRank)
-          .forEach((label, digest) -> readers.merge(label, digest, Integer::sum));
-      if (query.counts()) {
-        StoryIndex.Counted counted =
-            each.count(
-                query,
-                unwanted,
-                Stream.concat(archived.get().stream(), doubtful.stream()).toList(),
-                isListed.and(it -> read.contains(it.id()) != each.equals(index)));
-        counts.addAll(counted.parts());
-        complete &= counted.complete();
-      }
-    }
-    return new Answer(summaries, complete ? covered : new BitSet(), counts, readers);
+    return summaries;
+  }
+
+  /// A row that passes for open gets no restricted words, since reading it is not audited.
+  private boolean mayUpdate(StorySummary row, IndexInput story) {
+    return row.routing().restricted()
+        ? query.mayShow(story.access())
+        : !story.access().isRestricted();
   }
 
   @Override
@@ -207,7 +274,7 @@ public final class Lookup implements AutoCloseable {
     String shown =
         String.join("\n", row.id(), row.slug(), row.headline(), row.byline(), row.excerpt());
     IndexInput story = SearchTerms.lacksAll(shown, words) ? read(row.id()) : null;
-    return story == null || !query.mayShow(story.access())
+    return story == null || !mayUpdate(row, story)
         ? row
         : row.withWordsOf(story.summary(0, SearchTerms.passage(story.text(), words)));
   }
@@ -267,20 +334,16 @@ public final class Lookup implements AutoCloseable {
     return hasRoom;
   }
 
-  private StoryIndex.Found latestIn(BitSet wanted, BitSet stored, StoryIndex index)
+  private StoryIndex.Found latestIn(BitSet wanted, BitSet stored, Sources sources)
       throws IOException {
     if (wanted.isEmpty()) {
       return new StoryIndex.Found(List.of(), true);
     }
-    Predicate<StorySummary> counts = isListed.and(story -> !read.contains(story.id()));
-    var fresh = new HashMap<String, StorySummary>();
-    for (Change change : changes.all()) {
-      if (wanted.get(shards.of(change.story()))) {
-        freshSummary(change).ifPresent(it -> fresh.put(it.id(), it));
-      }
-    }
+    Predicate<StorySummary> counts = isListedIn(sources);
+    Map<String, StorySummary> fresh = sources.fresh();
     var summaries = new ArrayList<StorySummary>();
     fresh.values().stream()
+        .filter(it -> wanted.get(shards.of(it.id())))
         .filter(query::isAhead)
         .sorted(Comparator.comparing(query.order()::positionOf))
         .filter(counts)
@@ -288,12 +351,15 @@ public final class Lookup implements AutoCloseable {
         .forEach(summaries::add);
     List<Integer> unwanted = unwanted(wanted, stored);
     StoryIndex.Found found =
-        index.find(query, unwanted, it -> !fresh.containsKey(it.id()) && counts.test(it));
+        StoryIndex.find(
+            sources.index(),
+            query,
+            unwanted,
+            it -> !fresh.containsKey(it.id()) && !read.contains(it.id()) && counts.test(it));
     summaries.addAll(found.summaries());
     boolean complete = found.complete();
-    if (own != null) {
-      own.refresh();
-      found = own.find(query, unwanted, isListed);
+    if (sources.own() != null) {
+      found = StoryIndex.find(sources.own(), query, unwanted, counts);
       summaries.addAll(found.summaries());
       complete &= found.complete();
     }

@@ -20,8 +20,9 @@ import org.quillhouse.sync.node.env.Authenticator;
 /// @param labels a story must have one of the [Labels] in each of these
 /// @param after where the last page ended, or null
 /// @param counts whether to count all that match, whatever the page
-/// @param reader null for the open stories, whose answer all users share. Otherwise it asks for
-///   only the restricted stories that this user may read.
+/// @param reader null for the open stories, whose answer all users share. Otherwise it asks for the
+///   restricted stories that this user may read.
+/// @param withOpen whether it asks for the open stories, as it does with no reader
 public record SearchQuery(
     String words,
     String writer,
@@ -33,7 +34,8 @@ public record SearchQuery(
     ListOrder order,
     ListOrder.@Nullable Position after,
     boolean counts,
-    Authenticator.@Nullable Pass reader) {
+    Authenticator.@Nullable Pass reader,
+    boolean withOpen) {
   static final int MAX_WORDS_CHARS = 200;
   public static final int MAX_LIMIT = 200;
   private static final int LEAST_URGENT = 9;
@@ -60,6 +62,34 @@ public record SearchQuery(
         null);
   }
 
+  /// Either the open stories, or a reader's restricted ones.
+  public SearchQuery(
+      String words,
+      String writer,
+      @Nullable StoryState state,
+      int urgency,
+      int limit,
+      List<List<String>> labels,
+      Span changed,
+      ListOrder order,
+      ListOrder.@Nullable Position after,
+      boolean counts,
+      Authenticator.@Nullable Pass reader) {
+    this(
+        words,
+        writer,
+        state,
+        urgency,
+        limit,
+        labels,
+        changed,
+        order,
+        after,
+        counts,
+        reader,
+        reader == null);
+  }
+
   public SearchQuery {
     if (words.length() > MAX_WORDS_CHARS) {
       throw new IllegalArgumentException("A search is at most " + MAX_WORDS_CHARS + " characters.");
@@ -81,9 +111,18 @@ public record SearchQuery(
         words, writer, state, urgency, limit, labels, changed, order, after, counts, user);
   }
 
-  /// Whether whoever asks this may see a story with this list.
+  /// The same question about all that this user may read, open or restricted.
+  public SearchQuery allFor(Authenticator.Pass user) {
+    return new SearchQuery(
+        words, writer, state, urgency, limit, labels, changed, order, after, counts, user, true);
+  }
+
+  /// Whether whoever asks this may see a story with this list. It must name even an admin.
   public boolean mayShow(StoryAccess access) {
-    return !access.isRestricted() || (reader != null && access.levelOf(reader) != AccessLevel.NONE);
+    return !access.isRestricted()
+        || (reader != null
+            && access.levelOf(reader) != AccessLevel.NONE
+            && !Collections.disjoint(Labels.ofReaders(access), Labels.ofReader(reader)));
   }
 
   /// Whether the story comes after the last page.
@@ -93,7 +132,7 @@ public record SearchQuery(
 
   /// Whether a row alone shows that its story matches, given who wrote in it.
   boolean isDecidedByRow() {
-    return !hasWords() && reader == null && !asksWhoIsAwaited();
+    return !hasWords() && withOpen && !asksWhoIsAwaited();
   }
 
   boolean hasLabelsOf(StorySummary story) {

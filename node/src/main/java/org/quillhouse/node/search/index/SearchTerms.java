@@ -15,6 +15,8 @@ import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.en.EnglishPossessiveFilter;
 import org.apache.lucene.analysis.en.PorterStemFilter;
 import org.apache.lucene.analysis.miscellaneous.ASCIIFoldingFilter;
+import org.apache.lucene.analysis.miscellaneous.PatternKeywordMarkerFilter;
+import org.apache.lucene.analysis.pattern.PatternReplaceFilter;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
@@ -34,7 +36,7 @@ final class SearchTerms {
   static final String FIELD = "words";
 
   /// An index that was made by another version of these rules is built again.
-  static final String VERSION = "8";
+  static final String VERSION = "9";
 
   /// French and Italian join these to the next word with an apostrophe.
   private static final CharArraySet ELIDED =
@@ -44,10 +46,16 @@ final class SearchTerms {
                   .split(" ", -1)),
           true);
 
+  /// The stemmer would cut these to two letters, and so take "used" for "US" and "aged" for "AG".
+  private static final Pattern SHORT_WORD =
+      Pattern.compile("^([aeiou][cglnprstv])(?:e[sd]?|e?ings?|e(?:ful)?ness|eful)$");
+
   static final Analyzer ANALYZER = analyzer();
 
   private static final Pattern PART =
-      Pattern.compile("(-(?=[\\p{L}\"“”]))?([\"“”][^\"“”]*[\"“”]?|[^\\s\\p{Z}\"“”]+)");
+      Pattern.compile(
+          "(-(?=[\\p{P}\\p{S}&&\\P{Pd}]*[\\p{L}#@\"“”]))?"
+              + "([\"“”][^\"“”]*[\"“”]?|[^\\s\\p{Z}\"“”]+)");
   private static final Pattern SPACES = Pattern.compile("[\\s\\p{Z}]+");
   private static final int EXCERPT_CHARS = 200;
   private static final int LEAD_IN_CHARS = 50;
@@ -66,8 +74,10 @@ final class SearchTerms {
         // A possessive goes first, or "UN's" would be an article and the word "s".
         var words = new ElisionFilter(new EnglishPossessiveFilter(folded), ELIDED);
         var plain = new ASCIIFoldingFilter(new LowerCaseFilter(new SeparatorFilter(words)));
+        var bare =
+            new PatternReplaceFilter(new EnglishPossessiveFilter(plain), SHORT_WORD, "$1e", false);
         return new TokenStreamComponents(
-            tokens, new PorterStemFilter(new EnglishPossessiveFilter(plain)));
+            tokens, new PorterStemFilter(new PatternKeywordMarkerFilter(bare, SHORT_WORD)));
       }
 
       // A phrase must not run from the headline into the byline.

@@ -10,7 +10,8 @@ import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 /// "1200" finds "1,200".
 final class SeparatorFilter extends TokenFilter {
   private static final Pattern INITIALS = Pattern.compile("\\p{L}(\\.\\p{L})+");
-  private static final Pattern THOUSANDS = Pattern.compile("[1-9]\\d{0,2}(,\\d{3})+(\\.\\d+)?");
+  private static final Pattern THOUSANDS =
+      Pattern.compile("[1-9]\\d{0,2}(,\\d{3})+(\\.\\d+)?\\p{L}*");
 
   private final CharTermAttribute word = addAttribute(CharTermAttribute.class);
 

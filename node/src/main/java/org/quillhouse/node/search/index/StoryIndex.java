@@ -106,6 +106,7 @@ public final class StoryIndex implements Closeable {
   private static final String ID_DIGEST = "id-digest";
   private static final String ROUTING = "routing";
   private static final String ACCESS = "access";
+  private static final String ACCESS_DIGEST = "access-digest";
   private static final String SORTED_ID = "sorted-id";
   private static final Query RESTRICTED = new TermQuery(new Term(LABEL, Labels.RESTRICTED));
   private static final String SUMMARY = "card";
@@ -114,7 +115,7 @@ public final class StoryIndex implements Closeable {
       List.of("slug", "headline", "byline", "dateline", "note");
 
   private static final Map<String, String> FORMAT =
-      Map.of("words", SearchTerms.VERSION, "kinds", "6");
+      Map.of("words", SearchTerms.VERSION, "kinds", "7");
 
   private static final double BUFFER_MEGABYTES = 8;
 
@@ -149,6 +150,14 @@ public final class StoryIndex implements Closeable {
   record Counted(List<StoryCount.Part> parts, boolean complete) {}
 
   private record Group(int shard, String desk) {}
+
+  /// The index as of one [#refresh], so that an answer's rows, counts and readers agree.
+  record Snapshot(StoryIndex index, IndexSearcher searcher) implements Closeable {
+    @Override
+    public void close() throws IOException {
+      index.searchers.release(searcher);
+    }
+  }
 
   private final Directory directory;
   private final Shards shards;
@@ -265,6 +274,10 @@ public final class StoryIndex implements Closeable {
         .forEach(label -> document.add(new StringField(LABEL, label, Field.Store.NO)));
     document.add(new StoredField(ROUTING, Json.MAPPER.writeValueAsString(summary.routing())));
     story.access().standing().forEach(it -> document.add(new StoredField(ACCESS, it.statement())));
+    if (summary.routing().restricted()) {
+      List<Long> records = story.access().standing().stream().map(AccessRecord::id).toList();
+      document.add(new NumericDocValuesField(ACCESS_DIGEST, Shards.hash(story.id() + records)));
+    }
     document.add(new LongField(CHANGED, summary.changedAtMillis(), Field.Store.YES));
     story.writers().stream()
         .flatMap(Labels::ofWriter)
@@ -372,10 +385,25 @@ public final class StoryIndex implements Closeable {
     }
   }
 
+  Snapshot snapshot() throws IOException {
+    return new Snapshot(this, searchers.acquire());
+  }
+
   /// Looks in all shards but `unwanted`, of which there are mostly none.
   ///
   /// @param isListed says which of the matches count, by what the index does not know
   public Found find(SearchQuery question, List<Integer> unwanted, Predicate<StorySummary> isListed)
+      throws IOException {
+    try (Snapshot now = snapshot()) {
+      return find(now, question, unwanted, isListed);
+    }
+  }
+
+  static Found find(
+      Snapshot snapshot,
+      SearchQuery question,
+      List<Integer> unwanted,
+      Predicate<StorySummary> isListed)
       throws IOException {
     Query words = question.hasWords() ? SearchTerms.queryFor(question.words()) : null;
     var sort =
@@ -383,6 +411,7 @@ public final class StoryIndex implements Closeable {
             LongField.newSortField(question.order().name(), false, SortedNumericSelector.Type.MIN),
             new SortField(SORTED_ID, SortField.Type.STRING));
     return search(
+        snapshot,
         question,
         unwanted,
         (searcher, matches) -> {
@@ -411,9 +440,13 @@ public final class StoryIndex implements Closeable {
 
   /// Counts what [#find] would give on all its pages. Only restricted stories, spiked ones and
   /// those that are `doubtful` are read, to ask `isListed`.
-  Counted count(
+  ///
+  /// @param leftOut the stories whose rows come from elsewhere
+  static Counted count(
+      Snapshot snapshot,
       SearchQuery question,
       List<Integer> unwanted,
+      Collection<String> leftOut,
       Collection<String> doubtful,
       Predicate<StorySummary> isListed)
       throws IOException {
@@ -425,10 +458,11 @@ public final class StoryIndex implements Closeable {
       toRead.add(new TermQuery(new Term(STATE, StoryState.SPIKED.name())), Occur.SHOULD);
     }
     return search(
+        snapshot,
         question,
         unwanted,
         (searcher, matches) -> {
-          Query visible = visibleIn(matches, question);
+          Query visible = without(visibleIn(matches, question), anyOf(ID, leftOut));
           boolean byDesk = question.state() == StoryState.READY;
           var counts = new HashMap<Group, StoryCount>();
           forEachHit(
@@ -461,30 +495,44 @@ public final class StoryIndex implements Closeable {
                   if (!timeout.shouldExit()) {
                     readable(stored.document(hit), question, null)
                         .filter(isListed)
-                        .ifPresent(it ->
-                            counts.merge(
-                                new Group(
-                                    shards.of(it.id()),
-                                    byDesk ? DeskFields.folded(it.routing().desk()) : ""),
-                                new StoryCount(1, StoryCount.digestOf(it.id())),
-                                StoryCount::plus));
+                        .ifPresent(it -> addTo(counts, it, question, snapshot.index().shards));
                   }
                 };
               });
-          List<StoryCount.Part> parts =
-              counts.entrySet().stream()
-                  .map(
-                      it -> new StoryCount.Part(it.getKey().shard, it.getKey().desk, it.getValue()))
-                  .toList();
-          return new Counted(parts, !timeout.shouldExit() && !searcher.timedOut());
+          return new Counted(partsOf(counts), !timeout.shouldExit() && !searcher.timedOut());
         });
+  }
+
+  /// The same for rows that are at hand.
+  static List<StoryCount.Part> count(List<StorySummary> rows, SearchQuery question, Shards shards) {
+    var counts = new HashMap<Group, StoryCount>();
+    rows.forEach(row -> addTo(counts, row, question, shards));
+    return partsOf(counts);
+  }
+
+  private static void addTo(
+      Map<Group, StoryCount> counts, StorySummary row, SearchQuery question, Shards shards) {
+    String desk =
+        question.state() == StoryState.READY ? DeskFields.folded(row.routing().desk()) : "";
+    counts.merge(
+        new Group(shards.of(row.id()), desk),
+        new StoryCount(1, StoryCount.digestOf(row.id())),
+        StoryCount::plus);
+  }
+
+  private static List<StoryCount.Part> partsOf(Map<Group, StoryCount> counts) {
+    return counts.entrySet().stream()
+        .map(it -> new StoryCount.Part(it.getKey().shard, it.getKey().desk, it.getValue()))
+        .toList();
   }
 
   /// The [Labels] of whoever may read a restricted story that matches, and ranks no later than
   /// `lastRank`. Only those users need ask a question of their own.
-  Map<String, Integer> readers(SearchQuery question, List<Integer> unwanted, long lastRank)
+  static Map<String, Integer> readers(
+      Snapshot snapshot, SearchQuery question, List<Integer> unwanted, long lastRank)
       throws IOException {
     return search(
+        snapshot,
         question,
         unwanted,
         (searcher, matches) -> {
@@ -519,12 +567,39 @@ public final class StoryIndex implements Closeable {
         });
   }
 
+  /// For each shard, a digest of the restricted matches and their access lists, on any page.
+  static Map<Integer, Long> restrictions(
+      Snapshot snapshot, SearchQuery question, List<Integer> unwanted, Collection<String> leftOut)
+      throws IOException {
+    return search(
+        snapshot,
+        question,
+        unwanted,
+        (searcher, matches) -> {
+          var digests = new HashMap<Integer, Long>();
+          forEachHit(
+              searcher,
+              without(both(matches, RESTRICTED), anyOf(ID, leftOut)),
+              segment -> {
+                var shardOf = DocValues.getNumeric(segment, SHARD);
+                var digestOf = DocValues.getNumeric(segment, ACCESS_DIGEST);
+                return hit -> {
+                  if (shardOf.advanceExact(hit) && digestOf.advanceExact(hit)) {
+                    digests.merge((int) shardOf.longValue(), digestOf.longValue(), Long::sum);
+                  }
+                };
+              });
+          return digests;
+        });
+  }
+
   private interface Search<T> {
     T run(IndexSearcher searcher, Query matches) throws IOException;
   }
 
   /// Gives `search` the query for all that matches, on any page and whoever may read it.
-  private <T> T search(SearchQuery question, List<Integer> unwanted, Search<T> search)
+  private static <T> T search(
+      Snapshot snapshot, SearchQuery question, List<Integer> unwanted, Search<T> search)
       throws IOException {
     BooleanQuery.Builder query = byWriterAndState(question);
     if (!unwanted.isEmpty()) {
@@ -538,25 +613,24 @@ public final class StoryIndex implements Closeable {
     if (!changed.equals(SearchQuery.Span.ALWAYS)) {
       query.add(LongField.newRangeQuery(CHANGED, changed.from(), changed.to() - 1), Occur.FILTER);
     }
-    IndexSearcher shared = searchers.acquire();
-    try {
-      var searcher = new IndexSearcher(shared.getIndexReader());
-      searcher.setQueryCache(null);
-      searcher.setTimeout(new QueryTimeoutImpl(TIMEOUT.toMillis()));
-      if (question.hasWords()) {
-        query.add(alsoInParts(SearchTerms.queryFor(question.words()), searcher), Occur.FILTER);
-      }
-      return search.run(searcher, query.build());
-    } finally {
-      searchers.release(shared);
+    var searcher = new IndexSearcher(snapshot.searcher().getIndexReader());
+    searcher.setQueryCache(null);
+    searcher.setTimeout(new QueryTimeoutImpl(TIMEOUT.toMillis()));
+    if (question.hasWords()) {
+      query.add(alsoInParts(SearchTerms.queryFor(question.words()), searcher), Occur.FILTER);
     }
+    return search.run(searcher, query.build());
   }
 
   private static Query visibleIn(Query matches, SearchQuery question) {
     Authenticator.Pass reader = question.reader();
-    return reader == null
-        ? without(matches, RESTRICTED)
-        : both(matches, anyOf(LABEL, Labels.ofReader(reader)));
+    if (reader == null) {
+      return without(matches, RESTRICTED);
+    }
+    Query named = anyOf(LABEL, Labels.ofReader(reader));
+    return question.withOpen()
+        ? without(matches, without(RESTRICTED, named))
+        : both(matches, named);
   }
 
   /// Being named in one of a story's lists is not enough, if it has several.

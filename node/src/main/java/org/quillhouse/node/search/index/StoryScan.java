@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 import org.quillhouse.node.signoff.item.WireFingerprint;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Embargoes;
+import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.access.AccessRecord;
@@ -163,7 +164,9 @@ final class StoryScan {
     ends.merge(edit.author(), edit.end(), Math::max);
     CausalStamp stamp = edit.stamp();
     if (stamp != null) {
-      writers.add(edit.author().user());
+      if (!PutField.mayBeOfRefusedWrite(edit)) {
+        writers.add(edit.author().user());
+      }
       typedAtSeconds = Math.max(typedAtSeconds, stamp.epochSeconds());
     }
   }

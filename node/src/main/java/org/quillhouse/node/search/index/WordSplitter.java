@@ -18,8 +18,12 @@ final class WordSplitter extends TokenFilter {
   /// Their letters can be spelled as one code point or as several.
   private static final String SYLLABIC = "\\p{sc=Katakana}\\p{sc=Hangul}";
 
-  /// One that does not follow an initial.
-  private static final String FULL_STOP = "(?<=\\p{L}\\p{M}{0,3}\\p{L}\\p{M}{0,3})[.]";
+  private static final String LETTER = "[\\p{L}&&[^" + UNSPACED + SYLLABIC + "]]\\p{M}*";
+
+  /// One that follows a word or comes before one, and so is not between two initials.
+  private static final String FULL_STOP =
+      "(?<=\\p{L}\\p{M}{0,3}\\p{L}\\p{M}{0,3})[.]|[.](?=%1$s(?:['’]%1$s)?%1$s|[%2$s%3$s])"
+          .formatted(LETTER, UNSPACED, SYLLABIC);
 
   private static final Pattern PART =
       Pattern.compile(

@@ -12,7 +12,7 @@ import org.quillhouse.sync.DeskFields;
 /// A `wire` user that has a record.
 ///
 /// @param secret with which its pushes are signed
-/// @param pushFrom where in the feed its pushes begin, or null if it has no URL
+/// @param pushFrom where its pushes begin unless it has a saved place, or null if it has no URL
 /// @param earlier what it had bought before
 public record Customer(
     Terms terms, String secret, @Nullable FeedPlace pushFrom, List<Past> earlier) {

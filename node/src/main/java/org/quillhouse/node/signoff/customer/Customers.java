@@ -28,6 +28,7 @@ import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.node.signoff.feed.FeedLanes;
 import org.quillhouse.node.signoff.feed.Readership;
 import org.quillhouse.node.signoff.item.SignOffRecord;
+import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.node.topics.MediaTopics;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.ledger.Ledger;
@@ -303,7 +304,9 @@ public final class Customers {
         if (was == null
             || !was.terms().equals(next.terms())
             || !was.secret().equals(next.secret())) {
-          tags.put(next.terms().name(), "\"" + place + "\"");
+          // After a loss, another record can have the same place.
+          String hash = SignedText.sha256Of(entries.get(place)).substring(0, 16);
+          tags.put(next.terms().name(), "\"%d-%s\"".formatted(place, hash));
         }
       }
     }

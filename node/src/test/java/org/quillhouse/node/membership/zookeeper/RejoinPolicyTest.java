@@ -20,6 +20,18 @@ final class RejoinPolicyTest {
   }
 
   @Test
+  void aHostIsNotSilentBeforeItIsAskedOrWhileItStartsItsMember() {
+    var unasked = new RejoinPolicy(HOSTS, Map.of());
+    var starting = new ZxidReport(0, Part.NONE, LOST, false);
+
+    assertThat(unasked.hasSilentHost()).isFalse();
+    assertThat(
+            unasked.then(Map.of("a", waiting(7), "b", waiting(7), "c", starting)).hasSilentHost())
+        .isFalse();
+    assertThat(unasked.then(Map.of("a", waiting(7), "b", waiting(7))).hasSilentHost()).isTrue();
+  }
+
+  @Test
   void anEmptyMemberWaitsForOneThatLagsWhateverThatSaysItIsDoing() {
     // It may have lost its leader and not know yet, or have been let in while "a" was down.
     for (Part part : Part.values()) {

@@ -135,6 +135,49 @@ final class IndexerTest {
     }
   }
 
+  /// Its shard was deleted after the indexer had picked it.
+  @Test
+  @Timeout(60)
+  void aStoryThatWasGoneWhenItsTurnCameIsIndexedOnceItIsCopiedBack(@TempDir Path dir)
+      throws IOException, InterruptedException {
+    NodeConfig config = TestConfigs.found(dir, false).getFirst();
+    try (DataFolder folder = DataFolder.claim(config);
+        var disk = new RocksDisk(folder, Runnable::run, _ -> {}, _ -> {})) {
+      var written = new Semaphore(0);
+      write(config, disk, "story", 0, "Budget. ", written::release);
+      byte[] key = DiskLayout.batch("story", DiskLayout.Section.LOG, 0);
+      disk.write(
+          List.of(
+              new Disk.Delete(key), new Disk.Delete(DiskLayout.digestKey(Shards.DEFAULT, "story"))),
+          written::release);
+      written.acquire(2);
+      var changes = new PendingChanges(Shards.DEFAULT, clock);
+      var heap = new HeapBudget(1 << 30);
+      Path files = dir.resolve("index");
+      var indexer =
+          new Indexer(files, Shards.DEFAULT, 0, disk, changes, heap, clock, NO_TEXTS, _ -> {});
+      Thread thread = indexer.start(0);
+      try {
+        indexer.attend();
+        while (changes.isInDoubt(Shards.DEFAULT.of("story"))) {
+          Thread.sleep(20);
+        }
+        digests.forEach(
+            (id, digest) -> changes.onWritten(id, digest, false, changes.anyTimeUntilNow()));
+        while (!changes.all().isEmpty()) {
+          Thread.sleep(20);
+        }
+
+        digests.clear();
+        write(config, disk, "story", 0, "Budget. ", () -> changes.onCopied("story"));
+
+        awaitFound(indexer, "budget");
+      } finally {
+        stop(thread);
+      }
+    }
+  }
+
   /// Lucene may turn an interrupt into an error, after which the indexer starts again. A thread
   /// that outlived the disk would crash the JVM.
   private static void stop(Thread thread) throws InterruptedException {

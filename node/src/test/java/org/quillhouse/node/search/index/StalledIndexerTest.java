@@ -8,17 +8,24 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import org.apache.lucene.util.IOSupplier;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.node.TestConfigs;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.disk.DataFolder;
@@ -177,24 +184,94 @@ final class StalledIndexerTest implements Clock {
     var caughtUpAt = Map.of(SHARDS.of("verdict"), nowMillis - 500);
     watched.onStateWritten("verdict");
     write("verdict", _ -> AccessRecord.standIn(1, "ana", 0, 2).asEdit());
-    var count =
-        new SearchQuery(
-            "",
-            "",
-            null,
-            0,
-            1,
-            List.of(),
-            SearchQuery.Span.ALWAYS,
-            ListOrder.LATEST,
-            null,
-            true,
-            null);
+    var count = counting(null, SearchQuery.Span.ALWAYS, 1);
 
     try (var lookup = new Lookup(count, _ -> false, SHARDS, changes, disk, heap, this)) {
       assertThat(lookup.answer(index, ALL, ALL, caughtUpAt, List::of, nowMillis).counts())
           .isEmpty();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCountAgreesWithItsRowsThoughTheAccessListChangesBetweenThem(boolean isOpenAtFirst)
+      throws IOException {
+    watched.onStateWritten("verdict");
+    write("verdict", _ -> AccessRecord.standIn(1, "ana", 0, 2).asEdit());
+
+    assertRowsAndCount(
+        counting(null, SearchQuery.Span.ALWAYS, 10),
+        (_, isFirst) -> isFirst == isOpenAtFirst,
+        isOpenAtFirst ? 1 : 0);
+  }
+
+  @Test
+  void aCountLeavesOutWhatTheDiskWithholdsBeforeTheChangesHearOfIt() throws IOException {
+    assertRowsAndCount(counting(null, SearchQuery.Span.ALWAYS, 10), (_, _) -> false, 0);
+  }
+
+  @Test
+  void aRowIsCountedThoughTheIndexHasJustTakenItForRestricted() throws Exception {
+    typeOnInVerdict(5_000);
+    watched.onStateWritten("verdict");
+    write("verdict", _ -> AccessRecord.standIn(1, "ana", 0, 2).asEdit());
+    IndexInput.read(
+        "verdict",
+        disk,
+        heap,
+        HEAP_BYTES,
+        _ -> Optional.empty(),
+        it -> index.put(it, it.summary(0), 1));
+    index.refresh();
+
+    // The disk says that it has been opened again.
+    Lookup.Answer answer =
+        assertRowsAndCount(counting(null, SearchQuery.Span.ALWAYS, 10), (_, _) -> true, 1);
+
+    assertThat(answer.restrictions()).as("what a member would add to the count").isEmpty();
+  }
+
+  @Test
+  void aCountGoesByTheLastKeystrokeAsItsRowsDo() throws IOException {
+    typeOnInVerdict(5_000);
+    SearchQuery since = counting(null, new SearchQuery.Span(5_000, 6_000), 10);
+    SearchQuery until = counting(null, new SearchQuery.Span(0, 5_000), 10);
+    SearchQuery drafts = counting(StoryState.DRAFT, SearchQuery.Span.ALWAYS, 10);
+
+    assertRowsAndCount(since, (it, _) -> since.admits(it, _ -> false), 1);
+    assertRowsAndCount(until, (it, _) -> until.admits(it, _ -> false), 0);
+    assertRowsAndCount(drafts, (it, _) -> drafts.admits(it, _ -> false), 1);
+  }
+
+  @Test
+  void typingInAReadyStoryChangesNeitherItsDesksCountNorTheDigest() throws Exception {
+    write("verdict", story -> story.setField(ANA, StoryState.FIELD, "ready", 1));
+    write("verdict", story -> story.setField(ANA, "desk", "Courts", 1));
+    indexVerdict(IndexInput.MAX_BUILD_BYTES, _ -> Optional.empty());
+    SearchQuery ready = counting(StoryState.READY, SearchQuery.Span.ALWAYS, 10);
+    List<StoryCount.Part> before = assertRowsAndCount(ready, (_, _) -> true, 1).counts();
+
+    typeOnInVerdict(5_000);
+
+    assertThat(before).extracting(StoryCount.Part::desk).containsExactly("courts");
+    assertThat(assertRowsAndCount(ready, (_, _) -> true, 1).counts()).isEqualTo(before);
+  }
+
+  @Test
+  void answersHaveTheSameDigestJustIfTheyWentByTheSameAccessLists() throws Exception {
+    assertThat(ask(PLAIN_LIST).restrictions()).isEmpty();
+    watched.onStateWritten("verdict");
+    write("verdict", _ -> AccessRecord.standIn(1, "ana", 0, 2).asEdit());
+    Map<Integer, Long> fromDisk = ask(PLAIN_LIST).restrictions();
+    assertThat(fromDisk).containsOnlyKeys(SHARDS.of("verdict"));
+
+    write("verdict", story -> story.insert(ANA, 0, "Not ", 1));
+    indexVerdict(IndexInput.MAX_BUILD_BYTES, _ -> Optional.empty());
+    assertThat(ask(PLAIN_LIST).restrictions()).isEqualTo(fromDisk);
+
+    watched.onStateWritten("verdict");
+    write("verdict", _ -> AccessRecord.standIn(3, "ben", 0, 2).asEdit());
+    assertThat(ask(PLAIN_LIST).restrictions()).isNotEqualTo(fromDisk);
   }
 
   @Test
@@ -261,6 +338,44 @@ final class StalledIndexerTest implements Clock {
     assertThat(idsFor(new SearchQuery("acquitted", "", StoryState.READY, 0, 10))).isEmpty();
   }
 
+  private static SearchQuery counting(
+      @Nullable StoryState state, SearchQuery.Span changed, int limit) {
+    return new SearchQuery(
+        "", "", state, 0, limit, List.of(), changed, ListOrder.LATEST, null, true, null);
+  }
+
+  /// Has the indexer keep the row, as it does while somebody types, and then types one more word.
+  private void typeOnInVerdict(long atMillis) throws IOException {
+    long digest = Objects.requireNonNull(changes.of("verdict")).digest();
+    StorySummary row = wholeAnswerTo(PLAIN_LIST).getFirst();
+    changes.onRead("verdict", new PendingChanges.Reading(digest, 0, 0, 0, row, Set.of()));
+    watched.onChangeWritten("verdict", new ChangeTime(atMillis, atMillis));
+    write("verdict", story -> story.insert(ANA, 0, "Not ", 1));
+  }
+
+  /// Asks at once, so that the answer need not have the last write.
+  ///
+  /// @param isListed is also told whether it is asked about that story for the first time
+  private Lookup.Answer assertRowsAndCount(
+      SearchQuery query, BiPredicate<StorySummary, Boolean> isListed, int expected)
+      throws IOException {
+    var caughtUpAt = new HashMap<Integer, Long>();
+    ALL.stream().forEach(shard -> caughtUpAt.put(shard, nowMillis - 500));
+    Lookup.Answer answer =
+        whole(() -> {
+          var seen = new HashSet<String>();
+          Predicate<StorySummary> onDisk = it -> isListed.test(it, seen.add(it.id()));
+          try (var lookup = new Lookup(query, onDisk, SHARDS, changes, disk, heap, this)) {
+            return lookup.answer(index, ALL, ALL, caughtUpAt, List::of, nowMillis);
+          }
+        });
+    assertThat(answer.summaries()).hasSize(expected);
+    assertThat(answer.counts().stream().mapToInt(it -> it.stories().count()).sum())
+        .as("the count")
+        .isEqualTo(expected);
+    return answer;
+  }
+
   private TextSnapshot copyOf(String story) {
     return TextSnapshot.of(Objects.requireNonNull(replicas.get(story)).history());
   }
@@ -278,14 +393,18 @@ final class StalledIndexerTest implements Clock {
     return wholeAnswerTo(query).stream().map(StorySummary::id).toList();
   }
 
-  /// Lucene gives up after 700 ms by its own clock, which a busy machine can use up.
   private List<StorySummary> wholeAnswerTo(SearchQuery query) throws IOException {
-    Lookup.Answer answer = ask(query);
+    return whole(() -> ask(query)).summaries();
+  }
+
+  /// Lucene gives up after 700 ms by its own clock, which a busy machine can use up.
+  private static Lookup.Answer whole(IOSupplier<Lookup.Answer> question) throws IOException {
+    Lookup.Answer answer = question.get();
     for (int tries = 0; tries < 10 && !answer.covered().equals(ALL); tries++) {
-      answer = ask(query);
+      answer = question.get();
     }
     assertThat(answer.covered()).as("the shards that are whole").isEqualTo(ALL);
-    return answer.summaries();
+    return answer;
   }
 
   /// Asks ten seconds after the last write.

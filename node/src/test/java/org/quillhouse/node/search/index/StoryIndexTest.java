@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.access.StoryAccess;
@@ -40,6 +41,41 @@ final class StoryIndexTest {
       assertThat(find(index, "officials -degrees")).containsExactly("vote");
       assertThat(find(index, "-\"winter sport\"")).containsExactly("vote");
       assertThat(find(index, "officials -5")).containsExactly("match");
+      assertThat(find(index, "officials -$5")).containsExactly("match");
+      assertThat(find(index, "officials --stopped")).containsExactly("match");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"#MeToo", "@ana", "$TSLA", "@50cent", "(AP)"})
+  void aMinusSignRulesOutAWordThatBeginsWithASign(String word) throws IOException {
+    try (var index = open()) {
+      put(index, "with", "", "Trial " + word);
+      put(index, "without", "", "Trial");
+
+      assertThat(find(index, "trial -" + word)).containsExactly("without");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "used, use, US",
+    "using, uses, U.S.",
+    "useful, use, US",
+    "U.S., US, use",
+    "aged, ageing, AG",
+    "EVs, EV, eve",
+    "OKed, OK, oak",
+    "axed, ax, ace"
+  })
+  void aShortWordIsNotTakenForInitials(String written, String alike, String other)
+      throws IOException {
+    try (var index = open()) {
+      put(index, "story", "", written);
+
+      assertThat(find(index, alike)).containsExactly("story");
+      assertThat(find(index, other)).isEmpty();
+      assertThat(find(index, "-" + other)).containsExactly("story");
     }
   }
 
@@ -56,6 +92,7 @@ final class StoryIndexTest {
     "U.S.-led, US",
     "the US said, u.s.",
     "'1,200', 1200",
+    "'$1,200m', 1200m",
     "1200000, '1,200,000'",
     "Łódź, lodz",
     "مُحَمَّد, محمد",
@@ -84,6 +121,12 @@ final class StoryIndexTest {
         "dell'Italia, Italia",
         "BREAKING:Explosion, explosion",
         "two died.Police say, police",
+        "L.Messi, Messi",
+        "J.K.Rowling, JK Rowling",
+        "J.O'Brien, O'Brien",
+        "the U.S's allies, US",
+        "U.S.와, US",
+        "U.S와, US",
         "see news.example, news.example",
         "à l’Élysée, l'Elysee",
         "the UN's chief, UN",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.storage.DiskLayout;
@@ -12,6 +13,7 @@ import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Section;
 
 final class StoryScanTest {
   @Test
@@ -31,6 +33,29 @@ final class StoryScanTest {
     assertThat(story.state()).isEqualTo(StoryState.READY);
     assertThat(story.writers()).containsOnly("ana", "ben");
     assertThat(story.datedMillis()).isEqualTo(300_000);
+  }
+
+  @Test
+  void aUserWhoseWriteWasRefusedIsNoWriter() {
+    var replica = new Replica();
+    var loser = new Author("loser", 2);
+    var waker = new Author("waker", 3);
+    List<Edit> edits =
+        List.of(
+            replica.setField(
+                new Author("winner", 1),
+                PutField.NAME,
+                PutField.recordPrefix(Section.BODY) + "abc def",
+                100),
+            replica.setField(loser, PutField.NAME, "", 200),
+            PutField.cancellationOf(loser),
+            replica.setField(
+                waker, PutField.NAME, PutField.recordPrefix(Section.BODY) + "woken ", 300));
+    var entries = IntStream.range(0, edits.size()).mapToObj(i -> entry(i, edits.get(i)));
+
+    IndexInput story = new StoryScan(entries.iterator(), Long.MAX_VALUE).build("count");
+
+    assertThat(story.writers()).containsOnly("winner");
   }
 
   private static Disk.Entry entry(int index, Edit edit) {

@@ -63,11 +63,11 @@ public record AccessRecord(
     return new AccessRecord(id, user, epochMillis, List.of(), lost, List.of(list));
   }
 
-  /// This stand-in, with the lists of the lost record after its own.
+  /// This stand-in, with `quoted` after its own list.
   ///
   /// @param earlier the other lost records that have been replaced
-  public AccessRecord quoting(AccessRecord lost, List<Long> earlier) {
-    List<AccessList> all = Stream.concat(lists.stream(), lost.bindingLists().stream()).toList();
+  public AccessRecord quoting(List<AccessList> quoted, List<Long> earlier) {
+    List<AccessList> all = Stream.concat(lists.stream(), quoted.stream()).toList();
     return new AccessRecord(id, by, epochMillis, earlier, standsFor, all);
   }
 
@@ -76,7 +76,16 @@ public record AccessRecord(
     return standsFor == 0 ? lists : lists.stream().skip(1).toList();
   }
 
-  /// The stand-ins for one lost record count as one list, which has all their users.
+  /// Whether the stand-ins for `lost` admit only those whose laptops have it. Beside a true list,
+  /// which no lie can widen, the lists that they quote are enough.
+  public static boolean admitsOnlyHolders(long lost, List<AccessRecord> standing) {
+    return lost != 0
+        && (standing.stream().noneMatch(it -> it.standsFor == 0 && !it.lists.isEmpty())
+            || standing.stream()
+                .anyMatch(it -> it.standsFor == lost && it.bindingLists().isEmpty()));
+  }
+
+  /// Stand-ins that [#admitsOnlyHolders] of one record count as one list, of all their users.
   public static List<AccessList> listsOf(List<AccessRecord> standing) {
     var lists = new ArrayList<AccessList>();
     var standIns = new TreeMap<Long, Map<String, AccessLevel>>();
@@ -84,7 +93,7 @@ public record AccessRecord(
       record.bindingLists().stream()
           .filter(it -> record.standsFor() == 0 || !lists.contains(it))
           .forEach(lists::add);
-      if (record.standsFor() != 0) {
+      if (admitsOnlyHolders(record.standsFor(), standing)) {
         standIns
             .computeIfAbsent(record.standsFor(), _ -> new TreeMap<>())
             .putAll(record.lists().getFirst().users());

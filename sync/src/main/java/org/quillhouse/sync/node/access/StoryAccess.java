@@ -24,12 +24,17 @@ import org.quillhouse.text.history.History;
 ///
 /// The stand-ins for one lost record count as one, which admits all their users and any laptop that
 /// has the lost record. Nobody gets more than `write`, or than any of those laptops said that it
-/// gave them. The stand-ins end when that record is back.
+/// gave them. Beside a true list only the last applies: see [AccessRecord#admitsOnlyHolders]. The
+/// stand-ins end when that record is back.
 public final class StoryAccess {
   public static final StoryAccess OPEN = new StoryAccess(Optional.empty(), List.of());
 
   private final List<AccessRecord> standing;
   private final Set<Long> accountedFor = new HashSet<>();
+
+  /// The lost records of which [AccessRecord#admitsOnlyHolders] is true.
+  private final List<Long> onlyForHolders;
+
   private final Optional<String> ownerTag;
   private final boolean isRestricted;
 
@@ -48,6 +53,12 @@ public final class StoryAccess {
                     && !accountedFor.contains(it.standsFor()))
             .distinct()
             .sorted(Comparator.comparingLong(AccessRecord::id))
+            .toList();
+    onlyForHolders =
+        standing.stream()
+            .map(AccessRecord::standsFor)
+            .distinct()
+            .filter(it -> AccessRecord.admitsOnlyHolders(it, standing))
             .toList();
     this.ownerTag = ownerTag.filter(_ -> standing.stream().allMatch(it -> it.standsFor() != 0));
     isRestricted =
@@ -74,6 +85,14 @@ public final class StoryAccess {
     return standing;
   }
 
+  /// The lists of the standing records that are no stand-ins.
+  public List<AccessList> trueLists() {
+    return standing.stream()
+        .filter(it -> it.standsFor() == 0)
+        .flatMap(it -> it.lists().stream())
+        .toList();
+  }
+
   /// Whose the story is, while it is private and has no list.
   public Optional<String> ownerTag() {
     return ownerTag;
@@ -96,8 +115,7 @@ public final class StoryAccess {
   /// @param users among whom a private story's owner is looked for
   public Optional<AccessRecord> keeper(
       StoryAccess after, long id, long epochMillis, Stream<String> users) {
-    var lists = new LinkedHashSet<AccessList>();
-    standing.stream().filter(it -> it.standsFor() == 0).forEach(it -> lists.addAll(it.lists()));
+    var lists = new LinkedHashSet<>(trueLists());
     ownerTag.ifPresent(tag ->
         lists.add(
             new AccessList(
@@ -141,13 +159,20 @@ public final class StoryAccess {
       return AccessLevel.NONE;
     }
     return standing.stream()
-        .flatMap(it ->
-            it.standsFor() != 0
-                    && (held.contains(it.standsFor()) || hasStandIn(it.standsFor(), pass.user()))
-                ? Stream.concat(Stream.of(AccessLevel.WRITE), levelsOf(pass, it.bindingLists()))
-                : levelsOf(pass, it.lists()))
+        .flatMap(it -> levelsBy(it, pass, held))
         .min(Comparator.naturalOrder())
         .orElse(AccessLevel.MANAGE);
+  }
+
+  private Stream<AccessLevel> levelsBy(
+      AccessRecord record, Authenticator.Pass pass, List<Long> held) {
+    long lost = record.standsFor();
+    if (!onlyForHolders.contains(lost)) {
+      return levelsOf(pass, record.bindingLists());
+    }
+    return held.contains(lost) || hasStandIn(lost, pass.user())
+        ? Stream.concat(Stream.of(AccessLevel.WRITE), levelsOf(pass, record.bindingLists()))
+        : levelsOf(pass, record.lists());
   }
 
   /// Whether the user may be a writer by the records that their laptop has. One who has a lost

@@ -218,6 +218,15 @@ public final class Peers {
     return peers.values().stream().filter(Peer::hasAddress).allMatch(Peer::hasGreeted);
   }
 
+  /// The members that are not connected, and have had a second to be.
+  List<String> absent() {
+    return peers.values().stream()
+        .filter(peer -> peer.hasAddress() && !peer.hasGreeted() && peer.isSilent())
+        .map(Peer::name)
+        .sorted()
+        .toList();
+  }
+
   long runningMillis() {
     return runningMillis;
   }

@@ -35,6 +35,7 @@ public final class ShardTable {
   private boolean hasLostDisk;
 
   private int rollbacksBeingRecorded;
+  private List<String> awaitedAtFirstStart = List.of();
 
   ShardTable(
       NodeContext context, GroupCommit commit, PlacementStore placementStore, Cluster cluster) {
@@ -124,6 +125,28 @@ public final class ShardTable {
         }
       }
     }
+    reviewFirstStart();
+  }
+
+  /// The absent members that keep this founder's empty disk from counting as its first (R11).
+  public List<String> awaitedAtFirstStart() {
+    return awaitedAtFirstStart;
+  }
+
+  private void reviewFirstStart() {
+    boolean mayBeFirst =
+        !hasLostDisk
+            && catchingUp.stream()
+                .anyMatch(it -> !it.isComplete() && it.placement().since(context.name()) == 1);
+    List<String> awaited = mayBeFirst ? cluster.peers().absent() : List.of();
+    if (!awaited.isEmpty() && !awaited.equals(awaitedAtFirstStart)) {
+      LOG.log(
+          Level.WARNING,
+          "This node began with no data, and cannot tell a first start from a lost disk until"
+              + " every node answers. It waits for {0}",
+          String.join(", ", awaited));
+    }
+    awaitedAtFirstStart = awaited;
   }
 
   boolean hasLostDisk() {

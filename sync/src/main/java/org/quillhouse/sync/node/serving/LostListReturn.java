@@ -3,6 +3,7 @@ package org.quillhouse.sync.node.serving;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.CoalescingTimer;
@@ -35,15 +36,17 @@ final class LostListReturn {
   private final Set<Author> authors;
   private final boolean isBelieved;
   private final ReturningLaptop returning;
-  private final Runnable onEnded;
+  private final Consumer<Boolean> onEnded;
   private final CoalescingTimer timeout;
   private long heardAtMillis;
+  private boolean isReleased;
   private @Nullable UnprovenLists unproven;
 
   /// @param authors of steps that the laptop has, and the story lacks
   /// @param isBelieved whether they are records, and those that it cannot prove get stand-ins
   /// @param prepare gets proven edits before they are taken, and gives their order
-  /// @param onEnded must end the subscription. It is not run if that has ended already.
+  /// @param onEnded is told whether the laptop sent all that it could. It must [#release] this, and
+  ///   is not run once that has been done.
   LostListReturn(
       LaptopSubscriber laptop,
       LaptopSubscriber.LaptopCaller session,
@@ -52,7 +55,7 @@ final class LostListReturn {
       List<Author> authors,
       boolean isBelieved,
       UnaryOperator<List<Edit>> prepare,
-      Runnable onEnded) {
+      Consumer<Boolean> onEnded) {
     this.laptop = laptop;
     this.story = story;
     this.context = context;
@@ -89,6 +92,7 @@ final class LostListReturn {
   }
 
   void release() {
+    isReleased = true;
     returning.release();
   }
 
@@ -124,7 +128,7 @@ final class LostListReturn {
       laptop.chargeWritten(edit.weight());
       story.saver().addOwn(edit);
     }
-    end();
+    end(true);
   }
 
   private void endIfSilent() {
@@ -132,13 +136,13 @@ final class LostListReturn {
     if (leftMillis > 0) {
       timeout.runWithin(leftMillis);
     } else {
-      end();
+      end(false);
     }
   }
 
-  private void end() {
-    if (laptop.isOpen()) {
-      onEnded.run();
+  private void end(boolean isFinished) {
+    if (!isReleased) {
+      onEnded.accept(isFinished);
     }
   }
 }

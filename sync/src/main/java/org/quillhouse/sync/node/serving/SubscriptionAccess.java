@@ -115,16 +115,23 @@ final class SubscriptionAccess {
   }
 
   /// Runs `serve`, or ends the subscription. Call it with a read quorum (R10).
+  ///
+  /// Every laptop is asked for its lost records first. Once it has caught up, its version no longer
+  /// tells whether the story had changed.
   void admit(Runnable serve) {
     StoryAccess access = records.applied();
     level = access.levelOf(session.pass(), held);
     isRestricted = access.isRestricted();
-    if (level == AccessLevel.NONE || (owesAList() && isBelieved() && mayReturn())) {
-      askForWhatIsLost();
-      return;
+    if (level == AccessLevel.NONE || (owesAList() && mayReturn())) {
+      askForWhatIsLost(serve);
+    } else {
+      letIn(serve);
     }
+  }
+
+  private void letIn(Runnable serve) {
     if (level == AccessLevel.READ) {
-      joinStandIns(access);
+      joinStandIns(records.applied());
     }
     OpenRecorder recorder =
         laptop.isStandby() && !isRestricted ? OpenRecorder.NONE : context.openRecorder();
@@ -173,6 +180,7 @@ final class SubscriptionAccess {
   void release() {
     if (lostList != null) {
       lostList.release();
+      lostList = null;
     }
   }
 
@@ -183,6 +191,7 @@ final class SubscriptionAccess {
         .map(AccessRecord::standsFor)
         .filter(lost -> held.contains(lost) && !access.hasStandIn(lost, laptop.caller()))
         .distinct()
+        .filter(lost -> AccessRecord.admitsOnlyHolders(lost, access.standing()))
         .map(lost ->
             AccessRecord.standIn(
                 context.random().nextLong(), laptop.caller(), context.clock().epochMillis(), lost))
@@ -190,7 +199,7 @@ final class SubscriptionAccess {
   }
 
   /// Records come first, and the words of an outsider's laptop only at a later opening.
-  private void askForWhatIsLost() {
+  private void askForWhatIsLost(Runnable serve) {
     StoryAccess access = records.applied();
     boolean hasLostRecords = held.stream().anyMatch(access::lacks);
     Stream<Author> all =
@@ -200,7 +209,7 @@ final class SubscriptionAccess {
                 .filter(it -> it.getValue() > story.replica().saved().count(it.getKey()))
                 .map(Map.Entry::getKey);
     List<Author> lost = all.limit(Protocol.RECEIPTS_PER_MESSAGE).toList();
-    if (lost.isEmpty() || !context.mayHaveLostEdits() || !mayReturn()) {
+    if (lost.isEmpty() || !mayReturn()) {
       turnAway(access);
       return;
     }
@@ -213,12 +222,12 @@ final class SubscriptionAccess {
             lost,
             owesAList() && isBelieved(),
             this::prepareFor,
-            () -> onReturnEnded(hasLostRecords));
+            isFinished -> onReturnEnded(hasLostRecords, isFinished, serve));
     lostList.begin();
   }
 
   private boolean mayReturn() {
-    return !laptop.isStandby() && session.mayReturnEdits(laptop);
+    return context.mayHaveLostEdits() && !laptop.isStandby() && session.mayReturnEdits(laptop);
   }
 
   /// Whether the laptop's word is taken for a list, since a restore may lack the key to its
@@ -232,7 +241,7 @@ final class SubscriptionAccess {
 
   /// A later record that took a user's access back may be lost too. So the present lists are made
   /// to stand beside any that would give the user more of a story that has changed, or by which an
-  /// outsider would open it.
+  /// outsider would open it. To a laptop that has been admitted, every story counts as changed.
   List<Edit> prepareFor(List<Edit> proven) {
     List<AccessRecord> returned =
         proven.stream()
@@ -274,14 +283,18 @@ final class SubscriptionAccess {
   }
 
   /// A laptop that is denied may not come back, so one whose words are still to come is not.
-  private void onReturnEnded(boolean wasOfRecords) {
+  private void onReturnEnded(boolean wasOfRecords, boolean isFinished, Runnable serve) {
     if (level == AccessLevel.NONE
         && (!wasOfRecords || held.stream().anyMatch(records.applied()::lacks))) {
       turnAway(records.applied());
-    } else if (owesAList()) {
+    } else if (!owesAList()) {
+      laptop.reopen();
+    } else if (isBelieved() || !isFinished) {
       laptop.decline(LIST_IS_OWED);
     } else {
-      laptop.reopen();
+      // It cannot prove its list, so the present one governs it.
+      release();
+      letIn(serve);
     }
   }
 

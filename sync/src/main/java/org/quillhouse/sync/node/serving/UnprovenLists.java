@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.quillhouse.sync.node.access.AccessList;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -61,9 +62,14 @@ final class UnprovenLists {
         .map(it ->
             AccessRecord.standIn(
                     context.random().nextLong(), user, context.clock().epochMillis(), it.id())
-                .quoting(it, replaced))
+                .quoting(listsToQuote(it, present), replaced))
         .filter(it -> Edit.SignOff.isValid(it.statement()))
         .toList();
+  }
+
+  /// A record that opened the story takes nothing from anybody, so the present lists go on.
+  private static List<AccessList> listsToQuote(AccessRecord lost, StoryAccess present) {
+    return lost.bindingLists().isEmpty() ? present.trueLists() : lost.bindingLists();
   }
 
   private static AccessRecord recordIn(Edit edit) {

@@ -1,13 +1,16 @@
 package org.quillhouse.trials.faults.nemesis;
 
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.quillhouse.sync.Shards;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.faults.history.Guarantee;
 import org.quillhouse.trials.faults.rig.Machines;
@@ -18,24 +21,24 @@ import org.quillhouse.trials.faults.workload.FaultContext;
 
 /// Overloads a node until it refuses, and kills it while it does.
 ///
-/// A laptop has few unsaved bytes in flight on each subscription, so this takes 320 stories, and
-/// pauses two racks so that nothing is saved. A node takes edits only with news from another rack
-/// (R9), so a bystander there, which is no home of these stories, runs until the node is full. The
-/// desk's own laptops on that node may be refused too.
+/// A node takes two unsaved pages from each subscription, so this takes 2,880 stories, and pauses
+/// two racks so that nothing is saved. A node takes edits only with news from two homes (R20), so a
+/// second home runs until the node is full. The two cannot save, since the first one's witnesses
+/// are paused (R18). The desk's own laptops on that node may be refused too.
 ///
 /// When the node listens again the typing stops, as at the end of any round. Five seconds later all
 /// must be saved, and every home must match.
 final class OverloadFault {
   private static final int FEEDS = 10;
-  private static final int STORIES_A_FEED = 32;
-  private static final int PASTES = 18;
+  private static final int STORIES_A_FEED = 288;
+  private static final int PASTES = 2;
   private static final int PASTE_CHARACTERS = 15_000;
   private static final int STORIES_AT_ONCE = 8;
   private static final String NODE_IS_FULL = "too many edits are waiting to be saved";
 
   private final FaultContext context;
   private final Machines machines;
-  private final Map<String, String> feedOf = new LinkedHashMap<>();
+  private final Map<String, String> feedOf = new ConcurrentHashMap<>();
 
   OverloadFault(FaultContext context, Machines machines) {
     this.context = context;
@@ -46,10 +49,10 @@ final class OverloadFault {
   void run(Node victim, List<List<Node>> racks) {
     try (BulkLaptops bulkLaptops = context.workload().bulkLaptops()) {
       Node spare = context.any(racks.get(1));
-      Node bystander = racks.get(2).getLast();
-      openStories(bulkLaptops, List.of(victim, spare), bystander);
+      Node secondHome = racks.get(2).getLast();
+      openStories(bulkLaptops, List.of(victim, spare), secondHome);
       List<Node> frozen = machines.allBut(racks.getFirst());
-      machines.pause(frozen.stream().filter(node -> !node.equals(bystander)).toList());
+      machines.pause(frozen.stream().filter(node -> !node.equals(secondHome)).toList());
       try {
         for (int i = 0; i < PASTES; i++) {
           for (var story : feedOf.entrySet()) {
@@ -61,7 +64,7 @@ final class OverloadFault {
             Guarantee.NO_SILENT_LOSS,
             "a refusal from a full node, without which the round shows nothing",
             () -> bulkLaptops.refusals().containsKey(NODE_IS_FULL));
-        machines.pause(List.of(bystander));
+        machines.pause(List.of(secondHome));
         context.letRun(0.5);
       } finally {
         machines.resume(frozen);
@@ -103,19 +106,27 @@ final class OverloadFault {
     bulkLaptops.checkTime("the flood's homes matched", healedMicros, matchedMicros.get());
   }
 
-  private void openStories(BulkLaptops bulkLaptops, List<Node> nodes, Node bystander) {
-    for (int i = 0; i < FEEDS; i++) {
-      String feed = context.workload().stories().newId("feed");
-      bulkLaptops.start(feed, nodes);
-      for (int j = 0; j < STORIES_A_FEED; j++) {
-        String story;
-        do {
-          story = context.workload().stories().newId("results");
-        } while (machines.cluster().homes(story).contains(bystander));
-        bulkLaptops.open(feed, story);
-        feedOf.put(story, feed);
-      }
-    }
+  private void openStories(BulkLaptops bulkLaptops, List<Node> nodes, Node secondHome) {
+    Map<Integer, Boolean> isHomeOfShard = new ConcurrentHashMap<>();
+    Predicate<String> isHome =
+        story ->
+            isHomeOfShard.computeIfAbsent(
+                Shards.DEFAULT.of(story),
+                _ -> machines.cluster().homes(story).contains(secondHome));
+    Parallel.forEach(
+        newIds("feed").limit(FEEDS).toList(),
+        FEEDS,
+        feed -> {
+          bulkLaptops.start(feed, nodes);
+          for (String story : newIds("results").filter(isHome).limit(STORIES_A_FEED).toList()) {
+            bulkLaptops.open(feed, story);
+            feedOf.put(story, feed);
+          }
+        });
+  }
+
+  private Stream<String> newIds(String kind) {
+    return Stream.generate(() -> context.workload().stories().newId(kind));
   }
 
   private static String paste(String story, int number) {

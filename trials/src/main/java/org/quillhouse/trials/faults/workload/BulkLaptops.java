@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import org.quillhouse.trials.cluster.ClusterDirectory;
@@ -40,7 +41,7 @@ public final class BulkLaptops implements AutoCloseable {
   private final ClusterDirectory cluster;
   private final Recorder recorder;
   private final LaptopsDriver laptops;
-  private final List<LaptopStory> open = new ArrayList<>();
+  private final List<LaptopStory> open = new CopyOnWriteArrayList<>();
   private final List<CompletableFuture<JsonNode>> unanswered = new ArrayList<>();
   private final Map<LaptopStory, Long> edits = new ConcurrentHashMap<>();
   private final Map<String, String> nodes = new ConcurrentHashMap<>();

@@ -33,6 +33,7 @@ import org.quillhouse.trials.simulator.oracle.DiskContents;
 import org.quillhouse.trials.simulator.oracle.DurableState;
 import org.quillhouse.trials.simulator.oracle.MessageTap;
 import org.quillhouse.trials.simulator.oracle.Oracle;
+import org.quillhouse.trials.simulator.oracle.VoteTap;
 import org.quillhouse.trials.simulator.world.SeededRandom;
 import org.quillhouse.trials.simulator.world.SimHost;
 import org.quillhouse.trials.simulator.world.SimProcess;
@@ -393,6 +394,9 @@ public final class SimServer {
     @Override
     public Receiver accept(SimSocket socket) {
       if (!socket.remote().isLaptop) {
+        if (world.checksVotes) {
+          socket.observe(new VoteTap(durableState(), world.coverage, name()));
+        }
         return node().acceptNode(socket);
       }
       socket.observe(

@@ -23,6 +23,9 @@ public final class World {
   public final Oracle oracle;
   public final SimCluster cluster;
 
+  /// Whether new connections between nodes get a `VoteTap`, which decodes each message again.
+  public boolean checksVotes;
+
   public World(RunShape shape, SeededRandom random, EventQueue time) {
     this.shape = shape;
     this.random = random;
