@@ -99,11 +99,21 @@ function judge({ nodes, shards, shortShards, healingObstacles }: Status): [strin
 }
 
 function describe(status: Status, earlier: Status | undefined): Child[] {
-  const { nodes, racks, shards, shortShards, healingObstacles } = status;
+  const { nodes, racks, shards, shortShards, healingObstacles, awaitsConfirm = [] } = status;
   const saves = savesSince(nodes, earlier);
   const period = earlier ? "in the last minute" : "since the nodes started";
   const warning = ["A node that died now might not be replaced.", ...healingObstacles].join(" ");
+  const advice = "This follows a restore or a rebuild. To end it, run quillhouse confirm.";
   return [
+    ...(awaitsConfirm.length > 0
+      ? [
+          element(
+            "p",
+            { class: "verdict", "data-state": "bad" },
+            [...awaitsConfirm, advice].join(" "),
+          ),
+        ]
+      : []),
     ...(healingObstacles.length > 0
       ? [element("p", { class: "verdict", "data-state": "caution" }, warning)]
       : []),

@@ -5,6 +5,8 @@ export interface Status {
   shards: number;
   shortShards: { shard: number; copies: number; missing: string[] }[];
   healingObstacles: string[];
+  /** Missing from a node of release 0.3.0. */
+  awaitsConfirm?: string[];
 }
 
 export interface NodeStatus {

@@ -6,6 +6,7 @@ import org.quillhouse.cli.archive.HistoryCommand;
 import org.quillhouse.cli.backup.BackupCommand;
 import org.quillhouse.cli.backup.RestoreCommand;
 import org.quillhouse.cli.cluster.ClusterCommand;
+import org.quillhouse.cli.confirm.ConfirmCommand;
 import org.quillhouse.cli.delivery.CustomerCommand;
 import org.quillhouse.cli.delivery.DeliverCommand;
 import org.quillhouse.cli.delivery.ProviderCommand;
@@ -45,6 +46,7 @@ import picocli.CommandLine.ScopeType;
       ClusterCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
+      ConfirmCommand.class,
       InspectCommand.class,
       CatCommand.class,
       PutCommand.class,

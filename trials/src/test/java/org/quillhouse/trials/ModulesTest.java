@@ -96,6 +96,7 @@ class ModulesTest {
           "cli.archive",
           "cli.backup",
           "cli.cluster",
+          "cli.confirm",
           "cli.delivery",
           "cli.laptops",
           "cli.scripts",

@@ -16,6 +16,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.cli.common.Plurals;
+import org.quillhouse.cli.confirm.ConfirmCommand;
 import org.quillhouse.node.config.ClusterFile;
 import org.quillhouse.node.config.ClusterFolder;
 import org.quillhouse.node.config.ClusterSecret;
@@ -172,6 +173,7 @@ public final class RestoreCommand implements Runnable {
         System.out.printf(
             "`quillhouse archive %s` had not ended. Run it again, to open the new story.%n", story);
       }
+      System.out.printf("Now start the nodes. %s%n", ConfirmCommand.adviceFor(folder));
       if (!damaged.isEmpty()) {
         throw new SetupException(
             "the nodes can start, but answer 503 for what is damaged in the backup: %s. `cluster recover` gives that up, so that laptops can return it"

@@ -13,6 +13,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.cli.common.Plurals;
+import org.quillhouse.cli.confirm.ConfirmCommand;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.config.SetupException;
 import org.quillhouse.node.membership.ClusterRoutes;
@@ -119,7 +120,7 @@ final class RecoverCommand implements Callable<Integer> {
         awaitWire(nodes, progress);
         nameLostSuccessors(lost, nodes, progress);
         progress.say("Repeat any revocation or archiving that only the lost disks may have had.");
-        progress.say("Repeat any `customer set` that `customer list` no longer shows.");
+        progress.say(ConfirmCommand.adviceFor(dir.folder()));
       }
       if (lost.size() < stranded.size()) {
         throw new SetupException(
@@ -226,6 +227,7 @@ final class RecoverCommand implements Callable<Integer> {
     err.println("Stopped. Shards that are rebuilt stay so, and the others wait.");
     err.println(
         "More may be rebuilt than was last shown; see `status`. If any is, repeat any revocation or archiving that only the lost disks may have had.");
+    err.println(ConfirmCommand.adviceFor(dir.folder()));
     if (!unconfirmed.isEmpty()) {
       err.println(
           "May go on rebuilding for up to a minute, or until restarted if of an earlier build: "

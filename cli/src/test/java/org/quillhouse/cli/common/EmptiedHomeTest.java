@@ -125,6 +125,7 @@ class EmptiedHomeTest {
             membership,
             WitnessStatus.READY,
             "",
+            List.of(),
             shards,
             List.of()));
   }

@@ -66,6 +66,7 @@ final class KnownMembersTest {
             WitnessStatus.READY,
             "",
             List.of(),
+            List.of(),
             List.of());
     return CompletableFuture.completedFuture(Optional.of(view).filter(_ -> isRunning(url)));
   }

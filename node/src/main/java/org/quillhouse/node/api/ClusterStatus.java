@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.cluster.WitnessStatus;
@@ -21,13 +22,15 @@ import org.quillhouse.sync.node.cluster.WitnessStatus;
 ///
 /// @param healingObstacles why some node would not be replaced if it died now, in sentences
 /// @param withoutWitnesses the nodes for which too few others run to be their witnesses (R18)
+/// @param awaitsConfirm what waits for `quillhouse confirm` on any node, in sentences
 public record ClusterStatus(
     List<NodeLine> nodes,
     List<RackLine> racks,
     int shards,
     List<ShortShard> shortShards,
     List<String> healingObstacles,
-    List<String> withoutWitnesses) {
+    List<String> withoutWitnesses,
+    List<String> awaitsConfirm) {
   /// One node. `build` and `protocols` are empty if it is down.
   ///
   /// @param incompatibleWith the running nodes with which it has no protocol in common
@@ -78,7 +81,12 @@ public record ClusterStatus(
         newest.size(),
         shortShards,
         HealingObstacles.in(views),
-        NodeStatus.namesWith(WitnessStatus.IMPOSSIBLE, views.values()));
+        NodeStatus.namesWith(WitnessStatus.IMPOSSIBLE, views.values()),
+        views.values().stream()
+            .flatMap(view -> Stream.ofNullable(view.awaitsConfirm()).flatMap(List::stream))
+            .distinct()
+            .sorted()
+            .toList());
   }
 
   /// Whether every shard has three copies, all nodes can talk, and whichever of them died next
@@ -139,6 +147,10 @@ public record ClusterStatus(
     if (!healingObstacles.isEmpty()) {
       lines.add("A node that died now MIGHT NOT BE REPLACED:");
       healingObstacles.forEach(obstacle -> lines.add("  " + obstacle));
+    }
+    if (!awaitsConfirm.isEmpty()) {
+      lines.add("After a restore or a rebuild, THIS WAITS FOR `quillhouse confirm --dir DIR`:");
+      awaitsConfirm.forEach(waiting -> lines.add("  " + waiting));
     }
     return lines.stream().map(String::stripTrailing).collect(Collectors.joining("\n", "", "\n"));
   }

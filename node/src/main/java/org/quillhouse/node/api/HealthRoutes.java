@@ -6,6 +6,7 @@ import java.util.function.Supplier;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.Feature;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.http.Router;
@@ -26,6 +27,7 @@ public final class HealthRoutes implements Feature {
   private final Supplier<List<NodeStatus.Bucket>> saveTimes;
   private final Supplier<MembershipStatus> membership;
   private final Supplier<String> storeDamage;
+  private final Supplier<List<String>> awaitsConfirm;
   private final Readiness readiness;
 
   public HealthRoutes(
@@ -35,7 +37,8 @@ public final class HealthRoutes implements Feature {
       NodeClient others,
       Supplier<List<NodeStatus.Bucket>> saveTimes,
       Supplier<MembershipStatus> membership,
-      Supplier<String> storeDamage) {
+      Supplier<String> storeDamage,
+      Supplier<List<String>> awaitsConfirm) {
     this.name = name;
     this.core = core;
     this.node = node;
@@ -43,6 +46,7 @@ public final class HealthRoutes implements Feature {
     this.saveTimes = saveTimes;
     this.membership = membership;
     this.storeDamage = storeDamage;
+    this.awaitsConfirm = awaitsConfirm;
     readiness = new Readiness(core, node::canServe);
     core.execute(readiness::keepSampling);
   }
@@ -53,6 +57,14 @@ public final class HealthRoutes implements Feature {
         Route.open(Router.READY_PATH, _ -> ready()),
         Route.get(STATUS, UserAction.ADMINISTER, _ -> ApiResponse.json(view())),
         Route.get("/api/cluster", UserAction.ADMINISTER, _ -> ApiResponse.json(clusterStatus())));
+  }
+
+  @Override
+  public void addMeters(MeterSink meters) {
+    meters.add(
+        "awaits_confirm",
+        "1 while something waits for `quillhouse confirm`",
+        () -> awaitsConfirm.get().isEmpty() ? 0 : 1);
   }
 
   private ApiResponse ready() {
@@ -68,7 +80,8 @@ public final class HealthRoutes implements Feature {
     }
     List<NodeStatus.Bucket> saves = saveTimes.get();
     String damage = storeDamage.get();
-    return core.ask(() -> NodeStatus.of(name, node, membership.get(), damage, saves));
+    List<String> waiting = awaitsConfirm.get();
+    return core.ask(() -> NodeStatus.of(name, node, membership.get(), damage, waiting, saves));
   }
 
   /// A node that the core cannot reach is not waited for.

@@ -21,6 +21,8 @@ import org.quillhouse.sync.node.env.Meter;
 /// @param incompatible those of them that speak none of its `protocols`
 /// @param witnesses null from release 0.2.0
 /// @param damage what is or was wrong with its disk, the stories on it or its witnesses, or empty
+/// @param awaitsConfirm what waits for `quillhouse confirm`, in sentences. Null before release
+///   0.4.0.
 /// @param shards all of them in order, or none until the node has read its disk
 public record NodeStatus(
     String node,
@@ -35,6 +37,7 @@ public record NodeStatus(
     MembershipStatus membership,
     @Nullable WitnessStatus witnesses,
     String damage,
+    @Nullable List<String> awaitsConfirm,
     List<Shard> shards,
     List<Bucket> saves)
     implements Json.OfAnyRelease {
@@ -79,7 +82,12 @@ public record NodeStatus(
 
   /// Called on the core's thread.
   static NodeStatus of(
-      String name, Node node, MembershipStatus membership, String storeDamage, List<Bucket> saves) {
+      String name,
+      Node node,
+      MembershipStatus membership,
+      String storeDamage,
+      List<String> awaitsConfirm,
+      List<Bucket> saves) {
     List<Member> members = List.copyOf(node.members());
     return new NodeStatus(
         name,
@@ -97,6 +105,7 @@ public record NodeStatus(
         membership,
         node.witnessStatus(),
         damageOf(node, storeDamage),
+        awaitsConfirm,
         node.shards().stream()
             .map(status ->
                 new Shard(

@@ -31,6 +31,21 @@ final class ClusterStatusTest {
   }
 
   @Test
+  void whatWaitsForAnAdminOnAnyNodeIsNamedOnceWithTheCommand() {
+    var joined = new MembershipStatus(true, HOMES, true, "");
+    var views = new HashMap<>(Map.of("a", inSync("a", "")));
+    assertThat(ClusterStatus.of(MEMBERS, views).table()).doesNotContain("confirm");
+
+    for (String name : List.of("b", "c")) {
+      views.put(name, inSync(name, joined, WitnessStatus.READY, false, List.of("Words wait.")));
+    }
+
+    assertThat(ClusterStatus.of(MEMBERS, views).table())
+        .containsOnlyOnce("Words wait.")
+        .contains("quillhouse confirm");
+  }
+
+  @Test
   void aNodeThatIsNotInHelixFailsTheStatus() {
     assertFails(new MembershipStatus(false, HOMES, true, ""), "Not joined through ZooKeeper: c.");
   }
@@ -118,6 +133,15 @@ final class ClusterStatusTest {
 
   private static NodeStatus inSync(
       String name, MembershipStatus membership, WitnessStatus witnesses, boolean mayLag) {
+    return inSync(name, membership, witnesses, mayLag, List.of());
+  }
+
+  private static NodeStatus inSync(
+      String name,
+      MembershipStatus membership,
+      WitnessStatus witnesses,
+      boolean mayLag,
+      List<String> awaitsConfirm) {
     var shard = new NodeStatus.Shard(0, 1, HOMES, true, false, true, mayLag, true);
     return new NodeStatus(
         name,
@@ -132,6 +156,7 @@ final class ClusterStatusTest {
         membership,
         witnesses,
         "",
+        awaitsConfirm,
         List.of(shard),
         List.of());
   }

@@ -88,6 +88,11 @@ public class ClusterDirectory implements AutoCloseable {
     return result;
   }
 
+  /// Runs `quillhouse confirm --yes`, which must succeed, and returns what it has printed.
+  public final String confirm() {
+    return Launcher.run("confirm", "--yes", "--dir=" + dir).orThrow();
+  }
+
   private void readSecret() {
     issuer = new Tokens(new ClusterFolder(this.dir).secret(), InstantSource.system());
     adminToken = token("trials", "admin");
