@@ -67,12 +67,12 @@ test("a sign-off shows the desk and the language, and a change to them or to a s
       Authorization: `Bearer ${tokenOf("ben")}`,
       "Content-Type": "application/json",
     };
-    const patch = () =>
-      fetch(`${cluster.node(0).url}/api/stories/${story}/fields`, {
-        method: "PATCH",
-        headers,
-        body: JSON.stringify(fields),
-      });
+    const url = `${cluster.node(0).url}/api/stories/${story}/fields`;
+    const patch = async () => {
+      const tag = (await fetch(url, { headers })).headers.get("ETag") ?? "";
+      const body = JSON.stringify(fields);
+      return fetch(url, { method: "PATCH", headers: { ...headers, "If-Match": tag }, body });
+    };
     await expect.poll(async () => (await patch()).status).toBe(200);
     await hasUnsentChanges(ana, true);
     await ana.button("Update…").click();

@@ -35,15 +35,22 @@ record ApiUser(LocalCluster cluster, Node node, String token) {
 
   /// Replaces a story's present list, or opens the story if `list` is empty.
   void share(String story, String list) {
-    String path = "/stories/" + story + "/access";
+    replace(list.isEmpty() ? "DELETE" : "PUT", "/stories/" + story + "/access", list);
+  }
+
+  /// Sets fields whatever they were, and returns them all.
+  JsonNode setFields(String story, String fields) {
+    return replace("PATCH", "/stories/" + story + "/fields", fields);
+  }
+
+  /// Sends the tag that `path` has now.
+  private JsonNode replace(String method, String path, String body) {
     var request =
         cluster
             .request(node, "/api" + path)
-            .method(
-                list.isEmpty() ? "DELETE" : "PUT",
-                HttpRequest.BodyPublishers.ofString(list.replace('\'', '"')))
+            .method(method, HttpRequest.BodyPublishers.ofString(body.replace('\'', '"')))
             .header("If-Match", send("GET", path, "").headers().firstValue("ETag").orElseThrow());
-    SignOffFixture.json(
+    return SignOffFixture.json(
         SignOffFixture.firstAnswer(() -> cluster.send(request.copy(), token).join()));
   }
 

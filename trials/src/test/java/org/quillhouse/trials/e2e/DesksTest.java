@@ -110,7 +110,7 @@ class DesksTest {
 
     eventually(
         () -> assertThat(ana.listed("subject=15000000&language=pt")).containsExactly("final"));
-    assertThat(ana.json("PATCH", "/stories/final/fields", "{'subjects':[]}").get("subjects"))
+    assertThat(ana.setFields("final", "{'subjects':[]}").get("subjects"))
         .isEmpty();
     eventually(() -> assertThat(ana.listed("subject=15000000")).isEmpty());
   }
@@ -119,7 +119,7 @@ class DesksTest {
   void onlyAnEditorShortensAnEmbargo() {
     write("rates", "{'embargo':'2998-01-01T00:00:00Z'}");
     new ApiUser(cluster, cluster.node("n1"), cluster.token("rob", "reporter"))
-        .json("PATCH", "/stories/rates/fields", "{'embargo':'2999-01-01T00:00:00Z'}");
+        .setFields("rates", "{'embargo':'2999-01-01T00:00:00Z'}");
 
     assertThat(ana.send("PATCH", "/stories/rates/fields", "{\"embargo\":null}").status())
         .isEqualTo(403);
@@ -133,7 +133,7 @@ class DesksTest {
     assertThat(clearRates(eve, tag)).as("a repeat").isEqualTo(200);
     assertThat(eve.json("/stories/rates/fields").get("embargo").asString()).isEmpty();
 
-    eve.json("PATCH", "/stories/rates/fields", "{'embargo':'2999-01-01T00:00:00Z'}");
+    eve.setFields("rates", "{'embargo':'2999-01-01T00:00:00Z'}");
     assertThat(clearRates(eve, tag)).as("a try that was held up").isEqualTo(412);
     assertThat(eve.json("/stories/rates/fields").get("embargo").asString()).startsWith("2999");
   }

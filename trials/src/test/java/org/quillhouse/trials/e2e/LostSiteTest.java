@@ -100,7 +100,7 @@ class LostSiteTest {
         // The second is in a round that began after the kill, and the third shows that it has
         // ended.
         for (String slug : List.of("first-mark", "second-mark", "third-mark")) {
-          eve.json("PATCH", "/stories/" + story + "/fields", "{'slug':'" + slug + "'}");
+          eve.setFields(story, "{'slug':'" + slug + "'}");
           Eventually.eventually(() ->
               assertThat(offSite.resolve("stories"))
                   .content(StandardCharsets.ISO_8859_1)
