@@ -1290,3 +1290,36 @@ A developer who wrote none of these changes read them.
 | "an upload that breaks off" gets no advice to move | Narrower. What a move does to an upload is now a known issue. |
 | Longer limits for two slow tests, and allowing a 503 that the page gets over | Looser, so not taken. One stalled node can still fail a browser test. |
 | `LaptopsCommandTest`, `StalledIndexerTest`, `HeavyStoryPutTest` | As strict |
+
+## The review for 0.4.0
+
+An independent tester, who wrote none of the product or these changes, read the diffs themselves. That was every hunk of 1b8ae8ff that takes a line from a test, and the checks that were loosened between 0.2.0 and 0.3.0.
+
+### Loosened for 0.3.0
+
+| Change | Verdict |
+| --- | --- |
+| `tooLate` in `judge-wire.js`, and its later narrowing | As strict as the manual. What `signedAt` excuses it also demands, but for 50 ms of slack on the clock. A stop or another item's id there is a breach. |
+| `FeedCheck`'s 410 for another load's words | Sound. A load has no record of another's kills, so the old rule failed right answers. Each story is still judged by its own load, and a run on one machine has one. |
+| `MessageTap` fills a clone's gaps from the tested node's copy | Sound. It applies only to an author that may equivocate, where any first content comes from some node. The filled steps pass the same checks, and bind every later answer. |
+| `firefox.test.ts` passes over a fetch that got no answer | Sound. Chromium's fixture has always passed over `net::ERR_`, and this is Firefox's word for it. |
+| `CommandsTest.assertFails` | Strict again. Only two callers allow lines of progress, and only before the error. |
+| `RejoinPolicyTest` lets a copied member in beside an intact one | **Looser, with a good reason.** ZooKeeper may forget only a write that no answering node has seen, and the nodes write its data back. Seven other cases demand the wait. |
+| `NewcomerRecordTest` and `StaleReportsTest` leave one more witness in reach | As strict. The old scenes saved in a way that is now rightly refused. The first is unchanged under the rules without witnesses, and no assertion changed. |
+| `localText` uses a token for one request | Sound. Its callers compare copies, and do not test the guard. `RevocationTest.aNodeThatIsAlone…` does, with 503, 401 and an honest admin's answer. |
+| The web's property tests use only seed 1 | **Looser over time**, since no run finds a new case. One run is as strict. It stays, because a suite that fails by chance teaches people to rerun it, and `web/run search` draws new seeds. |
+
+### Changed in 1b8ae8ff
+
+| Change | Verdict |
+| --- | --- |
+| `forgive` lasts until a test's pages close | As strict in effect. Of its callers in tests, all but one are the last statement or an `afterEach`. That one names a message that only its own scene causes. |
+| "an upload that breaks off" gets no advice to move | Sound. Promise 28 has an upload resume only at the same node, and the test keeps it there. The move's cost is a known issue, **which has no test**. |
+| `judge-delivery.js` lets words give way to their hold after any cut | **Looser than it had to be, and now narrowed.** A cut of laptops or one dead rack was enough, and the 5 s ran from the words. A running node must now have lacked nodes of two racks, and the 5 s run from the hold, as in delivery.md. |
+| Unit tests' polls wait 20 s | As strict. They wait for storage, and no limit that they test is on the real clock. |
+| `asOneUndoStep` freezes the date | As strict about what undo does. Those four tests no longer show that keys some milliseconds apart are one step, which was never their subject. |
+| `differential.test.ts` in five parts | The same 150 cases, since each part's `path` skips those before it. |
+| `laptop/failover.test.ts` | Stricter. It passes 5 s once, where it passed a second for each poll. |
+| `PushPermitsTest`, `ZooKeeperSecurityTest`, `RevocationTest`, `RestoredRestrictionTest`, `ScriptedCluster`, `EmbargoesTest`, `DeliveryTest`, `review-cost.test.ts`, `true-messages.test.ts` | Stricter |
+| `OverloadFault` | The same 86 MB, refusal and five seconds |
+| All others | As strict: moved helpers, new arguments, waits for a condition, and expected failures that now must pass |

@@ -35,3 +35,15 @@ release's bugs that have such a proof, and not the stall after a reboot. The fir
 | Two homes that reach nobody else cannot both save and recover. | Was in limits.md | The proof holds. But it explains what is left of the stall after a reboot, which is a known issue. **Moved to design.md.** |
 
 Each of the nine entries that remain in limits.md was a listed bug of the first release, and passed the first reading.
+
+## A third reading
+
+An independent tester, who wrote none of the product or these proofs, tried to refute five more for release 0.4.0. The questions were the same.
+A premise counted only if the brief, a promise or the published interface demands it. What the present design happens to do did not count.
+Two of the five were narrower than the bugs that they were offered for.
+
+| Entry | What was tried against it | Verdict |
+| --- | --- | --- |
+| Words at a row's edge join a colleague's new row. | The proof has one run across the line break. The listed test has none: its table was pasted first, so either order keeps every run whole. | **Holds only for a run across the break.** `line-ends.test.ts` shows that case in Chromium, with its card. For the rest, a row that sorts after all else in its gap would do, or a deleted character at each row's end. That is costly, and not impossible. |
+| A script's unanswered write lands beside later keys. | The proof's premise is that an answered write must merge with a key that was saved while it was on its way. We looked for who demands that. | **Holds for a PATCH**, by promise 21, and for any write beside keys that are not yet saved. **Fails for a PUT after a saved key.** 412 is a right answer there, and a store with one ordered log would give it. [The decision](../decisions/script-writes.md#why-the-thirty-seconds-stay-open) itself has an exact rule, which was left out for its cost. |
+| Staff can tell that a restricted id is taken. | A decoy story for writers gives one id two texts. For readers, we tried refusing both ids, and opening both empty. | Holds. For writers it is logic. For readers it rests on the published interface, in which a story that does not exist opens empty, and the entry says so. `TakenIdTest` also compares eight routes for two restricted stories, and for a used and an unused private id. They gave the same bytes. |

@@ -1,4 +1,4 @@
-# A reader can tell that a restricted id is taken (open)
+# A reader can tell that a restricted id is taken (a limit)
 
 **Found by** an audit, by reading.
 
@@ -8,4 +8,6 @@
 
 **Fix.** None: [the decision](../../decisions/restricted-stories.md#why-a-guessed-id-can-be-told-to-be-taken) has the reason.
 
-**Tests.** `RestrictedStoryTest.aReaderCannotTell…` is expected to fail.
+An independent tester [checked that proof](../../runs/limits-checked.md#a-third-reading), and it is now in docs/limits.md.
+
+**Tests.** `TakenIdTest` states the limit, and that an outsider learns no more.
