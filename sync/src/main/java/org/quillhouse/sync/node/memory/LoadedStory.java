@@ -282,6 +282,7 @@ public final class LoadedStory {
   /// snapshot waits for the last, or each would write the rest of the paste again as its tail.
   private void seal() {
     if (!dropped && pages.maySeal() && pages.seal()) {
+      reservation.follow(replica);
       sealing.runWithin(EditLists.ROUND_MILLIS);
       sealedAny = true;
     } else if (sealedAny) {
