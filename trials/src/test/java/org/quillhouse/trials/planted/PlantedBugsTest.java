@@ -19,6 +19,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.trials.TestClassRunner;
 import org.quillhouse.trials.Trials;
 
 /// Shows that the tests can fail. For each bug in `trials/planted`, it compiles only the files that
