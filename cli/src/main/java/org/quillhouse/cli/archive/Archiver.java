@@ -1,5 +1,6 @@
 package org.quillhouse.cli.archive;
 
+import org.quillhouse.sync.node.env.LossStamp;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -147,7 +148,7 @@ record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
     var seen = new HashSet<String>();
     for (var left = new ArrayDeque<>(replaced); !left.isEmpty(); ) {
       String id = left.remove();
-      if (seen.add(id) && !records.addAll(StoryAccess.in(id, read.apply(id)).standing())) {
+      if (seen.add(id) && !records.addAll(StoryAccess.in(id, read.apply(id), LossStamp.NONE).standing())) {
         left.addAll(carriedOnAs(id, known));
       }
     }

@@ -1,5 +1,8 @@
 package org.quillhouse.cli.archive;
 
+import java.util.Comparator;
+import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.node.env.LossStamp;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumMap;
@@ -139,6 +142,17 @@ record SuccessorText(
         .filter(id -> Shards.positionOf(id) == Shards.positionOf(origin));
   }
 
+  /// The latest loss under which the records leave the story open to its members. So the successor
+  /// of a closed story is closed too.
+  private LossStamp stampOfAccess() {
+    return access.stream()
+        .sorted(Comparator.comparingLong(AccessRecord::epochMillis).reversed())
+        .map(AccessRecord::stamp)
+        .filter(it -> !StoryAccess.of(story, access, it).isClosed())
+        .findFirst()
+        .orElse(LossStamp.NONE);
+  }
+
   /// The edits that write it into an empty story.
   List<Edit> edits() {
     Author author = author();
@@ -152,7 +166,8 @@ record SuccessorText(
                   1000 * epochSeconds,
                   List.of(),
                   0,
-                  AccessRecord.listsOf(access))
+                  access.stream().flatMap(it -> it.lists().stream()).toList(),
+ stampOfAccess())
               .asCopy(author.user()));
       draft.apply(edits.getLast());
     }

@@ -1,5 +1,8 @@
 package org.quillhouse.cli.archive;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.Stream;
+import org.quillhouse.sync.node.env.LossStamp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -264,18 +267,26 @@ final class ArchivingOracleTest {
     assertThat(Embargoes.isUnfinishedAmong(changes)).isTrue();
   }
 
-  @Test
-  void allWhoStandInForOneLostListMayWriteInTheSuccessor() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"false,MANAGE,true", "true,MANAGE,false", "true,READ,true"})
+  void aSuccessorIsClosedAfterALossJustIfItsStoryWas(
+      boolean isConfirmed, AccessLevel inReturnedList, boolean isClosed) throws Exception {
+    var loss = new LossStamp(5, 0);
     type();
-    cluster.story(ORIGIN).apply(AccessRecord.standIn(1, "ana", 0, 9).asEdit());
-    cluster.story(ORIGIN).apply(AccessRecord.standIn(2, "ben", 0, 9).asEdit());
+    cluster.story(ORIGIN).apply(recordOf(1L << 40, inReturnedList, LossStamp.NONE).asEdit());
+    if (isConfirmed) {
+      cluster.story(ORIGIN).apply(recordOf(2L << 40, AccessLevel.WRITE, loss).asEdit());
+    }
 
     String next = archive(() -> {}, false);
 
-    assertThat(StoryAccess.in(next, cluster.story(next)).standing())
-        .flatMap(AccessRecord::lists)
-        .containsExactly(
-            new AccessList(Map.of("ana", AccessLevel.WRITE, "ben", AccessLevel.WRITE), Map.of()));
+    assertThat(Stream.of(ORIGIN, next).map(it -> StoryAccess.in(it, cluster.story(it), loss)))
+        .allMatch(it -> it.isClosed() == isClosed);
+  }
+
+  private static AccessRecord recordOf(long id, AccessLevel anas, LossStamp stamp) {
+    var list = new AccessList(Map.of("ana", anas), Map.of());
+    return new AccessRecord(id, "ana", id >> 40, List.of(), 0, List.of(list), stamp);
   }
 
   private String archive(Runnable meanwhile, boolean again)
@@ -299,7 +310,7 @@ final class ArchivingOracleTest {
     var list = new AccessList(Map.of("ana", AccessLevel.MANAGE), Map.of());
     cluster
         .story(open())
-        .apply(new AccessRecord(7, "ana", 0, List.of(), 0, List.of(list)).asEdit());
+        .apply(new AccessRecord(7, "ana", 0, List.of(), 0, List.of(list), LossStamp.NONE).asEdit());
     cluster
         .story(open())
         .apply(
@@ -310,7 +321,7 @@ final class ArchivingOracleTest {
   private void checkGuards() {
     if (!cluster.archived().isUnfinished(open())) {
       History story = cluster.story(open());
-      assertThat(StoryAccess.in(open(), story).isRestricted()).as("restricted").isTrue();
+      assertThat(StoryAccess.in(open(), story, LossStamp.NONE).isRestricted()).as("restricted").isTrue();
       assertThat(Embargoes.fieldsOf(story)).containsEntry("embargo", EMBARGO);
     }
   }

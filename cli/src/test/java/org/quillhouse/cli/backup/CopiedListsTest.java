@@ -1,5 +1,6 @@
 package org.quillhouse.cli.backup;
 
+import org.quillhouse.sync.node.env.LossStamp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -22,7 +23,7 @@ final class CopiedListsTest {
   void aStoryThatIsOlderThanItsListOrMissingIsRestricted() {
     var list = new AccessList(Map.of("eve", AccessLevel.MANAGE), Map.of());
     Edit copy =
-        new AccessRecord(7, "eve", 0, List.of(), 0, List.of(list)).asCopy(StatementLog.USER);
+        new AccessRecord(7, "eve", 0, List.of(), 0, List.of(list), LossStamp.NONE).asCopy(StatementLog.USER);
     Edit words = new Replica().insert(new Author("ana", 1), 0, "Vera", 0);
     var lists = new CopiedLists();
     lists.see(entryOf(AccessRecord.copiesOf("old"), copy));
@@ -34,7 +35,7 @@ final class CopiedListsTest {
     assertThat(stories).extracting(BackupEntry::story).containsExactly("old", "missing");
     assertThat(stories)
         .allMatch(StoryOnDisk::isSound)
-        .allMatch(it -> StoryAccess.in(it.story(), it.history()).isRestricted());
+        .allMatch(it -> StoryAccess.in(it.story(), it.history(), LossStamp.NONE).isRestricted());
   }
 
   private static BackupEntry entryOf(String story, Edit edit) {

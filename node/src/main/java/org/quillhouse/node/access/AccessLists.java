@@ -1,5 +1,6 @@
 package org.quillhouse.node.access;
 
+import org.quillhouse.sync.node.env.LossStamp;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -59,8 +60,12 @@ public final class AccessLists {
   /// With every change that was acknowledged before this call.
   public StoryAccess current(String story) throws InterruptedException, CoreBusyException {
     ReadResult<StoryAccess> result = core.await(answer -> reads.readAccess(story, answer));
-    return TextRenderer.contentOf(result).orElseGet(() -> StoryAccess.of(story, List.of()));
+    return TextRenderer.contentOf(result).orElseGet(() -> StoryAccess.of(story, List.of(), lastLossOf(story)));
   }
+
+  LossStamp lastLossOf(String story) {
+ return reads.lastLossOf(story);
+ }
 
   /// No older than what a read of the story has just given.
   StoryAccess afterRead(String story) throws InterruptedException, CoreBusyException {
@@ -84,27 +89,27 @@ public final class AccessLists {
   private StoryAccess copied(String story) throws InterruptedException, CoreBusyException {
     return StoryAccess.of(
         story,
-        statements.read(AccessRecord.copiesOf(story)).stream().map(AccessRecord::in).toList());
+        statements.read(AccessRecord.copiesOf(story)).stream().map(AccessRecord::in).toList(), lastLossOf(story));
   }
 
   /// By the copies on this node's disk, asking no other node.
   StoryAccess onThisDisk(String story) {
     try {
-      return on(disk, story);
+      return on(disk, story, lastLossOf(story));
     } catch (MalformedException _) {
       throw HttpProblem.notNow("This node's copy of the story's list is damaged.");
     }
   }
 
   /// @throws MalformedException if the copies are damaged
-  public static StoryAccess on(RocksDisk disk, String story) {
+  public static StoryAccess on(RocksDisk disk, String story, LossStamp loss) {
     List<byte[]> batches = disk.readStoryNow(AccessRecord.copiesOf(story), DiskLayout::batches);
     return StoryAccess.of(
         story,
         batches.stream()
             .flatMap(it -> Batch.decode(it, Integer.MAX_VALUE).stream())
             .map(AccessRecord::in)
-            .toList());
+            .toList(), loss);
   }
 
   /// Returns once it is saved. If it throws, it still may be.

@@ -111,7 +111,7 @@ public final class AccessRoutes implements Feature {
     ReadResult<History> read = core.await(it -> reads.readHistoryFor(request.user(), story, it));
     History history = TextRenderer.contentOf(read).orElseGet(History::new);
     // The new record replaces only the very ones that allowed it.
-    StoryAccess access = StoryAccess.in(story, history);
+    StoryAccess access = StoryAccess.in(story, history, lists.lastLossOf(story));
     request.checkTokenAgain().run();
     request.under(access).require(UserAction.SHARE);
     if (!access.isRestricted() && wanted.isEmpty()) {
@@ -134,7 +134,7 @@ public final class AccessRoutes implements Feature {
         request,
         request.under(present).may(UserAction.BROWSE)
             ? present
-            : StoryAccess.of(story, List.of(record)));
+            : StoryAccess.of(story, List.of(record), record.stamp()));
   }
 
   /// It is stored twice: in the story, and beside it.
@@ -156,7 +156,7 @@ public final class AccessRoutes implements Feature {
     boolean namesTheList = conditions.ifMatch().contains(tagOf(access));
     if (!namesTheList
         && !standing.isEmpty()
-        && !access.hasStandIns()
+        && !access.isClosed()
         && (!conditions.ifMatch().isEmpty() || wasMadeHere(standing.getFirst(), request))
         && standing.stream()
             .allMatch(it -> it.by().equals(request.user()) && it.lists().equals(wanted))) {
@@ -164,7 +164,7 @@ public final class AccessRoutes implements Feature {
     }
     if (conditions.failsIfMatch(tagOf(access))) {
       throw new HttpProblem(412, "The list has been changed meanwhile. Look at it again.");
-    } else if (!namesTheList && !onlyTightens(wanted, access, request)) {
+    } else if (!namesTheList && (access.isClosed() || !onlyTightens(wanted, access, request))) {
       throw new HttpProblem(
           428, "This gives somebody more access. GET the list, and send its ETag in If-Match.");
     } else if (!standing.isEmpty() && !namesTheList) {
@@ -182,7 +182,7 @@ public final class AccessRoutes implements Feature {
 
   private long hashOf(ApiRequest request, String tag, List<AccessList> wanted) {
     byte[] asked =
-        Json.MAPPER.writeValueAsBytes(List.of(request.name("story"), request.user(), tag, wanted));
+        Json.MAPPER.writeValueAsBytes(List.of(request.name("story"), request.user(), tag, wanted, lists.lastLossOf(request.name("story"))));
     return ByteBuffer.wrap(ClusterSecret.hmac(idKey, asked)).getLong();
   }
 
@@ -233,11 +233,8 @@ public final class AccessRoutes implements Feature {
 
   /// Lists that were set unaware of each other are shown by what they have in common.
   private static AccessList shownList(ApiRequest request, StoryAccess access) {
-    List<AccessList> all = AccessRecord.listsOf(access.standing());
     boolean isOwner = access.ownerTag().equals(Optional.of(PrivateIds.ownerTagOf(request.user())));
-    return new AccessList(
-        isOwner ? Map.of(request.user(), AccessLevel.MANAGE) : common(all, AccessList::users),
-        common(all, AccessList::groups));
+    return isOwner ? new AccessList(Map.of(request.user(), AccessLevel.MANAGE), Map.of()) : AccessList.commonTo(access.lists());
   }
 
   private static ApiResponse view(ApiRequest request, StoryAccess access) {
@@ -249,18 +246,6 @@ public final class AccessRoutes implements Feature {
                 shown.groups(),
                 access.levelOf(Objects.requireNonNull(request.pass()))))
         .with("ETag", tagOf(access));
-  }
-
-  private static Map<String, AccessLevel> common(
-      List<AccessList> lists, Function<AccessList, Map<String, AccessLevel>> part) {
-    var levels = new TreeMap<String, AccessLevel>();
-    lists.forEach(it -> levels.putAll(part.apply(it)));
-    for (AccessList list : lists) {
-      levels.replaceAll((name, level) ->
-          Collections.min(List.of(level, part.apply(list).getOrDefault(name, AccessLevel.NONE))));
-    }
-    levels.values().removeIf(AccessLevel.NONE::equals);
-    return levels;
   }
 
   private static AccessList listIn(ApiRequest request) {

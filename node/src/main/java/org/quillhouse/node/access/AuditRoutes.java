@@ -1,5 +1,8 @@
 package org.quillhouse.node.access;
 
+import org.quillhouse.node.ledger.StatementStore;
+import org.quillhouse.sync.node.access.AccessList;
+import org.quillhouse.sync.node.access.LostList;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -40,6 +43,7 @@ public record AuditRoutes(
     StoryReads reads,
     NodeClient others,
     AuditLog log,
+    StatementStore statements,
     SignOffsOf signOffs)
     implements Feature {
   /// One user's changes make one entry for each stretch of this long.
@@ -88,6 +92,7 @@ public record AuditRoutes(
         answer.join().ifPresentOrElse(it -> entries.addAll(it.entries), () -> silent.add(name)));
     entries.addAll(log.saved(story));
     entries.addAll(signOffs.story(story));
+    LostList.allIn(statements.read(LostList.notesOf(story))).forEach(it -> entries.add(lineOf(it)));
     ReadResult<History> read = core.await(it -> reads.readHistoryFor(user, story, it));
     TextRenderer.contentOf(read)
         .ifPresent(history -> {
@@ -150,15 +155,26 @@ public record AuditRoutes(
     }
   }
 
+  private static AuditEntry lineOf(LostList note) {
+    String detail =
+        switch (note) {
+          case LostList.Returned _ -> "returned with a receipt";
+          case LostList.Claimed claim -> "unproven: " + describe(claim.lists());
+        };
+    return new AuditEntry(Instant.ofEpochMilli(note.epochMillis()), note.by(), "lost-list", detail);
+  }
+
   private static AuditEntry shareIn(AccessRecord record) {
     Instant at = Instant.ofEpochMilli(record.epochMillis());
     if (record.standsFor() != 0) {
       return new AuditEntry(at, record.by(), "lost-list", "");
     }
-    String lists =
-        record.lists().stream()
-            .map(Json.MAPPER::writeValueAsString)
-            .collect(Collectors.joining(" and "));
-    return new AuditEntry(at, record.by(), "share", lists.isEmpty() ? "open" : lists);
+    return new AuditEntry(at, record.by(), "share", describe(record.lists()));
+  }
+
+  private static String describe(List<AccessList> lists) {
+    return lists.isEmpty()
+        ? "open"
+        : lists.stream().map(Json.MAPPER::writeValueAsString).collect(Collectors.joining(" and "));
   }
 }

@@ -204,6 +204,16 @@ public record Rebuilds(AdminWriteQuorum quorum, String self, InstantSource clock
     return lastLossWhere(_ -> true);
   }
 
+  /// The number of the latest such rebuild, for each shard that has had one.
+  public Map<Integer, Long> lastByShard() {
+    var numbers = new HashMap<Integer, Long>();
+    for (GossipMap.Entry rebuilt : quorum.orders().under(SHARDS).values()) {
+      BitSet.valueOf(Base64.getDecoder().decode(rebuilt.value())).stream()
+          .forEach(shard -> numbers.merge(shard, rebuilt.epochSeconds(), Math::max));
+    }
+    return numbers;
+  }
+
   private Loss lastLossWhere(Predicate<BitSet> isWanted) {
     return quorum.orders().under(SHARDS).entrySet().stream()
         .filter(

@@ -83,7 +83,7 @@ public final class SearchService implements Feature {
             indexer,
             changes,
             new SignOffStates(watched.disk(), archived::originOf),
-            story -> AccessLists.on(watched.disk(), story),
+            story -> AccessLists.on(watched.disk(), story, reads.lastLossOf(story)),
             story ->
                 core.execute(() -> {
                   reads.readText(AccessRecord.copiesOf(story), _ -> {});

@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node;
 
+import org.quillhouse.sync.node.env.LossStamp;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -74,17 +75,22 @@ final class OneOffReads implements StoryReads {
     saved(story, it -> it.access().applied(), asker);
   }
 
+  @Override
+  public LossStamp lastLossOf(String story) {
+    return context.lastLossOf(story);
+  }
+
   /// Like [#readAccess], without loading the story. Gives nothing for "not now".
   void readCopiedAccess(String story, Consumer<Optional<StoryAccess>> asker) {
     saved(
         AccessRecord.copiesOf(story),
-        it -> StoryAccess.in(story, it.saved()),
+        it -> StoryAccess.in(story, it.saved(), lastLossOf(story)),
         result ->
             asker.accept(
                 switch (result) {
                   case ReadResult.Found<StoryAccess>(StoryAccess access) -> Optional.of(access);
                   case ReadResult.NoSuchStory<StoryAccess> _ ->
-                      Optional.of(StoryAccess.of(story, List.of()));
+                      Optional.of(StoryAccess.of(story, List.of(), lastLossOf(story)));
                   case ReadResult.NotNow<StoryAccess> _ -> Optional.empty();
                 }));
   }

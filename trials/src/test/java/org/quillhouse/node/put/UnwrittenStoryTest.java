@@ -20,7 +20,7 @@ final class UnwrittenStoryTest {
     story.setField(new Author("robot", 1), PutField.NAME, "", 0);
     assertThat(exists()).isFalse();
 
-    story.apply(AccessRecord.standIn(1, "ana", 0, 2).asEdit());
+    story.apply(AccessRecord.FOR_UNREADABLE_LIST.asEdit());
 
     assertThat(exists()).as("with a list too").isFalse();
   }

@@ -1,5 +1,6 @@
 package org.quillhouse.trials.simulator;
 
+import org.quillhouse.sync.node.env.LossStamp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ class GivenUpListTest {
     mend.run();
     cluster.pass(10_000);
 
-    assertThat(StoryAccess.in("leak", History.of(cluster.savedBatches("leak"))).trueLists())
+    assertThat(StoryAccess.in("leak", History.of(cluster.savedBatches("leak")), LossStamp.NONE).lists())
         .as("the lists in force once its node is back")
         .isEqualTo(managedBy("carol"));
   }

@@ -88,6 +88,7 @@ final class UncheckedCluster {
   final SimNetwork network;
   private final Shards shards;
   private final List<Member> members;
+  private final Map<Integer, Long> lastRebuilds = new HashMap<>();
 
   /// The present cluster's is first.
   private final List<ReceiptKey> receiptKeys = new ArrayList<>(List.of(ReceiptKey.seeded(1, 1)));
@@ -165,23 +166,40 @@ final class UncheckedCluster {
 
   /// Kills every server, and starts a new cluster of the same desk that has only these batches.
   void restore(String story, List<byte[]> batches, boolean hasEarlierKeys) {
+    restore(Map.of(story, batches), hasEarlierKeys);
+  }
+
+  /// The same for the batches of several stories.
+  void restore(Map<String, List<byte[]>> stories, boolean hasEarlierKeys) {
+    lastRebuilds.clear();
     var key = ReceiptKey.seeded(receiptKeys.getFirst().issuer() + 1, random.nextLong());
     if (!hasEarlierKeys) {
       receiptKeys.clear();
     }
     receiptKeys.addFirst(key);
-    rollBack(story, batches);
+    rollBack(stories);
+  }
+
+  /// As after `cluster recover`, if the surviving disks have only these stories' batches.
+  void rebuild(Map<String, List<byte[]>> stories) {
+    stories.keySet().forEach(it -> lastRebuilds.merge(shards.of(it), 1L, Long::sum));
+    rollBack(stories);
   }
 
   /// Every disk goes back to having only `batches`, and no node notices.
   void rollBack(String story, List<byte[]> batches) {
+    rollBack(Map.of(story, batches));
+  }
+
+  private void rollBack(Map<String, List<byte[]>> stories) {
     ReceiptKey key = receiptKeys.getFirst();
     for (Server server : List.copyOf(servers)) {
       var disk = new DurableState();
       disk.apply(DiskLayout.firstCompletions(server.member.name(), shards, members));
+      stories.forEach((story, batches) -> {
       if (!batches.isEmpty() && server.isHomeOf(story)) {
         disk.apply(Backups.entriesOf(shards, story, batches, key.checksumKey()));
-      }
+      }});
       restart(server, disk);
     }
   }
@@ -300,6 +318,7 @@ final class UncheckedCluster {
                   (_, _, _) -> {},
                   this));
       host.listener = this;
+      node.setLastRebuilds(lastRebuilds);
       node.start();
     }
 

@@ -1,5 +1,6 @@
 package org.quillhouse.node.search.index;
 
+import org.quillhouse.sync.node.env.LossStamp;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -95,6 +96,10 @@ public final class StoryIndex implements Closeable {
   private static final Term PART = new Term("kind", "part");
   private static final Term CUT = new Term("kind", "cut");
   private static final Term UNLISTED = new Term("kind", "unlisted");
+
+  /// A story with any access record. A loss closes it even if it has been opened again.
+  private static final Term HAS_RECORDS = new Term("kind", "has-records");
+
   private static final String SHARD = "shard";
   private static final String DIGEST = "digest";
   private static final String CHANGED = "changed";
@@ -115,7 +120,7 @@ public final class StoryIndex implements Closeable {
       List.of("slug", "headline", "byline", "dateline", "note");
 
   private static final Map<String, String> FORMAT =
-      Map.of("words", SearchTerms.VERSION, "kinds", "7");
+      Map.of("words", SearchTerms.VERSION, "kinds", "8");
 
   private static final double BUFFER_MEGABYTES = 8;
 
@@ -274,6 +279,9 @@ public final class StoryIndex implements Closeable {
         .forEach(label -> document.add(new StringField(LABEL, label, Field.Store.NO)));
     document.add(new StoredField(ROUTING, Json.MAPPER.writeValueAsString(summary.routing())));
     story.access().standing().forEach(it -> document.add(new StoredField(ACCESS, it.statement())));
+    if (!story.access().standing().isEmpty()) {
+      document.add(new StringField(HAS_RECORDS.field(), HAS_RECORDS.text(), Field.Store.NO));
+    }
     if (summary.routing().restricted()) {
       List<Long> records = story.access().standing().stream().map(AccessRecord::id).toList();
       document.add(new NumericDocValuesField(ACCESS_DIGEST, Shards.hash(story.id() + records)));
@@ -438,7 +446,7 @@ public final class StoryIndex implements Closeable {
         });
   }
 
-  /// Counts what [#find] would give on all its pages. Only restricted stories, spiked ones and
+  /// Counts what [#find] would give on all its pages. Only stories that were ever restricted, spiked ones and
   /// those that are `doubtful` are read, to ask `isListed`.
   ///
   /// @param leftOut the stories whose rows come from elsewhere
@@ -453,6 +461,7 @@ public final class StoryIndex implements Closeable {
     var toRead =
         new BooleanQuery.Builder()
             .add(RESTRICTED, Occur.SHOULD)
+            .add(new TermQuery(HAS_RECORDS), Occur.SHOULD)
             .add(anyOf(ID, doubtful), Occur.SHOULD);
     if (question.state() == null) {
       toRead.add(new TermQuery(new Term(STATE, StoryState.SPIKED.name())), Occur.SHOULD);
@@ -645,7 +654,7 @@ public final class StoryIndex implements Closeable {
   private static StoryAccess accessIn(Document document) {
     return StoryAccess.of(
         document.get(SUMMARY),
-        Stream.of(document.getValues(ACCESS)).map(AccessRecord::parse).toList());
+        Stream.of(document.getValues(ACCESS)).map(AccessRecord::parse).toList(), LossStamp.NONE);
   }
 
   private static Query page(SearchQuery question, long lastRank) {

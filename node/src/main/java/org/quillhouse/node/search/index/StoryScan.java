@@ -1,5 +1,6 @@
 package org.quillhouse.node.search.index;
 
+import org.quillhouse.sync.node.env.LossStamp;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -124,7 +125,8 @@ final class StoryScan {
         allBytes,
         isCut,
         isCut || StoryExistence.exists(story),
-        StoryAccess.of(id, accessRecords),
+        // A loss changes no document. Whether it has closed the story is asked of the disk.
+StoryAccess.of(id, accessRecords, LossStamp.NONE),
         states.state() == StoryState.READY ? handedInAtMillis(typedAtMillis) : 0,
         addressees.users(
             story.fieldChanges().stream()

@@ -1,5 +1,8 @@
 package org.quillhouse.node.search.index;
 
+import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.node.access.AccessLevel;
+import org.quillhouse.sync.node.access.AccessList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -183,7 +186,7 @@ final class StalledIndexerTest implements Clock {
   void aCountLeavesOutAStoryThatWasRestrictedAMomentAgo() throws IOException {
     var caughtUpAt = Map.of(SHARDS.of("verdict"), nowMillis - 500);
     watched.onStateWritten("verdict");
-    write("verdict", _ -> AccessRecord.standIn(1, "ana", 0, 2).asEdit());
+    write("verdict", _ -> restrictionTo("ana", 1));
     var count = counting(null, SearchQuery.Span.ALWAYS, 1);
 
     try (var lookup = new Lookup(count, _ -> false, SHARDS, changes, disk, heap, this)) {
@@ -197,7 +200,7 @@ final class StalledIndexerTest implements Clock {
   void aCountAgreesWithItsRowsThoughTheAccessListChangesBetweenThem(boolean isOpenAtFirst)
       throws IOException {
     watched.onStateWritten("verdict");
-    write("verdict", _ -> AccessRecord.standIn(1, "ana", 0, 2).asEdit());
+    write("verdict", _ -> restrictionTo("ana", 1));
 
     assertRowsAndCount(
         counting(null, SearchQuery.Span.ALWAYS, 10),
@@ -214,7 +217,7 @@ final class StalledIndexerTest implements Clock {
   void aRowIsCountedThoughTheIndexHasJustTakenItForRestricted() throws Exception {
     typeOnInVerdict(5_000);
     watched.onStateWritten("verdict");
-    write("verdict", _ -> AccessRecord.standIn(1, "ana", 0, 2).asEdit());
+    write("verdict", _ -> restrictionTo("ana", 1));
     IndexInput.read(
         "verdict",
         disk,
@@ -261,7 +264,7 @@ final class StalledIndexerTest implements Clock {
   void answersHaveTheSameDigestJustIfTheyWentByTheSameAccessLists() throws Exception {
     assertThat(ask(PLAIN_LIST).restrictions()).isEmpty();
     watched.onStateWritten("verdict");
-    write("verdict", _ -> AccessRecord.standIn(1, "ana", 0, 2).asEdit());
+    write("verdict", _ -> restrictionTo("ana", 1));
     Map<Integer, Long> fromDisk = ask(PLAIN_LIST).restrictions();
     assertThat(fromDisk).containsOnlyKeys(SHARDS.of("verdict"));
 
@@ -270,7 +273,7 @@ final class StalledIndexerTest implements Clock {
     assertThat(ask(PLAIN_LIST).restrictions()).isEqualTo(fromDisk);
 
     watched.onStateWritten("verdict");
-    write("verdict", _ -> AccessRecord.standIn(3, "ben", 0, 2).asEdit());
+    write("verdict", _ -> restrictionTo("ben", 3));
     assertThat(ask(PLAIN_LIST).restrictions()).isNotEqualTo(fromDisk);
   }
 
@@ -446,5 +449,10 @@ final class StalledIndexerTest implements Clock {
   @Override
   public void schedule(long delayMillis, Runnable task) {
     throw new UnsupportedOperationException();
+  }
+
+  private static Edit restrictionTo(String user, long id) {
+    var list = new AccessList(Map.of(user, AccessLevel.WRITE), Map.of());
+    return StoryAccess.OPEN.next(id, user, 0, List.of(list)).asEdit();
   }
 }

@@ -12,6 +12,8 @@ import org.quillhouse.text.codec.ByteWriter;
 
 /// The users and groups that a story is restricted to.
 public record AccessList(Map<String, AccessLevel> users, Map<String, AccessLevel> groups) {
+  public static final AccessList EMPTY = new AccessList(Map.of(), Map.of());
+
   public AccessList {
     users = Collections.unmodifiableMap(new TreeMap<>(users));
     groups = Collections.unmodifiableMap(new TreeMap<>(groups));
@@ -34,6 +36,42 @@ public record AccessList(Map<String, AccessLevel> users, Map<String, AccessLevel
   private static boolean includes(Map<String, AccessLevel> given, Map<String, AccessLevel> other) {
     return other.entrySet().stream()
         .allMatch(it -> given.getOrDefault(it.getKey(), AccessLevel.NONE).includes(it.getValue()));
+  }
+
+  /// The least that the lists give each name. Nobody is on it if there are none.
+  public static AccessList commonTo(List<AccessList> lists) {
+    return lists.stream()
+        .reduce((one, other) -> one.combined(other, BinaryOperator.minBy(Comparator.naturalOrder())))
+        .orElse(EMPTY);
+  }
+
+  /// The most that any of the lists gives each name.
+  static AccessList unionOf(List<AccessList> lists) {
+    return lists.stream()
+        .reduce(EMPTY, (one, other) -> one.combined(other, BinaryOperator.maxBy(Comparator.naturalOrder())));
+  }
+
+  AccessList atMost(AccessLevel most) {
+    return combined(this, (level, _) -> most.includes(level) ? level : most);
+  }
+
+  /// The names to which this gives more than `other` does.
+  AccessList beyond(AccessList other) {
+    return combined(other, (level, given) -> given.includes(level) ? AccessLevel.NONE : level);
+  }
+
+  private AccessList combined(AccessList other, BinaryOperator<AccessLevel> rule) {
+    return new AccessList(combined(users, other.users, rule), combined(groups, other.groups, rule));
+  }
+
+  private static Map<String, AccessLevel> combined(
+      Map<String, AccessLevel> one, Map<String, AccessLevel> other, BinaryOperator<AccessLevel> rule) {
+    var levels = new TreeMap<>(one);
+    levels.putAll(other);
+    levels.replaceAll((name, _) ->
+        rule.apply(one.getOrDefault(name, AccessLevel.NONE), other.getOrDefault(name, AccessLevel.NONE)));
+    levels.values().removeIf(AccessLevel.NONE::equals);
+    return levels;
   }
 
   void write(ByteWriter out) {

@@ -41,6 +41,9 @@ public record AccessPolicy(Archivings archivings) {
   /// The story is restricted to others. The user must not learn that there is one.
   public record Hidden() implements Decision {}
 
+  /// Not now: the story is closed after a loss, and the user was on its list.
+  public record AwaitsConfirm() implements Decision {}
+
   public record NeedsAccess(AccessLevel level) implements Decision {}
 
   /// Writes the text that `archive` carries on. Many users may have written it, so it is not held
@@ -65,6 +68,9 @@ public record AccessPolicy(Archivings archivings) {
     if (access.isRestricted() && user.role().includes(action.leastRole())) {
       AccessLevel level = access.levelOf(user);
       if (!level.includes(levelFor(action))) {
+        if (access.keepsWaiting(user)) {
+          return new AwaitsConfirm();
+        }
         return level == AccessLevel.NONE ? new Hidden() : new NeedsAccess(levelFor(action));
       }
     }

@@ -1,5 +1,7 @@
 package org.quillhouse.sync.node.access;
 
+import org.quillhouse.text.history.History;
+import org.quillhouse.sync.node.env.LossStamp;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -18,15 +20,18 @@ import org.quillhouse.text.edit.Edit;
 ///
 /// @param id the nonce of its author
 /// @param replaces the records that stood when it was made
-/// @param standsFor a record that a restore has lost, until which this one stands in; or 0
+/// @param standsFor 0, except in what releases before 0.4.0 stored on a laptop's word after a
+///   restore. Such a record stands only until the one with this id is back.
 /// @param lists a user must be on all of them. With none, the story is open.
+/// @param stamp the story's last loss when it was made
 public record AccessRecord(
     long id,
     String by,
     long epochMillis,
     List<Long> replaces,
     long standsFor,
-    List<AccessList> lists) {
+    List<AccessList> lists,
+    LossStamp stamp) {
 
   /// A node takes an offer only if it has every record that was saved this long before. It outlasts
   /// a round of anti-entropy, so that a passive home need not ask the others first.
@@ -40,7 +45,7 @@ public record AccessRecord(
   /// one up makes this same record.
   public static final AccessRecord FOR_UNREADABLE_LIST =
       new AccessRecord(
-          1, Names.ACCESS_USER, 0, List.of(), 0, List.of(new AccessList(Map.of(), Map.of())));
+          1, Names.ACCESS_USER, 0, List.of(), 0, List.of(AccessList.EMPTY), LossStamp.NONE);
 
   /// Tries at one request make records whose ids differ only in these last bits.
   private static final long TRY_BITS = 0xffff;
@@ -57,50 +62,9 @@ public record AccessRecord(
     return id & ~TRY_BITS;
   }
 
-  /// Restricts a story to `user`, whose laptop has the record `lost`.
-  public static AccessRecord standIn(long id, String user, long epochMillis, long lost) {
-    var list = new AccessList(Map.of(user, AccessLevel.WRITE), Map.of());
-    return new AccessRecord(id, user, epochMillis, List.of(), lost, List.of(list));
-  }
-
-  /// This stand-in, with `quoted` after its own list.
-  ///
-  /// @param earlier the other lost records that have been replaced
-  public AccessRecord quoting(List<AccessList> quoted, List<Long> earlier) {
-    List<AccessList> all = Stream.concat(lists.stream(), quoted.stream()).toList();
-    return new AccessRecord(id, by, epochMillis, earlier, standsFor, all);
-  }
-
-  /// The lists that bind every user: all but a stand-in's own.
-  public List<AccessList> bindingLists() {
-    return standsFor == 0 ? lists : lists.stream().skip(1).toList();
-  }
-
-  /// Whether the stand-ins for `lost` admit only those whose laptops have it. Beside a true list,
-  /// which no lie can widen, the lists that they quote are enough.
-  public static boolean admitsOnlyHolders(long lost, List<AccessRecord> standing) {
-    return lost != 0
-        && (standing.stream().noneMatch(it -> it.standsFor == 0 && !it.lists.isEmpty())
-            || standing.stream()
-                .anyMatch(it -> it.standsFor == lost && it.bindingLists().isEmpty()));
-  }
-
-  /// Stand-ins that [#admitsOnlyHolders] of one record count as one list, of all their users.
-  public static List<AccessList> listsOf(List<AccessRecord> standing) {
-    var lists = new ArrayList<AccessList>();
-    var standIns = new TreeMap<Long, Map<String, AccessLevel>>();
-    for (AccessRecord record : standing) {
-      record.bindingLists().stream()
-          .filter(it -> record.standsFor() == 0 || !lists.contains(it))
-          .forEach(lists::add);
-      if (admitsOnlyHolders(record.standsFor(), standing)) {
-        standIns
-            .computeIfAbsent(record.standsFor(), _ -> new TreeMap<>())
-            .putAll(record.lists().getFirst().users());
-      }
-    }
-    standIns.values().forEach(users -> lists.add(new AccessList(users, Map.of())));
-    return lists;
+  /// Whether this gives everybody at least what `other` does.
+  boolean admitsAllOf(AccessRecord other) {
+    return lists.stream().allMatch(list -> other.lists.stream().anyMatch(list::includes));
   }
 
   /// The internal story that has copies of a story's records.
@@ -117,6 +81,10 @@ public record AccessRecord(
     return parse(((Edit.SignOff) edit).statement());
   }
 
+  public static List<AccessRecord> allIn(History history) {
+    return history.signOffs().stream().filter(AccessRecord::isOne).map(AccessRecord::in).toList();
+  }
+
   public static AccessRecord parse(String statement) {
     var in = new ByteReader(Base64.getDecoder().decode(statement.substring(PREFIX.length())));
     return new AccessRecord(
@@ -125,7 +93,8 @@ public record AccessRecord(
         in.readLong(),
         Stream.generate(in::readLong).limit(in.readInt()).toList(),
         in.readLong(),
-        Stream.generate(() -> AccessList.read(in)).limit(in.readInt()).toList());
+        Stream.generate(() -> AccessList.read(in)).limit(in.readInt()).toList(),
+ in.hasMore() ? LossStamp.read(in) : LossStamp.NONE);
   }
 
   public String statement() {
@@ -138,6 +107,10 @@ public record AccessRecord(
     out.writeLong(standsFor);
     out.writeVarint(lists.size());
     lists.forEach(it -> it.write(out));
+    // A record of an earlier release must give the same bytes again, since it is copied so.
+    if (!stamp.equals(LossStamp.NONE)) {
+      stamp.write(out);
+    }
     return PREFIX + Base64.getEncoder().encodeToString(out.toBytes());
   }
 

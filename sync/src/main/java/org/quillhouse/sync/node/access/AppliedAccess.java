@@ -1,5 +1,7 @@
 package org.quillhouse.sync.node.access;
 
+import java.util.function.Supplier;
+import org.quillhouse.sync.node.env.LossStamp;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,17 +16,19 @@ public final class AppliedAccess {
   private final String story;
   private final History saved;
   private final Map<AccessRecord, Edit> edits = new LinkedHashMap<>();
+  private final Supplier<LossStamp> lastLoss;
   private StoryAccess applied;
   private boolean hasBeenCurrent;
 
-  public AppliedAccess(String story, History saved, List<Edit> unsaved) {
+  public AppliedAccess(String story, History saved, List<Edit> unsaved, Supplier<LossStamp> lastLoss) {
+    this.lastLoss = lastLoss;
     this.story = story;
     this.saved = saved;
     if (!story.startsWith(Names.INTERNAL)) {
       saved.signOffs().forEach(this::keep);
       unsaved.forEach(this::keep);
     }
-    applied = StoryAccess.of(story, edits.keySet());
+    applied = StoryAccess.of(story, edits.keySet(), lastLoss.get());
   }
 
   /// Says whether the edit is a record, and is new here.
@@ -32,8 +36,13 @@ public final class AppliedAccess {
     if (!keep(edit)) {
       return false;
     }
-    applied = StoryAccess.of(story, edits.keySet());
+    applied = StoryAccess.of(story, edits.keySet(), lastLoss.get());
     return true;
+  }
+
+  /// Some shard has had a loss, which may be this story's.
+  public void onLoss() {
+    applied = StoryAccess.of(story, edits.keySet(), lastLoss.get());
   }
 
   /// The story has had a read quorum (R10).

@@ -3,17 +3,13 @@ package org.quillhouse.sync.node.access;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.quillhouse.sync.Names;
 import org.quillhouse.sync.PrivateIds;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.env.Authenticator;
+import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.text.history.History;
 
 /// What one story's [AccessRecord]s add up to. Immutable, and the same in whatever order they came.
@@ -22,23 +18,21 @@ import org.quillhouse.text.history.History;
 /// gives, so a removal beats a grant that was made unaware of it. A story with no record is open,
 /// unless it has one of the [PrivateIds].
 ///
-/// The stand-ins for one lost record count as one, which admits all their users and any laptop that
-/// has the lost record. Nobody gets more than `write`, or than any of those laptops said that it
-/// gave them. Beside a true list only the last applies: see [AccessRecord#admitsOnlyHolders]. The
-/// stand-ins end when that record is back.
+/// A record from before the story's last loss may have a lost successor, so it grants nothing. While
+/// one stands the story is *closed* to all but admins, unless it takes nothing from a list that was
+/// set since (R21).
 public final class StoryAccess {
-  public static final StoryAccess OPEN = new StoryAccess(Optional.empty(), List.of());
+  public static final StoryAccess OPEN =
+      new StoryAccess(Optional.empty(), List.of(), LossStamp.NONE);
 
   private final List<AccessRecord> standing;
+  private final List<AccessList> lists;
   private final Set<Long> accountedFor = new HashSet<>();
-
-  /// The lost records of which [AccessRecord#admitsOnlyHolders] is true.
-  private final List<Long> onlyForHolders;
-
   private final Optional<String> ownerTag;
-  private final boolean isRestricted;
+  private final LossStamp loss;
+  private final boolean isClosed;
 
-  private StoryAccess(Optional<String> ownerTag, Collection<AccessRecord> records) {
+  private StoryAccess(Optional<String> ownerTag, Collection<AccessRecord> records, LossStamp loss) {
     var replaced = new HashSet<Long>();
     for (AccessRecord record : records) {
       record.replaces().forEach(it -> replaced.add(AccessRecord.requestOf(it)));
@@ -54,30 +48,47 @@ public final class StoryAccess {
             .distinct()
             .sorted(Comparator.comparingLong(AccessRecord::id))
             .toList();
-    onlyForHolders =
-        standing.stream()
-            .map(AccessRecord::standsFor)
-            .distinct()
-            .filter(it -> AccessRecord.admitsOnlyHolders(it, standing))
-            .toList();
-    this.ownerTag = ownerTag.filter(_ -> standing.stream().allMatch(it -> it.standsFor() != 0));
-    isRestricted =
-        this.ownerTag.isPresent() || standing.stream().anyMatch(it -> !it.lists().isEmpty());
+    lists = standing.stream().flatMap(it -> it.lists().stream()).toList();
+    this.ownerTag = ownerTag.filter(_ -> standing.isEmpty());
+    this.loss = loss;
+    boolean wasEverRestricted =
+        ownerTag.isPresent()
+            || !lists.isEmpty()
+            || standing.stream().anyMatch(it -> !it.replaces().isEmpty());
+    isClosed = wasEverRestricted && !standing.stream().allMatch(this::isSettled);
   }
 
-  public static StoryAccess of(String story, Collection<AccessRecord> records) {
-    Optional<String> ownerTag = PrivateIds.ownerTagIn(story);
-    return ownerTag.isEmpty() && records.isEmpty() ? OPEN : new StoryAccess(ownerTag, records);
+  /// @param loss the story's last. With [LossStamp#NONE] no story is closed.
+  public static StoryAccess of(String story, Collection<AccessRecord> records, LossStamp loss) {
+    return new StoryAccess(PrivateIds.ownerTagIn(story), records, loss);
   }
 
-  public static StoryAccess in(String story, History history) {
-    return of(
-        story,
-        history.signOffs().stream().filter(AccessRecord::isOne).map(AccessRecord::in).toList());
+  public static StoryAccess in(String story, History history, LossStamp loss) {
+    return of(story, AccessRecord.allIn(history), loss);
   }
 
+  private boolean isSettled(AccessRecord record) {
+    return isSinceLoss(record)
+        || standing.stream().anyMatch(it -> isSinceLoss(it) && record.admitsAllOf(it));
+  }
+
+  /// Whether any member of staff is kept out.
   public boolean isRestricted() {
-    return isRestricted;
+    return isClosed || ownerTag.isPresent() || !lists.isEmpty();
+  }
+
+  /// Whether only admins may use the story, until one of them sets or confirms its list.
+  public boolean isClosed() {
+    return isClosed;
+  }
+
+  /// The story's last.
+  public LossStamp loss() {
+    return loss;
+  }
+
+  public boolean isSinceLoss(AccessRecord record) {
+    return !loss.isAfter(record.stamp());
   }
 
   /// They alone give the same levels as all the records do.
@@ -85,12 +96,9 @@ public final class StoryAccess {
     return standing;
   }
 
-  /// The lists of the standing records that are no stand-ins.
-  public List<AccessList> trueLists() {
-    return standing.stream()
-        .filter(it -> it.standsFor() == 0)
-        .flatMap(it -> it.lists().stream())
-        .toList();
+  /// Those of the standing records. A user must be on all of them.
+  public List<AccessList> lists() {
+    return lists;
   }
 
   /// Whose the story is, while it is private and has no list.
@@ -98,36 +106,10 @@ public final class StoryAccess {
     return ownerTag;
   }
 
-  /// The record that sets `lists` in place of all that stands.
-  public AccessRecord next(long id, String by, long epochMillis, List<AccessList> lists) {
-    List<Long> replaces =
-        standing.stream()
-            .flatMap(it -> Stream.of(it.id(), it.standsFor()))
-            .filter(it -> it != 0)
-            .distinct()
-            .toList();
-    return new AccessRecord(id, by, epochMillis, replaces, 0, lists);
-  }
-
-  /// A record that gives nobody more than now, whatever replaces those that stand. Empty if `after`
-  /// keeps all these lists anyway, or only stand-ins stand.
-  ///
-  /// @param users among whom a private story's owner is looked for
-  public Optional<AccessRecord> keeper(
-      StoryAccess after, long id, long epochMillis, Stream<String> users) {
-    var lists = new LinkedHashSet<>(trueLists());
-    ownerTag.ifPresent(tag ->
-        lists.add(
-            new AccessList(
-                users
-                    .distinct()
-                    .filter(it -> PrivateIds.ownerTagOf(it).equals(tag))
-                    .collect(Collectors.toMap(it -> it, _ -> AccessLevel.MANAGE)),
-                Map.of())));
-    return AccessRecord.listsOf(after.standing).containsAll(lists)
-        ? Optional.empty()
-        : Optional.of(
-            new AccessRecord(id, Names.ACCESS_USER, epochMillis, List.of(), 0, List.copyOf(lists)));
+  /// The record that sets `newLists` in place of all that stands.
+  public AccessRecord next(long id, String by, long epochMillis, List<AccessList> newLists) {
+    List<Long> replaces = standing.stream().map(AccessRecord::id).distinct().toList();
+    return new AccessRecord(id, by, epochMillis, replaces, 0, newLists, loss);
   }
 
   /// Whether the record with this id is neither here nor replaced.
@@ -135,59 +117,30 @@ public final class StoryAccess {
     return !accountedFor.contains(id);
   }
 
-  public boolean hasStandIns() {
-    return standing.stream().anyMatch(it -> it.standsFor() != 0);
-  }
-
-  public boolean hasStandIn(long lost, String user) {
-    return standing.stream().anyMatch(it -> it.standsFor() == lost && it.by().equals(user));
-  }
-
-  public AccessLevel levelOf(Authenticator.Pass pass) {
-    return levelOf(pass, List.of());
-  }
-
   /// Anybody may write in an open story, and an admin may manage any.
-  ///
-  /// @param held the ids of the records that the user's laptop has
-  public AccessLevel levelOf(Authenticator.Pass pass, List<Long> held) {
+  public AccessLevel levelOf(Authenticator.Pass pass) {
     if (pass.role().includes(UserRole.ADMIN)) {
       return AccessLevel.MANAGE;
-    } else if (!isRestricted) {
-      return AccessLevel.WRITE;
-    } else if (ownerTag.isPresent() && !ownerTag.get().equals(PrivateIds.ownerTagOf(pass.user()))) {
+    } else if (isClosed) {
       return AccessLevel.NONE;
+    } else if (ownerTag.isPresent()) {
+      return ownerTag.get().equals(PrivateIds.ownerTagOf(pass.user()))
+          ? AccessLevel.MANAGE
+          : AccessLevel.NONE;
     }
-    return standing.stream()
-        .flatMap(it -> levelsBy(it, pass, held))
+    return lists.stream()
+        .map(it -> it.levelOf(pass))
         .min(Comparator.naturalOrder())
-        .orElse(AccessLevel.MANAGE);
+        .orElse(AccessLevel.WRITE);
   }
 
-  private Stream<AccessLevel> levelsBy(
-      AccessRecord record, Authenticator.Pass pass, List<Long> held) {
-    long lost = record.standsFor();
-    if (!onlyForHolders.contains(lost)) {
-      return levelsOf(pass, record.bindingLists());
-    }
-    return held.contains(lost) || hasStandIn(lost, pass.user())
-        ? Stream.concat(Stream.of(AccessLevel.WRITE), levelsOf(pass, record.bindingLists()))
-        : levelsOf(pass, record.lists());
-  }
-
-  /// Whether the user may be a writer by the records that their laptop has. One who has a lost
-  /// record that does not name them was added by a later one.
-  public boolean mayBeWriter(Authenticator.Pass pass, List<Long> held) {
-    List<AccessRecord> others =
-        standing.stream()
-            .filter(it ->
-                !held.contains(it.standsFor())
-                    || levelsOf(pass, it.bindingLists()).noneMatch(AccessLevel.NONE::equals))
-            .toList();
-    return new StoryAccess(ownerTag, others).levelOf(pass, held).includes(AccessLevel.WRITE);
-  }
-
-  private static Stream<AccessLevel> levelsOf(Authenticator.Pass pass, List<AccessList> lists) {
-    return lists.stream().map(it -> it.levelOf(pass));
+  /// Whether the story is closed to a user whom a standing record let in. Such a user knows of the
+  /// story, and so may be told why.
+  public boolean keepsWaiting(Authenticator.Pass pass) {
+    return isClosed
+        && levelOf(pass) == AccessLevel.NONE
+        && standing.stream()
+            .anyMatch(
+                it -> it.lists().stream().noneMatch(l -> l.levelOf(pass) == AccessLevel.NONE));
   }
 }

@@ -49,6 +49,7 @@ public final class NodeContext {
   private final Map<Long, ReceiptSigner> signersByIssuer = new HashMap<>();
   private final Clock realClock;
   private boolean wasRebuilt;
+  private volatile Map<Integer, Long> lastRebuilds = Map.of();
   private final Clock clock = new StoppingClock();
   private final Freshness freshness;
   private final JointStart jointStart;
@@ -114,9 +115,25 @@ public final class NodeContext {
     wasRebuilt = true;
   }
 
+  /// Says whether that changes anything.
+  ///
+  /// @param byShard the number of the last rebuild of each shard that has had one
+  public boolean setLastRebuilds(Map<Integer, Long> byShard) {
+    boolean isNews = !byShard.equals(lastRebuilds);
+    lastRebuilds = Map.copyOf(byShard);
+    return isNews;
+  }
+
+  /// Any thread may call this.
+  public LossStamp lastLossOf(String story) {
+    return new LossStamp(
+        identity.isRestored() ? identity.issuer() : 0,
+        lastRebuilds.getOrDefault(shards.of(story), 0L));
+  }
+
   /// Whether a restore or `cluster recover` may have lost edits that laptops still have.
   public boolean mayHaveLostEdits() {
-    return wasRebuilt || identity.isRestored();
+    return wasRebuilt || !lastRebuilds.isEmpty() || identity.isRestored();
   }
 
   /// See [NodeSettings#hasAccessLease].

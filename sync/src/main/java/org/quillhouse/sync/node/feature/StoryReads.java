@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node.feature;
 
+import org.quillhouse.sync.node.env.LossStamp;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -33,4 +34,8 @@ public interface StoryReads {
 
   /// Who may use the story, if it is in memory. That is no older than any of its saved edits (R20).
   Optional<StoryAccess> accessInMemory(String story);
+
+  /// Any thread may ask. A node hears of a rebuild before it can read what was rebuilt, so ask after
+  /// reading a story's access records.
+  LossStamp lastLossOf(String story);
 }

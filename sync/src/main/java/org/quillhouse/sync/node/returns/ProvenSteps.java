@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node.returns;
 
+import org.quillhouse.sync.Names;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -86,13 +87,13 @@ final class ProvenSteps {
     return obstacles.values().stream().anyMatch(it -> saved.count(it.author()) > it.number());
   }
 
-  /// Whether the story has a step that no earlier cluster is proven to have had. O(authors).
+  /// Whether the story has a step that no earlier cluster is proven to have had, other than a
+  /// change of its list. O(authors).
   boolean mayHaveChangedSinceRestore() {
-    long oldSteps =
-        fromBefore.entrySet().stream()
-            .mapToLong(it -> Math.min(it.getValue(), saved.count(it.getKey())))
-            .sum();
-    return saved.steps() > oldSteps;
+    return saved.version().stream()
+        .anyMatch(it ->
+            !it.getKey().user().equals(Names.ACCESS_USER)
+                && it.getValue() > fromBefore.getOrDefault(it.getKey(), 0));
   }
 
   private KnownSteps openTo(Author writer) {

@@ -1,5 +1,7 @@
 package org.quillhouse.sync.node.serving;
 
+import org.quillhouse.sync.Names;
+import org.quillhouse.sync.node.access.LostList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +42,8 @@ import org.quillhouse.text.history.Version;
 /// A laptop's subscription to one story on this node. Its stream waits for the read quorum (R10),
 /// and all that it costs is charged to its user (R17). [Standbys] serves one that is a watch.
 public final class LaptopSubscriber extends Subscriber implements LaptopSender, StorySubscription {
+  public static final String LIST_IS_OWED = "the story's access list has yet to come back";
+
   /// A download goes on only while there is this much room, which leaves some for live edits.
   private static final int DOWNLOAD_ROOM_BYTES = 8 << 20;
 
@@ -74,6 +78,8 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     boolean mayOffer(LaptopSubscriber subscriber, List<Edit> edits);
 
     boolean mayReturnEdits(LaptopSubscriber subscriber);
+
+    LostList.Recorder lostLists();
 
     /// Whether this much more may wait for the caller to read it.
     boolean hasRoomFor(long bytes);
@@ -262,10 +268,6 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     return access != null && access.owesAList();
   }
 
-  public void refuseForList() {
-    Objects.requireNonNull(access).refuseForList();
-  }
-
   /// Whether its story is known to be restricted.
   public boolean isRestricted() {
     return access != null && access.isRestricted();
@@ -301,6 +303,8 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     unknownSteps =
         versionAtOpening().stream()
             .filter(steps -> steps.getValue() > story.replica().saved().count(steps.getKey()))
+            // An access record that is still lacked here is one that an admin has accounted for.
+            .filter(steps -> !steps.getKey().user().equals(Names.ACCESS_USER))
             .map(steps -> new Id(steps.getKey(), steps.getValue() - 1))
             .toList();
     whenCurrent.run();
@@ -579,6 +583,11 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     closeFor(DENIED_MILLIS);
   }
 
+  /// Ends the subscription, since the story or the laptop's list waits for an admin (R21).
+  void keepWaiting() {
+    deny(false);
+  }
+
   private void closeFor(int millis) {
     if (isOpen()) {
       close();
@@ -680,7 +689,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
               story,
               context,
               this::send,
-              Objects.requireNonNull(access)::prepareFor);
+              Objects.requireNonNull(access)::beforeTaking);
     }
     return returning.edits();
   }

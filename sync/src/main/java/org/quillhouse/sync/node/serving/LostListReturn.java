@@ -1,5 +1,9 @@
 package org.quillhouse.sync.node.serving;
 
+import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.sync.Names;
+import java.util.function.BiConsumer;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -20,11 +24,11 @@ import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;
 
-/// Takes back what a restore has lost from a laptop that has not been admitted: its access records,
+/// Takes back what a loss has taken from a laptop that has not been admitted: its access records,
 /// or the saved words of one that stays out. The laptop is told only which of its own authors to
-/// send, and is then judged again.
+/// send. Records that it cannot prove are then fetched too, but only to be looked at.
 final class LostListReturn {
-  /// A laptop that is silent for so long is judged as it is, and tries again later.
+  /// A laptop that is silent for so long is turned away, and tries again later.
   private static final int PATIENCE_MILLIS = 10_000;
 
   /// What a decoded list of short names takes, for each byte of its statement.
@@ -34,40 +38,40 @@ final class LostListReturn {
   private final ServedStory story;
   private final NodeContext context;
   private final Set<Author> authors;
-  private final boolean isBelieved;
   private final ReturningLaptop returning;
-  private final Consumer<Boolean> onEnded;
+  private final Consumer<List<AccessRecord>> onEnded;
   private final CoalescingTimer timeout;
-  private long heardAtMillis;
-  private boolean isReleased;
-  private @Nullable UnprovenLists unproven;
+  private final List<AccessRecord> unproven = new ArrayList<>();
 
-  /// @param authors of steps that the laptop has, and the story lacks
-  /// @param isBelieved whether they are records, and those that it cannot prove get stand-ins
-  /// @param prepare gets proven edits before they are taken, and gives their order
-  /// @param onEnded is told whether the laptop sent all that it could. It must [#release] this, and
-  ///   is not run once that has been done.
+  /// The authors of the unproven records that are still to come. Null until the proofs have ended.
+  private @Nullable Set<Author> awaited;
+
+  private long heardAtMillis;
+  private boolean hasEnded;
+
+  /// @param authors those whose receipts the laptop is to show
+  /// @param beforeTaking gets proven edits, and what takes them
+  /// @param onEnded gets the records that the story still lacks. It is not run once this has been
+  ///   [#release]d, nor if the laptop falls silent, which ends its subscription.
   LostListReturn(
       LaptopSubscriber laptop,
       LaptopSubscriber.LaptopCaller session,
       ServedStory story,
       NodeContext context,
       List<Author> authors,
-      boolean isBelieved,
-      UnaryOperator<List<Edit>> prepare,
-      Consumer<Boolean> onEnded) {
+      BiConsumer<List<Edit>, Runnable> beforeTaking,
+      Consumer<List<AccessRecord>> onEnded) {
     this.laptop = laptop;
     this.story = story;
     this.context = context;
     this.authors = new LinkedHashSet<>(authors);
-    this.isBelieved = isBelieved;
     this.onEnded = onEnded;
-    returning = new ReturningLaptop(laptop, session, story, context, this::send, prepare);
+    returning = new ReturningLaptop(laptop, session, story, context, this::send, beforeTaking);
     timeout = new CoalescingTimer(context.clock(), this::endIfSilent);
   }
 
   void begin() {
-    laptop.send(new Reply.Fetch(laptop.id(), authors.stream().map(it -> new Id(it, 0)).toList()));
+    fetch(authors);
     heardAtMillis = context.clock().nowMillis();
     timeout.runWithin(PATIENCE_MILLIS);
   }
@@ -75,16 +79,18 @@ final class LostListReturn {
   /// Returns whether the request was for this.
   boolean take(Request.OnSubscription request) {
     if (request instanceof Request.ShowReceipts(int id, boolean more, List<Receipt> all)) {
-      List<Receipt> wanted = all.stream().filter(it -> authors.contains(it.author())).toList();
-      returning.edits().onReceipts(new Request.ShowReceipts(id, more, wanted));
+      if (awaited == null) {
+        List<Receipt> wanted = all.stream().filter(it -> authors.contains(it.author())).toList();
+        returning.edits().onReceipts(new Request.ShowReceipts(id, more, wanted));
+      }
       return true;
     }
     if (request instanceof Request.Return returned) {
       heardAtMillis = context.clock().nowMillis();
-      if (unproven == null) {
+      if (awaited == null) {
         returning.edits().onReturn(returned);
-      } else {
-        takeUnproven(unproven, Batch.decode(returned.batch(), Protocol.MAX_BATCH_WEIGHT));
+      } else if (!hasEnded) {
+        takeUnproven(awaited, Batch.decode(returned.batch(), Protocol.MAX_BATCH_WEIGHT));
       }
       return true;
     }
@@ -92,57 +98,69 @@ final class LostListReturn {
   }
 
   void release() {
-    isReleased = true;
+    hasEnded = true;
     returning.release();
   }
 
   private void send(Reply reply) {
     if (!(reply instanceof Reply.Returned)) {
       laptop.send(reply);
-    } else if (unproven == null) {
+    } else if (awaited == null) {
       StoryAccess present = story.loaded().access().applied();
-      unproven =
-          new UnprovenLists(
-              authors.stream().filter(it -> isBelieved && present.lacks(it.nonce())).toList());
-      fetchOrStandIn(unproven);
+      awaited = new LinkedHashSet<>(authors);
+      awaited.removeIf(it -> !it.user().equals(Names.ACCESS_USER) || !present.lacks(it.nonce()));
+      fetchOrEnd(awaited);
     }
   }
 
-  private void takeUnproven(UnprovenLists lists, List<Edit> batch) {
+  private void takeUnproven(Set<Author> left, List<Edit> batch) {
     long weight = EditLists.weight(batch);
     returning.charge(weight);
-    if (returning.tryKeep(BYTES_PER_WEIGHT * weight)) {
-      lists.add(batch);
-      fetchOrStandIn(lists);
+    if (!returning.tryKeep(BYTES_PER_WEIGHT * weight)) {
+      return;
+    } else if (batch.isEmpty()) {
+      throw new MalformedException("the laptop does not send the records that it named");
+    }
+    for (Edit edit : batch) {
+      if (!left.remove(edit.author()) || !AccessRecord.isOne(edit)) {
+        throw new MalformedException("returned edits are not the ones that were fetched");
+      }
+      unproven.add(recordIn(edit));
+    }
+    fetchOrEnd(left);
+  }
+
+  private static AccessRecord recordIn(Edit edit) {
+    try {
+      AccessRecord record = AccessRecord.in(edit);
+      if (record.id() != edit.author().nonce()) {
+        throw new MalformedException("an access record has another's id");
+      }
+      return record;
+    } catch (IllegalArgumentException _) {
+      throw new MalformedException("an access record does not decode");
     }
   }
 
-  private void fetchOrStandIn(UnprovenLists lists) {
-    if (!lists.awaited().isEmpty()) {
-      laptop.send(new Reply.Fetch(laptop.id(), lists.awaited()));
-      return;
+  private void fetchOrEnd(Set<Author> left) {
+    if (!left.isEmpty()) {
+      fetch(left);
+    } else if (!hasEnded) {
+      hasEnded = true;
+      onEnded.accept(unproven);
     }
-    for (AccessRecord standIn :
-        lists.standIns(laptop.caller(), story.loaded().access().applied(), context)) {
-      Edit edit = standIn.asEdit();
-      laptop.chargeWritten(edit.weight());
-      story.saver().addOwn(edit);
-    }
-    end(true);
+  }
+
+  private void fetch(Set<Author> wanted) {
+    laptop.send(new Reply.Fetch(laptop.id(), wanted.stream().map(it -> new Id(it, 0)).toList()));
   }
 
   private void endIfSilent() {
     long leftMillis = heardAtMillis + PATIENCE_MILLIS - context.clock().nowMillis();
     if (leftMillis > 0) {
       timeout.runWithin(leftMillis);
-    } else {
-      end(false);
-    }
-  }
-
-  private void end(boolean isFinished) {
-    if (!isReleased) {
-      onEnded.accept(isFinished);
+    } else if (!hasEnded) {
+      laptop.decline(LaptopSubscriber.LIST_IS_OWED);
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node.serving;
 
+import java.util.function.BiConsumer;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -18,17 +19,18 @@ final class ReturningLaptop implements EditReturn.Laptop {
   private final LaptopSubscriber.LaptopCaller session;
   private final ServedStory story;
   private final Consumer<Reply> replies;
-  private final UnaryOperator<List<Edit>> prepare;
+  private final BiConsumer<List<Edit>, Runnable> beforeTaking;
   private long keptBytes;
 
+  /// @param beforeTaking gets proven edits, and what takes them
   ReturningLaptop(
       LaptopSubscriber subscriber,
       LaptopSubscriber.LaptopCaller session,
       ServedStory story,
       NodeContext context,
       Consumer<Reply> replies,
-      UnaryOperator<List<Edit>> prepare) {
-    this.prepare = prepare;
+      BiConsumer<List<Edit>, Runnable> beforeTaking) {
+    this.beforeTaking = beforeTaking;
     this.replies = replies;
     this.subscriber = subscriber;
     this.session = session;
@@ -61,10 +63,13 @@ final class ReturningLaptop implements EditReturn.Laptop {
 
   @Override
   public void offer(List<Edit> returned) {
-    List<Edit> prepared = prepare.apply(returned);
-    if (subscriber.isOpen()) {
-      story.saver().offer(subscriber, prepared, new SenderChecksums());
-    }
+    beforeTaking.accept(
+        returned,
+        () -> {
+          if (subscriber.isOpen()) {
+            story.saver().offer(subscriber, returned, new SenderChecksums());
+          }
+        });
   }
 
   @Override

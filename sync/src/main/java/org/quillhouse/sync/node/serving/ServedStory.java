@@ -92,6 +92,12 @@ public final class ServedStory {
     }
   }
 
+  /// Some shard has had a loss, which closes this story if it was its own (R21).
+  public void onLoss() {
+    loaded.access().onLoss();
+    List.copyOf(checked).forEach(SubscriptionAccess::recheck);
+  }
+
   /// A home that is in sync has reported, after sending any records that it has.
   public void onHomeReported() {
     if (!awaitingAccess.isEmpty()) {

@@ -1,5 +1,12 @@
 package org.quillhouse.sync.node.serving;
 
+import java.util.stream.Collectors;
+import java.util.function.Consumer;
+import java.util.Optional;
+import java.util.Set;
+import org.quillhouse.sync.node.access.ListProposal;
+import org.quillhouse.sync.node.access.LostList;
+import org.quillhouse.sync.node.env.LossStamp;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -22,9 +29,14 @@ import org.quillhouse.text.edit.Edit;
 /// Applies a story's access list to one laptop's subscription (R20). It decides when the
 /// subscription opens, and has it opened again if the answer would change. So a keystroke costs
 /// only a check that the node has heard from the homes lately.
+///
+/// A laptop that has records which the story lacks must first return them, or have an admin account
+/// for them. Until then none of its words is taken, since they were written under those (R21).
 final class SubscriptionAccess {
-  private static final String LIST_IS_OWED = "the story's access list has yet to come back";
   private static final long NOTHING = Long.MIN_VALUE;
+
+  /// At one opening. Their receipts must fit one message, and each may have a few.
+  private static final int MAX_AUTHORS_ASKED = Protocol.RECEIPTS_PER_MESSAGE / 4;
 
   private final LaptopSubscriber laptop;
   private final LaptopSubscriber.LaptopCaller session;
@@ -34,6 +46,9 @@ final class SubscriptionAccess {
 
   /// The ids of the records that the laptop has.
   private final List<Long> held;
+
+  /// Those of them that it cannot prove, and for which an admin has accounted.
+  private Set<Long> accountedFor = Set.of();
 
   private AccessLevel level;
   private boolean isRestricted;
@@ -57,7 +72,7 @@ final class SubscriptionAccess {
             .filter(it -> it.user().equals(Names.ACCESS_USER) && it.nonce() != 0)
             .map(Author::nonce)
             .toList();
-    level = records.applied().levelOf(session.pass(), held);
+    level = records.applied().levelOf(session.pass());
     isRestricted = records.applied().isRestricted();
   }
 
@@ -86,24 +101,10 @@ final class SubscriptionAccess {
     return true;
   }
 
-  /// Whether the laptop has a list that the story lacks, and for which nothing stands in. It must
-  /// return that before any words.
+  /// Whether the laptop has a record that the story lacks, and for which nobody has accounted.
   boolean owesAList() {
-    if (held.isEmpty()) {
-      return false;
-    }
-    StoryAccess access = records.applied();
-    return held.stream()
-        .anyMatch(it -> access.lacks(it) && !access.hasStandIn(it, laptop.caller()));
-  }
-
-  /// Refuses the edits of a laptop that [#owesAList]. Only an opening can take its word for that.
-  void refuseForList() {
-    if (isBelieved() && mayReturn()) {
-      laptop.decline(LIST_IS_OWED);
-    } else {
-      laptop.refuse(true, LIST_IS_OWED);
-    }
+    return !held.isEmpty()
+        && held.stream().anyMatch(it -> records.applied().lacks(it) && !accountedFor.contains(it));
   }
 
   boolean isRestricted() {
@@ -115,24 +116,29 @@ final class SubscriptionAccess {
   }
 
   /// Runs `serve`, or ends the subscription. Call it with a read quorum (R10).
-  ///
-  /// Every laptop is asked for its lost records first. Once it has caught up, its version no longer
-  /// tells whether the story had changed.
   void admit(Runnable serve) {
     StoryAccess access = records.applied();
-    level = access.levelOf(session.pass(), held);
+    level = access.levelOf(session.pass());
     isRestricted = access.isRestricted();
-    if (level == AccessLevel.NONE || (owesAList() && mayReturn())) {
-      askForWhatIsLost(serve);
-    } else {
+    if (owesAList() && mayReturn()) {
+      askFor(
+          held.stream().filter(access::lacks).map(id -> new Author(Names.ACCESS_USER, id)),
+          unproven -> onRecordsShown(unproven, serve));
+    } else if (level != AccessLevel.NONE) {
       letIn(serve);
+    } else if (context.mayHaveLostEdits() && mayReturn() && hasLostWords()) {
+      // The other authors' receipts show whether the story has changed since the loss.
+      askFor(
+          laptop.versionAtOpening().stream()
+              .sorted(Comparator.comparing(it -> !isLost(it)))
+              .map(Map.Entry::getKey),
+          _ -> turnAway());
+    } else {
+      turnAway();
     }
   }
 
   private void letIn(Runnable serve) {
-    if (level == AccessLevel.READ) {
-      joinStandIns(records.applied());
-    }
     OpenRecorder recorder =
         laptop.isStandby() && !isRestricted ? OpenRecorder.NONE : context.openRecorder();
     Runnable goOn =
@@ -167,7 +173,7 @@ final class SubscriptionAccess {
   /// The story's records, or the user's token, have changed.
   void recheck() {
     StoryAccess access = records.applied();
-    if (access.levelOf(session.pass(), held) != level || access.isRestricted() != isRestricted) {
+    if (access.levelOf(session.pass()) != level || access.isRestricted() != isRestricted) {
       laptop.reopen();
     }
   }
@@ -184,129 +190,111 @@ final class SubscriptionAccess {
     }
   }
 
-  /// Lets a reader whose laptop has a lost record read over HTTP too. It changes nobody else's
-  /// level.
-  private void joinStandIns(StoryAccess access) {
-    access.standing().stream()
-        .map(AccessRecord::standsFor)
-        .filter(lost -> held.contains(lost) && !access.hasStandIn(lost, laptop.caller()))
-        .distinct()
-        .filter(lost -> AccessRecord.admitsOnlyHolders(lost, access.standing()))
-        .map(lost ->
-            AccessRecord.standIn(
-                context.random().nextLong(), laptop.caller(), context.clock().epochMillis(), lost))
-        .forEach(it -> story.saver().addOwn(it.asEdit()));
+  private boolean mayReturn() {
+    return !laptop.isStandby() && session.mayReturnEdits(laptop);
   }
 
-  /// Records come first, and the words of an outsider's laptop only at a later opening.
-  private void askForWhatIsLost(Runnable serve) {
-    StoryAccess access = records.applied();
-    boolean hasLostRecords = held.stream().anyMatch(access::lacks);
-    Stream<Author> all =
-        hasLostRecords
-            ? held.stream().filter(access::lacks).map(id -> new Author(Names.ACCESS_USER, id))
-            : laptop.versionAtOpening().stream()
-                .filter(it -> it.getValue() > story.replica().saved().count(it.getKey()))
-                .map(Map.Entry::getKey);
-    List<Author> lost = all.limit(Protocol.RECEIPTS_PER_MESSAGE).toList();
-    if (lost.isEmpty() || !mayReturn()) {
-      turnAway(access);
-      return;
-    }
-    lostList =
-        new LostListReturn(
-            laptop,
-            session,
-            story,
-            context,
-            lost,
-            owesAList() && isBelieved(),
-            this::prepareFor,
-            isFinished -> onReturnEnded(hasLostRecords, isFinished, serve));
+  private boolean hasLostWords() {
+    return laptop.versionAtOpening().stream().anyMatch(this::isLost);
+  }
+
+  private boolean isLost(Map.Entry<Author, Integer> steps) {
+    return steps.getValue() > story.replica().saved().count(steps.getKey());
+  }
+
+  private void askFor(Stream<Author> authors, Consumer<List<AccessRecord>> then) {
+    List<Author> asked = authors.limit(MAX_AUTHORS_ASKED).toList();
+    lostList = new LostListReturn(laptop, session, story, context, asked, this::beforeTaking, then);
     lostList.begin();
   }
 
-  private boolean mayReturn() {
-    return context.mayHaveLostEdits() && !laptop.isStandby() && session.mayReturnEdits(laptop);
-  }
-
-  /// Whether the laptop's word is taken for a list, since a restore may lack the key to its
-  /// receipt. A reader could close any story by lying about that. But all that a reader brings has
-  /// receipts, and comes in the order in which it was saved, the list first.
-  private boolean isBelieved() {
-    return context.identity().isRestored()
-        && session.pass().role().includes(UserAction.EDIT.leastRole())
-        && records.applied().mayBeWriter(session.pass(), held);
-  }
-
-  /// A later record that took a user's access back may be lost too. So the present lists are made
-  /// to stand beside any that would give the user more of a story that has changed, or by which an
-  /// outsider would open it. To a laptop that has been admitted, every story counts as changed.
-  List<Edit> prepareFor(List<Edit> proven) {
-    List<AccessRecord> returned =
+  /// Lost records replace those that stand, so these are noted first for the [ListProposal].
+  void beforeTaking(List<Edit> proven, Runnable take) {
+    StoryAccess access = records.applied();
+    List<Long> returned =
         proven.stream()
-            .filter(AccessRecord::isOne)
-            .map(AccessRecord::in)
-            .filter(it -> records.applied().lacks(it.id()) || replacesAny(it))
+            .filter(it -> AccessRecord.isOne(it) && story.replica().count(it.author()) == 0)
+            .map(it -> it.author().nonce())
             .toList();
-    StoryAccess after =
-        StoryAccess.of(
-            laptop.storyId(),
-            Stream.concat(records.applied().standing().stream(), returned.stream()).toList());
-    boolean isOutsider = level == AccessLevel.NONE;
-    boolean gains = isOutsider || !level.includes(after.levelOf(session.pass(), held));
-    if (!returned.isEmpty()
-        && gains
-        && ((isOutsider && !after.isRestricted())
-            || !laptop.versionAtOpening().covers(story.replica().saved().version()))) {
-      Stream<String> users =
-          Stream.concat(
-              returned.stream().map(AccessRecord::by),
-              story.replica().saved().version().stream().map(it -> it.getKey().user()));
-      records
-          .applied()
-          .keeper(after, context.random().nextLong(), context.clock().epochMillis(), users)
-          .ifPresent(it -> story.saver().addOwn(it.asEdit()));
-    }
-    // Or the story would be open between one record that opened it and the next.
-    Predicate<Edit> restricts =
-        it ->
-            AccessRecord.isOne(it)
-                && after.standing().contains(AccessRecord.in(it))
-                && !AccessRecord.in(it).lists().isEmpty();
-    return proven.stream().sorted(Comparator.comparing(restricts.negate()::test)).toList();
-  }
-
-  private boolean replacesAny(AccessRecord record) {
-    return records.applied().standing().stream()
-        .anyMatch(it -> record.replaces().contains(it.id()));
-  }
-
-  /// A laptop that is denied may not come back, so one whose words are still to come is not.
-  private void onReturnEnded(boolean wasOfRecords, boolean isFinished, Runnable serve) {
-    if (level == AccessLevel.NONE
-        && (!wasOfRecords || held.stream().anyMatch(records.applied()::lacks))) {
-      turnAway(records.applied());
-    } else if (!owesAList()) {
-      laptop.reopen();
-    } else if (isBelieved() || !isFinished) {
-      laptop.decline(LIST_IS_OWED);
+    if (isAdmitted && owesAList()) {
+      laptop.decline(LaptopSubscriber.LIST_IS_OWED);
+    } else if (returned.isEmpty() || access.loss().equals(LossStamp.NONE)) {
+      take.run();
     } else {
-      // It cannot prove its list, so the present one governs it.
+      List<Long> stood = access.standing().stream().map(AccessRecord::id).toList();
+      note(new LostList.Returned(laptop.caller(), now(), returned, stood), take);
+    }
+  }
+
+  private void onRecordsShown(List<AccessRecord> unproven, Runnable serve) {
+    StoryAccess access = records.applied();
+    if (unproven.isEmpty()) {
+      laptop.reopen();
+      return;
+    }
+    // All the laptop's words could be read under its latest lists, so the earlier ones say nothing.
+    List<LostList.Claimed> claims =
+        StoryAccess.of("", unproven, LossStamp.NONE).standing().stream()
+            .map(it -> claimOf(it, access))
+            .toList();
+    List<LostList.Claimed> pending = claims.stream().filter(it -> it.isPendingIn(access)).toList();
+    if (claims.isEmpty() || access.loss().equals(LossStamp.NONE)) {
+      laptop.decline(LaptopSubscriber.LIST_IS_OWED);
+    } else if (!pending.isEmpty()) {
+      noteAndKeepWaiting(pending);
+    } else if (level == AccessLevel.NONE) {
+      turnAway();
+    } else {
+      accountedFor = unproven.stream().map(AccessRecord::id).collect(Collectors.toSet());
       release();
       letIn(serve);
     }
   }
 
-  /// A copy is not erased on the word of a list that a restore may have taken back, nor if it may
-  /// be the last to have some saved edits.
-  private void turnAway(StoryAccess access) {
-    if (records.areAllSaved()) {
-      laptop.deny(
-          !access.hasStandIns()
-              && story.replica().saved().version().covers(laptop.versionAtOpening()));
+  private void noteAndKeepWaiting(List<LostList.Claimed> claims) {
+    if (claims.isEmpty()) {
+      laptop.keepWaiting();
     } else {
+      note(claims.getFirst(), () -> noteAndKeepWaiting(claims.subList(1, claims.size())));
+    }
+  }
+
+  private LostList.Claimed claimOf(AccessRecord record, StoryAccess access) {
+    long digest = context.checksum().of(record.asEdit());
+    return new LostList.Claimed(
+        laptop.caller(), now(), access.loss(), record.id(), digest, record.lists());
+  }
+
+  private void note(LostList note, Runnable then) {
+    laptop.chargeWritten(note.statement().length());
+    session
+        .lostLists()
+        .record(
+            laptop.storyId(),
+            note,
+            isSaved -> {
+              if (!isSaved) {
+                laptop.decline(LaptopSubscriber.LIST_IS_OWED);
+              } else if (laptop.isOpen()) {
+                session.guard(then);
+              }
+            });
+  }
+
+  private long now() {
+    return context.clock().epochMillis();
+  }
+
+  /// A copy is not erased while the story is closed, nor if it may be the last to have some saved
+  /// edits.
+  private void turnAway() {
+    StoryAccess access = records.applied();
+    if (!records.areAllSaved()) {
       laptop.decline("who may use the story is being changed");
+    } else if (access.keepsWaiting(session.pass())) {
+      laptop.keepWaiting();
+    } else {
+      laptop.deny(!access.isClosed() && !hasLostWords());
     }
   }
 }

@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node.access;
 
+import org.quillhouse.sync.node.env.LossStamp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -56,8 +57,8 @@ final class AccessPolicyTest {
     var his = List.of(new AccessList(Map.of("ben", AccessLevel.MANAGE), Map.of()));
     AccessRecord late = StoryAccess.OPEN.next(AccessRecord.idOf(1L << 40, 1), "ana", 1, hers);
     AccessRecord answered = StoryAccess.OPEN.next(AccessRecord.idOf(1L << 40, 2), "ana", 2, hers);
-    AccessRecord handOver = StoryAccess.of("s", List.of(answered)).next(2L << 40, "ana", 3, his);
+    AccessRecord handOver = StoryAccess.of("s", List.of(answered), LossStamp.NONE).next(2L << 40, "ana", 3, his);
 
-    assertThat(StoryAccess.of("s", List.of(handOver, late)).standing()).containsExactly(handOver);
+    assertThat(StoryAccess.of("s", List.of(handOver, late), LossStamp.NONE).standing()).containsExactly(handOver);
   }
 }
