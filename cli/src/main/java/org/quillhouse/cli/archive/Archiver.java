@@ -1,6 +1,5 @@
 package org.quillhouse.cli.archive;
 
-import org.quillhouse.sync.node.env.LossStamp;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -18,6 +17,7 @@ import org.quillhouse.node.config.SetupException;
 import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
@@ -148,7 +148,8 @@ record Archiver(ArchiveTarget cluster, ArchivingRecords records) {
     var seen = new HashSet<String>();
     for (var left = new ArrayDeque<>(replaced); !left.isEmpty(); ) {
       String id = left.remove();
-      if (seen.add(id) && !records.addAll(StoryAccess.in(id, read.apply(id), LossStamp.NONE).standing())) {
+      if (seen.add(id)
+          && !records.addAll(StoryAccess.in(id, read.apply(id), LossStamp.NONE).standing())) {
         left.addAll(carriedOnAs(id, known));
       }
     }

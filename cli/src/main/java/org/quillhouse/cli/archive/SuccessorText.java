@@ -1,10 +1,8 @@
 package org.quillhouse.cli.archive;
 
-import java.util.Comparator;
-import org.quillhouse.sync.node.access.StoryAccess;
-import org.quillhouse.sync.node.env.LossStamp;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +17,8 @@ import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.sync.node.access.AccessRecord;
+import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
@@ -167,7 +167,7 @@ record SuccessorText(
                   List.of(),
                   0,
                   access.stream().flatMap(it -> it.lists().stream()).toList(),
- stampOfAccess())
+                  stampOfAccess())
               .asCopy(author.user()));
       draft.apply(edits.getLast());
     }

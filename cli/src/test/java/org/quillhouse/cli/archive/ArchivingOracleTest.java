@@ -1,8 +1,5 @@
 package org.quillhouse.cli.archive;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.stream.Stream;
-import org.quillhouse.sync.node.env.LossStamp;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -18,9 +15,11 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.cli.backup.ClusterInMemory;
@@ -32,6 +31,7 @@ import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.AccessList;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
@@ -321,7 +321,9 @@ final class ArchivingOracleTest {
   private void checkGuards() {
     if (!cluster.archived().isUnfinished(open())) {
       History story = cluster.story(open());
-      assertThat(StoryAccess.in(open(), story, LossStamp.NONE).isRestricted()).as("restricted").isTrue();
+      assertThat(StoryAccess.in(open(), story, LossStamp.NONE).isRestricted())
+          .as("restricted")
+          .isTrue();
       assertThat(Embargoes.fieldsOf(story)).containsEntry("embargo", EMBARGO);
     }
   }

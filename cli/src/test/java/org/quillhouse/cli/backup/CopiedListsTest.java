@@ -1,6 +1,5 @@
 package org.quillhouse.cli.backup;
 
-import org.quillhouse.sync.node.env.LossStamp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -12,6 +11,7 @@ import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.AccessList;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.sync.node.feature.StatementLog;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
@@ -23,7 +23,8 @@ final class CopiedListsTest {
   void aStoryThatIsOlderThanItsListOrMissingIsRestricted() {
     var list = new AccessList(Map.of("eve", AccessLevel.MANAGE), Map.of());
     Edit copy =
-        new AccessRecord(7, "eve", 0, List.of(), 0, List.of(list), LossStamp.NONE).asCopy(StatementLog.USER);
+        new AccessRecord(7, "eve", 0, List.of(), 0, List.of(list), LossStamp.NONE)
+            .asCopy(StatementLog.USER);
     Edit words = new Replica().insert(new Author("ana", 1), 0, "Vera", 0);
     var lists = new CopiedLists();
     lists.see(entryOf(AccessRecord.copiesOf("old"), copy));

@@ -1,6 +1,5 @@
 package org.quillhouse.node.access;
 
-import org.quillhouse.sync.node.env.LossStamp;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +16,7 @@ import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.feature.StatementLog;
 import org.quillhouse.sync.node.feature.StoryReads;
@@ -60,12 +60,13 @@ public final class AccessLists {
   /// With every change that was acknowledged before this call.
   public StoryAccess current(String story) throws InterruptedException, CoreBusyException {
     ReadResult<StoryAccess> result = core.await(answer -> reads.readAccess(story, answer));
-    return TextRenderer.contentOf(result).orElseGet(() -> StoryAccess.of(story, List.of(), lastLossOf(story)));
+    return TextRenderer.contentOf(result)
+        .orElseGet(() -> StoryAccess.of(story, List.of(), lastLossOf(story)));
   }
 
   LossStamp lastLossOf(String story) {
- return reads.lastLossOf(story);
- }
+    return reads.lastLossOf(story);
+  }
 
   /// No older than what a read of the story has just given.
   StoryAccess afterRead(String story) throws InterruptedException, CoreBusyException {
@@ -89,7 +90,8 @@ public final class AccessLists {
   private StoryAccess copied(String story) throws InterruptedException, CoreBusyException {
     return StoryAccess.of(
         story,
-        statements.read(AccessRecord.copiesOf(story)).stream().map(AccessRecord::in).toList(), lastLossOf(story));
+        statements.read(AccessRecord.copiesOf(story)).stream().map(AccessRecord::in).toList(),
+        lastLossOf(story));
   }
 
   /// By the copies on this node's disk, asking no other node.
@@ -109,7 +111,8 @@ public final class AccessLists {
         batches.stream()
             .flatMap(it -> Batch.decode(it, Integer.MAX_VALUE).stream())
             .map(AccessRecord::in)
-            .toList(), loss);
+            .toList(),
+        loss);
   }
 
   /// Returns once it is saved. If it throws, it still may be.

@@ -2,13 +2,11 @@ package org.quillhouse.node.access;
 
 import java.nio.ByteBuffer;
 import java.security.SecureRandom;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.api.TextRenderer;
@@ -182,7 +180,13 @@ public final class AccessRoutes implements Feature {
 
   private long hashOf(ApiRequest request, String tag, List<AccessList> wanted) {
     byte[] asked =
-        Json.MAPPER.writeValueAsBytes(List.of(request.name("story"), request.user(), tag, wanted, lists.lastLossOf(request.name("story"))));
+        Json.MAPPER.writeValueAsBytes(
+            List.of(
+                request.name("story"),
+                request.user(),
+                tag,
+                wanted,
+                lists.lastLossOf(request.name("story"))));
     return ByteBuffer.wrap(ClusterSecret.hmac(idKey, asked)).getLong();
   }
 
@@ -234,7 +238,9 @@ public final class AccessRoutes implements Feature {
   /// Lists that were set unaware of each other are shown by what they have in common.
   private static AccessList shownList(ApiRequest request, StoryAccess access) {
     boolean isOwner = access.ownerTag().equals(Optional.of(PrivateIds.ownerTagOf(request.user())));
-    return isOwner ? new AccessList(Map.of(request.user(), AccessLevel.MANAGE), Map.of()) : AccessList.commonTo(access.lists());
+    return isOwner
+        ? new AccessList(Map.of(request.user(), AccessLevel.MANAGE), Map.of())
+        : AccessList.commonTo(access.lists());
   }
 
   private static ApiResponse view(ApiRequest request, StoryAccess access) {

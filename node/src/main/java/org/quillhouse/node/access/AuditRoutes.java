@@ -1,8 +1,5 @@
 package org.quillhouse.node.access;
 
-import org.quillhouse.node.ledger.StatementStore;
-import org.quillhouse.sync.node.access.AccessList;
-import org.quillhouse.sync.node.access.LostList;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,10 +18,13 @@ import org.quillhouse.node.http.ConcurrencyLimit;
 import org.quillhouse.node.http.Feature;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.Route;
+import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.Member;
+import org.quillhouse.sync.node.access.AccessList;
 import org.quillhouse.sync.node.access.AccessRecord;
+import org.quillhouse.sync.node.access.LostList;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.feature.ClusterView;
 import org.quillhouse.sync.node.feature.ReadResult;

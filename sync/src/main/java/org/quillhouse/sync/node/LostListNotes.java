@@ -53,7 +53,8 @@ record LostListNotes(StatementLog log) implements LostList.Recorder {
   private static boolean isOverLimit(LostList note, List<LostList> theirs) {
     return note instanceof LostList.Claimed claim
         && theirs.stream()
-                .filter(it -> it instanceof LostList.Claimed other && other.loss().equals(claim.loss()))
+                .filter(
+                    it -> it instanceof LostList.Claimed other && other.loss().equals(claim.loss()))
                 .count()
             >= MAX_CLAIMS;
   }

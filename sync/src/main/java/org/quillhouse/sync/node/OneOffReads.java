@@ -1,6 +1,5 @@
 package org.quillhouse.sync.node;
 
-import org.quillhouse.sync.node.env.LossStamp;
 import java.lang.System.Logger.Level;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -13,6 +12,7 @@ import org.quillhouse.sync.node.access.AppliedAccess;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.cluster.ShardTable;
 import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.feature.StoryReads;

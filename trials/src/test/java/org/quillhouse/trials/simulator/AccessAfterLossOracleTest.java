@@ -1,15 +1,14 @@
 package org.quillhouse.trials.simulator;
 
-import org.quillhouse.sync.laptop.LaptopException;
-import java.util.LinkedHashMap;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -18,6 +17,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.quillhouse.sync.laptop.LaptopException;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.AccessRecord;
@@ -29,10 +29,10 @@ import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 /// Plays random lists, losses, liars and orders of arrival against one story, and judges what each
 /// laptop is sent (R21). Every character is typed once, so it can be followed.
 ///
-/// - A character reaches only those whom a list let in when it was typed, or whom a person has named
-///   since. So `confirm` gives nobody anything.
-/// - While a story whose backup had a list has had none set since the loss, nobody is sent anything,
-///   and no copy is erased.
+/// - A character reaches only those whom a list let in when it was typed, or whom a person has
+///   named since. So `confirm` gives nobody anything.
+/// - While a story whose backup had a list has had none set since the loss, nobody is sent
+///   anything, and no copy is erased.
 /// - The last lost list that any laptop has brought binds everybody.
 /// - A made-up list changes nobody's access by itself.
 /// - No character that outlived a loss is lost, and each is saved again once all are let in.
@@ -106,7 +106,9 @@ class AccessAfterLossOracleTest {
 
   static IntStream seeds() {
     Integer only = Integer.getInteger("loss.seed");
-    return only != null ? IntStream.of(only) : IntStream.range(0, Integer.getInteger("loss.seeds", 120));
+    return only != null
+        ? IntStream.of(only)
+        : IntStream.range(0, Integer.getInteger("loss.seeds", 120));
   }
 
   @ParameterizedTest

@@ -79,7 +79,13 @@ class AccessAfterLossTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"ana,RESTORE", "ana,RESTORE_WITHOUT_KEYS", "ben,RESTORE", "rui,RESTORE", "rui,REBUILD"})
+  @CsvSource({
+    "ana,RESTORE",
+    "ana,RESTORE_WITHOUT_KEYS",
+    "ben,RESTORE",
+    "rui,RESTORE",
+    "rui,REBUILD"
+  })
   void wordsWrittenUnderAListThatTheBackupLacksComeBackOnlyIntoARestrictedStory(
       String returner, Loss loss) {
     scene.cluster.roles.put("rui", UserRole.READER);

@@ -1,6 +1,5 @@
 package org.quillhouse.trials.simulator;
 
-import org.quillhouse.sync.node.env.LossStamp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -10,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.AccessList;
 import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.text.history.History;
 import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
@@ -31,7 +31,9 @@ class GivenUpListTest {
     mend.run();
     cluster.pass(10_000);
 
-    assertThat(StoryAccess.in("leak", History.of(cluster.savedBatches("leak")), LossStamp.NONE).lists())
+    assertThat(
+            StoryAccess.in("leak", History.of(cluster.savedBatches("leak")), LossStamp.NONE)
+                .lists())
         .as("the lists in force once its node is back")
         .isEqualTo(managedBy("carol"));
   }

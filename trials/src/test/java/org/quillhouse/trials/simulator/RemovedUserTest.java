@@ -6,16 +6,12 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.Embargoes;
 import org.quillhouse.sync.UserRole;
@@ -25,12 +21,10 @@ import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.AccessList;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.StoryAccess;
-import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.history.History;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 import org.quillhouse.trials.simulator.world.SimHost;
@@ -318,7 +312,9 @@ class RemovedUserTest {
               if (read instanceof ReadResult.Found<StoryAccess>(StoryAccess access)) {
                 node.statements()
                     .add(
-                        STORY, access.next(cluster.random.nextLong(), "ana", 0, lists).asEdit(), answers::add);
+                        STORY,
+                        access.next(cluster.random.nextLong(), "ana", 0, lists).asEdit(),
+                        answers::add);
               }
             });
     for (int millis = 0; answers.isEmpty() && millis < 5_000; millis++) {

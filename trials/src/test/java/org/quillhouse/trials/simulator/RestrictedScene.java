@@ -1,6 +1,5 @@
 package org.quillhouse.trials.simulator;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -9,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;

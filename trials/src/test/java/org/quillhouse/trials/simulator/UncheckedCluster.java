@@ -197,9 +197,10 @@ final class UncheckedCluster {
       var disk = new DurableState();
       disk.apply(DiskLayout.firstCompletions(server.member.name(), shards, members));
       stories.forEach((story, batches) -> {
-      if (!batches.isEmpty() && server.isHomeOf(story)) {
-        disk.apply(Backups.entriesOf(shards, story, batches, key.checksumKey()));
-      }});
+        if (!batches.isEmpty() && server.isHomeOf(story)) {
+          disk.apply(Backups.entriesOf(shards, story, batches, key.checksumKey()));
+        }
+      });
       restart(server, disk);
     }
   }

@@ -1,6 +1,5 @@
 package org.quillhouse.node.search.index;
 
-import org.quillhouse.sync.node.env.LossStamp;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,6 +78,7 @@ import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.env.Authenticator;
+import org.quillhouse.sync.node.env.LossStamp;
 
 /// A Lucene index with one document for each story on this node's disk. Each carries the digest of
 /// the story that it was made from, so the index needs no log: whatever a crash loses shows as a
@@ -446,8 +446,8 @@ public final class StoryIndex implements Closeable {
         });
   }
 
-  /// Counts what [#find] would give on all its pages. Only stories that were ever restricted, spiked ones and
-  /// those that are `doubtful` are read, to ask `isListed`.
+  /// Counts what [#find] would give on all its pages. Only stories that were ever restricted,
+  /// spiked ones and those that are `doubtful` are read, to ask `isListed`.
   ///
   /// @param leftOut the stories whose rows come from elsewhere
   static Counted count(
@@ -654,7 +654,8 @@ public final class StoryIndex implements Closeable {
   private static StoryAccess accessIn(Document document) {
     return StoryAccess.of(
         document.get(SUMMARY),
-        Stream.of(document.getValues(ACCESS)).map(AccessRecord::parse).toList(), LossStamp.NONE);
+        Stream.of(document.getValues(ACCESS)).map(AccessRecord::parse).toList(),
+        LossStamp.NONE);
   }
 
   private static Query page(SearchQuery question, long lastRank) {

@@ -1,6 +1,5 @@
 package org.quillhouse.node.search.index;
 
-import org.quillhouse.sync.node.env.LossStamp;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +19,7 @@ import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.codec.Batch;
@@ -126,7 +126,7 @@ final class StoryScan {
         isCut,
         isCut || StoryExistence.exists(story),
         // A loss changes no document. Whether it has closed the story is asked of the disk.
-StoryAccess.of(id, accessRecords, LossStamp.NONE),
+        StoryAccess.of(id, accessRecords, LossStamp.NONE),
         states.state() == StoryState.READY ? handedInAtMillis(typedAtMillis) : 0,
         addressees.users(
             story.fieldChanges().stream()

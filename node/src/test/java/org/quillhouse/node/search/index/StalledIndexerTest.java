@@ -1,8 +1,5 @@
 package org.quillhouse.node.search.index;
 
-import org.quillhouse.sync.node.access.StoryAccess;
-import org.quillhouse.sync.node.access.AccessLevel;
-import org.quillhouse.sync.node.access.AccessList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -37,7 +34,9 @@ import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.StoryState;
-import org.quillhouse.sync.node.access.AccessRecord;
+import org.quillhouse.sync.node.access.AccessLevel;
+import org.quillhouse.sync.node.access.AccessList;
+import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.storage.DiskLayout;

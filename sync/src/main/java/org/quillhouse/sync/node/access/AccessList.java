@@ -41,14 +41,17 @@ public record AccessList(Map<String, AccessLevel> users, Map<String, AccessLevel
   /// The least that the lists give each name. Nobody is on it if there are none.
   public static AccessList commonTo(List<AccessList> lists) {
     return lists.stream()
-        .reduce((one, other) -> one.combined(other, BinaryOperator.minBy(Comparator.naturalOrder())))
+        .reduce(
+            (one, other) -> one.combined(other, BinaryOperator.minBy(Comparator.naturalOrder())))
         .orElse(EMPTY);
   }
 
   /// The most that any of the lists gives each name.
   static AccessList unionOf(List<AccessList> lists) {
     return lists.stream()
-        .reduce(EMPTY, (one, other) -> one.combined(other, BinaryOperator.maxBy(Comparator.naturalOrder())));
+        .reduce(
+            EMPTY,
+            (one, other) -> one.combined(other, BinaryOperator.maxBy(Comparator.naturalOrder())));
   }
 
   AccessList atMost(AccessLevel most) {
@@ -65,11 +68,14 @@ public record AccessList(Map<String, AccessLevel> users, Map<String, AccessLevel
   }
 
   private static Map<String, AccessLevel> combined(
-      Map<String, AccessLevel> one, Map<String, AccessLevel> other, BinaryOperator<AccessLevel> rule) {
+      Map<String, AccessLevel> one,
+      Map<String, AccessLevel> other,
+      BinaryOperator<AccessLevel> rule) {
     var levels = new TreeMap<>(one);
     levels.putAll(other);
     levels.replaceAll((name, _) ->
-        rule.apply(one.getOrDefault(name, AccessLevel.NONE), other.getOrDefault(name, AccessLevel.NONE)));
+        rule.apply(
+            one.getOrDefault(name, AccessLevel.NONE), other.getOrDefault(name, AccessLevel.NONE)));
     levels.values().removeIf(AccessLevel.NONE::equals);
     return levels;
   }

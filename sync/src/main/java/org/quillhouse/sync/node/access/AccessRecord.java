@@ -1,18 +1,15 @@
 package org.quillhouse.sync.node.access;
 
-import org.quillhouse.text.history.History;
-import org.quillhouse.sync.node.env.LossStamp;
-import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.quillhouse.sync.Names;
+import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
 
 /// One change of who may use a story. It is a statement in the story itself, so whatever copies,
 /// reads or backs up the words has it too. It is the first step of its own author and refers to
@@ -94,7 +91,7 @@ public record AccessRecord(
         Stream.generate(in::readLong).limit(in.readInt()).toList(),
         in.readLong(),
         Stream.generate(() -> AccessList.read(in)).limit(in.readInt()).toList(),
- in.hasMore() ? LossStamp.read(in) : LossStamp.NONE);
+        in.hasMore() ? LossStamp.read(in) : LossStamp.NONE);
   }
 
   public String statement() {

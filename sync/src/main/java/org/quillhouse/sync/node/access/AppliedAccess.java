@@ -1,12 +1,12 @@
 package org.quillhouse.sync.node.access;
 
-import java.util.function.Supplier;
-import org.quillhouse.sync.node.env.LossStamp;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.quillhouse.sync.Names;
+import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
@@ -20,7 +20,8 @@ public final class AppliedAccess {
   private StoryAccess applied;
   private boolean hasBeenCurrent;
 
-  public AppliedAccess(String story, History saved, List<Edit> unsaved, Supplier<LossStamp> lastLoss) {
+  public AppliedAccess(
+      String story, History saved, List<Edit> unsaved, Supplier<LossStamp> lastLoss) {
     this.lastLoss = lastLoss;
     this.story = story;
     this.saved = saved;

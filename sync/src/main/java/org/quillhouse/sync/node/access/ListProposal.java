@@ -58,7 +58,9 @@ public record ListProposal(
         record.lists().stream().skip(1).forEach(claimed::add);
       }
     }
-    claims.stream().filter(it -> !isIgnored.test(it.by())).forEach(it -> claimed.addAll(it.lists()));
+    claims.stream()
+        .filter(it -> !isIgnored.test(it.by()))
+        .forEach(it -> claimed.addAll(it.lists()));
     boolean hadNoRecord =
         counted.isEmpty()
             || returns.stream()

@@ -1,6 +1,5 @@
 package org.quillhouse.sync.node.access;
 
-import org.quillhouse.text.edit.Edit;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,6 +9,7 @@ import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.text.codec.ByteReader;
 import org.quillhouse.text.codec.ByteWriter;
 import org.quillhouse.text.codec.MalformedException;
+import org.quillhouse.text.edit.Edit;
 
 /// A note that a laptop had [AccessRecord]s which a loss had taken from its story (R21). Notes are
 /// statements in an internal story beside it, which no laptop reads. They decide nobody's access.

@@ -18,9 +18,9 @@ import org.quillhouse.text.history.History;
 /// gives, so a removal beats a grant that was made unaware of it. A story with no record is open,
 /// unless it has one of the [PrivateIds].
 ///
-/// A record from before the story's last loss may have a lost successor, so it grants nothing. While
-/// one stands the story is *closed* to all but admins, unless it takes nothing from a list that was
-/// set since (R21).
+/// A record from before the story's last loss may have a lost successor, so it grants nothing.
+/// While one stands the story is *closed* to all but admins, unless it takes nothing from a list
+/// that was set since (R21).
 public final class StoryAccess {
   public static final StoryAccess OPEN =
       new StoryAccess(Optional.empty(), List.of(), LossStamp.NONE);

@@ -1,10 +1,10 @@
 package org.quillhouse.sync.node.feature;
 
-import org.quillhouse.sync.node.env.LossStamp;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.node.env.LossStamp;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.history.History;
 
@@ -35,7 +35,7 @@ public interface StoryReads {
   /// Who may use the story, if it is in memory. That is no older than any of its saved edits (R20).
   Optional<StoryAccess> accessInMemory(String story);
 
-  /// Any thread may ask. A node hears of a rebuild before it can read what was rebuilt, so ask after
-  /// reading a story's access records.
+  /// Any thread may ask. A node hears of a rebuild before it can read what was rebuilt, so ask
+  /// after reading a story's access records.
   LossStamp lastLossOf(String story);
 }

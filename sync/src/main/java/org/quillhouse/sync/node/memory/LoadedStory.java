@@ -78,7 +78,10 @@ public final class LoadedStory {
     replica = loaded.replica();
     access =
         new AppliedAccess(
-            id, replica.saved(), replica.unsaved(it -> AccessRecord.isOne(it.edit())), () -> context.lastLossOf(id));
+            id,
+            replica.saved(),
+            replica.unsaved(it -> AccessRecord.isOne(it.edit())),
+            () -> context.lastLossOf(id));
     pages = loaded.pages();
     reservation = loaded.reservation();
     dating = new ChangeDating(loaded, shard::wholeUntilEpochMillis, clusterTime::latest);

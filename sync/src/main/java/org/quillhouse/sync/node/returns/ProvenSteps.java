@@ -1,10 +1,10 @@
 package org.quillhouse.sync.node.returns;
 
-import org.quillhouse.sync.Names;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.quillhouse.sync.Names;
 import org.quillhouse.sync.protocol.Receipt;
 import org.quillhouse.text.edit.ApplyResult;
 import org.quillhouse.text.edit.Author;

@@ -1,13 +1,13 @@
 package org.quillhouse.sync.node.serving;
 
-import org.quillhouse.sync.Names;
-import org.quillhouse.sync.node.access.LostList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.quillhouse.sync.Names;
+import org.quillhouse.sync.node.access.LostList;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.memory.StoryNeeds;

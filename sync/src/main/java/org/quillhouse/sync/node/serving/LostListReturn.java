@@ -1,17 +1,15 @@
 package org.quillhouse.sync.node.serving;
 
-import org.quillhouse.text.codec.MalformedException;
-import org.quillhouse.sync.Names;
-import java.util.function.BiConsumer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.EditLists;
+import org.quillhouse.sync.Names;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -20,6 +18,7 @@ import org.quillhouse.sync.protocol.Receipt;
 import org.quillhouse.sync.protocol.Reply;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.text.codec.Batch;
+import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Id;

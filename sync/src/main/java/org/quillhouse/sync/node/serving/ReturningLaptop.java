@@ -1,9 +1,8 @@
 package org.quillhouse.sync.node.serving;
 
-import java.util.function.BiConsumer;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.replica.SenderChecksums;
 import org.quillhouse.sync.node.returns.EditReturn;

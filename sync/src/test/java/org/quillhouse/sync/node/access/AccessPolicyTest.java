@@ -1,6 +1,5 @@
 package org.quillhouse.sync.node.access;
 
-import org.quillhouse.sync.node.env.LossStamp;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -11,6 +10,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.env.Authenticator;
+import org.quillhouse.sync.node.env.LossStamp;
 
 final class AccessPolicyTest {
   private final AccessPolicy policy =
@@ -57,8 +57,10 @@ final class AccessPolicyTest {
     var his = List.of(new AccessList(Map.of("ben", AccessLevel.MANAGE), Map.of()));
     AccessRecord late = StoryAccess.OPEN.next(AccessRecord.idOf(1L << 40, 1), "ana", 1, hers);
     AccessRecord answered = StoryAccess.OPEN.next(AccessRecord.idOf(1L << 40, 2), "ana", 2, hers);
-    AccessRecord handOver = StoryAccess.of("s", List.of(answered), LossStamp.NONE).next(2L << 40, "ana", 3, his);
+    AccessRecord handOver =
+        StoryAccess.of("s", List.of(answered), LossStamp.NONE).next(2L << 40, "ana", 3, his);
 
-    assertThat(StoryAccess.of("s", List.of(handOver, late), LossStamp.NONE).standing()).containsExactly(handOver);
+    assertThat(StoryAccess.of("s", List.of(handOver, late), LossStamp.NONE).standing())
+        .containsExactly(handOver);
   }
 }
