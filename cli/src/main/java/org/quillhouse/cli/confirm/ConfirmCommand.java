@@ -1,6 +1,8 @@
 package org.quillhouse.cli.confirm;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.cli.common.Prompt;
@@ -17,8 +19,6 @@ import picocli.CommandLine.Spec;
     description =
         "After a restore or a rebuild, shows the access lists and customers' records that wait for an admin, asks, and puts them in force.")
 public final class ConfirmCommand implements Runnable {
-  private static final List<Waiting> KINDS = List.of();
-
   @Spec CommandSpec spec;
   @Mixin FolderOption dir;
 
@@ -27,6 +27,16 @@ public final class ConfirmCommand implements Runnable {
   /// journal/decisions/the-wire-waits-for-an-admin.md.
   @Option(names = "--yes", description = "Answers yes to every question.")
   boolean isAgreed;
+
+  /// Keeps a made-up list from narrowing a story's; there is no gain to measure. It is off because
+  /// the words of a laptop whose claim is true would come back to a wider list than they were
+  /// written under. Use it only for a user whose claim you know to be false. See
+  /// journal/decisions/access-from-before-a-loss.md.
+  @Option(
+      names = "--ignore-claims-by",
+      paramLabel = "USER",
+      description = "Sets aside the access lists that this user's laptop claims and cannot prove.")
+  List<String> ignoredUsers = new ArrayList<>();
 
   /// What a command that may have lost saved edits tells its operator.
   public static String adviceFor(ClusterFolder folder) {
@@ -39,10 +49,14 @@ public final class ConfirmCommand implements Runnable {
     ClusterFolder folder = dir.folder();
     try (var admin = new AdminClient(folder)) {
       List<Proposal> proposals =
-          KINDS.stream().flatMap(it -> it.propose(admin, folder).stream()).toList();
+          kinds().stream().flatMap(it -> it.propose(admin, folder).stream()).toList();
       var prompt = new Prompt(System.in, spec.commandLine().getErr());
       new Confirmation(spec.commandLine().getOut(), it -> isAgreed || prompt.isYes(it))
           .decide(proposals);
     }
+  }
+
+  private List<Waiting> kinds() {
+    return List.of(new WaitingAccessLists(Set.copyOf(ignoredUsers)));
   }
 }

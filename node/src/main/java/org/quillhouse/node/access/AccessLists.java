@@ -124,8 +124,7 @@ public final class AccessLists {
   }
 
   /// Every node makes the same edit, so there is one copy however many do.
-  private boolean copy(String story, AccessRecord record)
-      throws InterruptedException, CoreBusyException {
+  boolean copy(String story, AccessRecord record) throws InterruptedException, CoreBusyException {
     if (!core.<Boolean>await(
         answer ->
             log.add(AccessRecord.copiesOf(story), record.asCopy(StatementLog.USER), answer))) {

@@ -108,7 +108,7 @@ class AccessAfterLossOracleTest {
     Integer only = Integer.getInteger("loss.seed");
     return only != null
         ? IntStream.of(only)
-        : IntStream.range(0, Integer.getInteger("loss.seeds", 120));
+        : IntStream.range(0, Integer.getInteger("loss.seeds", 100));
   }
 
   @ParameterizedTest

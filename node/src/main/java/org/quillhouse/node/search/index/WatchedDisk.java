@@ -25,6 +25,7 @@ public final class WatchedDisk implements Disk, DiskLayout.Observer {
   private final Set<String> withNewState = new HashSet<>();
   private final Map<String, ChangeTime> times = new HashMap<>();
   private ObjLongConsumer<String> listener = (_, _) -> {};
+  private Runnable onShardDeleted = () -> {};
 
   public WatchedDisk(Shards shards, RocksDisk disk, Clock clock) {
     this.disk = disk;
@@ -39,6 +40,11 @@ public final class WatchedDisk implements Disk, DiskLayout.Observer {
   /// write.
   public void listen(ObjLongConsumer<String> listener) {
     this.listener = listener;
+  }
+
+  /// Call it before the first write.
+  public void listenToDeletedShards(Runnable listener) {
+    onShardDeleted = listener;
   }
 
   public PendingChanges changes() {
@@ -94,5 +100,6 @@ public final class WatchedDisk implements Disk, DiskLayout.Observer {
   @Override
   public void onShardDeleted(int shard) {
     changes.onShardDeleted(shard);
+    onShardDeleted.run();
   }
 }

@@ -368,7 +368,7 @@ public final class DiskLayout {
     return ByteBuffer.wrap(digestKey).getShort(1);
   }
 
-  static String storyOf(Disk.Entry digest) {
+  public static String storyOf(Disk.Entry digest) {
     return new String(digest.key(), BUCKET_BYTES, digest.key().length - BUCKET_BYTES, UTF_8);
   }
 
