@@ -11,6 +11,7 @@ import {
   EMBARGOES,
   FIRST_PORT,
   NODE_OPTIONS,
+  RESTRICTED_WORDS,
   runNodes,
   storesIn,
   UNSENT_IN_BROWSER,
@@ -85,7 +86,21 @@ async function expectEverything(cluster: Cluster, answers: Answers): Promise<voi
   expect(await editor.text(tally)).toBe("Lee 140\nRuiz 98\n");
 }
 
-describe.each(["dde8ae29", "a18607f3", "42f9f8a8"])(
+async function expectListsAndPurchases(cluster: Cluster): Promise<void> {
+  const as = (user: string, role: string) => new Api(tokenOf(cluster, user, role));
+  expect(await as("ana", "reporter").text("stories/inquiry/text")).toBe(RESTRICTED_WORDS);
+  expect((await as("ben", "editor").send("stories/inquiry/text")).status).toBe(404);
+  expect(await as("ben", "editor").text("stories/litres/html")).toContain("10<sup>6</sup>");
+
+  const gazette = as("gazette", "wire");
+  const bought = async () => {
+    const { items } = JSON.parse(await gazette.text("wire"));
+    return items.flatMap((it: { story: string; words: unknown }) => (it.words ? it.story : []));
+  };
+  await expect.poll(bought).toEqual(["litres"]);
+}
+
+describe.each(["dde8ae29", "a18607f3", "42f9f8a8", "f886e63a"])(
   "what %s stored",
   { timeout: 180_000 },
   (release) => {
@@ -97,6 +112,7 @@ describe.each(["dde8ae29", "a18607f3", "42f9f8a8"])(
       cluster.command("cluster", "recover", "--trust-copy", "n1", "n2", "n3");
 
       await expectEverything(cluster, answers);
+      if (release === "f886e63a") await expectListsAndPurchases(cluster);
       expect((await new Api(answers.revokedToken).send("stories/toll/text")).status).toBe(401);
       const resumed = await new Api(tokenOf(cluster, "customer", "wire")).send(
         `wire?cursor=${answers.cursor}`,
@@ -125,6 +141,8 @@ test.for([
   ["a18607f3", "backup"],
   ["42f9f8a8", "backup"],
   ["42f9f8a8", "followed"],
+  ["f886e63a", "backup"],
+  ["f886e63a", "followed"],
 ] as const)(
   "what %s stored is restored from its %s",
   { timeout: 180_000 },

@@ -19,6 +19,7 @@ import {
   EMBARGOES,
   FIRST_PORT,
   NODE_OPTIONS,
+  RESTRICTED_WORDS,
   runNodes,
   storesIn,
   UNSENT_IN_BROWSER,
@@ -131,14 +132,50 @@ async function pasteInACrowd(): Promise<void> {
   }
 }
 
+/** Stores those of the odd spellings that the release takes. */
 async function setEmbargoes(): Promise<void> {
+  const takes = (story: string, value: string) =>
+    edit(story, "field", { name: "embargo", value }).then(
+      () => true,
+      () => false,
+    );
   for (const [story, [value]] of Object.entries(EMBARGOES)) {
     await edit(story, "type", { text: `On ${story}.` });
-    await edit(story, "field", { name: "embargo", value });
-    await signOff(story, "release");
+    if (await takes(story, value)) await signOff(story, "release");
   }
   await edit("far-off", "type", { text: "No sign-off takes this year." });
-  await edit("far-off", "field", { name: "embargo", value: "+12099-05-01T06:00:00Z" });
+  await takes("far-off", "+12099-05-01T06:00:00Z");
+}
+
+/** Restricts one story, formats another, and gives a customer a record. */
+async function restrictAndSell(): Promise<void> {
+  await edit("inquiry", "type", { text: RESTRICTED_WORDS });
+  await editor.text("stories/inquiry/access", {
+    method: "PUT",
+    headers: { "Content-Type": "application/json" },
+    body: JSON.stringify({ users: { eve: "manage", ana: "write" } }),
+  });
+  await edit("litres", "type", { text: "Spilt: 106 litres" });
+  await edit("litres", "format", { from: 9, to: 10, style: "superscript" });
+  await edit("litres", "field", { name: "desk", value: "sport" });
+  await signOff("litres", "release");
+  cluster.command("customer", "set", "gazette", "--desk", "sport");
+}
+
+/** Restores the backup, and lets that cluster run, so that it has had a loss under this release. */
+async function restoreAndRun(): Promise<void> {
+  execFileSync(cluster.launcher, ["init", "--dir", stores.restored, ...NODE_OPTIONS]);
+  const restored = new Cluster(stores.restored, cluster.launcher);
+  restored.command("restore", stores.backup);
+  const stop = runNodes(restored);
+  try {
+    await restored.ready();
+    const eve = new Api(restored.command("token", "--user", "eve", "--role", "editor"));
+    await eve.text("stories/inquiry/text");
+    await eve.feed();
+  } finally {
+    await stop("SIGTERM");
+  }
 }
 
 /** Archives a story during the follower's first copy, and types on in its successor. */
@@ -188,6 +225,7 @@ try {
   // It does not pack, so the follower's first copy takes long enough to be paused.
   await put("noise", randomBytes(150_000).toString("base64"));
   await setEmbargoes();
+  await restrictAndSell();
   const sent = await sendToTheWire();
   const successor = await followAnArchiving("storm");
   await pasteInACrowd();
@@ -212,6 +250,8 @@ try {
   await says(/on this laptop/);
   await sleep(1_000);
   await page.context().storageState({ path: stores.browser, indexedDB: true });
+  await Promise.all([browser.close(), java.stop()]);
+  await restoreAndRun();
   execFileSync("tar", ["--sparse", "--exclude=LOG*", "-czf", archiveOf(release), "-C", dir, "."]);
 } finally {
   await Promise.all([browser.close(), java.stop(), stopNodes("SIGKILL")]);

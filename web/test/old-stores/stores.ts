@@ -16,6 +16,8 @@ export const NODE_OPTIONS = [1, 2, 3].flatMap((n) => [
 export const storesIn = (dir: string) => ({
   cluster: join(dir, "cluster"),
   backup: join(dir, "backup"),
+  /** A cluster that the release itself restored from that backup, and ran. */
+  restored: join(dir, "after-a-loss"),
   followed: join(dir, "followed"),
   laptops: join(dir, "laptops"),
   browser: join(dir, "browser.json"),
@@ -25,6 +27,7 @@ export const storesIn = (dir: string) => ({
 export const archiveOf = (release: string) => join(import.meta.dirname, `${release}.tar.gz`);
 
 export const COMMENT = "Is this on the record?";
+export const RESTRICTED_WORDS = "Our source is the clerk.";
 export const UNSENT_IN_JAVA = " [From the train.]";
 export const UNSENT_IN_BROWSER = "[From the court.] ";
 
