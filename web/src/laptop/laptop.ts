@@ -232,23 +232,10 @@ export class Laptop {
     return story;
   }
 
-  /**
-   * The result says whether the story, which is open by then, has all that was saved before this call.
-   * Only a later subscription shows that, so asking it begins one when the present one has caught up.
-   */
+  /** The result says whether the story, which is open by then, has all that was saved before this call. */
   whenUpToDate(id: string): () => boolean {
     const earlier = this.#localStories.get(id)?.subscription;
-    return () => {
-      const localStory = this.#localStories.get(id);
-      if (!localStory?.isLive) return false;
-      if (localStory.subscription !== earlier) return true;
-      // Not at once: those who waited for this subscription have yet to hear of it.
-      queueMicrotask(() => {
-        if (localStory.subscription === earlier)
-          localStory.resubscribe(this.#failover.current, true);
-      });
-      return false;
-    };
+    return () => this.#localStories.get(id)?.isUpToDateSince(earlier) ?? false;
   }
 
   /** Resolves once every edit is durable, or storage has failed once more. */

@@ -10,22 +10,31 @@ export function versionName(story: Story): string {
     .replaceAll("/", "_");
 }
 
-/**
- * Waits up to 3 s until the replica is live and all its edits are acknowledged. It judges that in
- * the task in which its caller goes on, since a move to another node can begin in any task.
- */
+/** Waits up to 3 s until the replica is live and all its edits are acknowledged. */
 export function waitUntilSynced(
   story: Pick<Story, "live" | "isAcknowledged" | "onStatus">,
-): Promise<void> {
+): Promise<boolean> {
+  return waitForStatus(story, () => story.live && story.isAcknowledged);
+}
+
+/**
+ * Waits up to 3 s until `isSo`, and resolves with whether it is. It judges that in the task in which
+ * its caller goes on, since a move to another node can begin in any task.
+ */
+export function waitForStatus(
+  story: Pick<Story, "onStatus">,
+  isSo: () => boolean,
+): Promise<boolean> {
   return new Promise((resolve) => {
-    const finish = () => {
+    const finish = (result: boolean) => {
       stop();
-      resolve();
+      clearTimeout(limit);
+      resolve(result);
     };
     // Not at once: listeners have yet to hear of the last changes of a catch-up.
-    const checkSoon = () => setTimeout(() => story.live && story.isAcknowledged && finish());
+    const checkSoon = () => setTimeout(() => isSo() && finish(true));
     const stop = story.onStatus(checkSoon);
+    const limit = setTimeout(() => finish(isSo()), SYNC_TIMEOUT_MILLIS);
     checkSoon();
-    setTimeout(finish, SYNC_TIMEOUT_MILLIS);
   });
 }

@@ -32,6 +32,8 @@ export interface TextToApproveOptions {
   isUpdate: boolean;
   /** The label of the choice to start with, when the dialog is opened anew. */
   chosen: string | undefined;
+  /** Whether the story has all that was saved before the editor asked. */
+  isUpToDate: boolean;
   onReview(card: Card | undefined): void;
   /** Takes the invisible characters out of the fields and out of this part of the story. */
   onRemoveInvisible(range: Range, chosen: string): void;
@@ -52,6 +54,8 @@ export class TextToApprove {
   readonly obstacle: string | undefined;
   /** Whether the replica was behind when the snapshot was taken, and has since received changes. */
   missedChanges = false;
+  /** Whether the dialog says that the story has changed since the snapshot. */
+  hasChanged = false;
   readonly #options: TextToApproveOptions;
   readonly #versionedText: VersionedText;
   readonly #readOnlyView = new ReadOnlyView("Words to sign off");
@@ -77,13 +81,14 @@ export class TextToApprove {
       "The story has changed since you opened this. Only what is shown here will go out.",
     );
     // Listeners may hear of the last changes of a catch-up just after it has ended.
-    let wasLive = story.live;
+    let wasLive = options.isUpToDate;
     const onStatus = () =>
       setTimeout(() => {
         wasLive ||= story.live;
       });
     const onChange = () => {
       stale.hidden = false;
+      this.hasChanged = true;
       this.missedChanges ||= !wasLive;
     };
     this.#stopListening = [
