@@ -1,5 +1,5 @@
 import type { ClusterIdentity, Member } from "../laptop/protocol/reply";
-import type { LogHeader, Revision, Storage } from "../laptop/store/storage";
+import type { LogHeader, Revision, SpareKeys, Storage } from "../laptop/store/storage";
 
 /** Storage that lasts as long as the process. Edits outlive an outage, but not a crash. */
 export class MemoryStorage implements Storage {
@@ -41,6 +41,12 @@ export class MemoryStorage implements Storage {
   async keepSpareWrite(): Promise<void> {}
 
   async dropSpareWrites(): Promise<void> {}
+
+  async moveSpareWrites(): Promise<void> {}
+
+  async spareKeys(): Promise<SpareKeys[]> {
+    return [];
+  }
 
   watch(): void {}
 

@@ -14,9 +14,11 @@ import type { ClusterIdentity, Member, Role } from "./protocol/reply";
 import { IndexedDbStorage } from "./store/indexed-db-storage";
 import { KnownClusters, storyOf } from "./store/known-clusters";
 import { describeFailure } from "./store/persistent-replica";
+import { SpareSweep } from "./store/spare-sweep";
 import {
   isFromAnotherCluster,
   type LogHeader,
+  type SpareKeys,
   type Storage,
   type StorySummary,
 } from "./store/storage";
@@ -57,6 +59,7 @@ export class Laptop {
   readonly #context: LaptopContext;
   readonly #failover: Failover;
   readonly #sweeping: CoalescingTimer;
+  readonly #spareSweep: SpareSweep;
   readonly #listeners = new Listeners();
   readonly #localStories = new Map<string, LocalStory>();
   readonly #open = new Map<string, Promise<Story>>();
@@ -95,6 +98,12 @@ export class Laptop {
       random: Math.random,
     };
     this.#sweeping = new CoalescingTimer(this.#context.clock, () => this.#sweep(SWEEP_MILLIS));
+    this.#spareSweep = new SpareSweep(this.#context, {
+      isOwn: (writer) =>
+        [...this.#localStories.values()].some(({ stored }) => stored.spareWriter === writer),
+      read: (story) => this.#localStories.get(story)?.stored.read(),
+      onChange: () => this.#listeners.tell(),
+    });
     this.#failover = new Failover(this.#context, servers, token, {
       onConnection: () => this.#onConnection(),
       onWelcome: ({ role, cluster }) => {
@@ -120,6 +129,7 @@ export class Laptop {
     laptop.#failover.connect();
     laptop.#context.storage.watch((story) => laptop.#onWrittenElsewhere(story));
     void laptop.#recallMembers();
+    void laptop.#spareSweep.sweep();
     return laptop;
   }
 
@@ -170,6 +180,16 @@ export class Laptop {
   /** Why storage is failing. Writes are tried again until they work. */
   get storageFailure(): string | undefined {
     return [...this.#storageFailures.values()][0];
+  }
+
+  /** Keys that another tab has stored, and that are not yet in their story's log. */
+  get spareKeys(): readonly SpareKeys[] {
+    return this.#spareSweep.left;
+  }
+
+  /** Removes stranded keys, which the user has kept elsewhere or given up. */
+  discardSpareKeys(keys: SpareKeys): Promise<void> {
+    return this.#spareSweep.discard(keys);
   }
 
   /** Hears that any of the above, or `stories`, may have changed. Returns what unsubscribes. */
@@ -242,6 +262,7 @@ export class Laptop {
   async stop(): Promise<void> {
     this.#isStopped = true;
     this.#sweeping.cancel();
+    this.#spareSweep.stop();
     for (const story of await Promise.all(this.#open.values())) story.close();
     for (const localStory of this.#localStories.values()) this.#release(localStory);
     this.#failover.disconnect();

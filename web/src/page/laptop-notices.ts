@@ -3,6 +3,7 @@ import { claimsOf } from "../laptop/token";
 import { sentence } from "./format";
 import type { Notice, Notices } from "./notices";
 import { askToSignInAgain } from "./sign-in";
+import { offerStrandedKeys } from "./stranded-keys";
 
 /** Where unsent edits are kept. A user who reads "on this laptop" may close the tab. */
 export function whereEditsWait({ storageFailure }: Laptop): string {
@@ -101,4 +102,5 @@ export function reportLaptopTrouble(
   };
   laptop.onStatus(report);
   report();
+  offerStrandedKeys(laptop, notices);
 }

@@ -19,16 +19,6 @@ export function remember(name: string, value: string | undefined): void {
   }
 }
 
-export function rememberedNames(prefix: string): string[] {
-  try {
-    return Object.keys(localStorage)
-      .filter((key) => key.startsWith(PREFIX + prefix))
-      .map((key) => key.slice(PREFIX.length));
-  } catch {
-    return [];
-  }
-}
-
 export function onRememberedElsewhere(
   name: string,
   listener: (value: string | undefined) => void,

@@ -4,9 +4,10 @@
  */
 
 import { IndexedDbStorage, type Laptop } from "../laptop";
+import { Drafts } from "../laptop/store/drafts";
+import { storyOf } from "../laptop/store/known-clusters";
 import { isForFeed, issuerOf } from "../laptop/token";
 import { askCluster } from "./api";
-import { forgetUnpostedComments, hasUnpostedComments } from "./comments/unposted-comments";
 import { ask } from "./confirm-dialog";
 import type { Leaver } from "./durable-token";
 import { element } from "./element";
@@ -24,8 +25,6 @@ const LOOK_MILLIS = 500;
 /** A silent desk must not keep anybody signed in. */
 const ASK_MILLIS = 3_000;
 const COVERED_TITLE = "Unsent edits · Quillhouse";
-const UNPOSTED =
-  "A comment that was begun in this browser has not been posted. Signing out discards it.";
 
 /** Signs out of every tab, after asking if there are unsent edits. */
 export async function signOut(): Promise<void> {
@@ -61,23 +60,43 @@ async function isOfAnotherCluster(token: string, laptop: Laptop | undefined): Pr
 
 /** What signing `user` out would mean for their unsent edits and unposted comments; nothing if there are none. */
 export async function unsentEditsWarning(user: string): Promise<string[]> {
-  const stored = await storedEditsWarning(user);
-  return hasUnpostedComments() ? [UNPOSTED, ...stored] : stored;
+  return (await Promise.all([draftsWarning(user), storedEditsWarning(user)])).flat();
+}
+
+async function draftsWarning(user: string): Promise<string[]> {
+  const drafts = new Drafts(user);
+  // The other warning says if storage cannot be read.
+  const all = await drafts.all().catch(() => []);
+  drafts.close();
+  if (all.length === 0) return [];
+  const stories = [...new Set(all.map(({ story }) => story))].join(", ");
+  return [
+    `You have begun ${count(all.length, "comment")} and not posted ${all.length === 1 ? "it" : "them"}, in ${stories}. Unposted comments stay on this computer, and are shown when ${user} next opens their story here.`,
+  ];
 }
 
 async function storedEditsWarning(user: string): Promise<string[]> {
-  const stories = await withStorage(user, (storage) => storage.headers("unsaved"));
-  if (!stories) {
+  const found = await withStorage(user, async (storage) => ({
+    stories: await storage.headers("unsaved"),
+    spareKeys: await storage.spareKeys(),
+  }));
+  if (!found) {
     return [
       "This browser’s storage cannot be read, so it may hold edits that the desk has not received.",
       `They stay on this computer, and are sent only when ${user} next signs in here.`,
     ];
   }
+  const { stories, spareKeys } = found;
+  const ids = new Set([
+    ...stories.map(({ id }) => storyOf(id)),
+    ...spareKeys.map((it) => it.story),
+  ]);
+  if (ids.size === 0) return [];
   const edits = stories.reduce((sum, { unsaved }) => sum + unsaved, 0);
-  if (edits === 0) return [];
-  const where = stories.length === 1 ? "one story" : `${stories.length} stories`;
+  const what = spareKeys.length > 0 ? "some edits" : count(edits, "edit");
+  const where = ids.size === 1 ? "one story" : `${ids.size} stories`;
   return [
-    `The desk has not received ${count(edits, "edit")} to ${where}.`,
+    `The desk has not received ${what} to ${where}.`,
     `Unsent edits and their stories stay on this computer, and are sent only when ${user} next signs in here. Other stories are removed from it.`,
   ];
 }
@@ -119,7 +138,6 @@ export function leaveWhenSignedOut(user: string, laptopNow: () => Laptop | undef
     leaving = true;
     hideUntilReload();
     forgetReadingPositions();
-    forgetUnpostedComments();
     await laptop?.stop();
     await eraseSavedStories(await leaver());
     loadAgain();

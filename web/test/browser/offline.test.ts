@@ -10,6 +10,7 @@ import {
   story,
   tokenOf,
 } from "./support/fixtures";
+import { changeStoredHeader } from "./support/stored-header";
 import type { Tab } from "./support/tab";
 
 /** A `Rejected` reply that may not be retried. */
@@ -283,6 +284,59 @@ test("so do the keys of a story that was opened meanwhile", async () => {
   await after.shows("He is not guilty");
   await expect.poll(() => savedText()).toBe("He is not guilty");
 });
+
+test("keys that a crash left apart from a log that was then replaced are offered, and keep the story from being Saved", async () => {
+  const { profile, doomed, before } = await withLockedStorage();
+  await typeUnderLock(before, "not guilty");
+  await doomed.crash();
+  const machine = await Machine.start({}, profile);
+  await changeStoredHeader((await machine.visitIcon()).page, story, { timesSetAside: 1 });
+
+  const after = await machine.open(tokenOf("ana"));
+
+  await after.page.getByText("Your last edits in another tab may be missing").waitFor();
+  await after.says("Another tab’s edits are missing here");
+  expect(await after.download("Download them")).toContain("He is not guilty");
+  await after.button("Remove them…").click();
+  await after.button("Remove them").click();
+  await after.says("Saved");
+  expect(await after.page.getByRole("alert").allTextContents()).toEqual([]);
+});
+
+test("an unposted comment outlives a crash and a sign-out, until its writer discards it", async () => {
+  const profile = newProfile();
+  const doomed = await Machine.start({}, profile);
+  const before = await doomed.open(tokenOf("ana"));
+  await before.type("The source is Vera.");
+  await before.says("Saved");
+  await before.beginComment();
+  await expect.poll(() => storedDrafts(before)).toEqual(["Half a"]);
+  await doomed.crash();
+  const machine = await Machine.start({}, profile);
+  const home = await machine.visit(`${cluster.node(0).url}/#token=${tokenOf("ana")}`);
+  await home.button("Sign out").click();
+  await home.button("Sign out anyway").click();
+  await home.page.getByText("Sign in to the desk").waitFor();
+  await home.page.close();
+
+  const after = await machine.open(tokenOf("ana"));
+
+  await after.page.getByRole("status").getByText("Half a").waitFor();
+  await after.button("Discard it").click();
+  await expect.poll(() => storedDrafts(after)).toEqual([]);
+});
+
+function storedDrafts({ page }: Tab): Promise<string[]> {
+  return page.evaluate(async () => {
+    const name = "quillhouse.drafts/ana";
+    if (!(await indexedDB.databases()).some((it) => it.name === name)) return [];
+    const opening = indexedDB.open(name);
+    await new Promise((resolve) => opening.addEventListener("success", resolve));
+    const reading = opening.result.transaction("drafts").objectStore("drafts").getAll();
+    await new Promise((resolve) => reading.addEventListener("success", resolve));
+    return reading.result.map(({ text }) => text);
+  });
+}
 
 test("a tab that stays open sends the keys of one that died meanwhile", async () => {
   const { doomed, before, other, survivor } = await withLockedStorage({ hasSurvivor: true });

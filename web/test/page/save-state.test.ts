@@ -10,6 +10,7 @@ const ALL_WELL: SaveFacts = {
   signedOut: false,
   storageFailed: false,
   isUnread: false,
+  hasSpareKeys: false,
   live: true,
   isBlank: false,
   isEmbargoUnentered: false,
@@ -25,6 +26,7 @@ const anyFacts = fc.record({
   signedOut: fc.boolean(),
   storageFailed: fc.boolean(),
   isUnread: fc.boolean(),
+  hasSpareKeys: fc.boolean(),
   live: fc.boolean(),
   isBlank: fc.boolean(),
   isEmbargoUnentered: fc.boolean(),
@@ -38,7 +40,7 @@ test("it never says Saved while an edit may be waiting, nor that an unstored edi
   fc.assert(
     fc.property(anyFacts, (facts) => {
       const { words } = saveState(facts);
-      if (facts.unsaved > 0 || facts.isUnread || facts.isEmbargoUnentered)
+      if (facts.unsaved > 0 || facts.isUnread || facts.hasSpareKeys || facts.isEmbargoUnentered)
         expect(words).not.toBe("Saved");
       const onLaptop = Number(/(\d+) edits? on this laptop/.exec(words)?.[1] ?? 0);
       expect(onLaptop).toBeLessThanOrEqual(Math.max(0, facts.unsaved - facts.unstored));

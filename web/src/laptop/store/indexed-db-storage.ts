@@ -8,6 +8,7 @@ import {
   hasUserSteps,
   isFromAnotherCluster,
   type LogHeader,
+  type SpareKeys,
   type SpareWrite,
   type Storage,
 } from "./storage";
@@ -38,7 +39,12 @@ export class IndexedDbStorage implements Storage {
   constructor(user: string) {
     this.#database = new Database(`quillhouse/${user}`, SCHEMA);
     this.#logs = new Logs(this.#database);
-    this.#spares = new SpareWrites(user, this.#logs, () => new KnownClusters(this));
+    this.#spares = new SpareWrites(
+      user,
+      this.#logs,
+      () => new KnownClusters(this),
+      (copy) => this.#onWritten(copy),
+    );
     this.#channel = new BroadcastChannel(`quillhouse/${user}`);
   }
 
@@ -51,7 +57,7 @@ export class IndexedDbStorage implements Storage {
     revise: Parameters<Storage["write"]>[1],
   ): ReturnType<Storage["write"]> {
     const written = await (await this.#upgraded()).write(story, revise);
-    if (written && !this.#isClosed) this.#channel.postMessage(story);
+    if (written) this.#onWritten(story);
     return written;
   }
 
@@ -63,11 +69,16 @@ export class IndexedDbStorage implements Storage {
     return this.#spares.drop(writer, below);
   }
 
+  moveSpareWrites(isWanted?: (writer: string) => boolean): Promise<void> {
+    return this.#spares.moveToLogs(isWanted);
+  }
+
+  spareKeys(): Promise<SpareKeys[]> {
+    return this.#spares.list();
+  }
+
   async headers(which: "all" | "unsaved"): Promise<LogHeader[]> {
-    const logs = await this.#upgraded();
-    // A failure must not keep what is in the logs from being sent. The next call tries again.
-    if (which === "unsaved") await this.#spares.moveAbandoned().catch(() => {});
-    return logs.headers(which);
+    return (await this.#upgraded()).headers(which);
   }
 
   /** Removes every story whose edits are all saved in the cluster that is named `issuer`. */
@@ -109,6 +120,10 @@ export class IndexedDbStorage implements Storage {
     this.#channel.close();
     this.#database.close();
     this.#spares.close();
+  }
+
+  #onWritten(copy: string): void {
+    if (!this.#isClosed) this.#channel.postMessage(copy);
   }
 
   async #upgraded(): Promise<Logs> {

@@ -1,15 +1,14 @@
 import { MalformedError } from "../../text";
 import { firstDifference } from "../rebase";
+import { RebaseRecord, turnOfRebase } from "../rebase-record";
 import { Database, inTime, type Schema } from "./database";
-import type { KnownClusters } from "./known-clusters";
+import { type KnownClusters, storyOf } from "./known-clusters";
 import type { Logs } from "./logs";
 import { owedIn } from "./owed-steps";
-import type { LogHeader, Revision, SpareWrite } from "./storage";
+import { wordsOf } from "./spare-words";
+import type { LogHeader, Revision, SpareKeys, SpareWrite } from "./storage";
 import { replicaOf, storedRows } from "./stored-batches";
 import { mergeStepCounts, unsavedIn } from "./unsaved-edits";
-
-/** A tab that has kept none for this long has probably died. */
-const ABANDONED_MILLIS = 2_000;
 
 const SCHEMA: Schema = {
   stores: ["writes"],
@@ -18,23 +17,41 @@ const SCHEMA: Schema = {
   },
 };
 
-/** A user's spare writes. They are in a database of their own, since that has its own lock. */
+/** One writer's spare writes, each building on those before it. */
+interface Series {
+  writes: SpareWrite[];
+  last: SpareWrite;
+}
+
+/**
+ * A user's spare writes. They are in a database of their own, since that has its own lock.
+ *
+ * One is removed only once its log has its keys, or by the user. One that fits no log is *stranded*: it
+ * stays here, and the page offers its words as a file.
+ */
 export class SpareWrites {
   readonly #name: string;
   readonly #database: Database;
   readonly #logs: Logs;
   readonly #recallClusters: () => KnownClusters;
-  readonly #ownWriters = new Set<string>();
+  readonly #onAppended: (copy: string) => void;
+  /** By writer, the last write of a series that is stranded. Finding that out again would load its story. */
+  readonly #stranded = new Map<string, number>();
 
-  constructor(user: string, logs: Logs, recallClusters: () => KnownClusters) {
+  constructor(
+    user: string,
+    logs: Logs,
+    recallClusters: () => KnownClusters,
+    onAppended: (copy: string) => void,
+  ) {
     this.#logs = logs;
     this.#recallClusters = recallClusters;
+    this.#onAppended = onAppended;
     this.#name = `quillhouse.spare/${user}`;
     this.#database = new Database(this.#name, SCHEMA);
   }
 
   async keep(write: SpareWrite): Promise<void> {
-    this.#ownWriters.add(write.writer);
     await this.#database.transact("readwrite", (store) => store("writes").put(write));
   }
 
@@ -43,34 +60,52 @@ export class SpareWrites {
     await this.#database.transact("readwrite", (store) => store("writes").delete(keys));
   }
 
-  /** Appends them to their logs, and removes them. It is harmless to repeat, or while their tabs live. */
-  async moveToLogs(isDue = (_last: SpareWrite) => true): Promise<void> {
-    if (!(await inTime(indexedDB.databases())).some(({ name }) => name === this.#name)) return;
-    const all: SpareWrite[] = (
-      await this.#database.transact("readonly", (store) => store("writes").getAll())
-    ).result;
-    for (const last of new Map(all.map((write) => [write.writer, write])).values()) {
-      if (!isDue(last)) continue;
-      const batches = all
-        .filter((it) => it.writer === last.writer)
-        .filter((it) => (it.timesSetAside ?? last.timesSetAside) === last.timesSetAside)
-        .flatMap((it) => it.batches);
-      await append(this.#logs, { ...last, header: await this.#withOwnCopy(last), batches });
-      await this.drop(last.writer, last.number + 1);
-    }
+  /** It reads no log, so a lock on those does not hold it up. */
+  async list(): Promise<SpareKeys[]> {
+    return (await this.#all()).map(({ writes, last }) => ({
+      writer: last.writer,
+      below: last.number + 1,
+      story: storyOf(last.header.id),
+      title: last.header.slug || last.header.headline || storyOf(last.header.id),
+      isStranded: this.#isStranded(last),
+      get words() {
+        return wordsOf(writes);
+      },
+    }));
   }
 
-  /** The same for dead tabs' alone. Moving one loads its story, which is too slow to do beside every late write. */
-  moveAbandoned(): Promise<void> {
-    return this.moveToLogs(
-      ({ writer, header }) =>
-        !this.#ownWriters.has(writer) &&
-        Math.abs(Date.now() - header.changedAtMillis) >= ABANDONED_MILLIS,
-    );
+  /** Appends them to their logs, and removes them. It is harmless to repeat, or while their tabs live. */
+  async moveToLogs(isWanted = (_writer: string) => true): Promise<void> {
+    for (const { writes, last } of await this.#all()) {
+      if (!isWanted(last.writer) || this.#isStranded(last)) continue;
+      const header = await this.#withOwnCopy(last);
+      if (await this.#append({ ...last, header, batches: writes.flatMap((it) => it.batches) }))
+        await this.drop(last.writer, last.number + 1);
+      else this.#stranded.set(last.writer, last.number);
+    }
   }
 
   close(): void {
     this.#database.close();
+  }
+
+  #isStranded({ writer, number }: SpareWrite): boolean {
+    return this.#stranded.get(writer) === number;
+  }
+
+  async #all(): Promise<Series[]> {
+    if (!(await inTime(indexedDB.databases())).some(({ name }) => name === this.#name)) return [];
+    const all: SpareWrite[] = (
+      await this.#database.transact("readonly", (store) => store("writes").getAll())
+    ).result;
+    return Array.from(new Map(all.map((write) => [write.writer, write])).values(), (last) => ({
+      last,
+      writes: all.filter(
+        ({ writer, number, timesSetAside }) =>
+          writer === last.writer &&
+          (last.first === undefined ? timesSetAside === last.timesSetAside : number >= last.first),
+      ),
+    }));
   }
 
   async #withOwnCopy({ header, isUnread }: SpareWrite): Promise<LogHeader> {
@@ -86,25 +121,54 @@ export class SpareWrites {
       );
     return { ...header, id };
   }
+
+  /** False if the keys are not now in the log, as they are or as a rebase has made them again, nor saved. */
+  async #append(write: SpareWrite): Promise<boolean> {
+    const { id } = write.header;
+    if (hasKeys(write, (await this.#logs.read(id, Infinity)).header, new Map())) return true;
+    const { header, batches } = await this.#logs.read(id, 0);
+    const remade = remadeIn(batches);
+    if (hasKeys(write, header, remade)) return true;
+    if (!isFor(write, header, remade) || !continues(batches, write.batches))
+      return unsavedIn(write.header.tallies) === 0;
+    const written = await this.#logs.write(id, (present) => {
+      const isSame = (["edition", "next", "timesSetAside"] as const).every(
+        (it) => present?.[it] === header?.[it],
+      );
+      return isSame ? revisionFor(write, present) : undefined;
+    });
+    if (!written) return this.#append(write);
+    this.#onAppended(id);
+    return true;
+  }
 }
 
-async function append(storage: Logs, write: SpareWrite): Promise<void> {
-  const { id, tallies } = write.header;
-  const { header, batches } = await storage.read(id, 0);
-  const times = header?.timesSetAside ?? 0;
-  // The user has given those edits up, or another tab has made them again under new ids.
-  if (times !== (write.timesSetAside ?? times)) return;
-  const isNews = Object.entries(tallies).some(
-    ([nonce, { stored }]) => stored > (header?.tallies[nonce]?.stored ?? 0),
+/** By nonce, the step up to which rebases have made an author's again. */
+function remadeIn(log: readonly Uint8Array[]): Map<string, number> {
+  const records = log.filter((batch) => turnOfRebase(batch) !== undefined).map(RebaseRecord.read);
+  const withdrawn = records.flatMap((it) => it.withdrawn).sort((a, b) => a.end - b.end);
+  return new Map(withdrawn.map(({ author, end }) => [author.nonce, end]));
+}
+
+function hasKeys(
+  write: SpareWrite,
+  log: LogHeader | undefined,
+  remade: ReadonlyMap<string, number>,
+): boolean {
+  return Object.entries(write.header.tallies).every(
+    ([nonce, { stored }]) =>
+      stored <= Math.max(log?.tallies[nonce]?.stored ?? 0, remade.get(nonce) ?? 0),
   );
-  if (!isNews || !continues(batches, write.batches)) return;
-  const written = await storage.write(id, (present) => {
-    const isSame = (["edition", "next", "timesSetAside"] as const).every(
-      (it) => present?.[it] === header?.[it],
-    );
-    return isSame ? revisionFor(write, present) : undefined;
-  });
-  if (!written) await append(storage, write);
+}
+
+/** False if the keys were typed on a log that has since been erased, given up or rebased. */
+function isFor(
+  { header, edition, timesSetAside }: SpareWrite,
+  log: LogHeader | undefined,
+  remade: ReadonlyMap<string, number>,
+): boolean {
+  if (timesSetAside === undefined) return !Object.keys(header.tallies).some((it) => remade.has(it));
+  return timesSetAside === (log?.timesSetAside ?? 0) && (edition ?? log?.edition) === log?.edition;
 }
 
 /** Whether `more` applies after `log`, and has no other content under any of its ids. */

@@ -1,3 +1,4 @@
+import type { Section } from "../../text";
 import type { ClusterIdentity, Member } from "../protocol/reply";
 import type { StoryState } from "../story-state";
 import type { OwedRanges } from "./owed-steps";
@@ -72,9 +73,13 @@ export interface Revision {
 
 /** Edits that a tab has kept apart, while its write to their log was held up. */
 export interface SpareWrite {
-  /** Names the tab and the story. Each of its writes builds on those with lower numbers. */
+  /** Names the tab and the story. */
   writer: string;
   number: number;
+  /** It builds on the writer's from this number on. Release 0.3 built on all with its `timesSetAside`. */
+  first?: number;
+  /** That of the log which the edits belong to, if the tab has seen one. */
+  edition?: number | undefined;
   /** As it would be if the log had been empty. */
   header: LogHeader;
   /** That of the log which the edits belong to. A tab that has never seen it may append to any. */
@@ -82,6 +87,28 @@ export interface SpareWrite {
   /** The tab could not read storage, so `header.id` may name an unrelated cluster's copy. */
   isUnread?: boolean;
   batches: readonly Uint8Array[];
+  /** For the user, in case the edits never reach the log. */
+  passages?: readonly SparePassage[];
+}
+
+/** How the text read around the position `at`. */
+export interface SparePassage {
+  section: Section;
+  at: number;
+  text: string;
+}
+
+/** The keys in one writer's spare writes, whose numbers are below `below`. */
+export interface SpareKeys {
+  writer: string;
+  below: number;
+  story: string;
+  /** The story's slug, headline or id. */
+  title: string;
+  /** Whether they were found to fit no log, so that only the user can put them back. */
+  isStranded: boolean;
+  /** What was typed, as the text of a file. */
+  readonly words: string;
 }
 
 /**
@@ -103,9 +130,11 @@ export interface Storage {
     story: string,
     revise: (header: LogHeader | undefined) => Revision | undefined,
   ): Promise<LogHeader | undefined>;
-  /** Unless it is dropped, another `Storage` of this user appends it to its log: at its start, or in `headers`. */
   keepSpareWrite(write: SpareWrite): Promise<void>;
   dropSpareWrites(writer: string, below: number): Promise<void>;
+  /** Appends spare writes to their logs and drops them, unless they are stranded. The first use of a log does this too. */
+  moveSpareWrites(isWanted: (writer: string) => boolean): Promise<void>;
+  spareKeys(): Promise<SpareKeys[]>;
   headers(which: "all" | "unsaved"): Promise<LogHeader[]>;
   /**
    * Has `listener` told of the stories that other tabs write to. A tab that crashes may not tell.

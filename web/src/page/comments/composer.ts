@@ -1,7 +1,10 @@
 import { MAX_COMMENT_LENGTH } from "../../laptop";
+import { Listeners } from "../../laptop/listeners";
 import { button, element, say } from "../element";
 import { figure } from "../format";
-import { noteUnposted } from "./unposted-comments";
+
+/** They hear what a box now holds, after each key and each post. */
+export const draftListeners = new Listeners<{ box: object; text: string; isPosted: boolean }>();
 
 /** A box to write a comment or a reply in. Enter posts it, and Shift+Enter starts a new line. */
 export class Composer {
@@ -22,7 +25,7 @@ export class Composer {
       if (text === "" || text.length > MAX_COMMENT_LENGTH) return;
       box.value = "";
       onPost(text);
-      noteUnposted(this, false);
+      draftListeners.tell({ box, text: "", isPosted: true });
     };
     box.addEventListener("keydown", (event) => {
       if (event.key !== "Enter" || event.shiftKey || event.isComposing) return;
@@ -32,7 +35,7 @@ export class Composer {
       post();
     });
     box.addEventListener("input", () => {
-      noteUnposted(this, this.hasDraft);
+      draftListeners.tell({ box, text: box.value.trim(), isPosted: false });
       const excess = box.value.trim().length - MAX_COMMENT_LENGTH;
       say(this.#problem, excess > 0 ? `Too long, by ${figure(excess)}.` : "");
     });

@@ -64,6 +64,7 @@ export class SaveIndicator {
       signedOut: rejection !== undefined,
       storageFailed: storageFailure !== undefined,
       isUnread: this.#story.isUnread,
+      hasSpareKeys: this.#laptop.spareKeys.some(({ story }) => story === this.#story.id),
       live: this.#story.live,
       isBlank: this.#story.isBlank,
       isEmbargoUnentered: isEmbargoUnentered(this.#story),

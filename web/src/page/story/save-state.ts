@@ -11,6 +11,8 @@ export interface SaveFacts {
   storageFailed: boolean;
   /** Storage cannot be read, so it may hold unsaved edits that are not counted here. */
   isUnread: boolean;
+  /** Another tab has stored edits to this story that are not in this copy. */
+  hasSpareKeys: boolean;
   live: boolean;
   /** Nobody has written in it, so the cluster has no such story. */
   isBlank: boolean;
@@ -41,6 +43,9 @@ export function saveState(facts: SaveFacts): SaveState {
   if (waiting && facts.storageFailed) return { kind: "failed", words: `Not saved${waiting}` };
   if (facts.isUnread) {
     return { kind: "failed", words: "Edits may be missing: this laptop’s copy cannot be read" };
+  }
+  if (facts.hasSpareKeys && !waiting) {
+    return { kind: "offline", words: "Another tab’s edits are missing here" };
   }
   if (!facts.connected) {
     return { kind: "offline", words: `Offline${waiting || ", this copy may be old"}` };

@@ -1,4 +1,5 @@
 import type { Laptop, Story } from "../../laptop";
+import { keepDrafts } from "../comments/drafts";
 import { sentence } from "../format";
 import { reportLaptopTrouble, whereEditsWait } from "../laptop-notices";
 import { hideUntilReload, warnBeforeLeaving } from "../leaving";
@@ -13,6 +14,7 @@ export function guardUnsavedWork(laptop: Laptop, story: Story, notices: Notices)
   const rescue = { "Download a copy": () => download(story) };
   reportLaptopTrouble(laptop, notices, rescue, () => story.isSetAside);
   reportRestoredCluster(story, notices);
+  keepDrafts(laptop.user, story, notices);
   story.onStatus(() => {
     if (!story.isSetAside || story.unstored > 0) return;
     if (story.denial) hideUntilReload();

@@ -121,6 +121,27 @@ export function pause({ storage }: Tab, what: "beforeRead" | "beforeWrite"): () 
   return resume;
 }
 
+/** Holds the lock on a machine's logs, as a process that is stopped inside a call does. Returns what frees it. */
+export async function lockLogs({ storageName }: Machine): Promise<() => void> {
+  const opening = indexedDB.open(`quillhouse/${storageName}`);
+  await new Promise((resolve) => opening.addEventListener("success", resolve));
+  const notes = opening.result.transaction("notes", "readwrite").objectStore("notes");
+  let isHeld = true;
+  await new Promise<void>((resolve) => {
+    const ask = () => {
+      notes.get("").onsuccess = () => {
+        resolve();
+        if (isHeld) ask();
+      };
+    };
+    ask();
+  });
+  return () => {
+    isHeld = false;
+    opening.result.close();
+  };
+}
+
 const OPEN = 3;
 
 /** A tab's network path to the cluster, which a test can cut, silence or reroute. */
