@@ -1,4 +1,4 @@
-# Spare writes were missed offline, or dropped (partly open)
+# Spare writes were missed offline, or dropped
 
 Every tab now looks for [spare writes](a-stopped-tab-kept-others-from-storing.md) while it is offline too, and a sign-out keeps
 a story that has any.
@@ -18,7 +18,5 @@ on this laptop, and closed her tab.
 **Cost.** An offline tab reads the spare writes every 2 s, as an online one did. A tab that is already open shows such words up to
 12 s after the last of them was typed, if the lock is free by then. Until then a sign-out does not warn of them, though it keeps them.
 
-**Still open.** Keys in spare writes are lost if another tab replaces the log, after a restore or on a cloned laptop, and their own tab has
-ended before it could [merge](another-tabs-recovery-stranded-keys.md). The page had counted them as on this laptop. A merge needs the
-steps that the keys build on, and the replacement has removed those. So each spare write would have to hold the whole story, which was not tried.
-The test is `spare-writes.test.ts`, "another tab's recovery", which is expected to fail.
+**Later.** Keys in spare writes were still lost if another tab replaced the log after their own tab had ended. They are now
+[offered as a file](../../decisions/typed-keys-are-kept.md).

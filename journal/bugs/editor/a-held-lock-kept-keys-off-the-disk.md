@@ -8,7 +8,7 @@
 
 **Fix.** A key that is not in the log after 75 to 150 ms is copied to a second database, and the next page to load appends it to the log. The format and that step were still there, for upgrades.
 Unlike [the first spare writes](../clients/spare-writes-were-missed-or-dropped.md), these are never reported as "on this laptop", and typing still stops after 900 ms.
-They are still lost if another tab rebases a cloned laptop's log before any page has loaded.
+They were still lost if another tab rebased a cloned laptop's log before any page had loaded, [until one rule replaced the cases](../../decisions/typed-keys-are-kept.md).
 
 [Two more cases were fixed later](spare-writes-miss-two-cases.md).
 

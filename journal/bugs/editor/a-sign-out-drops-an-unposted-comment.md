@@ -10,3 +10,5 @@
 A Web Lock was weighed, but plain HTTP has none. A question to the other tabs would miss a frozen one. The mark's cost is one needless question after such a tab has crashed.
 
 **Test.** `sign-out.test.ts`, "a sign-out asks".
+
+**Since then** the mark is gone. [The comment itself is stored](../../decisions/typed-keys-are-kept.md), and outlives a sign-out and a crash (`offline.test.ts`, "an unposted comment").
