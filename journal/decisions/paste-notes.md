@@ -1,6 +1,6 @@
 # A short paste says where it came from
 
-A paste of under 16 characters that its tab has also deleted carries an annotation, which names the copied words or says that they were not this story's. A comment follows such words only if the note names their cut.
+A paste of under 16 characters that its tab has also deleted carries an annotation, which names the copied words or says that they were not this story's. A comment follows such words only if the note names their cut. It was never released: [notes from old ids to new](comments-follow-ids.md) replaced it.
 
 **The problem.** Comments follow a cut and paste by reading the history, in which a cut is a delete. So a deleted 12 [took its comment to another 12](../bugs/editor/a-deleted-figure-takes-its-comment-along.md).
 A guess, that words whose place is taken were replaced, cured half of that and [lost a name that was really cut](../bugs/editor/comments-do-not-follow-two-cuts.md). No reading of the history can tell them apart.

@@ -9,3 +9,5 @@
 **Fix.** The page [notes where a short paste came from](../../decisions/paste-notes.md), which needed no new format after all.
 
 **Test.** `browser/comments.test.ts`, "a deleted figure's comment".
+
+**Since then** [a comment follows ids](../../decisions/comments-follow-ids.md), and the code that compared words is deleted. Its tests are in the two files called `moved-comments.test.ts`.

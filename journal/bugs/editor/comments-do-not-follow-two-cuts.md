@@ -10,3 +10,5 @@
 The same note lets a comment follow a single digit, which no build had done, since one character's cut is no transaction.
 
 **Test.** `moved-comments.test.ts`, and `page/comments.test.ts`, "two cells" and "a name that is cut".
+
+**Since then** [a comment follows ids](../../decisions/comments-follow-ids.md), and the code that compared words is deleted. Its tests are in the two files called `moved-comments.test.ts`.

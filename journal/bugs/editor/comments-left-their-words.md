@@ -11,3 +11,5 @@
 The history does not say which key made a delete. So a figure that is deleted with nothing in its place, and then pasted by the same user, still counts as moved. One that is cut, replaced and then pasted loses its highlight, and its comment says that the words were deleted or moved. [Notes on pastes](../../decisions/paste-notes.md) later cured both.
 
 **Test.** `comments.test.ts`, "a comment on a figure" and "a comment on a long paragraph".
+
+**Since then** [a comment follows ids](../../decisions/comments-follow-ids.md), and the code that compared words is deleted. Its tests are in the two files called `moved-comments.test.ts`.

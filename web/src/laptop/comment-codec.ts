@@ -5,6 +5,7 @@
  *     {"comment":"reply","at":MILLIS,"text":"…","thread":ID,"seen":N}
  *     {"comment":"resolve","at":MILLIS,"thread":ID,"seen":N}
  *     {"comment":"accept","at":MILLIS,"thread":ID,"seen":0}
+ *     {"comment":"copy","at":MILLIS,"first":ID,"runs":[[OFFSET,ID,COUNT],…]}
  *
  * A start that also has `"from":N,"to":N` is a suggestion: its text is to replace those UTF-16 units of
  * its quote. It may have the other members of `Replaced` too. A node writes the accept, in the edit that makes that change.
@@ -33,6 +34,9 @@ export const MAX_SEEN_AUTHORS = 16;
 
 /** Of a suggestion's words and styles. The rest of an annotation is for its ids and the words around it. */
 const MAX_SUGGESTION_BYTES = 10_000;
+
+/** Of the runs in one note, which leaves room for its own id. */
+const MAX_RUN_BYTES = 15_000;
 
 const PREFIX = '{"comment":';
 
@@ -63,8 +67,45 @@ export interface Replaced extends SuggestedStyles {
 
 /** @param words a suggestion's old and new ones */
 export function fitsAnnotation(words: string, { spans, paragraphs }: SuggestedStyles): boolean {
-  const json = JSON.stringify([words, spans, paragraphs]);
-  return new TextEncoder().encode(json).length <= MAX_SUGGESTION_BYTES;
+  return bytesOf([words, spans, paragraphs]) <= MAX_SUGGESTION_BYTES;
+}
+
+/** So many new characters, from this many steps after the first, are copies of those from `of` on. */
+export interface CopiedRun {
+  readonly offset: number;
+  readonly of: Id;
+  readonly count: number;
+}
+
+/** Divides runs into as many lists as it takes for each to fit an annotation. */
+export function inAnnotations(runs: readonly CopiedRun[], bytes = MAX_RUN_BYTES): CopiedRun[][] {
+  const lists: CopiedRun[][] = [];
+  let room = 0;
+  for (const run of runs) {
+    const size = bytesOf(spelledRuns([run], spellId));
+    if (size > room) {
+      lists.push([]);
+      room = bytes;
+    }
+    lists.at(-1)?.push(run);
+    room -= size;
+  }
+  return lists;
+}
+
+function bytesOf(json: unknown): number {
+  return new TextEncoder().encode(JSON.stringify(json)).length;
+}
+
+function spelledRuns(runs: readonly CopiedRun[], spell: (id: Id) => string) {
+  return runs.map(({ offset, of, count }) => [offset, spell(of), count]);
+}
+
+function runsIn(json: unknown[][]): CopiedRun[] {
+  return json.map(([offset, of, count]) => {
+    if (countIn(count) === 0) throw new RangeError("an empty run");
+    return { offset: countIn(offset), of: parseId(of), count: countIn(count) };
+  });
 }
 
 interface InThread {
@@ -83,6 +124,7 @@ export type CommentEvent = { readonly atMillis: number } & (
     }
   | ({ readonly kind: "reply"; readonly text: string } & InThread)
   | ({ readonly kind: "resolve" | "accept" } & InThread)
+  | { readonly kind: "copy"; readonly first: Id; readonly runs: readonly CopiedRun[] }
 );
 
 /** @param follow gives the id to write for each one that the event names */
@@ -90,6 +132,12 @@ export function encodeComment(event: CommentEvent, follow = (id: Id) => id): str
   const spell = (id: Id) => spellId(follow(id));
   const text = "text" in event ? event.text : undefined;
   const head = { comment: event.kind, at: event.atMillis, text };
+  if (event.kind === "copy")
+    return JSON.stringify({
+      ...head,
+      first: spell(event.first),
+      runs: spelledRuns(event.runs, spell),
+    });
   if (event.kind !== "start")
     return JSON.stringify({ ...head, thread: spell(event.thread), seen: event.seen });
   if (!event.passage) return JSON.stringify(head);
@@ -107,13 +155,18 @@ export function encodeComment(event: CommentEvent, follow = (id: Id) => id): str
   });
 }
 
-/** Undefined for any other annotation. Anybody may have written anything in `body`. */
-export function decodeComment(body: string): CommentEvent | undefined {
-  if (!body.startsWith(PREFIX)) return undefined;
+/**
+ * Undefined for any other annotation. Anybody may have written anything in `body`.
+ *
+ * @param only lets it pass over the other kinds without parsing them
+ */
+export function decodeComment(body: string, only?: CommentEvent["kind"]): CommentEvent | undefined {
+  if (!body.startsWith(only ? `${PREFIX}"${only}"` : PREFIX)) return undefined;
   try {
     const json = JSON.parse(body);
     const { comment: kind, at, text, first, last, quote, from, to, thread, seen } = json;
     const atMillis = countIn(at);
+    if (kind === "copy") return { kind, atMillis, first: parseId(first), runs: runsIn(json.runs) };
     if (kind === "start" && from !== undefined) {
       const passage = {
         first: parseId(first),

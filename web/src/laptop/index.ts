@@ -44,9 +44,11 @@ export {
 export type { Clock } from "./clock";
 export {
   type CommentEvent,
+  type CopiedRun,
   decodeComment,
   encodeComment,
   fitsAnnotation,
+  inAnnotations,
   MAX_COMMENT_LENGTH,
   MAX_QUOTE_LENGTH,
   MAX_SEEN_AUTHORS,

@@ -90,9 +90,7 @@ test("a comment stays with words that are deleted and brought back, or moved", a
   await highlighted(ana, "he would resign.");
   await dev.press("ControlOrMeta+z");
   await dev.select(" The minister said he would resign.");
-  await dev.press("Delete");
-  await dev.press("ControlOrMeta+Home");
-  await dev.paste("The minister said he would resign. ");
+  for (const key of ["x", "Home", "v"]) await dev.press(`ControlOrMeta+${key}`);
 
   await highlighted(ana, "he would resign.", "12");
   await lists(ana, "ana: Quote?", "ana: Source?");
@@ -319,7 +317,7 @@ test("a comment follows a figure that is cut, though other words are typed befor
   await highlighted(ana);
   await dev.press("ControlOrMeta+End");
   await dev.type(" Dead: ");
-  await dev.paste("12");
+  await dev.press("ControlOrMeta+v");
 
   await highlighted(ana, "12");
 });

@@ -62,3 +62,33 @@ test.each([
 
   await isHighlighted("North|||130\nSouth|110|120|230", words);
 });
+
+test("a comment comes back with a figure that is typed over and undone", async () => {
+  const ana = await commented("Of 12 men, 12 died.", "12");
+
+  for (const key of ["1", "3", "Control+z"]) await ana.press(key);
+
+  await isHighlighted("Of 12 men, 12 died.", "12");
+});
+
+test("a comment follows words that are cut in one tab and pasted in another", async () => {
+  const ana = await commented("Smith said so. It was ", "Smith");
+  await ana.press("Control+x");
+  const other = await ana.machine.open();
+  await other.shows(" said so. It was ");
+  await other.editor.focus();
+
+  for (const key of ["Control+End", "Control+v"]) await other.press(key);
+
+  await isHighlighted(" said so. It was Smith", "Smith");
+});
+
+test("a comment stays off the same sentence if that is pasted from elsewhere", async () => {
+  const ana = await commented("The minister will resign today. Or: ", "The minister will resign");
+  for (const key of ["Delete", "Control+End"]) await ana.press(key);
+
+  await ana.paste("The minister will resign");
+
+  await ana.button(/^Comments/).click();
+  await ana.page.getByText("These words have been deleted or moved.").waitFor();
+});

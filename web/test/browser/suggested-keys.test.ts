@@ -36,7 +36,7 @@ test("a raised figure that is retyped with one more digit is all raised", async 
   expect(await savedHtml()).toContain("Dose 10<sup>23</sup> units");
 });
 
-knownBug("a key after a raised one that was deleted is level", /the saved figure/, async () => {
+test("a key after a raised one that was deleted is level", async () => {
   const { dev } = await desk((tab) => tab.paste("Dose 45 units"));
   await dev.caretAfter("45");
 
@@ -44,6 +44,20 @@ knownBug("a key after a raised one that was deleted is level", /the saved figure
 
   await acceptAll(dev);
   expect(await savedHtml(), "the saved figure").toContain("Dose 450 units");
+});
+
+test("superscript's own key switches it off after a raised figure was retyped", async () => {
+  const { dev } = await desk(async (tab) => {
+    await tab.paste("Dose 102 units");
+    await tab.select("2");
+    await tab.button("Superscript").click();
+  });
+  await replace(dev, "2", "3");
+
+  for (const key of ["ControlOrMeta+.", "g"]) await dev.press(key);
+
+  await acceptAll(dev);
+  expect(await savedHtml()).toContain("Dose 10<sup>3</sup>g units");
 });
 
 for (const [key, word, wanted] of [

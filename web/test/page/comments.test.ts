@@ -8,7 +8,6 @@ import {
   MAX_COMMENT_LENGTH,
   MAX_QUOTE_LENGTH,
 } from "../../src/laptop";
-import { pastedCopyOf } from "../../src/page/comments/moved-words";
 import { type Thread, Threads } from "../../src/page/comments/threads";
 import { Replica } from "../../src/text";
 
@@ -173,76 +172,4 @@ test.each([
   ana.annotations.push(replica.annotate(program, false, claim));
 
   expect(ana.all().map(({ resolved }) => resolved?.user)).toEqual([isTrue ? "ben" : undefined]);
-});
-
-test.each([
-  ["😀 Of 12 men, 12 died.", { from: 18, to: 20 }],
-  ["Of 12 dogs, 12 died.", undefined],
-])("a short passage is followed into %s only if that is its own sentence", (pasted, wanted) => {
-  const { replica, author } = new Commenter(Author.of("ana", "0".repeat(16)));
-  replica.insert(author, 0, "😀 Of 12 men, 12 died. End.", 0);
-  const words = { first: { author, number: 13 }, last: { author, number: 14 } };
-  const ben = Author.of("ben", "0".repeat(16));
-  replica.transact(ben, 0, () => replica.delete(ben, 0, 23, 0));
-  replica.transact(ben, 0, () => replica.insert(ben, 4, pasted, 0));
-  replica.insert(ben, replica.length, " More", 0);
-
-  const copy = pastedCopyOf(replica, words);
-
-  expect(copy && replica.rangeOf(copy.first, copy.last)).toEqual(
-    wanted && { section: "body", ...wanted },
-  );
-});
-
-/** Ben is about to change a text in which some words have a comment. */
-function commented(text: string, words: string) {
-  const { replica, author } = new Commenter(Author.of("ana", "0".repeat(16)));
-  const ben = Author.of("ben", "0".repeat(16));
-  replica.insert(author, 0, text, 0);
-  const id = (offset: number) => ({ author, number: text.indexOf(words) + offset });
-  return {
-    remove: (...parts: string[]) =>
-      replica.transact(ben, 0, () => {
-        let rest = text;
-        for (const part of parts) {
-          replica.delete(ben, rest.indexOf(part), rest.indexOf(part) + part.length, 0);
-          rest = rest.replace(part, "");
-        }
-      }),
-    type: (at: number, typed: string) => replica.insert(ben, at, typed, 0),
-    pasteAtEnd: (pasted: string, note?: string) =>
-      replica.transact(ben, 0, () => {
-        replica.insert(ben, replica.length, pasted, 0);
-        if (note) replica.annotate(ben, false, note);
-      }),
-    isFollowedIn(result: string) {
-      expect(replica.text()).toBe(result);
-      return !!pastedCopyOf(replica, { first: id(0), last: id(words.length - 1) });
-    },
-  };
-}
-
-test("a comment follows one cell that is cut and pasted", () => {
-  const story = commented("North\t110\t120\t130\nSouth\t", "110");
-  story.remove("110");
-  story.pasteAtEnd("110");
-
-  expect(story.isFollowedIn("North\t\t120\t130\nSouth\t110")).toBe(true);
-});
-
-test("a comment follows two cells that are cut from the middle of a row", () => {
-  const story = commented("North\t110\t120\t130\nSouth\t", "110");
-  story.remove("110", "120");
-  story.pasteAtEnd("110\t120");
-
-  expect(story.isFollowedIn("North\t\t\t130\nSouth\t110\t120"), "followed").toBe(true);
-});
-
-test("a comment follows a name that is cut, replaced and then pasted", () => {
-  const story = commented("Smith said so. It was ", "Smith");
-  story.remove("Smith");
-  story.type(0, "He");
-  story.pasteAtEnd("Smith", `pasted ${"0".repeat(16)}:0:ana`);
-
-  expect(story.isFollowedIn("He said so. It was Smith"), "followed").toBe(true);
 });

@@ -16,8 +16,8 @@ import { changeOf, type SuggestedChange, withSpans } from "../suggestions/sugges
 import { throttle } from "../throttle";
 import { commentHighlights, highlightComments } from "./comment-highlights";
 import { Composer } from "./composer";
+import { copyNotes } from "./copy-notes";
 import { findPassage, passageAt, quoteOf } from "./passages";
-import { pasteNotes } from "./paste-notes";
 import { announceReplies, offerThread } from "./reply-notice";
 import { ThreadCard } from "./thread-card";
 import { quotedIn } from "./thread-quote";
@@ -151,7 +151,7 @@ export class CommentsPane implements Pane {
     return [
       commentHighlights,
       plugin,
-      pasteNotes(this.#story),
+      copyNotes(this.#story),
       EditorView.domEventObservers({ click }),
     ];
   }

@@ -168,7 +168,7 @@ export class Threads {
     while (this.#read < this.#annotations.length && performance.now() < deadline) {
       const annotation = this.#annotations[this.#read++] as Annotation;
       const event = decodeComment(annotation.body);
-      if (event) this.#add(annotation, event);
+      if (event && event.kind !== "copy") this.#add(annotation, event);
       changed ||= event !== undefined || isRemake(annotation);
     }
     this.#isAdoptionDue ||= changed;
@@ -237,7 +237,7 @@ export class Threads {
     this.#story.annotate(encodeComment(event), false);
   }
 
-  #add({ author, number }: Annotation, event: CommentEvent): void {
+  #add({ author, number }: Annotation, event: Exclude<CommentEvent, { kind: "copy" }>): void {
     const id = { author, number };
     const { user } = author;
     const message = { text: "", seen: 0, ...event, key: spellId(id), user };

@@ -10,6 +10,7 @@ import type { EditorView } from "@codemirror/view";
 import { SECTIONS, type Section, type Story } from "../../laptop";
 import type { Range } from "../anchored-range";
 import type { Styles } from "../formatting/patches";
+import type { Origin } from "../origins";
 import type { SectionViews } from "./editor";
 import { vetoOn } from "./story-binding";
 import { isEdit } from "./undo";
@@ -21,6 +22,9 @@ export const divertedChanges = Annotation.define<ChangeSet>();
 export interface WantedText {
   readonly doc: Text;
   readonly styles: Styles;
+  /** Undefined if it has only a part of some struck-out words. */
+  readonly selection: Range | undefined;
+  selectedOrigins(): Origin[];
   replaceAll(changes: (Range & { insert: string })[]): Transaction;
 }
 

@@ -2,6 +2,7 @@ import { isolateHistory } from "@codemirror/commands";
 import type { EditorState, Line } from "@codemirror/state";
 import type { EditorView, KeyBinding } from "@codemirror/view";
 import { type Layer, layerOf, ON, type Story, type Style } from "../../laptop";
+import { wantedText } from "../editor/joint-edit";
 import type { Range } from "../review/sentences";
 import { type Looks, looksAt } from "./edit-plan";
 import { choose, pendingLooks } from "./kept-formatting";
@@ -11,13 +12,21 @@ import { type Look, patch, patchesGiving } from "./patches";
 const JUDGED_LENGTH = 2_000;
 
 /** The styles at the caret, or of the selection's first paragraph. */
-export function selectedLooks({ formatting }: Story, state: EditorState): Looks {
-  const { from, to } = state.selection.main;
+export function selectedLooks(story: Story, state: EditorState): Looks {
+  const wanted = state.facet(wantedText)[0]?.(state);
+  const {
+    doc,
+    styles: formatting,
+    selection,
+  } = wanted?.selection
+    ? { ...wanted, selection: wanted.selection }
+    : { doc: state.doc, styles: story.formatting, selection: state.selection.main };
+  const { from, to } = selection;
   const start =
-    from + Math.max(0, state.sliceDoc(from, Math.min(to, from + JUDGED_LENGTH)).search(/[^\r\n]/));
-  const line = state.doc.lineAt(start);
+    from + Math.max(0, doc.sliceString(from, Math.min(to, from + JUDGED_LENGTH)).search(/[^\r\n]/));
+  const line = doc.lineAt(start);
   return {
-    ...looksAt(formatting, state.doc, {
+    ...looksAt(formatting, doc, {
       from: start,
       to: Math.min(to, line.to, start + JUDGED_LENGTH),
     }),

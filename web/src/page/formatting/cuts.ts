@@ -1,12 +1,13 @@
 import { StateEffect, type Text, type Transaction } from "@codemirror/state";
 import { type FormattedText, type Id, type Span, type Story, spansBetween } from "../../laptop";
+import { type Origin, originsBetween, originsIn } from "../origins";
 import type { Range } from "../review/sentences";
 import { type Look, spansIn } from "./patches";
 
 /** Words that an edit deleted, with their formatting. An undo types them anew, and marks them anew. */
 export interface Cut extends FormattedText {
   /** The parts of its text whose characters have consecutive ids. */
-  readonly pieces: readonly (Range & { first: Id })[];
+  readonly pieces: readonly (Range & { first: Id; text: string })[];
   /** The style of each paragraph that it touched, or null for an empty one. */
   readonly paragraphs: readonly (Look | null)[];
 }
@@ -31,26 +32,36 @@ export interface Returned {
   readonly spans: Map<number, Span[]>;
   /** By the start of each paragraph that gets back words, or the line break before it. */
   readonly paragraphs: Map<number, { style: Look | null; age: number; isSplitOff: boolean }>;
+  /** The characters that it types again, in order. */
+  readonly origins: Origin[];
 }
 
 /** A range of a cut's text. An earlier edit has a higher `age`. */
 type Part = { from: number; to: number; cut: Cut; age: number };
 
-export function cutOf(story: Story, doc: Text, { from, to }: Range): Cut {
+/** The story must not have the edit yet. */
+export function deletionBy(story: Story, { changes, startState }: Transaction): Deletion {
+  const cuts: Cut[] = [];
+  let isAhead = true;
+  changes.iterChangedRanges((from, to) => {
+    if (from < to) cuts.push(cutOf(story, startState.doc, { from, to }));
+    isAhead &&= from >= startState.selection.main.from;
+  });
+  return { cuts, isAhead, rebaseCount: story.rebaseCount };
+}
+
+function cutOf(story: Story, doc: Text, { from, to }: Range): Cut {
   const { formatting } = story;
   const [first, last] = [doc.lineAt(from).number, doc.lineAt(to).number];
   const text = doc.sliceString(from, to);
+  let length = 0;
   return {
     text,
     spans: spansBetween(spansIn(formatting, doc, { from, to }), from, to, 0),
-    pieces: story
-      .stretches(from, to, () => true)
-      .filter(({ at, length }) => Math.max(from, at) < Math.min(to, at + length))
-      .map(({ at, length, typed: { author, step } }) => ({
-        from: Math.max(0, at - from),
-        to: Math.min(to, at + length) - from,
-        first: at < from ? (story.caretAt(from + 1).left as Id) : { author, number: step },
-      })),
+    pieces: originsIn(story, { from, to }).map((origin) => {
+      length += origin.text.length;
+      return { ...origin, from: length - origin.text.length, to: length };
+    }),
     paragraphs: Array.from({ length: last - first + 1 }, (_, index) => {
       const line = doc.line(first + index);
       return line.length > 0 ? formatting.paragraphStyle(line.from, line.to) : null;
@@ -69,14 +80,14 @@ export function returnedBy(
   const deletions = effects.flatMap((effect) => (effect.is(returns) ? effect.value : []));
   if (deletions.length === 0) return undefined;
   const parts = partsOf(story, deletions).reverse();
-  const returned: Returned = { spans: new Map(), paragraphs: new Map() };
+  const returned: Returned = { spans: new Map(), paragraphs: new Map(), origins: [] };
+  const hasIds = deletions.every((each) => each.rebaseCount === story.rebaseCount);
   let matches = true;
   changes.iterChangedRanges((_from, _to, start, end) => {
     const spans: Span[][] = [];
     for (let at = start; at < end; ) {
       const part = parts.pop();
       const length = part ? Math.min(part.to - part.from, end - at) : 0;
-      // An edit records no cuts while the story has no formatting.
       if (!part?.cut.text.startsWith(newDoc.sliceString(at, at + length), part.from)) {
         matches = false;
         return;
@@ -84,6 +95,8 @@ export function returnedBy(
       const to = part.from + length;
       if (to < part.to) parts.push({ ...part, from: to });
       spans.push(spansBetween(part.cut.spans, part.from, to, at));
+      for (const origin of hasIds ? originsBetween(part.cut.pieces, part.from, to) : [])
+        returned.origins.push(origin);
       noteParagraphs(returned, newDoc, { from: at, to: at + length }, part);
       at += length;
     }

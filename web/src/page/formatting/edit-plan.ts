@@ -20,7 +20,7 @@ import {
 } from "../../laptop";
 import { differingPart } from "../differing-part";
 import type { Range } from "../review/sentences";
-import { type Cut, cutOf, type Deletion, type Returned, returnedBy } from "./cuts";
+import { type Cut, type Deletion, deletionBy, type Returned, returnedBy } from "./cuts";
 import { type Look, type Patch, patchesIn, type Styles, wholeLines } from "./patches";
 
 /** Styles for what is typed next. A layer that is there with no look is to be plain. */
@@ -46,6 +46,8 @@ export interface EditPlan {
   /** For an undo, what its redo needs to give paragraphs their present styles again. */
   readonly redoPatches: Patch[];
   pending: Looks;
+  /** The story has no formatting, and the edit brings none. */
+  readonly isPlain?: true;
 }
 
 export interface EmptyParagraph {
@@ -109,14 +111,8 @@ export function carriedOver(formatting: Styles, doc: Text, old: Range, text: str
 
 /** The story must not have the edit yet. */
 export function planEdit(story: Story, transaction: Transaction, pending: Looks): EditPlan {
-  const { changes, startState } = transaction;
-  const cuts: Cut[] = [];
-  let isAhead = true;
-  changes.iterChangedRanges((from, to) => {
-    if (from < to) cuts.push(cutOf(story, startState.doc, { from, to }));
-    isAhead &&= from >= startState.selection.main.from;
-  });
-  const moved = transaction.isUserEvent("move") ? cuts[0] : undefined;
+  const deletion = deletionBy(story, transaction);
+  const moved = transaction.isUserEvent("move") ? deletion.cuts[0] : undefined;
   const isReversal = transaction.isUserEvent("undo") || transaction.isUserEvent("redo");
   const returned = returnedBy(story, transaction);
   const plan = planWishes(
@@ -126,7 +122,7 @@ export function planEdit(story: Story, transaction: Transaction, pending: Looks)
     returned,
     moved,
   );
-  return { ...plan, deletion: { cuts, isAhead, rebaseCount: story.rebaseCount } };
+  return { ...plan, deletion };
 }
 
 /**

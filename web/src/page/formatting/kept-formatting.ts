@@ -9,7 +9,7 @@ import {
 } from "@codemirror/state";
 import type { Story } from "../../laptop";
 import { aroundEdit } from "../editor/story-binding";
-import { returns } from "./cuts";
+import { deletionBy, returns } from "./cuts";
 import {
   type EditPlan,
   type EmptyParagraph,
@@ -35,6 +35,8 @@ const boundStory = Facet.define<Story, Story>({ combine: ([story]) => story as S
 const plans = new WeakMap<Transaction, EditPlan | undefined>();
 
 export const choose = StateEffect.define<Looks>();
+/** For a key that moves in suggested words, or changes them, which is no change of the editor's. */
+export const setPending = StateEffect.define<Looks>();
 
 /** The styles that wait at the caret. A mark needs characters, so it is made with the next key. */
 export const pendingLooks: StateField<Looks> = StateField.define<Looks>({
@@ -43,6 +45,8 @@ export const pendingLooks: StateField<Looks> = StateField.define<Looks>({
     const { effects, docChanged, newSelection, startState } = transaction;
     const chosen = effects.find((effect) => effect.is(choose));
     if (chosen) return { ...looks, ...chosen.value };
+    const set = effects.find((effect) => effect.is(setPending));
+    if (set) return set.value;
     if (transaction.annotation(Transaction.remote)) return looks;
     if (docChanged) return planOf(transaction)?.pending ?? {};
     if (newSelection.eq(startState.selection)) return looks;
@@ -72,7 +76,7 @@ const emptyItems = StateField.define<readonly EmptyParagraph[]>({
   },
 });
 
-/** It is first asked for before the story has the edit, and so is kept. An unformatted story needs none. */
+/** It is first asked for before the story has the edit, and so is kept. In an unformatted story it only says what was deleted. */
 function planOf(transaction: Transaction): EditPlan | undefined {
   if (transaction.docChanged && !plans.has(transaction)) {
     const { startState } = transaction;
@@ -81,7 +85,13 @@ function planOf(transaction: Transaction): EditPlan | undefined {
       story.formatting.count > 0 ||
       Object.values(pending).some(Boolean) ||
       transaction.annotation(formattedAs);
-    plans.set(transaction, hasStyles ? planEdit(story, transaction, pending) : undefined);
+    const plain = { wishes: [], emptied: [], redoPatches: [], pending: {}, isPlain: true as const };
+    plans.set(
+      transaction,
+      hasStyles
+        ? planEdit(story, transaction, pending)
+        : { ...plain, deletion: deletionBy(story, transaction) },
+    );
   }
   return plans.get(transaction);
 }
@@ -136,7 +146,8 @@ export function keptFormatting(story: Story): Extension {
               wanted.is,
             ))
               if (each.was === wanted.was) mark(each);
-          if (plan) wishes = plan.wishes.concat(wishesAfterBreaks(story.formatting, transaction));
+          if (plan && !plan.isPlain)
+            wishes = plan.wishes.concat(wishesAfterBreaks(story.formatting, transaction));
         },
         after() {
           const { changes, newDoc } = transaction;

@@ -1,4 +1,5 @@
 import type { Deed, Story, StoryVersion } from "../../laptop";
+import type { Origin } from "../origins";
 import { possibleSentencesOf, type Range, sentencesOf } from "../review/sentences";
 import {
   afterPreviousSentence,
@@ -15,6 +16,8 @@ export interface Restoration {
   readonly from: number;
   readonly to: number;
   readonly parts: readonly RestoredPart[];
+  /** The characters that the changes type again. */
+  readonly origins: readonly Origin[];
   /**
    * Whether the passage was replaced together with its neighbours, so that it would run into their
    * new words ("15" and "12" make "1512") or delete them.
@@ -66,7 +69,7 @@ export function restoration(
       from: 0,
       to: story.length,
     };
-  if (!first || !last) return { changes: [], parts: [], from: 0, to: 0 };
+  if (!first || !last) return { changes: [], parts: [], origins: [], from: 0, to: 0 };
 
   // Words typed in place of the passage's first or last ones stand just outside it. They must be
   // deleted, or a "12" that became "14" would come back as "1412". But if the neighbouring
@@ -78,7 +81,7 @@ export function restoration(
   if (reaches(first, before)) from = before ? placeOf(story, before).to : 0;
   if (reaches(last, after)) to = after ? placeOf(story, after).from : story.length;
   const text = story.text();
-  const { changes: exact, parts } = changesBetween(story, listed, from, to, passage);
+  const { changes: exact, parts, origins } = changesBetween(story, listed, from, to, passage);
   const tail = exact.at(-1);
   if (tail?.to === to && tail.insert !== "") {
     Object.assign(
@@ -110,6 +113,7 @@ export function restoration(
   return {
     changes,
     parts,
+    origins,
     from,
     to,
     doubt,
@@ -147,7 +151,7 @@ function changesBetween(
   from: number,
   to: number,
   { before, wanted, after }: Passage,
-): { changes: Replacement[]; parts: RestoredPart[] } {
+): { changes: Replacement[]; parts: RestoredPart[]; origins: Origin[] } {
   const changes: Replacement[] = [];
   // Characters never change their order, so one walk meets the wanted ones in turn.
   let met = 0;
@@ -160,6 +164,7 @@ function changesBetween(
     else changes.push({ from, to, insert, wasAfter, wasBefore });
   };
   const parts: RestoredPart[] = [];
+  const origins: Origin[] = [];
   let offset = 0;
   const include = (length: number, keptAt: number | undefined) => {
     const last = parts.at(-1);
@@ -180,6 +185,7 @@ function changesBetween(
         if (width > 0) include(width, at);
         else if (stretch.deleted.some((deed) => listed.has(deed))) {
           change(at, at, character);
+          origins.push({ first: { author: next.author, number: step }, text: character });
           include(character.length, undefined);
         }
         offset += character.length;
@@ -195,7 +201,7 @@ function changesBetween(
       step++;
     }
   }
-  return { changes, parts };
+  return { changes, parts, origins };
 }
 
 /** Where a character stands now. A deleted one takes no room. */

@@ -3,6 +3,7 @@ import type { IdRange, Section, SectionRange, Span, Story } from "../../laptop";
 import { alreadyChosen } from "../editor/exact-deletes";
 import { button, element } from "../element";
 import { formattedAs } from "../formatting/edit-plan";
+import { typedAgain } from "../origins";
 import type { RecentArrivals } from "../recent-arrivals";
 import type { Member } from "../story/member";
 import type { Card } from "./card-set";
@@ -168,7 +169,11 @@ export class CardList {
       const view = views.get(card.section) as EditorView;
       const { doc } = view.state;
       const spans = card.section === "body" ? stylesRestoredBy(story, wording.splices) : [];
-      const annotations = [alreadyChosen.of(true), formattedAs.of({ spans })];
+      const annotations = [
+        alreadyChosen.of(true),
+        formattedAs.of({ spans }),
+        typedAgain.of(wording.splices.flatMap(({ letters }) => letters)),
+      ];
       view.dispatch({ changes: wording.splices, userEvent: RESOLVE, annotations });
       if (view.state.doc !== doc && cards.hints.copiesOf(card).length === 0)
         this.#check(card.steps);

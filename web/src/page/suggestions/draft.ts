@@ -1,6 +1,5 @@
 import { StateEffect, StateField, Transaction } from "@codemirror/state";
 import { Decoration, EditorView } from "@codemirror/view";
-import type { Looks } from "../formatting/edit-plan";
 import { drawn } from "./drawn-change";
 import type { OwnChange } from "./proposal";
 import type { SuggestedChange } from "./suggested-change";
@@ -16,8 +15,6 @@ export interface Draft extends SuggestedChange {
   readonly isReversed?: boolean;
   /** Another of the user's suggestions, if the selection's far end is so far into its new words. */
   readonly far?: (OwnChange & { readonly offset: number }) | undefined;
-  /** The styles for the next key. */
-  readonly pending: Looks;
 }
 
 export const setDraft = StateEffect.define<Draft | undefined>();

@@ -8,6 +8,7 @@ import {
 } from "@codemirror/state";
 import type { Range } from "../anchored-range";
 import type { Looks } from "../formatting/edit-plan";
+import { setPending } from "../formatting/kept-formatting";
 import { draft, setDraft } from "./draft";
 import type { Proposal } from "./proposal";
 
@@ -125,10 +126,10 @@ export function selecting(
   pending: Looks = {},
 ): TransactionSpec {
   const { at, change, offset = 0 } = proposal.placeOf(anchor);
-  const own = change && { ...change, anchor: offset, head: offset + head - anchor, pending };
+  const own = change && { ...change, anchor: offset, head: offset + head - anchor };
   return {
     selection: { anchor: at },
-    effects: setDraft.of(own),
+    effects: [setDraft.of(own), setPending.of(pending)],
     userEvent: "select",
     scrollIntoView: true,
   };
@@ -155,13 +156,9 @@ export function selectingAcross(
   return {
     ...selecting(proposal, head),
     selection: { anchor: at, head: start.at },
-    effects: setDraft.of({
-      ...change,
-      anchor: offset,
-      head: offset,
-      pending: {},
-      isReversed: true,
-      far,
-    }),
+    effects: [
+      setDraft.of({ ...change, anchor: offset, head: offset, isReversed: true, far }),
+      setPending.of({}),
+    ],
   };
 }

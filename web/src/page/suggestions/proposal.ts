@@ -10,6 +10,7 @@ import {
 import type { Range } from "../anchored-range";
 import { type Looks, planWishes } from "../formatting/edit-plan";
 import type { Styles } from "../formatting/patches";
+import { type Origin, originsBetween, originsIn } from "../origins";
 import { type SuggestedChange, wordsAround } from "./suggested-change";
 
 /** One of the user's own suggestions. */
@@ -114,6 +115,25 @@ export class Proposal implements Styles {
     }
     addBodyUpTo(this.doc.length);
     return unbroken(spans);
+  }
+
+  /** The story's characters that a wanted range has, or copies. */
+  originsIn({ from, to }: Range): Origin[] {
+    const origins: Origin[][] = [];
+    let [start, shift] = [0, 0];
+    const addBodyUpTo = (end: number) => {
+      const [first, last] = [Math.max(from, start), Math.min(to, end)];
+      if (first < last)
+        origins.push(originsIn(this.#story, { from: first - shift, to: last - shift }));
+    };
+    for (const each of this.#placed) {
+      addBodyUpTo(each.from);
+      const { text, origins: own = [{ first: undefined, text }] } = each.change;
+      origins.push(originsBetween(own, from - each.from, to - each.from));
+      [start, shift] = [each.to, each.to - each.change.to];
+    }
+    addBodyUpTo(this.doc.length);
+    return origins.flat();
   }
 
   /** An empty paragraph that the user has suggested has the style that waits for its first key. */

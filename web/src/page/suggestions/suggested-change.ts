@@ -11,6 +11,7 @@ import {
 import { type AnchoredRange, anchor, type Range } from "../anchored-range";
 import type { Thread } from "../comments/threads";
 import { looksAt, spansOf } from "../formatting/edit-plan";
+import type { Origin } from "../origins";
 
 /** A word is followed no further than this, as in scripts with no spaces. */
 const WORD_LENGTH = 24;
@@ -20,6 +21,8 @@ const MAX_LENGTH = MAX_SUGGESTION_LENGTH - 100;
 /** Words that would replace a range of the body. */
 export interface SuggestedChange extends Range, SuggestedStyles {
   readonly text: string;
+  /** All of `text`, if some of it was moved here. */
+  readonly origins?: readonly Origin[] | undefined;
 }
 
 export function isTooLong({ from, to, text }: SuggestedChange): boolean {

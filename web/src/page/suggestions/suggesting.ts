@@ -3,13 +3,13 @@ import {
   EditorState,
   type Extension,
   StateEffect,
-  StateField,
   Transaction,
   type TransactionSpec,
 } from "@codemirror/state";
 import { EditorView, ViewPlugin, type ViewUpdate } from "@codemirror/view";
 import { fitsAnnotation, type Id, type Story, spansBetween } from "../../laptop";
 import type { Range } from "../anchored-range";
+import { clipboardTokens } from "../comments/clipboard-token";
 import { alreadyChosen } from "../editor/exact-deletes";
 import { divertedChanges, type WantedText, wantedText } from "../editor/joint-edit";
 import { editVeto } from "../editor/story-binding";
@@ -17,7 +17,7 @@ import { isEdit } from "../editor/undo";
 import type { Direction, UndoOrder, UndoStep } from "../editor/undo-order";
 import { readFinalSelection } from "../editor/unreported-selection";
 import { button, element } from "../element";
-import { formattedAs, type Looks } from "../formatting/edit-plan";
+import { formattedAs } from "../formatting/edit-plan";
 import { asMoved } from "../formatting/formatted-copy";
 import { pendingLooks } from "../formatting/kept-formatting";
 import { type Edit, keepingCells } from "../formatting/table-rule";
@@ -49,20 +49,7 @@ const propose = StateEffect.define<{
   old: Proposal;
   next: Proposal;
   isKey: boolean;
-  pending?: Looks;
 }>();
-
-/** The styles for the next key, which no draft holds if the last key has made the old words again. */
-const looksAfterKey = StateField.define<Looks>({
-  create: () => ({}),
-  update(looks, transaction) {
-    const { effects, selection, docChanged } = transaction;
-    if (transaction.annotation(Transaction.remote) || !(selection || docChanged)) return looks;
-    const { paragraph: _, ...inline } =
-      effects.find((each) => each.is(propose))?.value.pending ?? {};
-    return inline;
-  },
-});
 
 export interface SuggestingOptions {
   user: string;
@@ -115,8 +102,8 @@ export class Suggesting {
     const proposalIn = (state: EditorState) => (this.#isOn ? this.#proposalIn(state) : undefined);
     this.extension = [
       draft,
-      looksAfterKey,
       selectionKind,
+      clipboardTokens(story, options.user, () => undefined),
       wantedText.of((state) => (this.#isOn ? this.#wantedText(state) : undefined)),
       editVeto.of(() => (this.#isOn ? REAL_CHANGE : undefined)),
       EditorState.transactionFilter.of((transaction) =>
@@ -201,7 +188,9 @@ export class Suggesting {
         specs.length > 0 ? divertedChanges.of(ChangeSet.of(changes, doc.length)) : [];
       return state.update(...specs, { annotations });
     };
-    return { doc, styles: proposal, replaceAll };
+    const selection = wantedRange(proposal, state);
+    const selectedOrigins = () => (selection ? proposal.originsIn(selection) : []);
+    return { doc, styles: proposal, selection, selectedOrigins, replaceAll };
   }
 
   #divert(transaction: Transaction): TransactionSpec[] {
@@ -271,8 +260,7 @@ export class Suggesting {
     if (edits.length > MAX_AT_ONCE || edits.some(({ text }) => isTooLong({ from: 0, to: 0, text })))
       return this.#refuse(TOO_LARGE);
     const own = state.field(draft);
-    const waiting = own?.pending ?? state.field(looksAfterKey);
-    let [next, pending] = [old, { ...waiting, ...state.field(pendingLooks) }];
+    let [next, pending] = [old, state.field(pendingLooks)];
     for (const { text, spans, ...range } of edits.toReversed()) {
       const annotations = spans
         ? formattedAs.of({ spans: spansBetween(spans, 0, Infinity, range.from) })
@@ -292,7 +280,7 @@ export class Suggesting {
     const grown = leading.reduce((sum, { from, to, text }) => sum + text.length - (to - from), 0);
     const caret = kept?.caret ?? (leading.at(-1)?.to ?? 0) + grown;
     const { effects = [], ...selection } = selecting(next, caret, caret, pending);
-    const proposed = propose.of({ old, next, isKey: asked.length === 1, pending });
+    const proposed = propose.of({ old, next, isKey: asked.length === 1 });
     // In joining two specs, CodeMirror would drop the effect that ends the draft, since its value is undefined.
     return [{ ...selection, effects: [effects, proposed].flat() }];
   }
@@ -348,7 +336,12 @@ export class Suggesting {
     const head = view.state.selection.main.empty ? own.head : own.anchor;
     if (start !== undefined) {
       const caret = start + head;
-      const spec = selecting(this.#own.proposal(view.state.doc), caret, caret, own.pending);
+      const spec = selecting(
+        this.#own.proposal(view.state.doc),
+        caret,
+        caret,
+        view.state.field(pendingLooks),
+      );
       view.dispatch({ ...spec, scrollIntoView: false });
     } else {
       const left = this.#own.isDraftAnswered

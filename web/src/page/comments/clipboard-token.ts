@@ -1,0 +1,94 @@
+/**
+ * A cut or a copy puts a token on the clipboard, which names the characters that it took. So a paste
+ * knows where its words came from, in any tab, and never has to guess that from how they read.
+ */
+import { type EditorState, type Extension, Facet } from "@codemirror/state";
+import { ViewPlugin } from "@codemirror/view";
+import { type Id, parseId, type Story, spellId } from "../../laptop";
+import { wantedText } from "../editor/joint-edit";
+import { readSelection } from "../editor/unreported-selection";
+import { type Origin, originsIn } from "../origins";
+
+const TOKEN_TYPE = "application/x-quillhouse-token+json";
+
+export interface Token {
+  readonly origins: readonly Origin[];
+  /** The suggestion that the cut became, if Suggest was on. */
+  readonly suggestion?: Id | undefined;
+}
+
+/** Gives the token of the paste that is being handled. */
+export const tokenOfEvent = Facet.define<() => Token | undefined>();
+
+/** The token that came with the paste which is being handled, if it has one of this user and story. */
+export function pastedToken(state: EditorState): Token | undefined {
+  return state.facet(tokenOfEvent)[0]?.();
+}
+
+/**
+ * For the body's editor.
+ *
+ * @param suggestionOfCut is asked just after a cut
+ */
+export function clipboardTokens(
+  story: Story,
+  user: string,
+  suggestionOfCut: () => Id | undefined,
+): Extension {
+  const owner = `${story.id} ${user}`;
+  let paste: ClipboardEvent | undefined;
+  const listeners = ViewPlugin.define((view) => {
+    const listening = new AbortController();
+    const { signal } = listening;
+    let origins: readonly Origin[] = [];
+    const read = () => {
+      readSelection(view);
+      const { state } = view;
+      const wanted = state.facet(wantedText)[0]?.(state);
+      origins = wanted ? wanted.selectedOrigins() : originsIn(story, state.selection.main);
+    };
+    const write = ({ clipboardData, type }: ClipboardEvent) => {
+      if (!clipboardData?.getData("text/plain")) return;
+      const suggestion = type === "cut" ? suggestionOfCut() : undefined;
+      clipboardData.setData(TOKEN_TYPE, spellToken(owner, { origins, suggestion }));
+    };
+    for (const type of ["copy", "cut"] as const) {
+      // A cut has deleted the words by the time that it bubbles.
+      view.dom.addEventListener(type, read, { capture: true, signal });
+      view.dom.addEventListener(type, write, { signal });
+    }
+    const onPaste = (event: ClipboardEvent) => {
+      paste = event;
+    };
+    view.dom.addEventListener("paste", onPaste, { capture: true, signal });
+    return { destroy: () => listening.abort() };
+  });
+  const current = () => {
+    const data = paste?.eventPhase === Event.NONE ? undefined : paste?.clipboardData;
+    return data ? parseToken(owner, data.getData(TOKEN_TYPE)) : undefined;
+  };
+  return [listeners, tokenOfEvent.of(current)];
+}
+
+export function spellToken(owner: string, { origins, suggestion }: Token): string {
+  return JSON.stringify({
+    owner,
+    origins: origins.map(({ first, text }) => (first ? [text, spellId(first)] : [text])),
+    suggestion: suggestion && spellId(suggestion),
+  });
+}
+
+/** Any page can have written anything on the clipboard. */
+export function parseToken(owner: string, spelled: string): Token | undefined {
+  try {
+    const json = JSON.parse(spelled);
+    const idIn = (value: unknown) => (value === undefined ? undefined : parseId(value));
+    const origins = (json.origins as unknown[][]).map(([text, first]) => {
+      if (typeof text !== "string") throw new RangeError("not a text");
+      return { first: idIn(first), text };
+    });
+    return json.owner === owner ? { origins, suggestion: idIn(json.suggestion) } : undefined;
+  } catch {
+    return undefined;
+  }
+}
