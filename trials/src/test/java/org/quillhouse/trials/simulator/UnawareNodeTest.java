@@ -9,7 +9,7 @@ import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.Meter;
-import org.quillhouse.trials.KnownBug;
+import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 import org.quillhouse.trials.simulator.UncheckedCluster.Server;
 
@@ -75,8 +75,7 @@ class UnawareNodeTest {
   }
 
   @Test
-  @KnownBug("took an edit on old news")
-  void norDoesOneWhoseTimeOfDayStoodStillToo() {
+  void aMachineWhoseTimeOfDayAlsoStoodStillTakesNothingOnOldNews() {
     assertThat(unsavedBytesAfterASuspension(SLEEP_MILLIS)).as("took an edit on old news").isZero();
   }
 
@@ -179,19 +178,37 @@ class UnawareNodeTest {
   void whatWaitedGoesWithARevokedUsersConnection() {
     OpenStory story = openAndSave(cluster.laptop("mallory", server, true), "verdict");
     Runnable heal = cluster.cutOff(server);
-    cluster.pass(Authenticator.MAX_NEWS_AGE_MILLIS);
+    long keptBefore = keptBytes();
     story.insert(0, "Not ");
     cluster.pass(100);
-    assertThat(server.node.meter(Meter.HELD_BYTES)).isPositive();
+    assertThat(keptBytes()).isGreaterThan(keptBefore);
 
     cluster.revoked.add("mallory");
     server.node.recheckTokens();
     heal.run();
     cluster.pass(10_000);
 
-    assertThat(server.node.meter(Meter.HELD_BYTES)).isZero();
+    assertThat(keptBytes()).isZero();
     assertThat(cluster.laptop("ana", server, true).open("verdict").replica().text())
         .isEqualTo("guilty");
+  }
+
+  /// Answers that were on their way, or are under 2 s old, are older than the key.
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 50, 1_000})
+  void aNodeThatWasCutOffOnlyAMomentAgoTakesNothing(int cutForMillis) {
+    OpenStory story = openAndSave(cluster.laptop("ana", server, true), "verdict");
+    cluster.cutOff(server);
+    cluster.pass(cutForMillis);
+
+    story.insert(0, "Not ");
+    cluster.pass(5_000);
+
+    assertThat(server.node.meter(Meter.UNSAVED_BYTES)).isZero();
+  }
+
+  private long keptBytes() {
+    return server.node.quotas().get(Limit.KEPT_BYTES).used();
   }
 
   private long unsavedBytesAfterASuspension(int timeOfDayMissedMillis) {

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.quillhouse.sync.CoalescingTimer;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Network;
 import org.quillhouse.sync.node.env.NodeContext;
@@ -32,7 +31,7 @@ public final class Peers {
   private final Cluster cluster;
   private final Member self;
   private final Map<String, Peer> peers = new LinkedHashMap<>();
-  private final CoalescingTimer clockCheck;
+  private final NewsRequests news;
   private List<Member> members = List.of();
   private long runningMillis;
 
@@ -42,7 +41,7 @@ public final class Peers {
     this.network = network;
     this.cluster = cluster;
     this.self = context.self();
-    clockCheck = new CoalescingTimer(context.clock(), this::askTwoForClocks);
+    news = new NewsRequests(context.clock(), this::askTwoForClocks);
   }
 
   public void restore(List<Member> configured, NodeMetadata metadata) {
@@ -91,7 +90,11 @@ public final class Peers {
 
   /// Compares clocks with other nodes in a moment, once for all who ask meanwhile.
   public void checkClocks() {
-    clockCheck.runWithin(1);
+    news.ask();
+  }
+
+  public NewsRequests news() {
+    return news;
   }
 
   public ClusterTime clusterTime() {

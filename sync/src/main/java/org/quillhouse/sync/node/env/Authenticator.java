@@ -5,7 +5,7 @@ import org.quillhouse.sync.UserRole;
 
 /// Checks tokens. Called on the node's thread, once for each connection, so it must not block.
 public interface Authenticator {
-  /// See [#learnsFromPeers].
+  /// How old the news of revocations may be on which a node answers a request that changes nothing.
   int MAX_NEWS_AGE_MILLIS = 2_000;
 
   sealed interface Verdict {}
@@ -22,7 +22,7 @@ public interface Authenticator {
   Verdict check(String token);
 
   /// Whether it learns of revocations only by the node's connections to other nodes. A node then
-  /// takes a laptop's edit only with news from another rack that is nearly as recent (R9).
+  /// takes a laptop's edit only with news from another rack that is newer than the edit (R9).
   default boolean learnsFromPeers() {
     return false;
   }

@@ -268,11 +268,6 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
     return access != null && access.owesAList();
   }
 
-  /// Whether its story is known to be restricted.
-  public boolean isRestricted() {
-    return access != null && access.isRestricted();
-  }
-
   /// See [SubscriptionAccess#mayTakeEdits].
   boolean mayTakeEdits() {
     return access != null && access.mayTakeEdits();

@@ -103,10 +103,6 @@ final class SubscriptionAccess {
         && held.stream().anyMatch(it -> records.applied().lacks(it) && !accountedFor.contains(it));
   }
 
-  boolean isRestricted() {
-    return isRestricted;
-  }
-
   boolean mayWrite() {
     return level.includes(AccessLevel.WRITE);
   }

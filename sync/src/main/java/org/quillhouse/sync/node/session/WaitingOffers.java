@@ -3,88 +3,86 @@ package org.quillhouse.sync.node.session;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.LongPredicate;
 import org.quillhouse.sync.CoalescingTimer;
+import org.quillhouse.sync.node.cluster.NewsRequests;
 import org.quillhouse.sync.node.cluster.Peers;
-import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.serving.LaptopSubscriber;
-import org.quillhouse.sync.node.serving.Subscriber;
 import org.quillhouse.sync.protocol.Request;
 import org.quillhouse.sync.quota.Limit;
 
 /// One laptop's offers that wait, in order, until the node knows that their user was not revoked
-/// when they came (R9). An edit that is taken cannot be taken back. One to a restricted story also
-/// waits for a peer's clock, which shows a suspension that this machine's clocks have both missed
-/// (R20).
+/// when they came (R9). An edit that is taken cannot be taken back. Each waits for another rack's
+/// answer to a ping that is newer than it, since a suspension can stop all of a machine's clocks.
+/// The peer's clock, which comes with the answer, also shows whether the node's word of the story's
+/// access list is as recent as it seems (R20).
 ///
 /// They are not refused, since a node that is only slow or was paused would then refuse honest
-/// users, and one on a slow link would never take an edit. They count as held edits, and go with
-/// their connection (R7). For the node's thread.
+/// users, and one on a slow link would never take an edit. They count as [Limit#KEPT_BYTES], so
+/// that held edits cannot keep out the one that they wait for, and go with their connection. For
+/// the node's thread.
 final class WaitingOffers {
   private static final int ENTRY_BYTES = 100;
-  private static final int FIRST_LOOK_MILLIS = 2;
 
   private record Entry(
       LaptopSubscriber subscriber,
       Request.OnSubscription request,
       int bytes,
-      long newsAsOfMillis,
-      long checkedUntilMillis) {}
+      long newsAsOfMillis) {}
 
-  private final Subscriber.Caller session;
-  private final LongPredicate hasNewsAsOf;
-  private final NodeContext context;
+  private final LaptopSubscriber.LaptopCaller session;
   private final Peers peers;
-  private final CoalescingTimer releasing;
+  private final NodeContext context;
+  private final NewsRequests news;
+  private final Runnable releaseOne = this::releaseOne;
+  private final CoalescingTimer nextTurn;
   private final Deque<Entry> entries = new ArrayDeque<>(0);
 
-  /// @param hasNewsAsOf whether the node has heard of every revocation up to a time
-  WaitingOffers(
-      Subscriber.Caller session, LongPredicate hasNewsAsOf, NodeContext context, Peers peers) {
+  WaitingOffers(LaptopSubscriber.LaptopCaller session, NodeContext context, Peers peers) {
+    this.session = session;
     this.context = context;
     this.peers = peers;
-    releasing = new CoalescingTimer(context.clock(), this::release);
-    this.session = session;
-    this.hasNewsAsOf = hasNewsAsOf;
+    news = peers.news();
+    nextTurn = new CoalescingTimer(context.clock(), releaseOne);
   }
 
-  /// Passes `request` on, now or later.
+  /// Passes `request` on once there is news.
   void add(LaptopSubscriber subscriber, Request.OnSubscription request, int bytes) {
-    long newsAsOfMillis = context.freshness().since(Authenticator.MAX_NEWS_AGE_MILLIS);
-    boolean needsClocks = subscriber.isRestricted() && context.hasAccessLease();
-    if (entries.isEmpty() && !needsClocks && hasNewsAsOf.test(newsAsOfMillis)) {
-      subscriber.onRequest(request, bytes);
-    } else if (session.holdBudget().tryTake(ENTRY_BYTES + bytes)) {
-      // The present millisecond may have begun before the suspension.
-      long untilMillis = needsClocks ? context.clock().nowMillis() + 1 : Long.MIN_VALUE;
-      entries.add(new Entry(subscriber, request, bytes, newsAsOfMillis, untilMillis));
-      if (needsClocks) {
-        checkClocksUntil(untilMillis);
-      }
+    if (session.tryKeep(ENTRY_BYTES + bytes)) {
+      entries.add(new Entry(subscriber, request, bytes, news.ask()));
+      news.afterNextAnswer(releaseOne);
     } else {
-      subscriber.decline(Limit.HELD_BYTES);
+      subscriber.decline(Limit.KEPT_BYTES);
     }
   }
 
-  /// Passes on those that have waited long enough.
-  void release() {
-    while (!entries.isEmpty() && hasNewsAsOf.test(entries.getFirst().newsAsOfMillis())) {
-      if (!context.freshness().isCheckedUntil(entries.getFirst().checkedUntilMillis())) {
-        checkClocksUntil(entries.getFirst().checkedUntilMillis());
-        return;
-      }
+  /// Asks again, since the nodes that were asked may have stopped or lost their connections.
+  void tick() {
+    if (!entries.isEmpty()) {
+      releaseOne();
+      news.ask();
+    }
+  }
+
+  /// One in each turn of the loop, so that a long queue holds up nobody else.
+  private void releaseOne() {
+    if (isFirstReady()) {
       Entry next = entries.removeFirst();
-      session.holdBudget().giveBack(ENTRY_BYTES + next.bytes());
+      session.release(ENTRY_BYTES + next.bytes());
       session.guard(() -> next.subscriber().onRequest(next.request(), next.bytes()));
     }
+    if (isFirstReady()) {
+      nextTurn.runSoon();
+    } else if (!entries.isEmpty()) {
+      news.afterNextAnswer(releaseOne);
+    }
   }
 
-  private void checkClocksUntil(long millis) {
-    peers.checkClocks();
-    releasing.runWithin(
-        Math.clamp(
-            context.clock().nowMillis() - millis, FIRST_LOOK_MILLIS, NodeContext.TICK_MILLIS));
+  private boolean isFirstReady() {
+    Entry first = entries.peekFirst();
+    return first != null
+        && peers.hasNewsOfAnotherRackAsOf(first.newsAsOfMillis())
+        && context.freshness().isCheckedUntil(first.newsAsOfMillis());
   }
 
   /// The open subscriptions that have an offer here.
@@ -101,7 +99,8 @@ final class WaitingOffers {
   }
 
   void clear() {
-    entries.forEach(entry -> session.holdBudget().giveBack(ENTRY_BYTES + entry.bytes()));
+    entries.forEach(entry -> session.release(ENTRY_BYTES + entry.bytes()));
     entries.clear();
+    news.cancel(releaseOne);
   }
 }
