@@ -25,8 +25,12 @@ final class DigestKeyFile {
         .map(key -> new Checksum(HexFormat.fromHexDigitsToLong(key)));
   }
 
+  static boolean holds(Path folder, Checksum checksum) throws IOException {
+    return read(folder).equals(Optional.of(checksum));
+  }
+
   static void keep(Path folder, Checksum checksum) throws IOException {
-    if (!read(folder).equals(Optional.of(checksum))) {
+    if (!holds(folder, checksum)) {
       DurableFiles.write(folder.resolve(FILE), HexFormat.of().toHexDigits(checksum.key()) + "\n");
     }
   }
