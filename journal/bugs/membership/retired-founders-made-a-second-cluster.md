@@ -22,10 +22,7 @@ An empty founder waits 2 s for that greeting. A node that meets a peer which is 
 It now waits for every member that it knows of, since any of them may remember it. `norDoThreeOfSixFounders…` gave an old read without that.
 The cost is that a first start without the data folders from `init` [needs every founder](a-first-start-waited-without-a-word.md).
 
-**Still open.** If *every* founder has been erased, retired or not, and all start where the cluster cannot reach them, they answer by themselves until it does.
-
-No rule closes that while a node writes only in its data folder, and needs nothing from there. Take a first start with empty data folders, which must come to answer.
-Each founder has the same files and gets the same messages in both runs, so it does the same. Only the date differs, and a first start may come at any date.
-To close it, a first start with empty folders would have to need an operator's word.
+**Every founder.** If all founders were erased and started where the cluster could not reach them, they still answered by themselves.
+Each has the same files and gets the same messages as at a first start, and only the date differs. So [the date now decides](../../decisions/a-week-to-found.md).
 
 **The test.** `RetiredFoundersTest`.

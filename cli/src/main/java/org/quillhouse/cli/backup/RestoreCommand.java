@@ -163,6 +163,7 @@ public final class RestoreCommand implements Runnable {
       }
       for (ClusterFile.Entry node : nodes) {
         GossipMap.write(configOf(node).data(), orders);
+        ClusterFolder.renewFounding(hidden(node));
         DurableFiles.move(hidden(node), Path.of(node.config()));
       }
       System.out.printf(

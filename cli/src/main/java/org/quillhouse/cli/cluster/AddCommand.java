@@ -108,7 +108,8 @@ final class AddCommand implements Callable<Integer> {
             roster.zooKeeperHosts(),
             members,
             triples,
-            model.founders());
+            model.founders(),
+            model.foundedAt());
     ClusterFile.Entry entry = folder.writeNode(member, config);
     var entries = new ArrayList<>(cluster.nodes());
     entries.add(entry);

@@ -140,6 +140,11 @@ public record NodeStatus(
           "began with no data, and cannot tell a first start from a lost disk: start "
               + String.join(" and ", awaited));
     }
+    if (node.isLateFounder()) {
+      faults.add(
+          "first started over a week after init or restore, so it waits for copies from the other"
+              + " homes: if this cluster has never run anywhere, run `quillhouse cluster recover`");
+    }
     List<String> witnesses = node.lostWitnesses();
     if (!witnesses.isEmpty()) {
       faults.add(

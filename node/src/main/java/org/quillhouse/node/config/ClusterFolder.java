@@ -10,6 +10,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -147,6 +149,16 @@ public final class ClusterFolder {
     }
   }
 
+  /// Begins a node's week for its first start again, since a site may be prepared long before a
+  /// restore needs it.
+  public static void renewFounding(Path config) throws IOException {
+    DurableFiles.write(config, Json.pretty(ConfigFile.read(config).foundedAgainAt(now())));
+  }
+
+  private static Instant now() {
+    return Instant.now().truncatedTo(ChronoUnit.SECONDS);
+  }
+
   /// Writes a new cluster's files. `cluster.json` comes last, so a folder that has it is complete.
   /// If an earlier attempt was stopped before that, this one starts afresh.
   ///
@@ -213,6 +225,7 @@ public final class ClusterFolder {
       throws IOException {
     boolean tls = founders.getFirst().url().startsWith("https:");
     String id = UUID.randomUUID().toString();
+    Instant now = now();
     DurableFiles.createFolder(dir.resolve(NODES));
     DurableFiles.writeSecret(dir.resolve(SECRET), ClusterSecret.generate().fileText());
     FirstClusterIdFile.write(dir, secret().issuer());
@@ -245,7 +258,8 @@ public final class ClusterFolder {
                       zooKeeperHosts,
                       founders,
                       triples,
-                      founders);
+                      founders,
+                      now);
               ClusterFile.Entry entry = writeNode(member, file);
               prepareData.accept(NodeConfig.read(Path.of(entry.config())));
               return entry;

@@ -2,6 +2,7 @@ package org.quillhouse.node.config;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.List;
@@ -11,11 +12,14 @@ import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.env.Founding;
 import org.quillhouse.sync.quota.Limit;
 
 /// A node's `node.json`, field for field; [NodeConfig] says what each means, and calls `keepers`
 /// `zooKeeperHosts`. Paths are relative to the file, so a node's folder can be copied to its
 /// machine as it is.
+///
+/// @param foundedAt missing from what releases before 0.4.0 wrote
 public record ConfigFile(
     String cluster,
     String name,
@@ -29,13 +33,33 @@ public record ConfigFile(
     List<Member> keepers,
     List<Member> members,
     Map<String, Integer> triples,
-    List<Member> founders) {
+    List<Member> founders,
+    @Nullable Instant foundedAt)
+    implements Json.OfAnyRelease {
   static final String PROVIDER = "sign-in.json";
 
   public record Tls(String certificate, String key, String ca) {}
 
   public static ConfigFile read(Path file) {
     return Json.read(file, ConfigFile.class);
+  }
+
+  ConfigFile foundedAgainAt(Instant time) {
+    return new ConfigFile(
+        cluster,
+        name,
+        shards,
+        data,
+        secret,
+        tls,
+        replaceAfterSeconds,
+        restoresSnapshots,
+        limits,
+        keepers,
+        members,
+        triples,
+        founders,
+        time);
   }
 
   NodeConfig resolve(Path file) {
@@ -57,6 +81,7 @@ public record ConfigFile(
           self,
           new Shards(shards),
           List.copyOf(founders),
+          foundedAt == null ? Founding.LONG_AGO : new Founding(foundedAt),
           List.copyOf(members),
           Map.copyOf(triples),
           List.copyOf(keepers),
@@ -88,7 +113,9 @@ public record ConfigFile(
   }
 
   private void check() {
-    require(cluster != null && data != null && secret != null, "cluster, data or secret is null");
+    require(
+        cluster != null && name != null && data != null && secret != null,
+        "cluster, name, data or secret is missing");
     require(
         tls == null || (tls.certificate() != null && tls.key() != null && tls.ca() != null),
         "tls needs a certificate, a key and a ca");

@@ -30,13 +30,17 @@ public final class Json {
           .enable(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
           .build();
 
-  /// An answer that may also lack fields, if the node runs an older release.
+  /// An answer or a file that may lack fields, if an older release made it.
   public interface OfAnyRelease {}
 
   private Json() {}
 
   public static <T> T read(Path file, Class<T> type) {
-    return type.cast(read(file, MAPPER.readerFor(type)));
+    ObjectReader reader = MAPPER.readerFor(type);
+    if (OfAnyRelease.class.isAssignableFrom(type)) {
+      reader = reader.without(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES);
+    }
+    return type.cast(read(file, reader));
   }
 
   /// Reads a file that somebody else publishes, and that may repeat a key.

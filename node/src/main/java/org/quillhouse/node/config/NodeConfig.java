@@ -7,6 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Member;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.env.Founding;
 import org.quillhouse.sync.quota.Limit;
 
 /// All that one node is told before it starts. [ConfigFile] says how it is spelled on disk.
@@ -31,6 +32,7 @@ public record NodeConfig(
     Member self,
     Shards shards,
     List<Member> founders,
+    Founding founding,
     List<Member> members,
     Map<String, Integer> triples,
     List<Member> zooKeeperHosts,

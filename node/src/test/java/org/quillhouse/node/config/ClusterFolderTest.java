@@ -130,7 +130,8 @@ class ClusterFolderTest {
             FOUNDERS,
             Stream.concat(FOUNDERS.stream(), Stream.of(n4)).toList(),
             Map.of("n1", 0, "n2", 0, "n3", 0, "n4", 1),
-            FOUNDERS);
+            FOUNDERS,
+            n1.foundedAt());
     return Path.of(new ClusterFolder(dir).writeNode(n4, file).config());
   }
 

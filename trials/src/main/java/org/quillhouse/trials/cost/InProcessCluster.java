@@ -1,5 +1,6 @@
 package org.quillhouse.trials.cost;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -23,6 +24,7 @@ import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.env.Founding;
 import org.quillhouse.sync.node.env.NodeListener;
 import org.quillhouse.sync.node.env.NodePorts;
 import org.quillhouse.sync.node.env.NodeSettings;
@@ -71,6 +73,7 @@ final class InProcessCluster implements Clock, NodeListener {
                   member,
                   Shards.DEFAULT,
                   members,
+                  new Founding(Instant.EPOCH),
                   members,
                   List.of(ReceiptKey.seeded(0, 1)),
                   heapBytes,

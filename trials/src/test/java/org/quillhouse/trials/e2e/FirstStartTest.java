@@ -3,13 +3,19 @@ package org.quillhouse.trials.e2e;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.quillhouse.node.config.Json;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
+import tools.jackson.databind.node.ObjectNode;
 
-/// The founders start without the data folders that `init` wrote.
+/// Founders start without the data folders that `init` wrote, or long after it.
 final class FirstStartTest {
   private static final String CAUSE = "cannot tell a first start from a lost disk";
 
@@ -30,6 +36,39 @@ final class FirstStartTest {
 
       eventually(
           () -> assertThat(status(cluster)).contains("have three copies").doesNotContain(CAUSE));
+      eventually(() -> assertThat(cluster.text(first, "verdict").status()).isEqualTo(404));
+    }
+  }
+
+  @Test
+  void aFirstStartOverAWeekAfterInitWaitsForClusterRecoverAndStatusSaysSo() throws IOException {
+    try (var cluster = LocalCluster.brief(3).initOptions("--shards", "16").init()) {
+      Node first = cluster.nodes().getFirst();
+      for (Node node : cluster.nodes()) {
+        var config = (ObjectNode) Json.readPublished(node.config());
+        if (node.equals(first)) {
+          // As releases before 0.4.0 wrote it.
+          config.remove("foundedAt");
+        } else {
+          config.put("foundedAt", Instant.now().minus(Duration.ofDays(8)).toString());
+        }
+        Files.writeString(node.config(), config.toString());
+      }
+      cluster.wipe(cluster.node("n3"));
+      cluster.nodes().forEach(cluster::start);
+      cluster.nodes().forEach(cluster::awaitListening);
+
+      eventually(() ->
+          assertThat(status(cluster).lines().filter(it -> it.contains("over a week after init")))
+              .hasSize(3)
+              .allMatch(it -> it.contains("quillhouse cluster recover")));
+      assertThat(cluster.text(first, "verdict").status()).isEqualTo(503);
+
+      var recovery = Launcher.run("cluster", "recover", "--dir", cluster.dir().toString());
+
+      assertThat(recovery.status()).as(recovery.stderr()).isZero();
+      eventually(
+          () -> assertThat(status(cluster)).contains("have three copies").doesNotContain("week"));
       eventually(() -> assertThat(cluster.text(first, "verdict").status()).isEqualTo(404));
     }
   }

@@ -37,6 +37,7 @@ class LateWriteTest {
     read.take(List.of(new Edit.Field(WRITE, 0, new CausalStamp(0, List.of()), PutField.NAME, "")));
     cluster.pass(500);
 
+    cluster.loneNodesTakeEdits = true;
     Runnable mend = cluster.cutOff(first);
     read.take(planIn(read));
     cluster.pass(500);
@@ -77,6 +78,7 @@ class LateWriteTest {
     OpenStory slow = cluster.laptop("ana", cluster.servers.getFirst(), true).open("roll");
     OpenStory next = cluster.laptop("ana", cluster.servers.getLast(), true).open("roll");
     cluster.servers.get(1).process().pause();
+    cluster.loneNodesTakeEdits = true;
     Runnable mend = cluster.cutOff(cluster.servers.getFirst());
 
     slow.take(planIn(slow));

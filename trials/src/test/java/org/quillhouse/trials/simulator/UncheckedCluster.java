@@ -2,6 +2,7 @@ package org.quillhouse.trials.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,6 +30,7 @@ import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.env.Founding;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeListener;
 import org.quillhouse.sync.node.env.NodePorts;
@@ -73,6 +75,9 @@ final class UncheckedCluster {
   int offerWeight = Protocol.OFFER_WEIGHT;
 
   final Set<String> revoked = new HashSet<>();
+
+  /// Stands for a cut in the instant after a node has had the news that an edit waited for (R9).
+  boolean loneNodesTakeEdits;
 
   /// When a user's token expires, in epoch milliseconds. Others' never do.
   final Map<String, Long> expiries = new HashMap<>();
@@ -302,6 +307,7 @@ final class UncheckedCluster {
                   member,
                   shards,
                   members,
+                  new Founding(Instant.ofEpochMilli(SimProcess.EPOCH_MILLIS)),
                   members,
                   List.copyOf(receiptKeys),
                   heapBytes,
@@ -423,7 +429,7 @@ final class UncheckedCluster {
 
     @Override
     public boolean learnsFromPeers() {
-      return true;
+      return !loneNodesTakeEdits;
     }
   }
 

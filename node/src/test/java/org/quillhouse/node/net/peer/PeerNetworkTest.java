@@ -102,6 +102,7 @@ final class PeerNetworkTest {
             n2.self(),
             n2.shards(),
             n2.founders(),
+            n2.founding(),
             n2.members(),
             n2.triples(),
             n2.zooKeeperHosts(),

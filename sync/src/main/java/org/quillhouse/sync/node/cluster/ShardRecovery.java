@@ -105,7 +105,14 @@ public final class ShardRecovery {
     }
   }
 
-  /// The same while the node runs, so that what it has in memory is in doubt too.
+  /// The record that `init` or `restore` wrote may be from before the cluster's whole life.
+  void onFirstStartTooLate() {
+    if (shard.state().isComplete()) {
+      lifeCycle.becomePartial("the folder was prepared over a week ago");
+    }
+  }
+
+  /// Like [#onFolderMayBeOld] while the node runs, so that what it has in memory is in doubt too.
   void onMachineMayBeReverted() {
     if (!shard.state().isComplete()) {
       shard.newcomerRecord.forget();

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.env.Founding;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.env.PlacementStore;
@@ -34,6 +35,7 @@ public final class ShardTable {
   /// Whether the node is known to have run on another disk, so that it is no fresh founder.
   private boolean hasLostDisk;
 
+  private boolean mayFound;
   private int rollbacksBeingRecorded;
   private List<String> awaitedAtFirstStart = List.of();
 
@@ -47,7 +49,10 @@ public final class ShardTable {
   }
 
   /// Call it right after the new incarnation is begun, so that one write records both.
-  public void restore(List<Placement> first, NodeMetadata metadata, List<ShardDigests> digests) {
+  public void restore(
+      List<Placement> first, Founding founding, NodeMetadata metadata, List<ShardDigests> digests) {
+    mayFound = founding.isRecentAt(context.clock().epochMillis());
+    boolean hasRun = !metadata.progress().equals(DiskProgress.NONE);
     diskHistory.restore(metadata);
     hasLostDisk = metadata.lostDisk();
     for (Placement placement : first) {
@@ -59,13 +64,16 @@ public final class ShardTable {
     }
     if (metadata.copiedFolder() || metadata.unverifiedFolder()) {
       // The folders that `init` and `restore` write are all meant to be copied to their machines.
-      boolean hasRun = !metadata.progress().equals(DiskProgress.NONE);
       shards.forEach(shard -> shard.recovery().onFolderMayBeOld(hasRun && metadata.copiedFolder()));
       if (hasRun) {
         noteLostDisk();
       }
       commit.add(new Disk.Delete(DiskLayout.fact(Fact.COPIED_FOLDER)));
       commit.add(new Disk.Delete(DiskLayout.fact(Fact.UNVERIFIED_FOLDER)));
+    }
+    if (!hasRun && !mayFound) {
+      noteLostDisk();
+      shards.forEach(shard -> shard.recovery().onFirstStartTooLate());
     }
     shards.forEach(Shard::onStart);
   }
@@ -131,6 +139,16 @@ public final class ShardTable {
   /// The absent members that keep this founder's empty disk from counting as its first (R11).
   public List<String> awaitedAtFirstStart() {
     return awaitedAtFirstStart;
+  }
+
+  /// Whether this founder has no shard, and nobody remembers an earlier disk of its, but the
+  /// [Founding] is too long ago for that to pass for a first start.
+  public boolean isLateFounder() {
+    return !mayFound
+        && lastLostIncarnation() == 0
+        && !own.isEmpty()
+        && own.stream()
+            .allMatch(it -> !it.isComplete() && it.placement().since(context.name()) == 1);
   }
 
   private void reviewFirstStart() {

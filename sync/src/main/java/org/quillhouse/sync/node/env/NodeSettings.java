@@ -22,6 +22,7 @@ public record NodeSettings(
     Member self,
     Shards shards,
     List<Member> founders,
+    Founding founding,
     List<Member> members,
     List<ReceiptKey> receiptKeys,
     long heapBytes,

@@ -3,6 +3,7 @@ package org.quillhouse.sync.node.cluster;
 import static java.util.Comparator.comparingLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -24,6 +25,7 @@ import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
+import org.quillhouse.sync.node.env.Founding;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.sync.node.env.NodeContext;
 import org.quillhouse.sync.node.env.ReceiptKey;
@@ -197,6 +199,7 @@ final class ClusterFixture implements Clock, Disk, Cluster.Owner {
         .shards()
         .restore(
             Placement.first(SHARDS, FOUNDERS),
+            new Founding(Instant.ofEpochMilli(context.clock().epochMillis())),
             metadata,
             ShardDigests.sum(SHARDS, Collections.emptyIterator()));
     cluster.revertDetector().restore(metadata, true);

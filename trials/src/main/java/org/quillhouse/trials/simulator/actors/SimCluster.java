@@ -1,5 +1,6 @@
 package org.quillhouse.trials.simulator.actors;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.Backups;
 import org.quillhouse.sync.node.cluster.ShardStatus;
 import org.quillhouse.sync.node.env.Authenticator;
+import org.quillhouse.sync.node.env.Founding;
 import org.quillhouse.sync.node.env.NodeSettings;
 import org.quillhouse.sync.node.env.ReceiptKey;
 import org.quillhouse.sync.node.storage.DiskLayout;
@@ -29,6 +31,7 @@ import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.trials.simulator.world.SeededRandom;
+import org.quillhouse.trials.simulator.world.SimProcess;
 
 /// The servers, and what Helix and the operator would know of them: who is a member, and where each
 /// shard should be.
@@ -45,8 +48,9 @@ public final class SimCluster implements Authenticator {
   /// Users whose tokens are turned down for the time being.
   public final Set<String> revoked = new HashSet<>();
 
-  /// A real node takes edits for only 2 s after a cut (R9). A scripted scene need not hurry to give
-  /// it those. Random runs turn this off.
+  /// A real node takes an edit only if another rack has answered since it came (R9), so it is left
+  /// alone with one only by a cut in the next instant. Scripted scenes, and a quarter of the random
+  /// runs, need not hit that instant.
   public boolean loneNodesTakeEdits = true;
 
   /// If false, nodes take no witnesses (R18), and do not look for missed time (R16).
@@ -316,6 +320,7 @@ public final class SimCluster implements Authenticator {
                 member,
                 shards,
                 founders,
+                new Founding(Instant.ofEpochMilli(SimProcess.EPOCH_MILLIS)),
                 members,
                 List.of(ReceiptKey.seeded(0, checksumKey)),
                 HEAP_BYTES,

@@ -12,7 +12,8 @@ import org.quillhouse.sync.Clock;
 /// All that happens to a process passes through [#run]. While it is paused that waits, and after
 /// its death it is dropped.
 public final class SimProcess implements Clock {
-  private static final long EPOCH_MILLIS = 1_800_000_000_000L;
+  /// The time of day at which every run begins.
+  public static final long EPOCH_MILLIS = 1_800_000_000_000L;
 
   public final SimHost host;
   private final EventQueue time;
