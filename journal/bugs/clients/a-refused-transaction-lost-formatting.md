@@ -1,4 +1,4 @@
-# A refused transaction turns 10⁶ into 106 (open)
+# A refused transaction turns 10⁶ into 106
 
 **How it showed.** An independent tester deleted a raised figure in the npm client, in a `transact` whose function returned a promise. That is refused and reversed, but the figure came back plain. Another found that one which joins two paragraphs and formats them can leave a stray bullet.
 
@@ -9,6 +9,8 @@
 - It overrode a colleague's concurrent change to a link in the same paragraph.
 - It slowed every transaction. A thousand deletes in a paragraph of a thousand spans took 3,119 ms, against 93 (one run, on busy cores).
 
-A right fix would work out the earlier look only at the reversal, and mark only what differs.
+**The fix.** Nothing is reversed any more. A transaction is neither stored nor sent before it ends, so the laptop builds its replica again without those steps.
+No mark is made, so none can meet a colleague's, and a transaction that is taken does no extra work. A refusal costs O(story) and a new subscription, and it is a programming error that closes the `Story` anyway.
+The lists of reversals are deleted, and so is what `format` worked out for them.
 
-**The test.** An expected failure in `npm-client.test.ts`, "nor does it change the formatting…".
+**The tests.** `npm-client.test.ts`, "a refused transaction changes no formatting", which was expected to fail, and "leaves no step".

@@ -11,13 +11,11 @@ The new author was drawn at random, and nothing in the story said which withdraw
 
 Both clients [copy the withdrawn steps one for one](../../decisions/copied-steps.md), under an author that follows from the first of them. The second copies are then repeats of the first.
 
-## What is left
+## What was left
 
-A laptop still types its words afresh, and so can double them, if it has got the first copies before it hears of the fork. That takes a dispute which neither clone won.
-It does the same if a copy would reorder its text, or change a field's winner or the story's state.
-And two copies differ if only one of the two laptops had a colleague's edit at the very place where they join the author's saved words.
+A laptop still typed its words afresh, and so could double them, if it got the first copies before it heard of the fork. It did the same if a copy would reorder its text, or change a field's winner or the story's state.
+And two copies differed if only one of the two laptops had a colleague's edit at the very place where they join the author's saved words. [One rule](../../decisions/a-step-is-remade-once.md) closed all three.
 
 ## The tests
 
-`ClonedLaptopTest.soAreAClonesWords…`, which was expected to fail, and "a restored clone's words" in `cloned-laptop.test.ts`. Both also type after the backup, and among the words after the restore.
-`ClonedLaptopTest.soAreTheyIfTheRestoredLaptopGetsTheirCopies…` is expected to fail.
+`RestoredCloneTest`, `ClonedLaptopTest.soAreAClonesWords…` and `aRestoredClonesWords…`, `remade-once.test.ts`, and "a restored clone's words" in `cloned-laptop.test.ts`.

@@ -65,7 +65,7 @@ export interface Story {
    * would go past that throws a `RangeError` and changes nothing. Those before it stand.
    *
    * `make` cannot wait. An async function gets a `RangeError`, and is not called. Any other that returns
-   * a promise gets one too: its changes are reversed within the edit, and this `Story` is closed.
+   * a promise gets one too: nothing that it did is kept, and this `Story` is closed.
    */
   transact(make: () => void): void;
   /**

@@ -63,36 +63,31 @@ export class ClientStory implements api.Story {
     checkTypes([at], [text]);
     checkFits(this.story, text);
     this.#editableText.insert(at, text);
-    this.#opening.reversals?.push(() => this.story.delete(at, at + text.length));
   }
 
   delete(from: number, to: number): void {
     checkTypes([from, to], []);
-    const { reversals } = this.#opening;
-    const deleted = reversals ? this.story.slice(from, to) : "";
     this.#editableText.delete(from, to);
-    reversals?.push(() => this.story.insert(from, deleted));
   }
 
   transact(make: () => void): void {
     if (make.constructor.name === "AsyncFunction") throw new RangeError(ASYNCHRONOUS);
     const opening = this.#opening;
-    const outer = opening.reversals;
-    const reversals = outer ?? [];
+    const outer = opening.isTransacting;
     let isUnfinished = false;
-    opening.reversals = reversals;
+    opening.isTransacting = true;
     try {
       this.#editable.transact(() => {
         const result: unknown = make();
         if (typeof Object(result).then !== "function") return;
-        // It was async in disguise. What it has done is reversed, and closing stops the rest.
+        // It was async in disguise. What it has done is taken out, and closing stops the rest.
         isUnfinished = true;
         Promise.resolve(result).catch(() => {});
-        for (const reverse of reversals.splice(0).reverse()) reverse();
+        this.story.refuseTransaction();
         throw new RangeError(`${ASYNCHRONOUS}; the story is now closed`);
       });
     } finally {
-      opening.reversals = outer;
+      opening.isTransacting = outer;
       if (isUnfinished) opening.close();
     }
   }
@@ -106,8 +101,7 @@ export class ClientStory implements api.Story {
     checkTypes([from, to], [style, value ?? ""]);
     const story = this.#editable;
     if (story.sectionName !== "body") throw new RangeError("only the body can be formatted");
-    const reverse = story.format({ from, to, style, value: value ?? undefined });
-    this.#opening.reversals?.push(reverse);
+    story.format({ from, to, style, value: value ?? undefined });
   }
 
   html(): string {
@@ -126,10 +120,8 @@ export class ClientStory implements api.Story {
     const old = this.field(name);
     if (name === "embargo") this.#checkEmbargo(old, value);
     if (name === "state") this.#checkState(old, value);
-    const set = (to: string) =>
-      name === "state" ? story.setState(to as StoryState) : story.setField(name, to);
-    set(value);
-    this.#opening.reversals?.push(() => set(old));
+    if (name === "state") story.setState(value as StoryState);
+    else story.setField(name, value);
   }
 
   #checkEmbargo(old: string, value: string): void {
@@ -144,7 +136,7 @@ export class ClientStory implements api.Story {
     if (old !== "spiked" && value !== "spiked") return;
     if (!this.#opening.isEditor())
       throw new RangeError("only an editor may spike a story, or bring it back");
-    if (this.#opening.reversals)
+    if (this.#opening.isTransacting)
       throw new RangeError("a story cannot be spiked or brought back within transact");
   }
 

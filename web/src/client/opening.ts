@@ -2,8 +2,7 @@ import type { SharedStory } from "./shared-story";
 
 /** What one call of `open` owns: its share of the story, and its listeners. */
 export class Opening {
-  /** During a `transact`, what would reverse each of its changes. */
-  reversals: (() => void)[] | undefined;
+  isTransacting = false;
   readonly #onClosed: () => void;
   readonly #unsubscribers = new Set<() => void>();
   #isClosed = false;

@@ -1,5 +1,5 @@
 import {
-  Author,
+  type Author,
   annotationEdit,
   type CausalStamp,
   deleteEdit,
@@ -23,35 +23,45 @@ import type { Rebase, RebaseDraft } from "./rebase";
 import { RebaseRecord } from "./rebase-record";
 import { decodeReviewEvent } from "./review-codec";
 import { stateOf, withNewIds } from "./story-state";
-import { fingerprintOf } from "./transaction-fingerprint";
 
 /**
- * Copies the steps that a rebase withdraws one for one, under an author that follows from the first
- * of them (R8). A backup of the laptop that has some of those steps makes the same copies, so they are
- * saved once. It is the twin of Java's `StepCopy`, and costs O(story).
+ * Copies the steps that a rebase withdraws one for one, under its successor (R8). A backup of the laptop
+ * that has some of those steps makes the same copies, whatever else it has received, so they are saved once.
+ * It is the twin of Java's `StepCopy`, and costs O(story).
  *
- * Undefined if that would change what the user sees, which only `Rebase.draft` can then keep.
+ * Undefined if that would change what the user sees, which only `Rebase.draft` can then keep, or if a
+ * backup might copy otherwise.
  */
 export function copySteps(before: Replica, rebase: Rebase): RebaseDraft | undefined {
-  const { taken, withdrawn, isWithdrawn } = rebase;
-  const first = taken[0] && slice(taken[0], taken[0].number, taken[0].number + 1);
-  const author = first && Author.of(first.author.user, fingerprintOf(first, before.history));
-  if (!author || before.history.count(author) > 0) return undefined;
+  const { taken, withdrawn, isWithdrawn, successor: author } = rebase;
+  if (!isOnlyOrder(taken)) return undefined;
   const rebased = rebase.without(isWithdrawn);
   const record = new RebaseRecord(taken, author);
   const follow = (id: Id) => record.follow({ left: id }).left as Id;
+  /** How many steps of each author the originals so far are known to have followed. */
+  const seen = new Map<Author, number>();
+  const noted = new Set<Author>();
 
   for (const original of taken.flatMap(split)) {
+    if (!noted.has(original.author))
+      before.history.editsOf(original.author, 0, original.number).forEach(noteSeenBy);
+    noteSeenBy(original);
     const number = rebased.history.count(author);
     const isReady = referencesOf(original).every((id) => !isWithdrawn(id) || record.has(id));
-    if (!isReady || rebased.apply(copyOf(original, author, number)).kind !== "applied")
-      return undefined;
+    const copy = isReady && copyOf(original, author, number);
+    if (!copy || rebased.apply(copy).kind !== "applied") return undefined;
     for (let step = original.number; step < original.end; step++) {
       const left = { author, number: number + step - original.number };
       record.set({ author: original.author, number: step }, { left, isCopy: true });
     }
   }
   return looksTheSame() ? { rebased, record } : undefined;
+
+  function noteSeenBy({ author: typist, end, stamp }: Edit): void {
+    noted.add(typist);
+    for (const step of [{ author: typist, number: end - 1 }, ...(stamp?.saw ?? [])])
+      seen.set(step.author, Math.max(step.number + 1, seen.get(step.author) ?? 0));
+  }
 
   /** The copies of the characters that one delete covers need not follow each other. */
   function split(edit: Edit): Edit[] {
@@ -62,12 +72,12 @@ export function copySteps(before: Replica, rebase: Rebase): RebaseDraft | undefi
     );
   }
 
-  function copyOf(original: Edit, by: Author, number: number): Edit {
+  function copyOf(original: Edit, by: Author, number: number): Edit | undefined {
     const stamp = stampFor(original);
     switch (original.kind) {
       case "insert": {
-        const { parent, side, section } = anchorOf(original, by);
-        return insertEdit(by, number, stamp, parent, side, original.text, section);
+        const at = anchorOf(original, by);
+        return at && insertEdit(by, number, stamp, at.parent, at.side, original.text, at.section);
       }
       case "delete": {
         const { target, backward } = original;
@@ -92,14 +102,17 @@ export function copySteps(before: Replica, rebase: Rebase): RebaseDraft | undefi
 
   /**
    * Only its own author's right child comes straight after a character (R2), so a copy whose parent
-   * stays with the old author is placed afresh.
+   * stays with the old author is placed afresh. Undefined if that place depends on an edit which a backup may lack.
    */
   function anchorOf({ author: typist, parent, side, root }: Insert, by: Author) {
     const staysBehind = parent?.author === typist && side === "right" && !isWithdrawn(parent);
-    const place = staysBehind && rebased.placeAfter(parent);
-    return place
-      ? { ...rebased.parentAt(by, place.position, place.section), section: place.section }
-      : { parent: parent && follow(parent), side, section: root };
+    if (!staysBehind) return { parent: parent && follow(parent), side, section: root };
+    const place = rebased.rangeOf(parent, parent);
+    if (!place || place.from === place.to) return undefined;
+    const anchor = rebased.parentAt(by, place.to, place.section);
+    const beside = anchor.parent as Id;
+    const isInEveryBackup = beside.author === by || beside.number < (seen.get(beside.author) ?? 0);
+    return isInEveryBackup ? { ...anchor, section: place.section } : undefined;
   }
 
   function valueFor(field: Field): string {
@@ -145,4 +158,15 @@ export function copySteps(before: Replica, rebase: Rebase): RebaseDraft | undefi
     const [was, is] = [follow(before.history.field(name) as Id), rebased.history.field(name)];
     return was.author === is?.author && was.number === is.number;
   }
+}
+
+/** Whether each edit follows the one before it. Two tabs' that do not may be in either order in a backup. */
+function isOnlyOrder(edits: readonly Edit[]): boolean {
+  return edits.every((edit, i) => {
+    const { author, end } = edits[i - 1] ?? edit;
+    return (
+      author === edit.author ||
+      referencesOf(edit).some((step) => step.author === author && step.number === end - 1)
+    );
+  });
 }

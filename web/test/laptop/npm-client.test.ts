@@ -2,7 +2,6 @@ import { readFileSync } from "node:fs";
 import { expect, test, vi } from "vitest";
 import type { Field, Story } from "../../src/client/api";
 import { Client } from "../../src/client/client";
-import { knownBug } from "../known-bug";
 import { Line, Machine, unsignedToken } from "./support/machine";
 
 const until = (check: () => unknown) => vi.waitFor(check, { timeout: 20_000, interval: 1 });
@@ -139,7 +138,7 @@ test("a transaction that would wait for a promise is refused, and changes nothin
   expect([reopened.text(), reopened.field("slug")]).toEqual(["He is not guilty.", ""]);
 });
 
-knownBug("nor does it change the formatting, whatever it had deleted", /from-\d+-to/, async () => {
+test("a refused transaction changes no formatting, whatever it had deleted", async () => {
   const client = new Client((await new Machine().offlineTab()).laptop);
   const text = "Top\n106 m\n\na\tb";
   for (let from = 0; from < text.length; from++) {
@@ -160,6 +159,36 @@ knownBug("nor does it change the formatting, whatever it had deleted", /from-\d+
       reopened.close();
     }
   }
+});
+
+test("a refused transaction leaves no step in the story or in storage, and later keys go on from there", async () => {
+  const machine = new Machine();
+  const client = new Client((await machine.offlineTab()).laptop);
+  const [story, kept] = [await client.open("budget"), await client.open("budget")];
+  story.insert(0, "Top\nline");
+  story.format(0, 3, "link", "https://example.com/");
+  story.setField("state", "ready");
+  const before = [story.html(), story.field("state"), story.unsaved];
+  const joinAndWait = () => {
+    story.delete(2, 5);
+    story.format(0, 3, "bullet");
+    story.section("headline").insert(0, "Guilty");
+    story.setField("state", "draft");
+    return Promise.resolve();
+  };
+
+  expect(() => story.transact(() => story.transact(joinAndWait))).toThrow("cannot wait");
+
+  expect([kept.html(), kept.field("state"), kept.unsaved]).toEqual(before);
+  kept.insert(8, " two");
+  await client.stop();
+  const stored = await (await machine.offlineTab()).laptop.open("budget");
+  expect([stored.text(), stored.field("headline"), stored.state]).toEqual([
+    "Top\nline two",
+    "",
+    "ready",
+  ]);
+  expect([...stored.counts().values()], "one author's steps").toEqual([8 + 1 + 1 + 4]);
 });
 
 test("an argument of the wrong type changes nothing, and later keys are stored", async () => {

@@ -41,7 +41,10 @@ const remaker = (from: number) => ({
 const copy = (replica: Replica, from: number) =>
   copySteps(
     replica,
-    new Rebase(replica, [{ author: ANA, number: from }], remaker(from)),
+    new Rebase(replica, [{ author: ANA, number: from }], {
+      ...remaker(from),
+      successor: undefined,
+    }),
   ) as RebaseDraft;
 
 test("a backup copies its steps just as the laptop did, and a tab's later keys follow the copies", () => {
@@ -56,6 +59,8 @@ test("a backup copies its steps just as the laptop did, and a tab's later keys f
         const tab = new Replica();
         press(tab, ANA, saved);
         press(tab, BEN, bens);
+        // Her next key then says that she has his. Otherwise she may retype: see remade-once.test.ts.
+        tab.endBurst();
         press(tab, ANA, backedUp);
         const early = copy(tab, saved.length);
         press(tab, ANA, more);

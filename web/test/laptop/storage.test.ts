@@ -1,9 +1,9 @@
 import { setTimeout as sleep, setImmediate as turn } from "node:timers/promises";
 import fc from "fast-check";
 import { expect, test, vi } from "vitest";
-import { LocalStory } from "../../src/laptop/local-story";
 import { watchStorageLag } from "../../src/page/story/storage-lag";
 import { type Editor, Machine, pause, type Tab, unsignedToken } from "./support/machine";
+import { openForRebases } from "./support/rebase";
 
 const until = (check: () => unknown) => vi.waitFor(check, { timeout: 20_000, interval: 1 });
 const stored = ({ story }: Editor) => until(() => expect(story.unstored).toBe(0));
@@ -11,19 +11,6 @@ const FULL = new DOMException("", "QuotaExceededError");
 
 async function afterReload(machine: Machine): Promise<Editor> {
   return (await machine.offlineTab()).open("budget");
-}
-
-/** `rebase` acts as if a node had said that a clone has used the ids of the oldest unsaved steps. */
-async function openForRebases(tab: Tab) {
-  const subscribing = vi.spyOn(LocalStory.prototype, "resubscribe");
-  const editor = await tab.open("budget");
-  const local = subscribing.mock.contexts.at(-1) as LocalStory;
-  subscribing.mockRestore();
-  const rebase = () => {
-    const [oldest] = local.unsavedEdits.unacknowledged();
-    if (oldest) local.onFork({ author: oldest[0], number: oldest[1] });
-  };
-  return { editor, local, rebase };
 }
 
 test("what is typed offline survives a crash, and is still counted as unsaved", async () => {
@@ -345,7 +332,7 @@ test.each([1, 2, 3])(
     const tab = await machine.offlineTab();
     const typist = await tab.open("budget");
     const idle = await openForRebases(await machine.offlineTab());
-    typist.type("He is guilty");
+    for (const key of "He is guilty") typist.type(key);
     await until(() => expect(idle.editor.shown).toBe("He is guilty"));
     const resumers = [pause(tab, "beforeWrite"), pause(tab, "beforeRead")];
     typist.type("not ", 6);

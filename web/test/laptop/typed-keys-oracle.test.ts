@@ -1,9 +1,9 @@
 import { setImmediate as turn } from "node:timers/promises";
 import fc from "fast-check";
 import { expect, test, vi } from "vitest";
-import { LocalStory } from "../../src/laptop/local-story";
 import { LaptopFixture } from "./support/laptop-fixture";
 import { lockLogs, Machine, pause } from "./support/machine";
+import { openForRebases } from "./support/rebase";
 
 const ACTS = {
   type: 8,
@@ -59,12 +59,7 @@ async function arrive(machine: Machine, isUnread: boolean) {
   const keeping = vi.spyOn(tab.storage, "keepSpareWrite");
   if (isUnread) tab.storage.beforeRead = () => Promise.reject(new Error("no answer"));
   const resumers = isUnread ? [pause(tab, "beforeWrite")] : [];
-  const subscribing = vi.spyOn(LocalStory.prototype, "resubscribe");
-  const editor = await tab.open("budget");
-  const local = subscribing.mock.contexts.findLast(
-    (it) => (it as LocalStory).replica === editor.story.replica,
-  ) as LocalStory;
-  subscribing.mockRestore();
+  const { editor, rebase } = await openForRebases(tab);
   const mend = () => {
     tab.storage.beforeRead = async () => {};
     for (const resume of resumers.splice(0)) resume();
@@ -84,10 +79,7 @@ async function arrive(machine: Machine, isUnread: boolean) {
         await turn();
       }
     },
-    rebase() {
-      const [oldest] = local.unsavedEdits.unacknowledged();
-      if (oldest) local.onFork({ author: oldest[0], number: oldest[1] });
-    },
+    rebase,
   };
 }
 

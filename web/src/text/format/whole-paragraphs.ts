@@ -1,7 +1,7 @@
 import type { Replica } from "../replica";
 import { Formatting } from "./formatting";
 import { checkRestyle } from "./mark";
-import { layerOf, type Restyle, type Span } from "./style";
+import { layerOf, type Restyle } from "./style";
 
 const READ_AT_ONCE = 512;
 
@@ -9,30 +9,18 @@ const READ_AT_ONCE = 512;
  * The marks that do what a program asks, as in Java's `Formatter`. A paragraph's style goes on all of
  * the paragraph, and taking one off leaves the paragraphs that have another.
  */
-export function overWholeParagraphs(
-  replica: Replica,
-  change: Restyle,
-): { marks: Restyle[]; replaced: Span[] } {
+export function overWholeParagraphs(replica: Replica, change: Restyle): Restyle[] {
   checkRestyle(change, replica.length);
-  const formatting = Formatting.of(replica);
-  const layer = layerOf(change.style);
-  const isRival = ({ style }: Span) => layerOf(style) === layer;
-  if (layer !== "paragraph")
-    return {
-      marks: [change],
-      replaced: formatting.inlineSpans(change.from, change.to).filter(isRival),
-    };
+  if (layerOf(change.style) !== "paragraph") return [change];
   const { text, start } = paragraphsAround(replica, change, READ_AT_ONCE);
-  const replaced = formatting.spansOf(text, start).filter(isRival);
-  if (change.value !== undefined)
-    return { marks: [{ ...change, from: start, to: start + text.length }], replaced };
+  if (change.value !== undefined) return [{ ...change, from: start, to: start + text.length }];
   const runs: Restyle[] = [];
-  for (const { from, to, style } of replaced) {
+  for (const { from, to, style } of Formatting.of(replica).spansOf(text, start)) {
     if (style !== change.style) continue;
     const last = runs.at(-1)?.to === from - 1 ? runs.pop() : undefined;
     runs.push({ ...change, from: last?.from ?? from, to });
   }
-  return { marks: runs, replaced };
+  return runs;
 }
 
 function paragraphsAround(

@@ -14,7 +14,7 @@ import type { History } from "./history";
  * each other. It has no bound of its own, because nodes save no transaction that is too large.
  */
 export class TransactionAssembler {
-  readonly #history: History;
+  #history: History;
   /** For each author, the edits that have come of one transaction, from its first and with no gap. */
   readonly #waiting = new Map<Author, Edit[]>();
   /** In the order in which they came. */
@@ -26,6 +26,11 @@ export class TransactionAssembler {
   #mayRetry = false;
 
   constructor(history: History) {
+    this.#history = history;
+  }
+
+  /** Goes on with a history that has the same saved edits. */
+  moveTo(history: History): void {
     this.#history = history;
   }
 

@@ -14,6 +14,8 @@ import org.quillhouse.sync.laptop.LaptopListener;
 final class SaveWaiters implements LaptopListener {
   private record Waiter(String story, long edit, CompletableFuture<@Nullable Void> saved) {}
 
+  private static final System.Logger LOG = System.getLogger(SaveWaiters.class.getName());
+
   private final LaptopListener listener;
   private final Executor laptopThread;
   private final List<Waiter> waiters = new ArrayList<>(0);
@@ -47,6 +49,18 @@ final class SaveWaiters implements LaptopListener {
   @Override
   public void onDelayed(String story, String reason) {
     Callbacks.tell(listener, it -> it.onDelayed(story, reason));
+  }
+
+  /// It is logged too, since a program need not have a listener.
+  @Override
+  public void onDamaged(String story, String file) {
+    LOG.log(
+        System.Logger.Level.WARNING,
+        "Unsaved edits to {0} may be lost: the end of its file could not be read. Check the story."
+            + " Those bytes are in {1}.",
+        story,
+        file);
+    Callbacks.tell(listener, it -> it.onDamaged(story, file));
   }
 
   @Override

@@ -92,6 +92,11 @@ final class HostedLaptop implements LaptopListener {
   }
 
   @Override
+  public void onDamaged(String story, String file) {
+    output.print(event("damaged").put("story", story).put("file", file));
+  }
+
+  @Override
   public void onLink(@Nullable String node) {
     output.print(event("link").put("node", node));
   }

@@ -20,6 +20,11 @@ public interface LaptopListener {
   /// Edits now go to `node`, or the last connection has been lost.
   default void onLink(@Nullable String node) {}
 
+  /// The end of the story's file could not be read, and unsaved edits may have been lost with it.
+  /// Its bytes are kept in `file`, in the laptop's folder. This comes again at each start, until
+  /// somebody has checked the story and deleted that file.
+  default void onDamaged(String story, String file) {}
+
   /// The laptop takes no more edits, since it could not keep them.
   default void onDiskFailure(String reason) {}
 }

@@ -59,6 +59,10 @@ final class LocalStory {
 
   static final String DENIED = "there is no such story, or this user has no access to it";
 
+  static final String REMADE_ELSEWHERE =
+      "another copy of this laptop has sent its own version of these edits, so sending them could"
+          + " double their words";
+
   private static final int PREFETCHED_EDITS = 64;
 
   private final LaptopContext context;
@@ -78,6 +82,10 @@ final class LocalStory {
   private byte @Nullable [] presenceBytes;
   private boolean loaded;
   private boolean isDenied;
+
+  /// It then has no subscription. A restart finds that out again.
+  private boolean isRemadeElsewhere;
+
   private long unchangedSinceMillis;
 
   LocalStory(LaptopContext context, Owner owner, String story) {
@@ -120,7 +128,7 @@ final class LocalStory {
       return false;
     }
     assignTo(cluster);
-    return true;
+    return !isRemadeElsewhere;
   }
 
   PersistentReplica stored() {
@@ -159,6 +167,9 @@ final class LocalStory {
   }
 
   @Nullable String whyNotSaving() {
+    if (isRemadeElsewhere) {
+      return REMADE_ELSEWHERE;
+    }
     String reason = isOfUnrelatedCluster() ? OF_UNRELATED_CLUSTER : owner.whyNotSaving();
     return reason != null || subscription == null ? reason : subscription.permanentRefusal();
   }
@@ -339,8 +350,8 @@ final class LocalStory {
     return fork != null && rebase(fork);
   }
 
-  /// Makes again the edits from the one that took `step`, which can never be saved. Returns false
-  /// if that is no unacknowledged step of this laptop's.
+  /// Makes again the edits from the one that took `step`, which can never be saved, or stops if
+  /// that could double them. Returns false if that is no unacknowledged step of this laptop's.
   boolean rebase(Id step) {
     if (subscription == null
         || !unsavedEdits.isUnacknowledged(step.author(), step.number(), step.number() + 1)) {
@@ -348,14 +359,16 @@ final class LocalStory {
     }
     NodeConnection connection = subscription.connection();
     unsubscribe(true);
-    CurrentAuthor current = owner.authorOf(story);
-    current.giveUp();
-    Author author = current.forNextEdit(stored::stepsOf);
+    owner.authorOf(story).giveUp();
     Replica before = stored.replica();
-    stored.rebase(step, author, this::offerNow);
-    carets.forEach(caret -> caret.follow(before, stored.replica()));
-    current.onMade(stored.stepsOf(author));
-    subscribe(connection);
+    if (stored.rebase(step, this::offerNow)) {
+      carets.forEach(caret -> caret.follow(before, stored.replica()));
+      subscribe(connection);
+    } else {
+      isRemadeElsewhere = true;
+      context.listener().onRefused(story, false, REMADE_ELSEWHERE);
+      owner.onChange(this);
+    }
     return true;
   }
 

@@ -1,5 +1,7 @@
 package org.quillhouse.sync.laptop;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -127,6 +129,7 @@ final class LaptopFixture implements Clock, Storage, LaptopListener {
   final SplittableRandom random;
   final List<Call> calls = new ArrayList<>();
   final List<String> events = new ArrayList<>();
+  final List<String> damaged = new ArrayList<>();
   final List<String> filesRead = new ArrayList<>();
   long syncMillis = 1;
   int renames;
@@ -160,6 +163,10 @@ final class LaptopFixture implements Clock, Storage, LaptopListener {
     var opened = new ArrayList<OpenStory>();
     laptop.open(story, opened::add, failure -> assertThat(failure).doesNotThrowAnyException());
     pass(0);
+    if (opened.isEmpty() && calls.isEmpty()) {
+      // Torn bytes are synced to a file of their own first.
+      pass(syncMillis);
+    }
     if (opened.isEmpty()) {
       calls.getLast().goLive();
     }
@@ -208,6 +215,25 @@ final class LaptopFixture implements Clock, Storage, LaptopListener {
   /// Time goes by while the laptop's process stands still.
   void freeze(long millis) {
     nowMillis += millis;
+  }
+
+  /// Changes the first byte of `words` in a file, as a failing disk might.
+  void damage(String name, String words) {
+    File file = requireNonNull(files.get(name));
+    file.bytes[new String(file.bytes, ISO_8859_1).indexOf(words)] ^= 1;
+  }
+
+  /// The names of the files that have `words`.
+  List<String> filesWith(String words) {
+    return files.entrySet().stream()
+        .filter(it -> new String(it.getValue().bytes, ISO_8859_1).contains(words))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  @Override
+  public void onDamaged(String story, String file) {
+    damaged.add(story + " " + file);
   }
 
   /// Each name and each block of 16 bytes that was not synced is kept or lost by chance.

@@ -76,10 +76,10 @@ class WatchersTest {
     requests.println(start.replace('\'', '"'));
     requests.println(open.replace('\'', '"'));
     awaitLine(lines, "\"length\"");
-    Path torn = scratch.resolve("ivo").resolve(FolderIndex.fileOf("list") + ".unreadable-1");
-    Files.writeString(torn, "Vera");
+    Path copy = scratch.resolve("ivo").resolve(FolderIndex.fileOf("list"));
+    eventually(() -> assertThat(copy).exists());
     ana.json("PUT", "/stories/list/access", "{'users':{'ana':'manage'}}");
-    eventually(() -> assertThat(torn).doesNotExist());
+    eventually(() -> assertThat(copy).doesNotExist());
     ana.share("list", "{'users':{'ana':'manage','ivo':'read'}}");
 
     requests.println(open.replace('\'', '"'));

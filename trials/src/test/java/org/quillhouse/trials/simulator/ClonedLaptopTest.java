@@ -14,7 +14,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.sync.node.Node;
 import org.quillhouse.sync.node.env.Meter;
 import org.quillhouse.text.edit.Author;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.simulator.ScriptedCluster.Rules;
 import org.quillhouse.trials.simulator.actors.ClonedLaptop;
 import org.quillhouse.trials.simulator.actors.SimServer;
@@ -96,8 +95,7 @@ class ClonedLaptopTest {
   }
 
   @Test
-  @KnownBug("only once")
-  void soAreTheyIfTheRestoredLaptopGetsTheirCopiesBeforeItHearsOfTheFork() {
+  void aRestoredClonesWordsAreSavedOnceThoughItGetsTheirCopiesBeforeItHearsOfTheFork() {
     ClonedLaptop restored = startOffline();
     ClonedLaptop atA = scene.startCloneAt(scene.a);
     ClonedLaptop atB = scene.startCloneAt(scene.b);
@@ -115,6 +113,7 @@ class ClonedLaptopTest {
     scene.pass(5_000);
 
     assertThat(atB.story().replica().text()).containsOnlyOnce("exempt");
+    restored.checkSettled();
   }
 
   @Test

@@ -62,10 +62,6 @@ final class FieldRemake {
     all.stream().filter(isWithdrawn.and(state::stands)).forEach(replacing::add);
   }
 
-  int losingSteps() {
-    return losing.size();
-  }
-
   /// Before any other stamped edit of `author`'s, whose Lamport time would carry them past a rival.
   void writeLosing(Replica into, Author author, long epochSeconds) {
     var unaware = new CausalStamp(epochSeconds, List.of(), 0);

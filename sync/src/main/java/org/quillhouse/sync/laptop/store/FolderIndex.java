@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.quillhouse.sync.ClusterIdentity;
 import org.quillhouse.sync.Formats;
 import org.quillhouse.sync.Shards;
@@ -19,6 +20,7 @@ import org.quillhouse.sync.Shards;
 /// | --- | --- |
 /// | `STORY-HASH.story` | The story's [StoryFile]. The hash keeps `Vote` from `vote` on any disk. |
 /// | `STORY-HASH.unsaved` | Empty. That story may have edits to send. |
+/// | `STORY-HASH.story.unreadable-N` | Bytes of that file that may have held unsaved edits. |
 /// | `HASH.user` | Empty. Whose folder this is (R8). |
 /// | `STORY-HASH.ISSUER-FIRST.cluster` | Empty. Its first cluster, and the cluster that has its edits. |
 /// | `ISSUER-FIRST.desk` | Empty. A cluster that the laptop has reached. |
@@ -36,6 +38,8 @@ public final class FolderIndex {
   private static final Pattern CLUSTER =
       Pattern.compile("(.+)-[0-9a-f]{16}\\.([0-9a-f]{16})-([0-9a-f]{16})\\.cluster");
   private static final Pattern REACHED = Pattern.compile("([0-9a-f]{16})-([0-9a-f]{16})\\.desk");
+  private static final Pattern UNREADABLE =
+      Pattern.compile("(.+)-[0-9a-f]{16}\\.story\\.unreadable-[0-9a-f]+");
   private static final String USER = ".user";
   private static final String FORMAT = ".format";
   private static final int HASH_CHARACTERS = 16;
@@ -216,15 +220,30 @@ public final class FolderIndex {
     }
   }
 
-  /// Removes a copy that is closed, and has nothing to send.
+  /// Removes a copy that is closed, and has nothing to send. Its unreadable bytes stay, as unsent
+  /// edits would.
   public void erase(String copy) {
     clustersOf(copy).forEach(it -> storage.delete(clusterFileOf(copy, it)));
     clusters.remove(copy);
     storage.delete(fileOf(copy));
     storage.delete(fileOf(copy) + StoryFile.DRAFT);
-    String torn = fileOf(copy) + FrameFile.UNREADABLE;
-    storage.list(
-        files -> files.stream().filter(it -> it.startsWith(torn)).forEach(storage::delete));
+  }
+
+  boolean isMarkedUnsaved(String copy) {
+    return unsaved.contains(copy);
+  }
+
+  static String unreadableFileOf(String copy, byte[] bytes) {
+    var crc = new CRC32C();
+    crc.update(bytes);
+    return fileOf(copy) + ".unreadable-" + Long.toHexString(crc.getValue());
+  }
+
+  /// The story whose unreadable bytes `file` holds, if it is such a file.
+  public static Optional<String> storyOfUnreadable(String file) {
+    return Optional.of(UNREADABLE.matcher(file))
+        .filter(Matcher::matches)
+        .map(it -> storyOf(it.group(1)));
   }
 
   public void markUnsaved(String copy) {

@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.zip.CRC32C;
 
 /// A file that grows by frames, each of which survives a crash whole or not at all.
@@ -13,8 +14,6 @@ import java.util.zip.CRC32C;
 /// another. Zeros follow the last frame. They are written ahead of need, because an fsync that does
 /// not change a file's size need not wait for the file system's journal.
 final class FrameFile {
-  static final String UNREADABLE = ".unreadable-";
-
   private static final int HEADER_BYTES = 8;
   private static final int LEAST_AHEAD_BYTES = 16 << 10;
   private static final int MOST_AHEAD_BYTES = 256 << 10;
@@ -42,7 +41,8 @@ final class FrameFile {
     return end;
   }
 
-  /// Returns the content of the frames in `bytes`, which the file holds, and goes on after them.
+  /// Returns the content of the frames in `bytes`, which the file holds, and goes on after them. It
+  /// changes nothing: see [#unreadableIn].
   List<byte[]> recover(byte[] bytes) {
     var frames = new ArrayList<byte[]>();
     var in = ByteBuffer.wrap(bytes);
@@ -61,15 +61,18 @@ final class FrameFile {
       lastChecksum = checksum;
       end += HEADER_BYTES + length;
     }
-    byte[] rest = Arrays.copyOfRange(bytes, end, size);
-    var zeros = new byte[rest.length];
-    if (!Arrays.equals(rest, zeros)) {
-      // Nearly always a write that a power cut tore. But if it is disk corruption, what follows may
-      // be the only copy of somebody's words, so it is kept for them.
-      storage.write(name + UNREADABLE + Integer.toHexString(checksum(rest)), 0, rest);
-      storage.write(name, end, zeros);
-    }
     return frames;
+  }
+
+  /// What follows the last good frame of the `bytes` that were recovered, unless it is all zeros.
+  /// It must be cleared before the next append.
+  Optional<byte[]> unreadableIn(byte[] bytes) {
+    return Optional.of(Arrays.copyOfRange(bytes, end, size))
+        .filter(rest -> !Arrays.equals(rest, new byte[rest.length]));
+  }
+
+  void clearUnreadable() {
+    storage.write(name, end, new byte[size - end]);
   }
 
   /// @param toBeSynced whether more frames that are to be synced are likely to follow

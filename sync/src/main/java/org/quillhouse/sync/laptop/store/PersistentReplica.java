@@ -4,10 +4,13 @@ import static org.quillhouse.text.edit.Preconditions.checkState;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -69,6 +72,9 @@ public final class PersistentReplica {
   // A rebase replaces these two.
   private Replica replica = new Replica();
   private TransactionAssembler assembler = new TransactionAssembler(replica.history());
+
+  /// Those of the rebases that are in the file, or were when it was loaded.
+  private final Set<Author> remakeAuthors = new HashSet<>(0);
 
   private int rebases;
   private int durableRebases;
@@ -135,7 +141,8 @@ public final class PersistentReplica {
     return replica.history().hasAllNeededBy(edits, unsavedEdits.firstUnacknowledged());
   }
 
-  /// The first unacknowledged step of this laptop for which saved `edits` have other content.
+  /// The first unacknowledged step of this laptop that saved `edits` show can never be saved. They
+  /// have other content for it, or begin a remake of it that another copy of this laptop has made.
   public @Nullable Id findFork(List<Edit> edits) {
     for (Edit edit : unsavedEdits.unsavedCount() == 0 ? List.<Edit>of() : edits) {
       if (unsavedEdits.isUnacknowledged(edit.author(), edit.number(), edit.end())) {
@@ -144,23 +151,38 @@ public final class PersistentReplica {
             return new Id(edit.author(), firstDifference(own, edit));
           }
         }
+      } else if (edit.number() == 0 && mayBeRemake(edit.author())) {
+        Set<Author> typists = unsavedEdits.firstUnacknowledged().keySet();
+        for (Id step : RemakeAuthor.originalsOf(edit, typists, replica.history())) {
+          if (unsavedEdits.isUnacknowledged(step.author(), step.number(), step.number() + 1)) {
+            return step;
+          }
+        }
       }
     }
     return null;
   }
 
-  /// Withdraws the edit that took `step` and all later ones, and makes them again.
-  ///
-  /// @param spare a new author, for edits that cannot be copied step for step
-  public void rebase(Id step, Author spare, Runnable onDurable) {
+  /// Withdraws the edit that took `step` and all later ones, and makes them again. It returns
+  /// false, and changes nothing, if the story may have another remake of them, which this would
+  /// double.
+  public boolean rebase(Id step, Runnable onDurable) {
     long edit = unsavedEdits.editWith(step);
-    var copy = new StepCopy(replica, unsavedEdits.stepsFrom(edit));
-    Optional<Replica> copied = copy.make();
-    Author author = copied.isPresent() ? copy.author() : spare;
-    adoptRebased(copied.orElseGet(() -> retype(edit, spare)), edit, author);
+    SequencedMap<Author, Integer> withdrawn = unsavedEdits.stepsFrom(edit);
+    var first = new Id(withdrawn.firstEntry().getKey(), withdrawn.firstEntry().getValue());
+    var copy = new StepCopy(replica, withdrawn);
+    Author author = copy.author();
+    // Copies that begin alike part only where their originals do, and the rest is then new.
+    if ((first.number() == 0 && remakeAuthors.contains(first.author()))
+        || RemakeAuthor.hasRetyped(replica.history(), first.author())
+        || replica.history().count(author) > 0) {
+      return false;
+    }
+    adoptRebased(copy.make().orElseGet(() -> retype(withdrawn, first, author)), edit, author);
     List<Edit> edits = replica.history().editsOf(author, 0, Integer.MAX_VALUE);
     record(new StoryFileEntry.Rebased(edit, author, Batch.encode(edits)), 0);
     commitRebases(onDurable);
+    return true;
   }
 
   /// The cluster lacks steps of these authors of the user's, though it once had them.
@@ -199,7 +221,9 @@ public final class PersistentReplica {
   }
 
   /// @param onRebaseDurable run once it is safe to offer a rebase that the file holds
-  public void load(Runnable done, Consumer<String> failed, Runnable onRebaseDurable) {
+  /// @param onDamage as for [StoryFile#read]
+  public void load(
+      Runnable done, Consumer<String> failed, Runnable onRebaseDurable, Consumer<String> onDamage) {
     Runnable loaded =
         () -> {
           if (rebases > 0) {
@@ -208,7 +232,7 @@ public final class PersistentReplica {
           done.run();
         };
     storyFile.read(
-        frames -> replay(frames.iterator(), new ByteReader(new byte[0]), loaded, failed));
+        frames -> replay(frames.iterator(), new ByteReader(new byte[0]), loaded, failed), onDamage);
   }
 
   /// Returns the number of the edit that consists of `parts`, which the replica has.
@@ -262,7 +286,9 @@ public final class PersistentReplica {
     Id fork = null;
     for (int i = 0; fork == null && i < merge.ends().size(); i++) {
       if (merge.ends().get(i).entrySet().stream()
-          .anyMatch(end -> unsavedEdits.isUnacknowledged(end.getKey(), 0, end.getValue()))) {
+          .anyMatch(end ->
+              unsavedEdits.isUnacknowledged(end.getKey(), 0, end.getValue())
+                  || mayBeRemake(end.getKey()))) {
         fork = findFork(Batch.decode(merge.deliveries().get(i).batch(), Protocol.MAX_BATCH_WEIGHT));
       }
     }
@@ -331,14 +357,26 @@ public final class PersistentReplica {
   private void record(StoryFileEntry entry, long withinMillis) {
     storyFile.add(entry, withinMillis);
     long looseBytes = storyFile.sizeBytes() - packedBytes;
-    if (!compacting && looseBytes > compactionJitter * (maxLooseBytes + packedBytes)) {
+    if (!compacting
+        && looseBytes > compactionJitter * (maxLooseBytes + packedBytes)
+        && !hasUnansweredRemake()) {
       compacting = true;
       startCompacting();
     }
   }
 
-  private Replica retype(long edit, Author author) {
-    var rebase = new Rebase(replica, unsavedEdits.stepsFrom(edit));
+  private boolean mayBeRemake(Author author) {
+    return unsavedEdits.hasEditsOf(author.user()) && replica.history().count(author) == 0;
+  }
+
+  /// A compacted file would no longer say that it is one.
+  private boolean hasUnansweredRemake() {
+    return remakeAuthors.stream().anyMatch(author -> unsavedEdits.isUnacknowledged(author, 0, 1));
+  }
+
+  private Replica retype(Map<Author, Integer> withdrawn, Id first, Author author) {
+    var rebase = new Rebase(replica, withdrawn);
+    rebase.replica().apply(RemakeAuthor.noteOfRetyping(author, first));
     rebase.redoAs(author, Math.max(0, clock.epochMillis() / 1000));
     return rebase.replica();
   }
@@ -346,7 +384,10 @@ public final class PersistentReplica {
   /// Each copied edit keeps steps of its own, so that a later fork withdraws none before it.
   private void adoptRebased(Replica rebased, long edit, Author author) {
     var copy = new StepCopy(replica, unsavedEdits.stepsFrom(edit));
-    adopt(rebased, edit, copy.author().equals(author) ? copy::copyOf : allOf(rebased, author));
+    boolean isCopy =
+        copy.author().equals(author) && !RemakeAuthor.hasRetyped(rebased.history(), author);
+    remakeAuthors.add(author);
+    adopt(rebased, edit, isCopy ? copy::copyOf : allOf(rebased, author));
   }
 
   private static UnaryOperator<UnsavedEdits.Steps> allOf(Replica rebased, Author author) {
@@ -392,6 +433,12 @@ public final class PersistentReplica {
 
   private void compact(Replica source, FrameFile draft, Version written) {
     if (closed) {
+      return;
+    }
+    if (hasUnansweredRemake()) {
+      storyFile.discardDraft();
+      compacting = false;
+      onCompacted.run();
       return;
     }
     if (source != replica) {

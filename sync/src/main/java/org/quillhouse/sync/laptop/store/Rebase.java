@@ -56,8 +56,9 @@ final class Rebase {
     var fields =
         new FieldRemake(before.history(), it -> isWithdrawn(new Id(it.author(), it.number())));
     fields.writeLosing(after, author, epochSeconds);
+    int next = after.history().count(author);
     UnseenClaim.of(before.history(), withdrawn, steps)
-        .map(claim -> new Edit.Annotation(author, fields.losingSteps(), null, false, claim))
+        .map(claim -> new Edit.Annotation(author, next, null, false, claim))
         .ifPresent(after::apply);
     TextSplice.makeAll(after, splices, author, epochSeconds);
     fields.replacing.forEach(it -> after.setField(author, it.name(), it.value(), epochSeconds));

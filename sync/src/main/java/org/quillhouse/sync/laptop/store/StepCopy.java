@@ -12,7 +12,6 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.StoryState;
-import org.quillhouse.text.Checksum;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Anchor;
 import org.quillhouse.text.edit.ApplyResult;
@@ -26,9 +25,9 @@ import org.quillhouse.text.edit.Side;
 import org.quillhouse.text.format.Mark;
 import org.quillhouse.text.history.History;
 
-/// Copies a laptop's withdrawn steps one for one, under an author that follows from the first of
-/// them (R8). A backup of the laptop that has some of those steps makes the same copies, so they
-/// are saved once. The browser's `step-copy.ts` has the same rules. It costs O(story).
+/// Copies a laptop's withdrawn steps one for one, under their [RemakeAuthor] (R8). A backup of the
+/// laptop that has some of those steps makes the same copies, whatever else it has received, so
+/// they are saved once. The browser's `step-copy.ts` has the same rules. It costs O(story).
 final class StepCopy {
   private final Replica before;
   private final SequencedMap<Author, Integer> withdrawn;
@@ -38,6 +37,10 @@ final class StepCopy {
   private final Map<Author, Integer> shifts = new HashMap<>();
 
   private final Map<String, String> takeBacks = new HashMap<>();
+
+  /// How many steps of each author the originals so far are known to have followed.
+  private final Map<Author, Integer> seen = new HashMap<>();
+
   private final Author author;
 
   /// @param withdrawn for some authors, oldest first, the step from which theirs are taken out
@@ -51,17 +54,8 @@ final class StepCopy {
       steps += history.count(first.getKey()) - first.getValue();
       originals.addAll(history.editsOf(first.getKey(), first.getValue(), Integer.MAX_VALUE));
     }
-    long nonce =
-        originals.stream()
-            .limit(1)
-            .flatMap(it ->
-                history
-                    .editsOf(
-                        it.author(), it.number(), it.number() + Math.max(1, it.transactionSteps()))
-                    .stream())
-            .mapToLong(new Checksum(0)::of)
-            .sum();
-    author = new Author(withdrawn.sequencedKeySet().getFirst().user(), nonce);
+    Map.Entry<Author, Integer> first = withdrawn.firstEntry();
+    author = RemakeAuthor.of(history, new Id(first.getKey(), first.getValue()));
   }
 
   Author author() {
@@ -74,26 +68,40 @@ final class StepCopy {
   }
 
   /// The story with the copies in place of the withdrawn steps. It is empty if that would change
-  /// what the user sees, which only a [Rebase] can then keep.
+  /// what the user sees, which only a [Rebase] can then keep, or if a backup might copy otherwise.
   Optional<Replica> make() {
-    if (originals.isEmpty() || before.history().count(author) > 0) {
+    if (originals.isEmpty()) {
       return Optional.empty();
     }
+    withdrawn.forEach(
+        (typist, first) -> before.history().editsOf(typist, 0, first).forEach(this::noteSeenBy));
     Replica after = new Rebase(before, withdrawn).replica();
     for (Edit original : originals.stream().flatMap(it -> split(it).stream()).toList()) {
-      if (!(after.apply(copyInto(after, original)) instanceof ApplyResult.Applied)) {
+      noteSeenBy(original);
+      Edit copy = copyInto(after, original);
+      if (copy == null || !(after.apply(copy) instanceof ApplyResult.Applied)) {
         return Optional.empty();
       }
     }
     return Optional.of(after).filter(this::looksTheSame);
   }
 
-  private Edit copyInto(Replica after, Edit original) {
+  private void noteSeenBy(Edit edit) {
+    seen.merge(edit.author(), edit.end(), Math::max);
+    if (edit.stamp() != null) {
+      edit.stamp().saw().forEach(step -> seen.merge(step.author(), step.number() + 1, Math::max));
+    }
+  }
+
+  private @Nullable Edit copyInto(Replica after, Edit original) {
     int number = follow(idOf(original)).number();
     CausalStamp stamp = stampFor(original);
     return switch (original) {
       case Edit.Insert insert -> {
         Anchor anchor = anchorIn(after, insert);
+        if (anchor == null) {
+          yield null;
+        }
         Id parent = insert.parent();
         Section section = parent == null ? insert.root() : before.sectionOf(parent);
         Section root = anchor.parent() == null ? section : null;
@@ -113,8 +121,9 @@ final class StepCopy {
   }
 
   /// Only its own author's right child comes straight after a character (R2), so a copy whose
-  /// parent stays with the old author is placed afresh.
-  private Anchor anchorIn(Replica after, Edit.Insert insert) {
+  /// parent stays with the old author is placed afresh. It is null if that place depends on an edit
+  /// which a backup may lack.
+  private @Nullable Anchor anchorIn(Replica after, Edit.Insert insert) {
     Id parent = insert.parent();
     if (parent == null
         || isWithdrawn(parent)
@@ -123,7 +132,17 @@ final class StepCopy {
       return new Anchor(parent == null ? null : follow(parent), insert.side());
     }
     Section section = after.sectionOf(parent);
-    return after.anchorAt(author, section, after.positionAfter(section, parent));
+    int at = after.positionAfter(section, parent);
+    if (at == 0
+        || after.idsBetween(section, at - 1, at).stream()
+            .noneMatch(it -> it.author().equals(parent.author()) && it.from() == parent.number())) {
+      return null;
+    }
+    Anchor anchor = after.anchorAt(author, section, at);
+    Id beside = requireNonNull(anchor.parent());
+    boolean isInEveryBackup =
+        beside.author().equals(author) || beside.number() < seen.getOrDefault(beside.author(), 0);
+    return isInEveryBackup ? anchor : null;
   }
 
   private String valueFor(Edit.Field field) {

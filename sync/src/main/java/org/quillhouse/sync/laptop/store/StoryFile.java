@@ -2,6 +2,7 @@ package org.quillhouse.sync.laptop.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,7 @@ final class StoryFile {
   private final Clock clock;
   private final Storage storage;
   private final FolderIndex folderIndex;
+  private final String story;
   private final Receipts receipts;
   private final LongConsumer onDurable;
 
@@ -53,17 +55,43 @@ final class StoryFile {
     this.clock = clock;
     this.storage = storage;
     this.folderIndex = folderIndex;
+    this.story = story;
     this.receipts = receipts;
     this.onDurable = onDurable;
     file = new FrameFile(storage, FolderIndex.fileOf(story));
   }
 
-  void read(Consumer<List<byte[]>> frames) {
+  /// Bytes that cannot be read are a write that a power cut tore, or damage, and nothing tells the
+  /// two apart. If the story may have had unsaved edits, they may be the only copy of words.
+  ///
+  /// @param onDamage told the name of the file in which such bytes are then kept
+  void read(Consumer<List<byte[]>> frames, Consumer<String> onDamage) {
     storage.read(
         file.name(),
         bytes -> {
-          if (!closed) {
-            frames.accept(file.recover(bytes));
+          if (closed) {
+            return;
+          }
+          List<byte[]> good = file.recover(bytes);
+          Optional<byte[]> rest = file.unreadableIn(bytes);
+          Runnable goOn =
+              () -> {
+                if (!closed) {
+                  rest.ifPresent(_ -> file.clearUnreadable());
+                  frames.accept(good);
+                }
+              };
+          if (rest.isPresent() && folderIndex.isMarkedUnsaved(story)) {
+            String kept = FolderIndex.unreadableFileOf(story, rest.get());
+            storage.write(kept, 0, rest.get());
+            storage.sync(
+                kept,
+                () -> {
+                  onDamage.accept(kept);
+                  goOn.run();
+                });
+          } else {
+            goOn.run();
           }
         });
   }
@@ -114,9 +142,12 @@ final class StoryFile {
 
   /// Starts a file that can take this one's place.
   FrameFile draft() {
-    String name = file.name() + DRAFT;
-    storage.delete(name);
-    return new FrameFile(storage, name);
+    discardDraft();
+    return new FrameFile(storage, file.name() + DRAFT);
+  }
+
+  void discardDraft() {
+    storage.delete(file.name() + DRAFT);
   }
 
   /// Goes over to `draft`, which says all that has been added so far.

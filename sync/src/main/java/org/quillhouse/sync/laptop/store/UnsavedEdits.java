@@ -87,6 +87,10 @@ public final class UnsavedEdits {
     return counts != null && Math.max(from, counts.acknowledged) < Math.min(to, counts.made);
   }
 
+  boolean hasEditsOf(String user) {
+    return !unsaved.isEmpty() && unsaved.getFirst().author().user().equals(user);
+  }
+
   /// Whether an earlier author has steps that are not acknowledged. This one's may refer to those,
   /// and a node would take that for a reference to whatever a clone has saved under the same ids.
   boolean mustWait(Author author) {

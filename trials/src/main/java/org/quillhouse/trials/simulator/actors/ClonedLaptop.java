@@ -61,13 +61,22 @@ public final class ClonedLaptop {
   private int checked;
   private boolean working = true;
 
+  /// Only a laptop that shares its unsaved steps with a backup may be refused for good (R8).
+  private boolean hasBackup;
+
+  private boolean hasStopped;
+
   public ClonedLaptop(World world, String story, String user) {
+    this(world, story, user, null);
+  }
+
+  private ClonedLaptop(World world, String story, String user, @Nullable SimLaptopFolder backup) {
     this.world = world;
     this.user = user;
     random = world.random.fork();
     reference = world.oracle.reference(story);
     host = world.newLaptop("clone" + world.clones.size());
-    folder = new SimLaptopFolder(random.fork());
+    folder = backup != null ? backup : new SimLaptopFolder(random.fork());
     firstCharacter = FIRST_CHARACTER + CHARACTERS_EACH * world.clones.size();
     world.clones.add(this);
   }
@@ -118,6 +127,20 @@ public final class ClonedLaptop {
         failure -> {
           throw failure;
         });
+  }
+
+  /// Starts another laptop, offline, on a copy of this one's folder as it is now.
+  public ClonedLaptop restoredFromABackup() {
+    var restored = new ClonedLaptop(world, reference.story, user, folder.backUp());
+    hasBackup = true;
+    restored.hasBackup = true;
+    restored.start(random.nextLong(), true);
+    return restored;
+  }
+
+  /// Whether it has said that it will not send its unsaved edits.
+  public boolean hasStopped() {
+    return hasStopped;
   }
 
   public OpenStory story() {
@@ -317,7 +340,8 @@ public final class ClonedLaptop {
 
     @Override
     public void onRefused(String story, boolean retryable, String reason) {
-      Violation.unless(retryable, () -> host + " is refused for good: " + reason);
+      Violation.unless(retryable || hasBackup, () -> host + " is refused for good: " + reason);
+      hasStopped |= !retryable;
     }
   }
 
