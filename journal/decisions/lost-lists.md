@@ -1,5 +1,7 @@
 # Lists that a restore has lost
 
+This was the rule of releases 0.2.0 and 0.3.0. [A closed story](access-from-before-a-loss.md) has replaced it.
+
 A laptop sends its lost access records before it is admitted. One that it cannot prove only ever takes access away, and so does an outsider's once the story has words that he has not had.
 
 ## The problem

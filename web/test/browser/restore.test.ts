@@ -68,7 +68,7 @@ async function backUpAndGoOn() {
   return { machine, startBen };
 }
 
-test("somebody who was added to a story since the backup brings back its list and her words", async () => {
+test("somebody who was added to a story since the backup brings back her words, and waits for an admin to let her in again", async () => {
   const share = async (users: Record<string, string>) => {
     const path = `${url}/api/stories/${story}/access`;
     const authorization = `Bearer ${tokens.robot}`;
@@ -91,7 +91,20 @@ test("somebody who was added to a story since the backup brings back its list an
   await restore();
   const back = await openAsAna(machine);
 
+  await back.page.getByText("This story waits for an admin.").waitFor();
+  await back.shows("Source: Vera.");
+  expect(await (await askForText(story)).text()).toContain("quillhouse confirm");
+  // Her words come at the opening after her list, and only an admin can see that yet.
+  const [admin = ""] = desk.cluster.tokens(["root"], "--role", "admin");
+  const asAdmin = { headers: { authorization: `Bearer ${admin}` } };
+  const textForAdmin = async () =>
+    (await fetch(`${url}/api/stories/${story}/text`, asAdmin)).text();
+  await expect.poll(textForAdmin).toBe("Source: Vera.");
+
+  expect(await desk.confirm()).toContain(`${story}: ana (write)`);
   await expectSaved(story, "Source: Vera.");
+  await expect.poll(() => share({ robot: "manage", ana: "write" })).toBe(200);
+  await back.shows("Source: Vera.");
   await back.says("Saved");
 });
 

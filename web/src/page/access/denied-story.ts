@@ -2,6 +2,22 @@ import type { Story } from "../../laptop";
 import type { Notices } from "../notices";
 import { showStoppableItems } from "./stoppable-items";
 
+const WAITING_WORDS = {
+  title: "This story waits for an admin.",
+  detail:
+    "The desk was restored or rebuilt, so it is closed until an admin runs “quillhouse confirm”. Your copy stays here, and it goes on by itself.",
+};
+
+function deniedWords(unsaved: number): { title: string; detail: string } {
+  return {
+    title: "You have no access to this story.",
+    detail:
+      unsaved > 0
+        ? "Your unsent words stay here, and are sent if you are given access again."
+        : "Ask whoever gave you its address.",
+  };
+}
+
 /**
  * When the story is restricted to others, this laptop's copy is erased, and the page loads again
  * without it. With unsent edits it stays, since they exist nowhere else.
@@ -19,11 +35,7 @@ export function closeIfDenied(
       "denied",
       denial && {
         alarm: true,
-        title: "You have no access to this story.",
-        detail:
-          unsaved > 0
-            ? "Your unsent words stay here, and are sent if you are given access again."
-            : "Ask whoever gave you its address.",
+        ...(denial.waitsBecause === undefined ? deniedWords(unsaved) : WAITING_WORDS),
         actions: {
           "Go to the desk": () => location.assign("/"),
           ...(isEditor && { "Hold or kill…": () => void showStoppableItems(story) }),

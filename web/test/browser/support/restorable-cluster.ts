@@ -50,6 +50,11 @@ export class RestorableCluster {
     return stderr;
   }
 
+  /** Returns what the command printed. */
+  async confirm(): Promise<string> {
+    return (await quillhouse("confirm", "--yes", "--dir", this.#dir)).stdout;
+  }
+
   async close(): Promise<void> {
     await this.#killNodes();
     this.#claim.close();

@@ -187,6 +187,10 @@ final class LocalStory {
     return subscription == null ? null : subscription.whyClosed();
   }
 
+  boolean awaitsAdmin() {
+    return subscription != null && subscription.awaitsAdmin();
+  }
+
   boolean hasEditsToSend() {
     return unsavedEdits.unsavedCount() > 0
         || (subscription != null && subscription.unacknowledgedBytes() > 0);

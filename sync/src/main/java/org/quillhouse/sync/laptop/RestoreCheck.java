@@ -1,5 +1,7 @@
 package org.quillhouse.sync.laptop;
 
+import java.util.HashSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.quillhouse.sync.ClusterIdentity;
@@ -15,6 +17,10 @@ final class RestoreCheck {
   private final LaptopContext context;
   private final Consumer<String> bringIntoMemory;
   private final TreeSet<String> unchecked = new TreeSet<>();
+
+  /// Those of them that are closed until an admin confirms. They stay in memory, but let others by.
+  private final Set<String> closed = new HashSet<>();
+
   private ClusterIdentity cluster = ClusterIdentity.NONE;
 
   RestoreCheck(LaptopContext context, Consumer<String> bringIntoMemory) {
@@ -29,6 +35,7 @@ final class RestoreCheck {
     }
     cluster = reached;
     unchecked.clear();
+    closed.clear();
     unchecked.addAll(context.folderIndex().storiesFromBefore(reached));
     advance();
     return true;
@@ -48,6 +55,12 @@ final class RestoreCheck {
     if (!awaits(story) || localStory.isOfUnrelatedCluster()) {
       return false;
     }
+    if (localStory.awaitsAdmin()) {
+      if (closed.add(story)) {
+        advance();
+      }
+      return true;
+    }
     boolean isSettled =
         isSaved
             || (isLive && localStory.whyNotSaving() != null)
@@ -65,12 +78,13 @@ final class RestoreCheck {
 
   /// Nothing more can be done for `story`.
   void finish(String story) {
+    closed.remove(story);
     if (unchecked.remove(story)) {
       advance();
     }
   }
 
   private void advance() {
-    unchecked.stream().limit(STORIES_AT_ONCE).toList().forEach(bringIntoMemory);
+    unchecked.stream().filter(it -> !closed.contains(it)).limit(STORIES_AT_ONCE).toList().forEach(bringIntoMemory);
   }
 }

@@ -1,5 +1,6 @@
 package org.quillhouse.sync.laptop;
 
+import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -115,6 +116,13 @@ final class Subscription implements NodeConnection.Stream {
   private Reply.@Nullable Archived archived;
   private List<Id> firstLacked = List.of();
   private @Nullable String permanentRefusal;
+
+  /// Why the node has denied the story, if it has.
+  private @Nullable String denial;
+
+  /// The reason of a retryable refusal. A denial that follows one is only for now (R21).
+  private @Nullable String waitsBecause;
+
   private int windowWeight = Protocol.WINDOW_WEIGHT;
   private int inFlightWeight;
   private int inFlightBytes;
@@ -125,7 +133,6 @@ final class Subscription implements NodeConnection.Stream {
   private long toldBusyAtMillis = Long.MIN_VALUE / 2;
   private int refusals;
   private boolean caughtUp;
-  private boolean isDenied;
   private boolean refused;
   private boolean offerScheduled;
   private boolean ended;
@@ -185,10 +192,15 @@ final class Subscription implements NodeConnection.Stream {
 
   /// Why the node will send nothing of this story, or null if it will.
   @Nullable String whyClosed() {
-    if (isDenied) {
-      return LocalStory.DENIED;
+    if (denial != null) {
+      return denial;
     }
     return archived == null || archived.readable() ? null : describe(archived);
+  }
+
+  /// Whether the story is denied only until an admin confirms its list.
+  boolean awaitsAdmin() {
+    return denial != null && waitsBecause != null;
   }
 
   /// Why the node has refused edits for good, until they are offered again.
@@ -289,8 +301,8 @@ final class Subscription implements NodeConnection.Stream {
 
   /// Starts again from what the node has acknowledged.
   void offerAgain() {
-    refused = isDenied;
-    permanentRefusal = isDenied ? LocalStory.DENIED : null;
+    refused = denial != null;
+    permanentRefusal = denial;
     forgetOffers();
     offered.replaceAll((author, _) ->
         Math.max(acknowledged(author), isLive() ? 0 : believedSaved.getOrDefault(author, 0)));
@@ -373,7 +385,10 @@ final class Subscription implements NodeConnection.Stream {
       case Reply.Live(_, var authors) -> onLive(authors);
       case Reply.Homes(_, var names) -> connection.onHomes(names);
       case Reply.Suspected _ -> throw new MalformedException("a reply that is meant for a watch");
-      case Reply.Refused(_, boolean retryable, String reason) -> onRefused(retryable, reason);
+      case Reply.Refused(_, boolean retryable, String reason) -> {
+        waitsBecause = retryable ? reason : null;
+        onRefused(retryable, reason);
+      }
       case Reply.Forked(_, long nonce, int step) ->
           localStory.rebase(new Id(new Author(context.settings().user(), nonce), step));
       case Reply.Reopen _ -> {
@@ -387,11 +402,15 @@ final class Subscription implements NodeConnection.Stream {
       case Reply.SignedOff _ -> {}
       case Reply.Archived archived -> onArchived(archived);
       case Reply.Denied(_, boolean erase) -> {
-        isDenied = true;
+        denial = Objects.requireNonNullElse(waitsBecause, LocalStory.DENIED);
         refused = true;
-        permanentRefusal = LocalStory.DENIED;
+        permanentRefusal = denial;
         forgetOffers();
-        localStory.onDenied(erase);
+        if (waitsBecause == null) {
+          localStory.onDenied(erase);
+        } else {
+          localStory.settle();
+        }
       }
       case Reply.Nearer(_, String node) -> connection.onNearer(node);
       case Reply.Presences(_, var presences) -> localStory.onPresences(presences);

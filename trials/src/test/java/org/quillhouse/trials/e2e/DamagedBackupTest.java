@@ -144,6 +144,7 @@ final class DamagedBackupTest {
               .isEqualTo(404);
         }
       }
+      assertThat(fresh.confirm()).contains("secret: eve (manage)", "listless: admins only");
       assertThat(eve.status("/stories/secret/text")).isEqualTo(200);
 
       try (var _ = new SignOffFixture(fresh, dir)) {

@@ -45,6 +45,7 @@ class AccessAfterLossTest {
 
     scene.connect(ben);
     assertThat(his.replica().text()).isEqualTo("Sources say");
+    assertThat(ben.refusals).isNotEmpty().allMatch(it -> it.contains("`quillhouse confirm`"));
     his.insert(11, ".");
     scene.settle();
     assertThat(scene.text()).isEqualTo("§Sources say");
@@ -53,6 +54,31 @@ class AccessAfterLossTest {
     assertThat(his.replica().text()).isEqualTo("§Sources say.").isEqualTo(scene.text());
     assertThat(levelsOf("ana", "ben", "otto")).containsExactly(MANAGE, WRITE, NONE);
     assertThat(scene.confirm()).as("whether anything waits a second time").isFalse();
+  }
+
+  @Test
+  void anOutsiderIsNotToldThatAClosedStoryWaits() {
+    scene.lose(Loss.RESTORE, backupWith(Map.of("ana", MANAGE)));
+    Laptop otto = scene.laptop("otto");
+
+    otto.machine.open(STORY, _ -> {}, _ -> {});
+    scene.settle();
+
+    assertThat(otto.refusals).containsOnly("there is no such story, or this user has no access to it");
+  }
+
+  @Test
+  void wordsThatWaitedForAnAdminGoOutThoughNobodyHasTheirStoryOpen() {
+    Map<String, List<byte[]>> backup = backupWith(Map.of("ana", MANAGE, "ben", WRITE));
+    Laptop ben = scene.laptopThatWrote("ben", "§");
+    scene.lose(Loss.RESTORE_WITHOUT_KEYS, backup, ben);
+    scene.connect(ben);
+    ben.open(STORY).close();
+    scene.settle();
+
+    scene.confirm();
+
+    assertThat(scene.text()).isEqualTo("§Sources say");
   }
 
   @Test

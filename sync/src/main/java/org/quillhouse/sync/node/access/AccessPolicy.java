@@ -42,7 +42,11 @@ public record AccessPolicy(Archivings archivings) {
   public record Hidden() implements Decision {}
 
   /// Not now: the story is closed after a loss, and the user was on its list.
-  public record AwaitsConfirm() implements Decision {}
+  public record AwaitsConfirm() implements Decision {
+    /// What the user is told, on a laptop and over HTTP.
+    public static final String REASON =
+        "the desk was restored or rebuilt, and this story waits for an admin to run `quillhouse confirm`";
+  }
 
   public record NeedsAccess(AccessLevel level) implements Decision {}
 

@@ -1,5 +1,6 @@
 package org.quillhouse.sync.node.serving;
 
+import org.quillhouse.sync.node.access.AccessPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -580,6 +581,7 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
   /// Ends the subscription, since the story or the laptop's list waits for an admin (R21).
   void keepWaiting() {
+    refuse(true, AccessPolicy.AwaitsConfirm.REASON);
     deny(false);
   }
 
