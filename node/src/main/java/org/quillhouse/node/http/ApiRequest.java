@@ -99,7 +99,8 @@ public record ApiRequest(
       case AccessPolicy.Hidden _ -> throw HttpProblem.notFound("There is no such story.");
       case AccessPolicy.NeedsAccess(AccessLevel level) ->
           throw new HttpProblem(403, "This story's list does not let you " + level + " it.");
-      case AccessPolicy.AwaitsConfirm _ -> throw HttpProblem.notNow("Not now, because " + AccessPolicy.AwaitsConfirm.REASON + ".");
+      case AccessPolicy.AwaitsConfirm _ ->
+          throw HttpProblem.notNow("Not now, because " + AccessPolicy.AwaitsConfirm.REASON + ".");
       case AccessPolicy.Frozen _ -> throw HttpProblem.notNow("This story is being archived.");
     }
   }

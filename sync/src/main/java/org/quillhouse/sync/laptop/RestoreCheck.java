@@ -85,6 +85,10 @@ final class RestoreCheck {
   }
 
   private void advance() {
-    unchecked.stream().filter(it -> !closed.contains(it)).limit(STORIES_AT_ONCE).toList().forEach(bringIntoMemory);
+    unchecked.stream()
+        .filter(it -> !closed.contains(it))
+        .limit(STORIES_AT_ONCE)
+        .toList()
+        .forEach(bringIntoMemory);
   }
 }

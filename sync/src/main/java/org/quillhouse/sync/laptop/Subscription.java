@@ -1,11 +1,11 @@
 package org.quillhouse.sync.laptop;
 
-import java.util.Objects;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.ClusterIdentity;

@@ -1,6 +1,5 @@
 package org.quillhouse.trials.e2e;
 
-import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.quillhouse.trials.e2e.Eventually.eventually;
 
@@ -12,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.quillhouse.node.access.ListConfirmationRoutes;
+import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
 
@@ -55,7 +55,8 @@ class ClosedStoriesTest {
       awaitListed(ben, "plain");
       ben.sign("secret", "kill", otto.sign("secret", "hold", release));
       eventually(() -> assertThat(statusOf(cluster)).contains("access lists of 3 stories"));
-      eventually(() -> assertThat(cluster.metric(cluster.node("n1"), "quillhouse_lists_waiting")).isEqualTo(3));
+      eventually(() ->
+          assertThat(cluster.metric(cluster.node("n1"), "quillhouse_lists_waiting")).isEqualTo(3));
 
       Launcher.Result declined = Launcher.run("confirm", "--dir=" + cluster.dir());
       assertThat(declined.status()).isOne();
@@ -104,9 +105,7 @@ class ClosedStoriesTest {
       eventually(() -> assertThat(statusOf(cluster)).contains("of " + count + " stories"));
       cluster.kill(cluster.node("n3"));
 
-      long began = System.nanoTime();
       assertThat(cluster.confirm()).contains("Confirmed the access lists of " + count);
-      System.out.println("CONFIRM " + (System.nanoTime() - began) / 1_000_000);
 
       assertThat(editor(cluster, "ben").json("/stories/s7/access").get("yours").asString())
           .isEqualTo("write");
@@ -126,7 +125,8 @@ class ClosedStoriesTest {
       ana.json("PUT", "/stories/secret/text", "A source says so.");
       ana.share("secret", MEMBERS);
       Node survivor = cluster.node("n3");
-      eventually(() -> assertThat(new ApiUser(cluster, survivor, ben.token()).listed("")).hasSize(1));
+      eventually(
+          () -> assertThat(new ApiUser(cluster, survivor, ben.token()).listed("")).hasSize(1));
       cluster.kill(survivor);
       ana.share("secret", "{'users':{'ana':'manage'}}");
       List<Node> lost = cluster.nodes().subList(0, 2);
@@ -137,7 +137,8 @@ class ClosedStoriesTest {
       ApiUser.command(cluster, "cluster", "recover");
 
       for (Node node : cluster.nodes()) {
-        assertWaits(new ApiUser(cluster, node, cluster.token("ben", "editor")), "/stories/secret/text");
+        assertWaits(
+            new ApiUser(cluster, node, cluster.token("ben", "editor")), "/stories/secret/text");
       }
       eventually(() -> assertThat(statusOf(cluster)).contains("access list of 1 story"));
 

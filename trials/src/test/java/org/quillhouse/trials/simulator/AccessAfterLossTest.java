@@ -64,7 +64,8 @@ class AccessAfterLossTest {
     otto.machine.open(STORY, _ -> {}, _ -> {});
     scene.settle();
 
-    assertThat(otto.refusals).containsOnly("there is no such story, or this user has no access to it");
+    assertThat(otto.refusals)
+        .containsOnly("there is no such story, or this user has no access to it");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package org.quillhouse.sync.node.serving;
 
-import org.quillhouse.sync.node.access.AccessPolicy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -8,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Names;
+import org.quillhouse.sync.node.access.AccessPolicy;
 import org.quillhouse.sync.node.access.LostList;
 import org.quillhouse.sync.node.env.Authenticator;
 import org.quillhouse.sync.node.env.NodeContext;
