@@ -1,13 +1,13 @@
-# A story that has changed since a restore withholds a lost grant
-
-**Open.** It is the price of [keeping a removed user from new words](a-removed-user-returned-his-grant.md).
+# A story that had changed since a restore withheld a lost grant
 
 **Found by** an independent tester.
 
-**How it shows.** Ben was added or promoted after the backup. Somebody writes in the restored story before his laptop returns the list. The list's removals count, and its grants do not.
-After a handover only an admin can manage the story. His saved words return, but for any whose receipt his laptop never got. Those wait on it until he is added again.
+**How it showed.** Ben was added or promoted after the backup. If somebody wrote in the restored story before his laptop returned the list, the list's removals counted and its grants did not.
+Nobody was told, and after a handover only an admin could manage the story.
 
-**Why we have no fix.** A user whose grant was taken back again sends the same bytes, if no laptop has that last change. Letting in only handovers does not help:
-`RemovedUserTest.aReaderDoesNotReturn…` has a handover that must not count. A leak is worse than a refusal that a manager or an admin can mend.
+**Cause.** The node guessed whether a grant had been taken back from whether the story had changed. A user whose grant was taken back sends the same bytes as one whose grant stands.
 
-**Test.** `RemovedUserTest.aHandoverComesBackThoughTheStoryHasChanged` is expected to fail.
+**Fix.** [Access from before a loss grants nothing](../../decisions/access-from-before-a-loss.md), whatever has changed. `quillhouse confirm` shows each lost grant, and a person gives it again.
+A grant that is returned after that, in a list which takes nothing from anybody, is only in the audit.
+
+**Tests.** `AccessAfterLossTest.aLostHandoverIsShownToTheAdmin…` replaces a test that was expected to fail, and demanded that the grant come back by itself. No rule can do that without readmitting removed users.

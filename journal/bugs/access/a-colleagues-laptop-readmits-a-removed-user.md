@@ -1,16 +1,9 @@
-# A colleague's laptop brings a removed user back
+# A colleague's laptop readmitted a removed user
 
-**Open.**
+**How it showed.** Otto was added after the backup, and removed again. Ben was a member throughout, and his laptop had missed the removal. It returned the list that added Otto, even into a story that had changed, and Otto read the new words.
 
-**Found by** an independent tester, with real nodes.
+**Cause.** The node distrusted a returned list only if it gave more to the user who returned it.
 
-**How it shows.** Otto was added and removed after the backup. Ben, a writer throughout, went offline in between. After the restore Ana writes a secret, under a list that is right.
-Ben's laptop then returns the list that named Otto, who reads it.
+**Fix.** [Access from before a loss grants nothing](../../decisions/access-from-before-a-loss.md), whoever returns it. A list that only adds people changes nothing once an admin has confirmed.
 
-**Cause.** The removal is lost. A changed story withholds a list's grants only if its returner would gain by them.
-
-**Why we have no fix.** Ben sends the same bytes whether or not Otto was removed. We weighed withholding every grant in a changed story.
-But then one key after a restore would undo each grant and handover since the backup, even one that the manager's own laptop returns. That is plain use, and returning those is promised.
-Any laptop that has the removal puts Otto out again. Saving the list after the restore, as access.md asks, keeps him out.
-
-**Test.** `RemovedUserTest.norDoesAColleagueWhoMissed…` is expected to fail.
+**Tests.** `AccessAfterLossTest.aColleagueWhoMissedARemovalAndADemotion…` replaces one that was expected to fail.

@@ -1,14 +1,12 @@
-# A made-up list locked people out after a loss (partly open)
+# A made-up list locked people out after a loss
 
 **Found by** the author of [an earlier fix](a-made-up-list-locked-everybody-out.md), by reading.
 
-**How it showed.** In a cluster that had been rebuilt or restored, a writer's altered laptop could restrict a story to herself.
+**How it showed.** In a cluster that had been restored, a writer's altered laptop could restrict a story to herself.
 
-**Cause.** Any loss made nodes believe laptops.
+**Cause.** A restored cluster may lack the key to an honest laptop's receipt, so its nodes believed any writer's laptop.
 
-**Fix.** A rebuilt cluster has the key to every receipt, so it now asks for those. A restored one [still believes](../../decisions/lost-lists.md#what-is-left).
+**Fix.** [Access from before a loss grants nothing](../../decisions/access-from-before-a-loss.md). A list with no receipt is now only a note beside the story, and holds up only the laptop that claims it.
+`quillhouse confirm` names the claimant, and `--ignore-claims-by` sets the claim aside. An admin who agrees to a lie without reading still narrows the list.
 
-**Why that stays.** We weighed believing nobody in a cluster that has its backup's keys. But an honest laptop may have its list from an earlier restore, whose key is gone.
-Its words would then wait for ever, or come back into an open story. Believing only receipts of unknown issuers stops no liar, who can name one. The audit names her, and an admin can undo it.
-
-**Tests.** `RemovedUserTest.aMadeUpListLocksNobodyOutOfARebuiltCluster`. `norOutOfARestoredOne` is expected to fail.
+**Tests.** `AccessAfterLossTest.aMadeUpListLocksNobodyOut…` replaces one that was expected to fail. `aFalseListUnderALostOnesId…` and `AccessAfterLossOracleTest` have other lies.

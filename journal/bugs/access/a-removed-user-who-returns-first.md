@@ -1,13 +1,10 @@
-# A removed user who returns first gets back in
+# A removed user who returned first got back in
 
-**Open.**
+**How it showed.** Ben was added after the backup, and removed again. No laptop had the removal. If his laptop came before the restored story had changed, it returned the list that added him, and he read all later words.
+So it was with a promotion that had been taken back.
 
-**Found by** the author of [the fix for one who returns later](a-removed-user-returned-his-grant.md), by reading.
+**Cause.** The node took a returned list for the latest one, unless the story had changed.
 
-**How it shows.** Ben was added and removed after the backup. His laptop returns the list that added him before the restored story has changed. He is then on the list, and reads what is written next.
-The same holds for a promotion that was taken back. A member's altered laptop can also hide that list until it has caught up, so that the story seems unchanged.
+**Fix.** [Access from before a loss grants nothing](../../decisions/access-from-before-a-loss.md). The story is closed, and `quillhouse confirm` proposes only what both the backup's list and the returned one give.
 
-**Why we have no fix.** The removal is in no backup and on no laptop that has come, so he cannot be told from somebody who was only added.
-Refusing both is what [undid honest promotions](a-restore-undoes-a-promotion.md). Any laptop that has the removal puts him out again. Saving the list after the restore keeps him out.
-
-**Tests.** `RemovedUserTest.oneWhoWasAddedAndRemovedStaysOut…` and `norIsAPromotion…` are expected to fail.
+**Tests.** `AccessAfterLossTest.oneWhoWasAddedAndRemoved…` and `aColleagueWhoMissedARemovalAndADemotion…` replace two that were expected to fail.

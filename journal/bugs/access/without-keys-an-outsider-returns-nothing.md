@@ -1,16 +1,10 @@
-# Without receipt keys, somebody who was added since the backup returns nothing
+# Without receipt keys, a new member returned nothing
 
-**Open.**
+**How it showed.** Ben was added after the backup, and wrote. After a restore without receipt keys his laptop could return neither the list nor his words, and no admin learned of either.
 
-**Found by** an independent tester, with all three clients.
+**Cause.** Nodes listened to an unproven list only from somebody whom the present list let write.
 
-**How it shows.** The backup has the user as a reader, or not at all. His saved words stay on his laptop, and somebody whom the lost list had removed stays listed.
+**Fix.** [Access from before a loss grants nothing](../../decisions/access-from-before-a-loss.md). Any laptop may claim a list. `status` then says that the story waits, and `quillhouse confirm` shows Ben's grant.
+His laptop keeps the words, and sends them once he is added. They cannot come sooner, since without a receipt he looks like any outsider who wants to write in the story.
 
-**Cause.** Nothing proves his list, and a node takes an unproven one only from somebody who may write.
-
-**Why we have no fix.** Any reader can send the same bytes, since he knows the id of the record to replace. Taking the words would let him write in the story. Taking only the list would let him shut its members out.
-Signed records would prove the list, but no record or backup that exists has a signature.
-
-**What we mended.** The remedy is to add him again, and that [used to shut everybody else out](a-stand-in-undoes-an-admins-list.md). Now his words and the lost removals come back, and the others stay.
-
-**Tests.** `RemovedUserTest.withoutKeysANewWriterReturnsHisWords` is expected to fail. `heDoesOnceHeIsAddedAgain` passes.
+**Tests.** `AccessAfterLossTest.withoutKeysANewWriterIsShownToTheAdmin…` replaces one that was expected to fail, and `wordsThatWaitedForAnAdmin…` has a story that is not open.
