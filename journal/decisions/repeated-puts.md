@@ -2,6 +2,8 @@
 
 After 100 PUTs that changed nothing, further ones store nothing. The next PUT that would change the text changes only its tag, and gets 412.
 
+This has been replaced by [a count of every write](every-write-counts.md).
+
 ## The problem
 
 A PUT that changes nothing must shut out an earlier, abandoned one. Recording each did that, but used up a robot's share in 14 hours.

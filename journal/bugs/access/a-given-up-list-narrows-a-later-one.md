@@ -1,4 +1,4 @@
-# A given-up change of a list narrows a later one (open)
+# A given-up change of a list narrowed a later one
 
 **Found by** an independent tester.
 
@@ -6,8 +6,7 @@
 
 **Cause.** Both records replace the same one, so both stand, and a user gets the least that either gives. Nobody gains access by it.
 
-**Fix.** None. [Turns](../embargoes/a-given-up-patch-undid-a-later-embargo.md) cured the same for fields, but they cancel a write by taking its id.
-A record must be its author's first step, so that any node can obey it before it has the story (R20). We had no time to change that and test it.
-Letting the later clock win could undo a removal.
+**Fix.** A record is [chosen in a ledger](../../decisions/every-write-counts.md#a-list) before the story has it, and the next change finishes it first. So two never replace the same one, and of two racing changes one gets 412.
+We could not cancel it as [a PATCH of fields is](../embargoes/a-given-up-patch-undid-a-later-embargo.md), since a node obeys a record before it is saved (R20). Letting the later clock win could undo a removal.
 
-**Tests.** `GivenUpListTest` is expected to fail.
+**Tests.** `LinearizableListsTest`, and `RestrictedStoryTest.ofTwoChangesOfOneList…`. They replace `GivenUpListTest`, which showed the bug by adding two records below the code that now orders them.

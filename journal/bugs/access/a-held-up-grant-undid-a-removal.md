@@ -6,6 +6,6 @@
 
 **Cause.** Nothing orders a request that names no list.
 
-**Fix.** Giving anybody more access needs `If-Match`. A held-up removal [can still undo a grant](a-held-up-request-undoes-a-later-one.md).
+**Fix.** Giving anybody more access needs `If-Match`. A held-up removal [could still undo a grant](a-held-up-request-undoes-a-later-one.md).
 
 **Test.** `RestrictedStoryTest.aGrantWithNoTag…`.

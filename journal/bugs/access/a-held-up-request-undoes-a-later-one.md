@@ -1,4 +1,4 @@
-# A held-up request with no tag can undo a later grant or desk (open)
+# A held-up request with no tag could undo a later grant or desk
 
 **Found by** a review of the rule that such a request may only tighten. We then staged it.
 
@@ -6,6 +6,6 @@
 
 **Cause.** It has the same bytes as a new request, which must work.
 
-**Fix.** None, [short of demanding `If-Match` of every change](../../decisions/restricted-stories.md#held-up-before-it-reaches-a-node). That would break programs which follow the last release's manual.
+**Fix.** With no tag, a request may [only fill what was never written](../../decisions/every-write-counts.md). That breaks programs which follow the manual of 0.3.0, and nothing gentler works. It also keeps a held-up PUT out of a text that was emptied.
 
-**Tests.** `RestrictedStoryTest.aRemovalWithNoTag…` and `norDoesSuchAPatch…` are expected to fail.
+**Tests.** `RestrictedStoryTest.aRemovalWithNoTag…` and `aPatchWithNoTag…`, which were expected failures, and `ReplacementTest.aHeldUpFirstPut…`.

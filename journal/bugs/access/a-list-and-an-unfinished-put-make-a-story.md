@@ -1,4 +1,4 @@
-# A list and an unfinished PUT make an empty story (open)
+# A list and an unfinished PUT made an empty story
 
 **Found by** a developer who read `StoryExistence`.
 
@@ -6,6 +6,6 @@
 
 **Cause.** An access list alone is no story, and nor is a PUT's opening step. But each rule holds only without the other.
 
-**Fix.** None was tried, for lack of time.
+**Fix.** Access records are left out before the other edits are looked at, so there is one rule.
 
-**Test.** An expected failure in `UnwrittenStoryTest`.
+**Test.** `UnwrittenStoryTest`, which was an expected failure.

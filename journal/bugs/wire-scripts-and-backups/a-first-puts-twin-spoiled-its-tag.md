@@ -9,4 +9,4 @@ The second try waited for the first, found its text there, and recorded itself a
 
 **Test.** `ReplacementTest.soDoesOneThatWaitsForItsTwin…`.
 
-**What is left.** A twin with no tag that comes only afterwards still changes the tag. It has the same bytes as a new PUT of the same text, which must shut out an abandoned one.
+**What was left.** A twin that came only afterwards [still changed the tag](a-late-twin-spoils-a-tag.md). The fix for that replaced this one.

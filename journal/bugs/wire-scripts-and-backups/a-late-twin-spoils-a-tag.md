@@ -1,4 +1,4 @@
-# A late copy of a PUT with no tag spoils the next tag (open)
+# A late copy of a PUT with no tag spoiled the next tag
 
 **Found by** the author of [the fix for a first PUT's twin](a-first-puts-twin-spoiled-its-tag.md).
 
@@ -6,6 +6,8 @@
 
 **Cause.** The copy has the same bytes as a new PUT of the same text, which must change the tag to shut out an abandoned one.
 
-**Fix.** None.
+**Fix.** A PUT with no tag that finds its text there [stores nothing](../../decisions/every-write-counts.md#a-request-with-no-tag). To shut out an abandoned one, a script now sends the tag.
 
-**Test.** `HeavyStoryPutTest.soDoesOneWhoseFirstPutCameTwice` is expected to fail.
+This broke promise 21 with no fault: two rival PUTs both got 412.
+
+**Test.** `ReplacementTest.aTagOutlastsALateCopy…`. It replaces an expected failure in `HeavyStoryPutTest`.

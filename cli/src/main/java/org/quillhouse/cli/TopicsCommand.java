@@ -42,7 +42,7 @@ final class TopicsCommand implements Runnable {
           file + " has no `conceptSet`, so it is not IPTC's JSON file of Media Topics");
     }
     try (var admin = new AdminClient(dir.folder())) {
-      admin.askAny("PUT", MediaTopics.PATH, topics, JsonNode.class);
+      admin.replace("PUT", MediaTopics.PATH, topics);
     }
     System.out.println("Loaded " + topics.size() + " topics.");
   }

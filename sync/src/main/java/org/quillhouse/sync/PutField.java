@@ -3,7 +3,6 @@ package org.quillhouse.sync;
 import java.util.List;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
 
 /// The story's field in which scripts' writes leave the steps that are not text.
@@ -17,8 +16,8 @@ public final class PutField {
   /// The step that either begins a write's transaction or cancels the write.
   public static final int DECIDING_STEP = 1;
 
-  /// Stands for the request in the record of a write that only changed the tag, and was refused.
-  public static final String WOKEN = "woken";
+  /// Release 0.3.0 stored this as the request of a write that it refused.
+  private static final String WOKEN = "woken";
 
   private static final String CANCELLED = "cancelled";
   private static final String RECORD = "wrote ";
@@ -50,13 +49,20 @@ public final class PutField {
         .toList();
   }
 
-  /// How the record of a write to `section` begins.
-  public static String recordPrefix(Section section) {
-    return RECORD + section.fieldName() + " ";
+  /// How the record of a write begins.
+  ///
+  /// @param part a section's name, or `fields`
+  public static String recordPrefix(String part) {
+    return RECORD + part + " ";
   }
 
-  public static boolean isRecord(Edit.Field change, Section section) {
-    return change.name().equals(NAME) && change.value().startsWith(recordPrefix(section));
+  /// The step with which a write begins the next ledger of that part's turns.
+  public static String newLedger(String part) {
+    return "ledger " + part;
+  }
+
+  public static boolean isRecord(Edit.Field change, String part) {
+    return change.name().equals(NAME) && change.value().startsWith(recordPrefix(part));
   }
 
   static boolean isRecord(Edit.Field change) {

@@ -18,11 +18,11 @@ public final class StoryExistence {
 
   private StoryExistence() {}
 
-  /// O(authors), unless the story has nothing but fields.
+  /// O(authors), unless the story has nothing but fields and access records.
   public static boolean exists(TextSnapshot story) {
-    if (!story.hasOnlyFields()) {
-      // An id can be restricted before anybody writes.
-      return story.version().stream().anyMatch(it -> !it.getKey().user().equals(Names.ACCESS_USER));
+    // An id can be restricted before anybody writes.
+    if (!story.hasOnlyFieldsBut(it -> it.user().equals(Names.ACCESS_USER))) {
+      return true;
     }
     List<Edit.Field> fields = story.fieldChanges();
     return fields.stream().anyMatch(it -> !it.name().equals(PutField.NAME) || PutField.isRecord(it))

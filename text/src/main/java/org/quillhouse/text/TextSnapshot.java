@@ -9,6 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
@@ -107,10 +108,12 @@ public final class TextSnapshot {
         .toList();
   }
 
-  /// Whether every edit is a field change. O(authors), unless each edit is a single step.
-  public boolean hasOnlyFields() {
-    return logs.stream().allMatch(log -> log.count() == log.spanCount())
-        && logs.stream().mapToLong(AuthorLog::count).sum() == fieldChanges().size();
+  /// Whether every edit is a field change, but for those of the `ignored` authors, who must have
+  /// changed none. O(authors), unless each edit is a single step.
+  public boolean hasOnlyFieldsBut(Predicate<Author> ignored) {
+    Predicate<AuthorLog> counts = log -> !ignored.test(log.author);
+    return logs.stream().filter(counts).allMatch(log -> log.count() == log.spanCount())
+        && logs.stream().filter(counts).mapToLong(AuthorLog::count).sum() == fieldChanges().size();
   }
 
   /// The story as it was at `earlier`, which this must cover. Empty if no replica can have had that

@@ -20,11 +20,7 @@ public final class ProviderCommand implements Runnable {
   @Override
   public void run() {
     try (var admin = new AdminClient(dir.folder())) {
-      admin.askAny(
-          "POST",
-          DeliveryRoutes.PROVIDER,
-          new DeliveryRoutes.Provider(name),
-          DeliveryRoutes.Provider.class);
+      admin.replace("POST", DeliveryRoutes.PROVIDER, new DeliveryRoutes.Provider(name));
     }
   }
 }

@@ -10,6 +10,7 @@ import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.ledger.CoreStatementStore;
+import org.quillhouse.node.ledger.Ledgers;
 import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
@@ -24,6 +25,7 @@ import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.codec.MalformedException;
 import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.history.History;
 
 /// Reads and changes stories' access lists, for the threads that serve requests.
 ///
@@ -36,6 +38,7 @@ public final class AccessLists {
   private final StoryReads reads;
   private final StatementLog log;
   private final StatementStore statements;
+  private final Ledgers ledgers;
   private final RocksDisk disk;
   private final Set<AccessRecord> beingCopied = ConcurrentHashMap.newKeySet();
 
@@ -45,6 +48,7 @@ public final class AccessLists {
     this.log = log;
     this.disk = disk;
     statements = new CoreStatementStore(core, log);
+    ledgers = new Ledgers(statements);
   }
 
   /// Copies the records that no request made: a successor's, and those that laptops return.
@@ -115,7 +119,27 @@ public final class AccessLists {
         loss);
   }
 
+  /// Has `record` replace what was `seen`, unless another change has come first. It may not be in
+  /// force yet when this returns.
+  boolean replace(String story, StoryAccess seen, AccessRecord record)
+      throws InterruptedException, CoreBusyException {
+    String tag = ListWrite.tagOf(seen);
+    return change(
+            story,
+            record.by(),
+            it -> Optional.of(record).filter(_ -> ListWrite.tagOf(it).equals(tag)))
+        .made()
+        .isPresent();
+  }
+
+  ListChanges.Outcome change(String story, String user, ListChanges.Change change)
+      throws InterruptedException, CoreBusyException {
+    return ListChanges.make(change, new ChangesOf(story, user));
+  }
+
   /// Returns once it is saved. If it throws, it still may be.
+  ///
+  /// @param record has been chosen, or is in the story or its copy already
   void add(String story, AccessRecord record) throws InterruptedException, CoreBusyException {
     if (!core.<Boolean>await(answer -> log.add(story, record.asEdit(), answer))) {
       throw HttpProblem.notNow("The list may or may not be saved. Send the same request again.");
@@ -150,6 +174,45 @@ public final class AccessLists {
       return copy(story, record);
     } catch (HttpProblem | CoreBusyException _) {
       return false;
+    }
+  }
+
+  private final class ChangesOf implements ListChanges.Store {
+    private final String story;
+    private final String user;
+    private final LossStamp loss;
+    private final String ledger;
+
+    ChangesOf(String story, String user) {
+      this.user = user;
+      this.story = story;
+      loss = lastLossOf(story);
+      // Nothing that was chosen before a loss is finished after it (R21).
+      ledger =
+          Names.attachedTo(story, "access-changes.%x.%x".formatted(loss.restore(), loss.rebuild()));
+    }
+
+    @Override
+    public Optional<AccessRecord> lastChosen() throws InterruptedException, CoreBusyException {
+      return ledgers.read(ledger).last().map(AccessRecord::parse);
+    }
+
+    /// Unlike [#current], it leaves out a record that is only on its way.
+    @Override
+    public StoryAccess read() throws InterruptedException, CoreBusyException {
+      ReadResult<History> read = core.await(it -> reads.readHistoryFor(user, story, it));
+      return StoryAccess.in(story, TextRenderer.contentOf(read).orElseGet(History::new), loss);
+    }
+
+    @Override
+    public boolean choose(Optional<AccessRecord> last, AccessRecord next)
+        throws InterruptedException, CoreBusyException {
+      return ledgers.appendAfter(ledger, last.map(AccessRecord::statement), next.statement());
+    }
+
+    @Override
+    public void add(AccessRecord record) throws InterruptedException, CoreBusyException {
+      AccessLists.this.add(story, record);
     }
   }
 }

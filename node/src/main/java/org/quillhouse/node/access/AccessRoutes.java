@@ -1,6 +1,5 @@
 package org.quillhouse.node.access;
 
-import java.nio.ByteBuffer;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.Map;
@@ -10,9 +9,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.api.TextRenderer;
-import org.quillhouse.node.config.ClusterSecret;
 import org.quillhouse.node.config.Json;
-import org.quillhouse.node.config.TextHash;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
 import org.quillhouse.node.http.ConcurrencyLimit;
@@ -20,7 +17,6 @@ import org.quillhouse.node.http.Conditions;
 import org.quillhouse.node.http.Feature;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
-import org.quillhouse.node.http.Stalls;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.token.Tokens;
@@ -64,14 +60,12 @@ public final class AccessRoutes implements Feature {
       Map<String, AccessLevel> groups,
       AccessLevel yours) {}
 
-  private final Stalls stalls;
   private final CoreLoop core;
   private final StoryReads reads;
   private final AccessLists lists;
   private final ListingBarrier listings;
   private final AuditRoutes.SignOffsOf signOffs;
   private final WriteQuota quota;
-  private final byte[] idKey;
   private final SecureRandom random = new SecureRandom();
   private final ConcurrencyLimit changes = new ConcurrencyLimit(64);
 
@@ -80,14 +74,10 @@ public final class AccessRoutes implements Feature {
       StoryReads reads,
       AccessLists lists,
       ListingBarrier listings,
-      Stalls stalls,
       AuditRoutes.SignOffsOf signOffs,
-      WriteQuota quota,
-      ClusterSecret secret) {
+      WriteQuota quota) {
     this.quota = quota;
     this.signOffs = signOffs;
-    idKey = secret.keyFor("access records");
-    this.stalls = stalls;
     this.core = core;
     this.reads = reads;
     this.lists = lists;
@@ -106,116 +96,64 @@ public final class AccessRoutes implements Feature {
   private ApiResponse change(ApiRequest request, List<AccessList> wanted)
       throws InterruptedException, CoreBusyException {
     String story = request.name("story");
-    ReadResult<History> read = core.await(it -> reads.readHistoryFor(request.user(), story, it));
-    History history = TextRenderer.contentOf(read).orElseGet(History::new);
-    // The new record replaces only the very ones that allowed it.
-    StoryAccess access = StoryAccess.in(story, history, lists.lastLossOf(story));
-    request.checkTokenAgain().run();
-    request.under(access).require(UserAction.SHARE);
-    if (!access.isRestricted() && wanted.isEmpty()) {
-      return view(request, access);
+    var asked = new ListWrite(request.user(), Conditions.of(request), wanted);
+    ListChanges.Outcome outcome =
+        lists.change(story, request.user(), it -> recordFor(asked, it, request));
+    List<AccessRecord> records = outcome.standing();
+    if (outcome.made().isEmpty()) {
+      // An earlier try may have ended before it had made the copy.
+      for (AccessRecord record : records) {
+        lists.add(story, record);
+      }
     }
-    checkMayChange(request, access, history);
-    AccessRecord record = recordFor(wanted, access, request);
-    if (!access.standing().contains(record)) {
-      charge(request.user(), record);
-    }
-    lists.add(story, record);
     if (!wanted.isEmpty()) {
       long inForceAtMillis = core.nowMillis() + AccessRecord.IN_FORCE_MILLIS;
-      listings.await(story, record.id());
+      for (AccessRecord record : records) {
+        listings.await(story, record.id());
+      }
       Thread.sleep(Math.max(0, inForceAtMillis - core.nowMillis()));
     }
-    // A caller who is not on the present list is shown their own, and no later one.
-    StoryAccess present = lists.current(story);
-    return view(
-        request,
-        request.under(present).may(UserAction.BROWSE)
-            ? present
-            : StoryAccess.of(story, List.of(record), record.stamp()));
+    // The tag must not vouch for a later list, nor the answer show it to a caller who is not on it.
+    return view(request, StoryAccess.of(story, records, outcome.before().loss()));
   }
 
-  /// It is stored twice: in the story, and beside it.
+  private Optional<AccessRecord> recordFor(ListWrite asked, StoryAccess access, ApiRequest request)
+      throws InterruptedException, CoreBusyException {
+    // The new record replaces only the very ones that allowed it.
+    request.checkTokenAgain().run();
+    request.under(access).require(UserAction.SHARE);
+    String story = request.name("story");
+    ReadResult<History> read = core.await(it -> reads.readHistoryFor(request.user(), story, it));
+    History history = TextRenderer.contentOf(read).orElseGet(History::new);
+    if (!access.isRestricted() && !mayRestrict(request, history)) {
+      if (asked.wanted().isEmpty()) {
+        // No request of theirs can be on its way to restrict it.
+        return Optional.empty();
+      }
+      throw new HttpProblem(
+          403,
+          "Somebody else has written in this story or signed it off, so only an editor may restrict it.");
+    } else if (!asked.needsRecord(access, shownList(request, access))) {
+      return Optional.empty();
+    }
+    checkHasRoom(request, history);
+    AccessRecord record =
+        access.next(random.nextLong(), request.user(), core.epochMillis(), asked.wanted());
+    charge(request.user(), record);
+    return Optional.of(record);
+  }
+
+  /// It is stored three times: in the ledger, in the story, and beside it.
   private void charge(String user, AccessRecord record)
       throws InterruptedException, CoreBusyException {
-    long bytes = 2L * record.asEdit().weight();
+    long bytes = 3L * record.asEdit().weight();
     Optional<String> refusal = core.ask(() -> quota.charge(user, bytes));
     if (refusal.isPresent()) {
       throw HttpProblem.notNow("Not now, because " + refusal.get() + ".");
     }
   }
 
-  /// A repeated request finishes the first one's work, and makes no new record. One that names the
-  /// present list is no repeat. It always changes the tag, so that no earlier request can follow
-  /// it.
-  private AccessRecord recordFor(List<AccessList> wanted, StoryAccess access, ApiRequest request) {
-    List<AccessRecord> standing = access.standing();
-    Conditions conditions = Conditions.of(request);
-    boolean namesTheList = conditions.ifMatch().contains(tagOf(access));
-    if (!namesTheList
-        && !standing.isEmpty()
-        && !access.isClosed()
-        && (!conditions.ifMatch().isEmpty() || wasMadeHere(standing.getFirst(), request))
-        && standing.stream()
-            .allMatch(it -> it.by().equals(request.user()) && it.lists().equals(wanted))) {
-      return standing.getFirst();
-    }
-    if (conditions.failsIfMatch(tagOf(access))) {
-      throw new HttpProblem(412, "The list has been changed meanwhile. Look at it again.");
-    } else if (!namesTheList && (access.isClosed() || !onlyTightens(wanted, access, request))) {
-      throw new HttpProblem(
-          428, "This gives somebody more access. GET the list, and send its ETag in If-Match.");
-    } else if (!standing.isEmpty() && !namesTheList) {
-      stalls.refuseIfHeldUp(request);
-    }
-    long id = AccessRecord.idOf(hashOf(request, tagOf(access), wanted), random.nextLong());
-    return access.next(id, request.user(), core.epochMillis(), wanted);
-  }
-
-  /// A restored record may have a lost successor, which a removal that is repeated must overrule.
-  private boolean wasMadeHere(AccessRecord record, ApiRequest request) {
-    return AccessRecord.requestOf(record.id())
-        == AccessRecord.requestOf(hashOf(request, tagOf(record.replaces()), record.lists()));
-  }
-
-  private long hashOf(ApiRequest request, String tag, List<AccessList> wanted) {
-    byte[] asked =
-        Json.MAPPER.writeValueAsBytes(
-            List.of(
-                request.name("story"),
-                request.user(),
-                tag,
-                wanted,
-                lists.lastLossOf(request.name("story"))));
-    return ByteBuffer.wrap(ClusterSecret.hmac(idKey, asked)).getLong();
-  }
-
-  private static boolean onlyTightens(
-      List<AccessList> wanted, StoryAccess access, ApiRequest request) {
-    return !access.isRestricted()
-        || (!wanted.isEmpty() && shownList(request, access).includes(wanted.getFirst()));
-  }
-
-  /// It must not give the records' ids away, since after a restore those admit a laptop.
-  private static String tagOf(StoryAccess access) {
-    return tagOf(access.standing().stream().map(AccessRecord::id).toList());
-  }
-
-  private static String tagOf(List<Long> ids) {
-    return '"'
-        + TextHash.sha256(ids.stream().map(AccessRecord::requestOf).distinct().toList().toString())
-        + '"';
-  }
-
-  private void checkMayChange(ApiRequest request, StoryAccess access, History history)
-      throws InterruptedException, CoreBusyException {
-    if (!access.isRestricted()
-        && !request.may(UserAction.SIGN_OFF)
-        && !isCallersAlone(request, history)) {
-      throw new HttpProblem(
-          403,
-          "Somebody else has written in this story or signed it off, so only an editor may restrict it.");
-    }
+  private static void checkHasRoom(ApiRequest request, History history) {
     long weight =
         history.signOffs().stream().filter(AccessRecord::isOne).mapToLong(Edit::weight).sum();
     if (weight > MAX_RECORDS_WEIGHT && !request.may(UserAction.ADMINISTER)) {
@@ -224,15 +162,16 @@ public final class AccessRoutes implements Feature {
     }
   }
 
-  private boolean isCallersAlone(ApiRequest request, History history)
+  private boolean mayRestrict(ApiRequest request, History history)
       throws InterruptedException, CoreBusyException {
 
-    return Stream.concat(
-            history.version().counts().keySet().stream()
-                .map(Author::user)
-                .filter(it -> !it.equals(Names.ACCESS_USER) && !it.equals(Embargoes.NOTE_USER)),
-            signOffs.story(request.name("story")).stream().map(AuditEntry::user))
-        .allMatch(request.user()::equals);
+    return request.may(UserAction.SIGN_OFF)
+        || Stream.concat(
+                history.version().counts().keySet().stream()
+                    .map(Author::user)
+                    .filter(it -> !it.equals(Names.ACCESS_USER) && !it.equals(Embargoes.NOTE_USER)),
+                signOffs.story(request.name("story")).stream().map(AuditEntry::user))
+            .allMatch(request.user()::equals);
   }
 
   /// Lists that were set unaware of each other are shown by what they have in common.
@@ -251,7 +190,7 @@ public final class AccessRoutes implements Feature {
                 shown.users(),
                 shown.groups(),
                 access.levelOf(Objects.requireNonNull(request.pass()))))
-        .with("ETag", tagOf(access));
+        .with("ETag", ListWrite.tagOf(access));
   }
 
   private static AccessList listIn(ApiRequest request) {

@@ -165,10 +165,13 @@ public final class ListConfirmationRoutes implements Feature {
     request.checkTokenAgain().run();
     if (archived.isFrozen(story)) {
       throw HttpProblem.notNow("It is being archived.");
-    } else if (!shown.tag().equals(asked.tags().get(story))) {
+    }
+    AccessRecord record =
+        proposal.get().record(random.nextLong(), request.user(), core.epochMillis());
+    if (!shown.tag().equals(asked.tags().get(story))
+        || !lists.replace(story, proposal.get().access(), record)) {
       throw new HttpProblem(412, "Its lists have changed since they were shown.");
     }
-    lists.add(story, proposal.get().record(random.nextLong(), request.user(), core.epochMillis()));
     return Optional.of(shown);
   }
 

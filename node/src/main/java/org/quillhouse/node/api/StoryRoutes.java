@@ -27,9 +27,12 @@ public final class StoryRoutes implements Feature {
   private final CoreLoop core;
   private final ClusterView node;
   private final TextRenderer renderer;
+  private final WriteCount.Source writes;
   private final ConcurrencyLimit reads = new ConcurrencyLimit(MAX_READS);
 
-  public StoryRoutes(CoreLoop core, ClusterView node, TextRenderer renderer) {
+  public StoryRoutes(
+      CoreLoop core, ClusterView node, TextRenderer renderer, WriteCount.Source writes) {
+    this.writes = writes;
     this.core = core;
     this.node = node;
     this.renderer = renderer;
@@ -58,11 +61,15 @@ public final class StoryRoutes implements Feature {
         throw HttpProblem.badRequest("The only copy that can be asked for is local.");
       }
     }
-    Function<TextSnapshot, ApiResponse> text =
-        snapshot -> renderer.answers().plain(request.user(), snapshot, Section.BODY);
     if (!local) {
-      return saved(request, text);
+      return savedText(request, Section.BODY);
     }
+    Function<TextSnapshot, ApiResponse> text =
+        snapshot -> {
+          TextAnswers.Untagged read =
+              renderer.answers().plain(request.user(), snapshot, Section.BODY);
+          return read.tagged(WriteCount.inStoryAlone(Section.BODY, read.fieldChanges()));
+        };
     return renderer
         .local(
             story,
@@ -79,11 +86,17 @@ public final class StoryRoutes implements Feature {
   }
 
   private ApiResponse headline(ApiRequest request) throws InterruptedException, CoreBusyException {
-    return saved(
-        request, story -> renderer.answers().plain(request.user(), story, Section.HEADLINE));
+    return savedText(request, Section.HEADLINE);
   }
 
-  private ApiResponse saved(ApiRequest request, Function<TextSnapshot, ApiResponse> reader)
+  private ApiResponse savedText(ApiRequest request, Section section)
+      throws InterruptedException, CoreBusyException {
+    TextAnswers.Untagged read =
+        saved(request, story -> renderer.answers().plain(request.user(), story, section));
+    return read.tagged(writes.countOf(request.name("story"), section, read.fieldChanges()));
+  }
+
+  private <T> T saved(ApiRequest request, Function<TextSnapshot, T> reader)
       throws InterruptedException, CoreBusyException {
     return renderer
         .saved(request.user(), request.name("story"), reader)

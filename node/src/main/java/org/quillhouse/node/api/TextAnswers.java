@@ -16,6 +16,7 @@ import org.quillhouse.node.http.LongBody;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapLoan;
 import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.TextPieces;
 
@@ -35,11 +36,18 @@ public final class TextAnswers {
     this.heapBudget = heapBudget;
   }
 
-  ApiResponse plain(String user, TextSnapshot story, Section section) {
+  /// An answer that still lacks its tag, and what that is made of.
+  record Untagged(ApiResponse answer, String sha256, List<Edit.Field> fieldChanges) {
+    ApiResponse tagged(WriteCount count) {
+      return answer.with("ETag", count.tag(sha256));
+    }
+  }
+
+  Untagged plain(String user, TextSnapshot story, Section section) {
     TextPieces text = story.pieces(section);
     ApiResponse answer = of(user, ApiResponse.TEXT, text, text::utf8Slices, text.utf8Length());
     Iterable<byte[]> utf8 = answer.longBody() == null ? List.of(answer.body()) : text::utf8Slices;
-    return answer.with("ETag", TextTag.of(TextHash.sha256(utf8), section, story.fieldChanges()));
+    return new Untagged(answer, TextHash.sha256(utf8), story.fieldChanges());
   }
 
   ApiResponse html(TextSnapshot story) {

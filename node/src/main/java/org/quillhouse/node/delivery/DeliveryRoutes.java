@@ -14,11 +14,12 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.Conditions;
 import org.quillhouse.node.http.Feature;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.Route;
-import org.quillhouse.node.http.Stalls;
+import org.quillhouse.node.ledger.SettingEntries;
 import org.quillhouse.node.ledger.StatementStore;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.signoff.FeedAfterRebuilds;
@@ -55,7 +56,6 @@ public final class DeliveryRoutes implements Feature {
   /// @param isWhole whether there is surely no other
   public record Pushed(Map<String, FeedPlace> from, boolean isWhole) {}
 
-  private final Stalls stalls;
   private final Customers customers;
   private final FeedRoutes feed;
   private final ProgressLog progress;
@@ -69,9 +69,7 @@ public final class DeliveryRoutes implements Feature {
       FeedRoutes feed,
       FeedAfterRebuilds feeds,
       StatementStore statements,
-      Stalls stalls,
       InstantSource clock) {
-    this.stalls = stalls;
     this.customers = customers;
     this.feed = feed;
     this.feeds = feeds;
@@ -89,6 +87,7 @@ public final class DeliveryRoutes implements Feature {
         Route.get(PUSHED, UserAction.ADMINISTER, _ -> pushed()),
         Route.post(PERMITS, UserAction.ADMINISTER, this::permit),
         Route.post(CUSTOMERS, UserAction.ADMINISTER, this::setCustomer),
+        Route.get(PROVIDER, UserAction.ADMINISTER, _ -> provider()),
         Route.post(PROVIDER, UserAction.ADMINISTER, this::setProvider),
         Route.get(PROGRESS, UserAction.ADMINISTER, _ -> ApiResponse.json(progress.read())),
         Route.post(PROGRESS, UserAction.ADMINISTER, this::saveProgress),
@@ -166,11 +165,17 @@ public final class DeliveryRoutes implements Feature {
             .grant(claim, () -> customers.current(wire.feed().statementsInReach())));
   }
 
+  private ApiResponse provider() throws InterruptedException, CoreBusyException {
+    List<String> names = customers.providers();
+    return ApiResponse.json(new Provider(names.isEmpty() ? "" : names.getLast()))
+        .with("ETag", SettingEntries.tagOf(names));
+  }
+
   private ApiResponse setProvider(ApiRequest request)
       throws InterruptedException, CoreBusyException {
     Provider provider = request.json(Provider.class);
     checkName(provider.name);
-    customers.setProvider(provider.name, () -> stalls.refuseIfHeldUp(request));
+    customers.setProvider(provider.name, Conditions.of(request));
     return ApiResponse.json(provider);
   }
 

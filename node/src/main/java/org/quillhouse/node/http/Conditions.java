@@ -20,6 +20,16 @@ public record Conditions(List<String> ifMatch, List<String> ifNoneMatch) {
     return ifMatch.equals(ANY);
   }
 
+  /// Whether it says what it replaces. `If-Match: *` does not.
+  public boolean namesATag() {
+    return !ifMatch.isEmpty() && !wantsAny();
+  }
+
+  /// The value of each of the two headers.
+  public Stream<String> spelled() {
+    return Stream.of(ifMatch, ifNoneMatch).map(tags -> String.join(",", tags));
+  }
+
   /// Whether it has `If-None-Match: *`.
   public boolean wantsNone() {
     return ifNoneMatch.equals(ANY);
@@ -34,6 +44,18 @@ public record Conditions(List<String> ifMatch, List<String> ifNoneMatch) {
   public boolean failsIfNoneMatch(@Nullable String tag) {
     return wantsNone()
         || (tag != null && (ifNoneMatch.contains(tag) || ifNoneMatch.contains("W/" + tag)));
+  }
+
+  /// For a setting of the cluster, which a request is about to change.
+  ///
+  /// @param isSet whether it has ever had a value
+  /// @throws HttpProblem unless this names `tag`, or names none and the setting was never set
+  public void checkMayReplace(String setting, String tag, boolean isSet) {
+    if (failsIfMatch(tag)) {
+      throw new HttpProblem(412, "Somebody has just changed " + setting + ". Try again.");
+    } else if (isSet && !namesATag()) {
+      throw new HttpProblem(428, "To replace " + setting + ", send the ETag of a GET in If-Match.");
+    }
   }
 
   /// The answer to a GET that would get `whole` if it had no conditions.

@@ -48,6 +48,14 @@ public final class Ledgers {
     return inTurn(story, () -> run(story, wanted));
   }
 
+  /// Adds `entry` only if it can directly follow `last`, and says whether the ledger has it. If
+  /// this throws, it may still be added by the next caller.
+  public boolean appendAfter(String story, Optional<String> last, String entry)
+      throws InterruptedException, CoreBusyException {
+    Ledger ledger = append(story, it -> Optional.of(entry).filter(_ -> it.last().equals(last)));
+    return ledger.entries().reversed().stream().anyMatch(it -> entry.contentEquals(it.view()));
+  }
+
   /// Runs `work`, which may append, while no other request on this node appends to the story.
   public <T> T inTurn(String story, ConcurrencyLimit.Work<T> work)
       throws InterruptedException, CoreBusyException {

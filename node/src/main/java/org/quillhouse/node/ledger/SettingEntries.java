@@ -2,6 +2,7 @@ package org.quillhouse.node.ledger;
 
 import java.util.Comparator;
 import java.util.List;
+import org.quillhouse.node.config.TextHash;
 import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.sync.ledger.Ledger;
 
@@ -26,6 +27,13 @@ public final class SettingEntries {
         .sorted(Comparator.comparingLong(SettingEntries::rebuildOf))
         .map(it -> rebuildOf(it) == Rebuilds.NONE ? it : it.substring(it.indexOf(' ') + 1))
         .toList();
+  }
+
+  /// The `ETag` of a setting that has had these values. After a loss, another can have the same
+  /// place.
+  public static String tagOf(List<String> values) {
+    String last = values.isEmpty() ? "" : values.getLast();
+    return "\"%d-%s\"".formatted(values.size(), TextHash.sha256(last).substring(0, 16));
   }
 
   private static long rebuildOf(String entry) {

@@ -12,7 +12,6 @@ import org.quillhouse.sync.PutField;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
 
@@ -39,11 +38,21 @@ final class Acceptance implements ScriptWrite {
     id = suggestion;
     version = VersionName.parse(seen);
     this.planner = planner;
-    record = new WriteRecord(Section.BODY, WriteRecord.hashOfRequest(Stream.of("accept", id)), "");
+    record = new WriteRecord(Part.BODY, WriteRecord.hashOfRequest(Stream.of("accept", id)), "");
   }
 
   @Override
-  public List<Edit> planFor(History history) {
+  public Author author() {
+    return planner.author();
+  }
+
+  @Override
+  public Verdict judge(History history, WriteLog log) {
+    List<Edit> edits = planFor(history);
+    return edits.isEmpty() ? new Verdict.Done(log.count()) : new Verdict.Change(edits);
+  }
+
+  private List<Edit> planFor(History history) {
     Suggestion suggestion =
         Suggestion.find(id, history)
             .orElseThrow(() -> HttpProblem.notFound("There is no such suggestion."));

@@ -1,6 +1,5 @@
 package org.quillhouse.node.put;
 
-import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.quillhouse.node.api.WriteCount;
 import org.quillhouse.node.config.TextHash;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.topics.MediaTopics;
@@ -51,14 +51,19 @@ record FieldChanges(JsonNode body) {
 
   /// The entity tag of that view. It names the changes, and not the values, so an old tag never
   /// fits again.
-  static String tagOf(History saved) {
+  static String tagOf(History saved, WriteCount count) {
     List<String> changes =
         saved.fieldChanges().stream()
             .filter(it -> NAMES.contains(it.name()) || DeskFields.isOne(it.name()))
             .map(StoryState::idOf)
             .sorted()
             .toList();
-    return '"' + TextHash.sha256(changes.toString()) + '"';
+    return count.tag(TextHash.sha256(changes.toString()));
+  }
+
+  /// The member of that view which shows a field.
+  static String memberOf(String field) {
+    return field.startsWith(DeskFields.SUBJECT) ? SUBJECTS : field;
   }
 
   /// The fields that must change, if the story has `present`.
@@ -88,10 +93,15 @@ record FieldChanges(JsonNode body) {
 
   /// Each edit names the value that it replaces, and so wins over it.
   static List<Edit> editsFor(
-      Map<String, String> wanted, History saved, Author author, Instant now) {
+      Map<String, String> wanted,
+      History saved,
+      Author author,
+      CausalStamp first,
+      WriteRecord record) {
     var edits = new ArrayList<Edit>();
-    var whole = new CausalStamp(now.getEpochSecond(), List.of(), 1 + wanted.size());
-    edits.add(new Edit.Field(author, PutField.DECIDING_STEP, whole, PutField.NAME, ""));
+    CausalStamp whole = first.covering(1 + wanted.size());
+    edits.add(
+        new Edit.Field(author, PutField.DECIDING_STEP, whole, PutField.NAME, record.spelled()));
     wanted.forEach((name, value) -> {
       List<Id> saw =
           Stream.ofNullable(saved.field(name)).map(it -> new Id(it.author(), it.number())).toList();
@@ -99,7 +109,7 @@ record FieldChanges(JsonNode body) {
           new Edit.Field(
               author,
               edits.getLast().end(),
-              new CausalStamp(now.getEpochSecond(), saw),
+              new CausalStamp(first.epochSeconds(), saw),
               name,
               value));
     });

@@ -1,19 +1,18 @@
 package org.quillhouse.node.put;
 
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import org.quillhouse.node.http.HttpProblem;
-import org.quillhouse.node.ledger.Ledgers;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.sync.Connection;
-import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Receiver;
-import org.quillhouse.sync.ledger.Ledger;
 import org.quillhouse.sync.node.feature.ReadResult;
 import org.quillhouse.sync.node.feature.StoryReads;
+import org.quillhouse.sync.node.feature.WriteQuota;
 import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
@@ -25,6 +24,10 @@ final class NodeWriteTarget implements WriteTarget {
   static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private static final Duration RETRY = Duration.ofMillis(250);
+
+  /// About what an entry's three statements hold.
+  private static final int BYTES_A_TURN = 320;
+
   private static final int FIRST_POLL_MILLIS = 2;
   private static final int LONGEST_POLL_MILLIS = 40;
 
@@ -33,23 +36,29 @@ final class NodeWriteTarget implements WriteTarget {
       CoreLoop core,
       StoryReads reads,
       Function<Connection, Receiver> acceptLaptop,
-      Ledgers ledgers) {}
+      WriteCounts counts,
+      WriteQuota quota) {
+    TurnTaker turnsAt(Part part, WriteCaller caller, MemoryLoans.Loan loan) {
+      var target = new NodeWriteTarget(this, caller, part, loan);
+      return new TurnTaker(
+          target, part, counts.cluster(), InstantSource.system(), WriteLog.TURNS_A_LEDGER);
+    }
+  }
 
   private final Ports node;
   private final WriteCaller caller;
   private final MemoryLoans.Loan loan;
   private final String story;
-  private final String ledger;
+  private final Part part;
   private final long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
   private String whyWaiting = "too few of its homes answer";
 
-  /// @param part of the story, whose writes take turns
-  NodeWriteTarget(Ports node, WriteCaller caller, String part, MemoryLoans.Loan loan) {
+  private NodeWriteTarget(Ports node, WriteCaller caller, Part part, MemoryLoans.Loan loan) {
     this.node = node;
     this.caller = caller;
     this.loan = loan;
     story = caller.story();
-    ledger = Names.attachedTo(story, part + "-turns");
+    this.part = part;
   }
 
   @Override
@@ -89,28 +98,21 @@ final class NodeWriteTarget implements WriteTarget {
   }
 
   @Override
-  public Optional<WriteTurn> lastTurn() throws InterruptedException {
+  public List<Turn> turnsIn(int ledger) throws InterruptedException {
     checkCallerIsThere();
-    try {
-      return node.ledgers().read(ledger).last().map(WriteTurn::parse);
-    } catch (CoreBusyException _) {
-      throw notSaved("this node is too busy");
-    }
+    return node.counts().turnsIn(part.ledgerOf(story, ledger));
   }
 
   @Override
-  public boolean takeTurn(Optional<WriteTurn> last, WriteTurn next) throws InterruptedException {
+  public boolean takeTurn(int ledger, Optional<Turn> last, Turn next) throws InterruptedException {
     checkCallerIsThere();
-    String entry = next.spelled();
     try {
-      Ledger turns =
-          node.ledgers()
-              .append(
-                  ledger,
-                  it ->
-                      Optional.of(entry)
-                          .filter(_ -> it.last().equals(last.map(WriteTurn::spelled))));
-      return turns.entries().reversed().stream().anyMatch(it -> it.value().equals(entry));
+      if (next instanceof Turn.Unchanged) {
+        charge();
+      }
+      return node.counts()
+          .ledgers()
+          .appendAfter(part.ledgerOf(story, ledger), last.map(Turn::spelled), next.spelled());
     } catch (CoreBusyException _) {
       throw notSaved("this node is too busy");
     }
@@ -121,6 +123,15 @@ final class NodeWriteTarget implements WriteTarget {
     checkCallerIsThere();
     whyWaiting = "another write to this story is under way";
     Thread.sleep(LONGEST_POLL_MILLIS / 2);
+  }
+
+  /// Any other turn is paid for by its write's opening step.
+  private void charge() throws InterruptedException, CoreBusyException {
+    Optional<String> refusal =
+        node.core().ask(() -> node.quota().charge(caller.user(), BYTES_A_TURN));
+    if (refusal.isPresent()) {
+      throw notSaved(refusal.get());
+    }
   }
 
   private void awaitRetry(OfferSession.Refusal refusal) throws InterruptedException {

@@ -7,6 +7,7 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.text.FrozenStory;
 import org.quillhouse.text.TextSnapshot;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.history.History;
@@ -16,50 +17,55 @@ import org.quillhouse.text.history.Version;
 ///
 /// It is refused if somebody has deleted a character that it deletes, or "13" and "14" would both
 /// replace "12". It is also refused if the version lacks a write of its own user, so a request that
-/// a script gave up on never lands beside its successor, even one that changes nothing (see
-/// [QuietText]).
+/// a script gave up on never lands beside its successor, even one that changes nothing.
 final class Patch implements ScriptWrite {
   private final Version version;
+  private final int ownUnchanged;
   private final List<Splice> splices;
   private final Planner planner;
   private final WriteRecord record;
-  private final boolean isEmpty;
-  private boolean isQuiet;
   private List<Edit> plan = List.of();
 
   Patch(PatchBody body, Planner planner) {
     version = VersionName.parse(body.version());
+    ownUnchanged = VersionName.unchangedIn(body.version());
     splices = body.splices();
     this.planner = planner;
     Stream<String> changes =
         splices.stream().flatMap(it -> Stream.of(it.at() + " " + it.deleted(), it.inserted()));
     String request = WriteRecord.hashOfRequest(Stream.concat(Stream.of(body.version()), changes));
-    isEmpty = splices.stream().allMatch(it -> it.deleted() == 0 && it.inserted().isEmpty());
-    record = new WriteRecord(Section.BODY, (isEmpty ? QuietText.EMPTY_PATCH : "") + request, "");
+    record = new WriteRecord(Part.BODY, request, "");
   }
 
   @Override
-  public List<Edit> planFor(History history) {
+  public Author author() {
+    return planner.author();
+  }
+
+  @Override
+  public Verdict judge(History history, WriteLog log) {
     var snapshot = TextSnapshot.of(history);
     if (!StoryExistence.exists(snapshot)) {
       throw HttpProblem.notFound("There is no such story. A PUT makes one.");
-    } else if (record.isLatestBy(planner.user(), history)) {
-      return List.of();
+    } else if (log.retriedBy(record).isPresent()) {
+      return new Verdict.Done(log.count());
     } else if (!snapshot.version().covers(version) || snapshot.at(version).isEmpty()) {
       throw outOfDate("This story has had no such version.");
-    } else if (WriteRecord.allBy(planner.user(), Section.BODY, history).stream()
-        .anyMatch(write -> version.count(write.author()) < write.end())) {
+    } else if (ownUnchanged != log.ownUnchanged()
+        || log.ownRecords().stream().anyMatch(it -> version.count(it.author()) < it.end())) {
       throw outOfDate("This user has made another write since that version.");
     }
     if (plan.isEmpty()) {
-      isQuiet = QuietText.isQuietFor(planner.user(), history);
       plan = planIn(planner.view(history, version));
+    }
+    if (splices.stream().allMatch(it -> it.deleted() == 0 && it.inserted().isEmpty())) {
+      return new Verdict.Unchanged(record);
     }
     FrozenStory now = planner.view(history, snapshot.version());
     if (plan.stream().anyMatch(it -> it instanceof Edit.Delete cut && !now.shows(cut.target()))) {
       throw outOfDate("Since that version, somebody has changed words that this would delete.");
     }
-    return plan;
+    return new Verdict.Change(plan);
   }
 
   private List<Edit> planIn(FrozenStory then) {
@@ -69,21 +75,7 @@ final class Patch implements ScriptWrite {
           "A change lies outside that version's text, which has " + length + " characters.");
     }
     planner.memory().reserveForComparing(0, splices.size());
-    if (!isQuiet) {
-      return planner.plan(then, splices, record);
-    }
-    return isEmpty ? List.of() : planner.plan(then, List.of(), WriteRecord.waking(Section.BODY));
-  }
-
-  boolean changesText() {
-    return !isEmpty;
-  }
-
-  @Override
-  public void onLanded() {
-    if (isQuiet) {
-      throw outOfDate("This user may have sent an empty PATCH since that version.");
-    }
+    return planner.plan(then, splices, record);
   }
 
   private static HttpProblem outOfDate(String why) {

@@ -46,7 +46,7 @@ final class PlanBuilder {
   PlanBuilder(FrozenStory story, WriteRecord record, Planner planner) {
     this.story = story;
     this.record = record;
-    section = record.section();
+    section = record.part().section();
     author = planner.author();
     epochSeconds = planner.epochSeconds();
     memory = planner.memory();

@@ -6,7 +6,6 @@ import org.quillhouse.text.FrozenStory;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.text.edit.Section;
 import org.quillhouse.text.format.Mark;
 import org.quillhouse.text.history.History;
 import org.quillhouse.text.history.Version;
@@ -31,7 +30,7 @@ record Planner(Author author, long epochSeconds, PutMemory memory) {
   /// @param splices from the end backwards
   List<Edit> plan(FrozenStory story, List<Splice> splices, WriteRecord record) {
     var builder = new PlanBuilder(story, record, this);
-    if (record.section() != Section.BODY || story.history().field(Mark.FIELD) == null) {
+    if (record.part() != Part.BODY || story.history().field(Mark.FIELD) == null) {
       return builder.build(splices, List.of());
     }
     TextSnapshot then =

@@ -27,9 +27,6 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.NodeClient;
 import org.quillhouse.node.http.Route;
-import org.quillhouse.node.http.Stalls;
-import org.quillhouse.node.ledger.CoreStatementStore;
-import org.quillhouse.node.ledger.Ledgers;
 import org.quillhouse.node.net.CoreLoop;
 import org.quillhouse.node.token.Tokens;
 import org.quillhouse.sync.Connection;
@@ -37,8 +34,8 @@ import org.quillhouse.sync.Receiver;
 import org.quillhouse.sync.UserRole;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.feature.SavedChanges;
-import org.quillhouse.sync.node.feature.StatementLog;
 import org.quillhouse.sync.node.feature.StoryReads;
+import org.quillhouse.sync.node.feature.WriteQuota;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Section;
@@ -62,7 +59,6 @@ public final class PutRoutes implements Feature {
 
   private final FieldRoutes fieldRoutes;
   private final NodeWriteTarget.Ports ports;
-  private final long cluster;
   private final ConcurrencyLimit puts = new ConcurrencyLimit(MAX_PUTS);
   private final ConcurrencyLimit fields = new ConcurrencyLimit(32);
   private final MemoryLoans loans;
@@ -71,26 +67,21 @@ public final class PutRoutes implements Feature {
   private final Tokens tokens;
   private final AbandonedWrites abandoned = new AbandonedWrites(clock, this::cancel);
 
-  /// @param cluster the issuer of this cluster's tokens
   public PutRoutes(
       CoreLoop core,
       StoryReads reads,
-      StatementLog statements,
+      WriteCounts counts,
       SavedChanges saved,
       Function<Connection, Receiver> acceptLaptop,
       HeapBudget heapBudget,
-      Stalls stalls,
+      WriteQuota quota,
       EmbargoClock embargoClock,
-      Tokens tokens,
-      long cluster) {
+      Tokens tokens) {
     this.tokens = tokens;
-    this.cluster = cluster;
-    ports =
-        new NodeWriteTarget.Ports(
-            core, reads, acceptLaptop, new Ledgers(new CoreStatementStore(core, statements)));
+    ports = new NodeWriteTarget.Ports(core, reads, acceptLaptop, counts, quota);
     long heapBytes = Runtime.getRuntime().maxMemory();
     loans = new MemoryLoans(heapBudget, heapBytes, () -> System.nanoTime() / 1_000_000);
-    fieldRoutes = new FieldRoutes(ports, loans, stalls, embargoClock, cluster);
+    fieldRoutes = new FieldRoutes(ports, loans, embargoClock);
     saved.listen(abandoned::onSaved);
   }
 
@@ -136,19 +127,17 @@ public final class PutRoutes implements Feature {
               new Author(request.user(), random.nextLong()),
               clock.instant().getEpochSecond(),
               new PutMemory(request.body().length, loan::growTo));
-      var target = new NodeWriteTarget(ports, WriteCaller.of(request), section.fieldName(), loan);
-      return handler.answer(request, planner, new TurnTaker(target, cluster, clock));
+      return handler.answer(
+          request, planner, ports.turnsAt(Part.of(section), WriteCaller.of(request), loan));
     }
   }
 
   private void cancel(AbandonedWrites.Write write) throws InterruptedException {
     String token = tokens.issue(NodeClient.USER, UserRole.ADMIN, Duration.ofMinutes(5));
     var caller = new WriteCaller(write.story(), NodeClient.USER, token, () -> {}, () -> false);
-    for (String part :
-        List.of(Section.BODY.fieldName(), Section.HEADLINE.fieldName(), FieldRoutes.TURNS)) {
+    for (Part part : Part.values()) {
       try (var loan = loans.open(caller.user())) {
-        var target = new NodeWriteTarget(ports, caller, part, loan);
-        new TurnTaker(target, cluster, clock).cancelIfInTurn(write.author());
+        ports.turnsAt(part, caller, loan).cancelIfInTurn(write.author());
       }
     }
   }
@@ -160,8 +149,7 @@ public final class PutRoutes implements Feature {
     var put =
         new Replacement(section, wanted, Conditions.of(request), request.isOn("only-own"), planner);
     TurnTaker.Done done = turns.land(put);
-    return ApiResponse.json(new Saved(done.changed() && put.changesText()))
-        .with("ETag", put.tagIn(done.story()));
+    return ApiResponse.json(new Saved(done.changed())).with("ETag", put.tagAt(done.count()));
   }
 
   private static ApiResponse patch(ApiRequest request, Planner planner, TurnTaker turns)
@@ -175,7 +163,7 @@ public final class PutRoutes implements Feature {
         new Patch(
             request.json(PatchBody.MAPPER, PatchBody.class, planner.memory()::reserveForParsing),
             planner);
-    return ApiResponse.json(new Saved(turns.land(patch).changed() && patch.changesText()));
+    return ApiResponse.json(new Saved(turns.land(patch).changed()));
   }
 
   private static ApiResponse accept(ApiRequest request, Planner planner, TurnTaker turns)

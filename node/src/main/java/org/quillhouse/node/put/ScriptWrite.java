@@ -1,22 +1,33 @@
 package org.quillhouse.node.put;
 
 import java.util.List;
+import org.quillhouse.node.api.WriteCount;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 
 /// One try of a script's request to change a text, or the fields.
 sealed interface ScriptWrite permits Replacement, Patch, Acceptance, FieldWrite {
-  /// Judges the request by `story`, and returns its *plan*: the one transaction that does what it
-  /// asks. The list is empty if that is done already. The plan is made once, and later calls only
-  /// judge again.
+  /// What a request that is not refused needs.
+  sealed interface Verdict {
+    /// Nothing: an earlier try has made it, or it names no tag and finds what it wants.
+    ///
+    /// @param count for the tag of its answer
+    record Done(WriteCount count) implements Verdict {}
+
+    /// It changes nothing, but counts as a write.
+    record Unchanged(WriteRecord record) implements Verdict {}
+
+    /// @param plan the one transaction that does what it asks, with its record
+    record Change(List<Edit> plan) implements Verdict {}
+  }
+
+  /// It is new, and makes no other write.
+  Author author();
+
+  /// A plan that is costly is made once, and later calls only judge again.
   ///
   /// @throws HttpProblem if the request may not change this story
-  List<Edit> planFor(History story) throws InterruptedException;
-
-  /// Shows it the story before it waits for another write's turn.
-  default void notice(History story) {}
-
-  /// @throws HttpProblem if the plan that has landed only prepared for another request
-  default void onLanded() {}
+  Verdict judge(History story, WriteLog log) throws InterruptedException;
 }

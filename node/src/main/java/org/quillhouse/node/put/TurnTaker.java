@@ -3,7 +3,9 @@ package org.quillhouse.node.put;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import org.quillhouse.node.api.WriteCount;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.put.ScriptWrite.Verdict;
 import org.quillhouse.sync.PutField;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.CausalStamp;
@@ -30,50 +32,79 @@ final class TurnTaker {
   /// About a third of the steady rate that a node allows one user by default.
   private static final int WEIGHT_PER_MILLI = 300;
 
-  /// @param changed false if there was nothing to do
+  /// @param changed false if it changed nothing, or an earlier try had made the change
   /// @param story has the write
-  record Done(boolean changed, History story) {}
+  /// @param count for the tag of its answer
+  record Done(boolean changed, History story, WriteCount count) {}
+
+  /// A story that has all that the log's turns will ever write.
+  private record Settled(History story, WriteLog log) {}
 
   private final WriteTarget target;
+  private final Part part;
   private final long cluster;
   private final InstantSource clock;
+  private final int turnsALedger;
 
-  TurnTaker(WriteTarget target, long cluster, InstantSource clock) {
+  /// @param turnsALedger [WriteLog#TURNS_A_LEDGER], but for tests
+  TurnTaker(WriteTarget target, Part part, long cluster, InstantSource clock, int turnsALedger) {
     this.target = target;
+    this.part = part;
     this.cluster = cluster;
     this.clock = clock;
+    this.turnsALedger = turnsALedger;
   }
 
   /// @throws HttpProblem if it is refused, or with status 503 if it is not known to have landed
   Done land(ScriptWrite write) throws InterruptedException {
     while (true) {
-      Optional<WriteTurn> last = target.lastTurn();
-      History found = target.read();
-      write.notice(found);
-      History story = last.isPresent() ? awaitEndOf(last.get(), found) : found;
+      Settled found = awaitSettled(write.author().user());
       // Judged before its turn too, so that a write which is refused seldom leaves a trace.
-      List<Edit> plan = write.planFor(story);
-      if (plan.isEmpty()) {
-        return new Done(false, story);
-      }
-      Author author = plan.getFirst().author();
-      if (story.count(author) == 0) {
-        open(author);
-      }
-      boolean followsSlowWrite = last.isPresent() && hasJustRunOut(last.get(), story);
-      long millis = millisFor(plan) * (followsSlowWrite ? BACK_OFF : 1);
-      if (target.takeTurn(last, new WriteTurn(cluster, clock.millis() + millis, author))) {
-        return useTurn(write, author);
+      Optional<Done> done = tryToLand(write, write.judge(found.story(), found.log()), found);
+      if (done.isPresent()) {
+        return done.get();
       }
     }
   }
 
   /// Cancels a write that has the turn, unless it has landed. One without a turn has sent nothing.
   void cancelIfInTurn(Author write) throws InterruptedException {
-    Optional<WriteTurn> turn = target.lastTurn().filter(it -> it.author().equals(write));
-    if (turn.isPresent()) {
-      awaitEndOf(turn.get(), target.read());
+    History story = target.read();
+    if (logOf(story, write.user()).lastTurn().orElse(null) instanceof Turn.Taken turn
+        && turn.author().equals(write)) {
+      awaitEndOf(turn);
     }
+  }
+
+  /// Empty if another write has taken the turn.
+  private Optional<Done> tryToLand(ScriptWrite write, Verdict verdict, Settled found)
+      throws InterruptedException {
+    WriteLog log = found.log();
+    if (verdict instanceof Verdict.Done(WriteCount count)) {
+      return Optional.of(new Done(false, found.story(), count));
+    } else if (verdict instanceof Verdict.Unchanged(WriteRecord record)
+        && log.unchangedTurn(record, turnsALedger).orElse(null) instanceof Turn whole) {
+      return target.takeTurn(log.ledger(), log.lastTurn(), whole)
+          ? Optional.of(new Done(false, found.story(), log.count().afterUnchanged()))
+          : Optional.empty();
+    }
+    if (found.story().count(write.author()) == 0) {
+      open(write.author());
+    }
+    long millis = millisFor(planOf(verdict, write, log)) * (followsSlowWrite(found) ? BACK_OFF : 1);
+    var turn = new Turn.Taken(cluster, clock.millis() + millis, write.author());
+    return target.takeTurn(log.ledger(), log.lastTurn(), turn)
+        ? Optional.of(useTurn(write, log))
+        : Optional.empty();
+  }
+
+  private List<Edit> planOf(Verdict verdict, ScriptWrite write, WriteLog log) {
+    return switch (verdict) {
+      case Verdict.Done _ -> List.of();
+      case Verdict.Change(List<Edit> plan) -> plan;
+      case Verdict.Unchanged(WriteRecord record) ->
+          log.unchangedPlan(record, turnsALedger, write.author(), clock.instant().getEpochSecond());
+    };
   }
 
   /// This step counts against its user's share of the story (R17), which so bounds the ledger too.
@@ -82,15 +113,20 @@ final class TurnTaker {
     target.offer(List.of(new Edit.Field(author, 0, stamp, PutField.NAME, "")));
   }
 
-  private Done useTurn(ScriptWrite write, Author author) throws InterruptedException {
+  /// @param log as it stays for the whole turn
+  private Done useTurn(ScriptWrite write, WriteLog log) throws InterruptedException {
+    Author author = write.author();
     History story = target.read();
+    boolean changes = false;
     try {
       if (isUndecided(author, story)) {
-        List<Edit> plan = write.planFor(story);
-        if (plan.isEmpty()) {
-          return new Done(false, cancel(author));
+        Verdict verdict = write.judge(story, log);
+        if (verdict instanceof Verdict.Done(WriteCount count)) {
+          cancel(author);
+          return new Done(false, story, count);
         }
-        story = target.offer(plan);
+        changes = verdict instanceof Verdict.Change;
+        story = target.offer(planOf(verdict, write, log));
       }
     } catch (HttpProblem refusal) {
       story = cancel(author);
@@ -101,16 +137,38 @@ final class TurnTaker {
     if (!hasLanded(author, story)) {
       throw HttpProblem.notNow("It took too long, and another write went first. Send it again.");
     }
-    write.onLanded();
-    return new Done(true, story);
+    return new Done(changes, story, log.count().afterRecord());
+  }
+
+  /// The story names the ledger, so it is read first, and again if it is behind the last turn.
+  private Settled awaitSettled(String user) throws InterruptedException {
+    History story = target.read();
+    for (Optional<Turn> awaited = Optional.empty(); ; ) {
+      WriteLog log = logOf(story, user);
+      Optional<Turn> last = log.lastTurn();
+      if (last.isEmpty() || last.equals(awaited) || isOver(last.get(), story, log)) {
+        return new Settled(story, log);
+      }
+      story = last.get() instanceof Turn.Taken turn ? awaitEndOf(turn) : target.read();
+      awaited = last;
+    }
+  }
+
+  private WriteLog logOf(History story, String user) throws InterruptedException {
+    return new WriteLog(part, user, story.fieldChanges(), cluster, target);
+  }
+
+  private static boolean isOver(Turn turn, History story, WriteLog log) {
+    return switch (turn) {
+      case Turn.Taken it -> story.count(it.author()) > PutField.DECIDING_STEP;
+      case Turn.Unchanged it -> it.records() <= log.count().recorded();
+    };
   }
 
   /// Returns a story that has all that the turn will ever write.
-  ///
-  /// @param found was read after the turn was
-  private History awaitEndOf(WriteTurn turn, History found) throws InterruptedException {
+  private History awaitEndOf(Turn.Taken turn) throws InterruptedException {
     long untilMillis = Math.min(turn.untilMillis(), clock.millis() + LONGEST_TURN_MILLIS);
-    History story = found;
+    History story = target.read();
     // A write from before a restore may have landed since the backup. Laptops then bring it back.
     while (turn.cluster() == cluster && isUndecided(turn.author(), story)) {
       if (clock.millis() >= untilMillis) {
@@ -126,9 +184,14 @@ final class TurnTaker {
     return target.offer(List.of(PutField.cancellationOf(write)));
   }
 
-  private boolean hasJustRunOut(WriteTurn turn, History story) {
+  private boolean followsSlowWrite(Settled found) {
+    if (!(found.log().lastTurn().orElse(null) instanceof Turn.Taken turn)) {
+      return false;
+    }
     long agoMillis = clock.millis() - turn.untilMillis();
-    return 0 <= agoMillis && agoMillis < LONGEST_TURN_MILLIS && !hasLanded(turn.author(), story);
+    return 0 <= agoMillis
+        && agoMillis < LONGEST_TURN_MILLIS
+        && !hasLanded(turn.author(), found.story());
   }
 
   private static long millisFor(List<Edit> plan) {

@@ -6,9 +6,10 @@ import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.text.edit.Edit;
 import org.quillhouse.text.history.History;
 
-/// The story that one request writes to, and the ledger of its turns. Each call blocks. It throws a
-/// [HttpProblem] with status 503 if it cannot finish in time, and what it wrote may still be saved.
-interface WriteTarget {
+/// The story that one request writes to, and the ledgers of its turns. Each call blocks. It throws
+/// a [HttpProblem] with status 503 if it cannot finish in time, and what it wrote may still be
+/// saved.
+interface WriteTarget extends TurnLedgers {
   /// All that was saved anywhere before this call (R10). It does not change afterwards.
   History read() throws InterruptedException;
 
@@ -18,10 +19,8 @@ interface WriteTarget {
   /// @throws HttpProblem 403 if a node refuses it for good. Another may have taken it.
   History offer(List<Edit> transaction) throws InterruptedException;
 
-  Optional<WriteTurn> lastTurn() throws InterruptedException;
-
-  /// Says whether `next` is the turn that follows `last`. If not, it never will be.
-  boolean takeTurn(Optional<WriteTurn> last, WriteTurn next) throws InterruptedException;
+  /// Says whether `next` is the turn that follows `last` in that ledger. If not, it never will be.
+  boolean takeTurn(int ledger, Optional<Turn> last, Turn next) throws InterruptedException;
 
   /// Lets a moment pass while another write has the turn.
   void pause() throws InterruptedException;

@@ -22,6 +22,7 @@ import org.quillhouse.node.http.MeterSink;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.orders.Rebuilds;
+import org.quillhouse.node.put.WriteCounts;
 import org.quillhouse.node.signoff.customer.Customers;
 import org.quillhouse.node.signoff.feed.Publisher;
 import org.quillhouse.node.signoff.feed.Readership;
@@ -34,6 +35,7 @@ import org.quillhouse.node.signoff.item.SignedText;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.access.UserAction;
 import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.text.edit.Edit;
 
 /// The requests of editors and wire systems. Only a proof, a first attempt to sign words off, and a
 /// request for words that were lost read the story's text. Each kind of request has its own
@@ -53,6 +55,7 @@ public final class SignOffRoutes implements Feature {
 
   private final EmbargoClock clock;
   private final TextRenderer renderer;
+  private final WriteCounts writes;
   private final HeapBudget heapBudget;
   private final SignOffLimit limit = SignOffLimit.forHeap(Runtime.getRuntime().maxMemory());
   private final ConcurrencyLimit signingWords = new ConcurrencyLimit(4);
@@ -74,6 +77,7 @@ public final class SignOffRoutes implements Feature {
       HeapBudget heapBudget,
       FeedAfterRebuilds feeds,
       TextRenderer renderer,
+      WriteCounts writes,
       ArchivedStories archived,
       AccessLists accessLists,
       Customers customers,
@@ -86,6 +90,7 @@ public final class SignOffRoutes implements Feature {
     this.feeds = feeds;
 
     this.renderer = renderer;
+    this.writes = writes;
     this.heapBudget = heapBudget;
     this.clock = clock;
   }
@@ -238,13 +243,29 @@ public final class SignOffRoutes implements Feature {
     return ApiResponse.json(listing);
   }
 
+  /// The version counts its reader's writes that the story does not show. Those are known only once
+  /// the story has been read, so it is read again if there are any.
   private ApiResponse proof(ApiRequest request) throws InterruptedException, CoreBusyException {
-    return renderer
-        .saved(
-            request.user(),
-            request.name("story"),
-            it -> VersionedText.whole(request.user(), it, renderer.answers()))
-        .orElseThrow(() -> HttpProblem.notFound("There is no such story."));
+    record Proof(ApiResponse answer, List<Edit.Field> fieldChanges) {}
+    String story = request.name("story");
+    for (int tries = 0, counted = 0; tries < 3; tries++) {
+      int unchanged = counted;
+      Proof proof =
+          renderer
+              .saved(
+                  request.user(),
+                  story,
+                  it ->
+                      new Proof(
+                          VersionedText.whole(request.user(), it, unchanged, renderer.answers()),
+                          it.fieldChanges()))
+              .orElseThrow(() -> HttpProblem.notFound("There is no such story."));
+      counted = writes.unchangedBy(request.user(), story, proof.fieldChanges());
+      if (counted == unchanged) {
+        return proof.answer();
+      }
+    }
+    throw HttpProblem.notNow("This user's own writes keep changing the version. Ask again.");
   }
 
   private interface Form {

@@ -34,8 +34,8 @@ public record VersionedText(String version, SortedMap<String, String> fields) {
       @Nullable ExcerptAnchors excerpt,
       SortedMap<String, String> presentFields) {}
 
-  static ApiResponse whole(String user, TextSnapshot story, TextAnswers answers) {
-    String version = VersionName.of(story.version());
+  static ApiResponse whole(String user, TextSnapshot story, int unchanged, TextAnswers answers) {
+    String version = VersionName.of(story.version(), unchanged);
     TextPieces text = story.body(0, Integer.MAX_VALUE);
     return answers.json(user, new VersionedText(version, fieldsOf(story)), text);
   }

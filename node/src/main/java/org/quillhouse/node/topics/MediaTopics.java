@@ -16,11 +16,13 @@ import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.ApiResponse;
+import org.quillhouse.node.http.Conditions;
 import org.quillhouse.node.http.Feature;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.Route;
 import org.quillhouse.node.ledger.CachedLedger;
 import org.quillhouse.node.ledger.Ledgers;
+import org.quillhouse.node.ledger.SettingEntries;
 import org.quillhouse.node.net.CoreBusyException;
 import org.quillhouse.node.orders.Rebuilds;
 import org.quillhouse.sync.DeskFields;
@@ -38,16 +40,19 @@ public final class MediaTopics implements Feature {
   /// @param broader the code of the topic that this is a part of, or empty
   public record Topic(String code, String name, String broader) {}
 
-  private final CachedLedger<Map<String, Topic>> ledger;
+  private record Loaded(Map<String, Topic> byCode, String tag, boolean isSet) {
+    static Loaded by(List<String> entries) {
+      return new Loaded(
+          entries.isEmpty() ? Map.of() : topicsIn(entries.getLast()),
+          SettingEntries.tagOf(entries),
+          !entries.isEmpty());
+    }
+  }
+
+  private final CachedLedger<Loaded> ledger;
 
   public MediaTopics(Ledgers ledgers, Rebuilds rebuilds, Path data) {
-    ledger =
-        new CachedLedger<>(
-            "topics",
-            ledgers,
-            rebuilds,
-            data,
-            entries -> entries.isEmpty() ? Map.of() : topicsIn(entries.getLast()));
+    ledger = new CachedLedger<>("topics", ledgers, rebuilds, data, Loaded::by);
   }
 
   /// Has a change read now, while its homes are up.
@@ -58,12 +63,17 @@ public final class MediaTopics implements Feature {
   @Override
   public List<Route> routes() {
     return List.of(
-        Route.get(PATH, UserAction.BROWSE, _ -> ApiResponse.json(byCode().values())),
+        Route.get(PATH, UserAction.BROWSE, _ -> list()),
         Route.put(PATH, UserAction.ADMINISTER, this::load));
   }
 
   public Map<String, Topic> byCode() throws InterruptedException, CoreBusyException {
-    return ledger.get();
+    return ledger.get().byCode();
+  }
+
+  private ApiResponse list() throws InterruptedException, CoreBusyException {
+    Loaded topics = ledger.get();
+    return ApiResponse.json(topics.byCode().values()).with("ETag", topics.tag());
   }
 
   private static Map<String, Topic> topicsIn(String entry) {
@@ -123,7 +133,13 @@ public final class MediaTopics implements Feature {
     if (entry.getBytes(UTF_8).length > MAX_BYTES || !Edit.SignOff.isValid(entry)) {
       throw HttpProblem.badRequest("The topics must be Unicode, and come to at most 200 KB.");
     }
-    ledger.change(present -> Optional.of(entry).filter(_ -> !present.equals(topicsIn(entry))));
+    ledger.change(present -> {
+      if (present.byCode().equals(topicsIn(entry))) {
+        return Optional.empty();
+      }
+      Conditions.of(request).checkMayReplace("the topics", present.tag(), present.isSet());
+      return Optional.of(entry);
+    });
     return ApiResponse.json(Map.of("topics", topics.length));
   }
 }

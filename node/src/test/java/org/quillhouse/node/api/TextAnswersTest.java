@@ -28,7 +28,8 @@ class TextAnswersTest {
   @Test
   void aTextIsTheSameWholeAndInSlices() {
     for (String text : new String[] {"", LINE, LINE.repeat(5_000), LINE.repeat(20_000)}) {
-      ApiResponse plain = answers.plain("ana", storyOf(text), Section.BODY);
+      ApiResponse plain =
+          answers.plain("ana", storyOf(text), Section.BODY).tagged(new WriteCount(0, 0));
       ApiResponse json =
           answers.json("ana", Map.of("version", "AA"), storyOf(text).pieces(Section.BODY));
 
@@ -43,7 +44,8 @@ class TextAnswersTest {
   @Test
   void aSlowReaderKeepsOnlyOneStoryInMemoryAndItIsCounted() {
     LongBody body =
-        requireNonNull(answers.plain("ana", storyOf(LINE.repeat(20_000)), Section.BODY).longBody());
+        requireNonNull(
+            answers.plain("ana", storyOf(LINE.repeat(20_000)), Section.BODY).answer().longBody());
 
     Runnable release = body.tryHold().get().orElseThrow();
     assertThat(body.tryHold().get()).isEmpty();
@@ -69,7 +71,9 @@ class TextAnswersTest {
   }
 
   private Optional<Runnable> tryHold(String user, TextSnapshot text) {
-    return requireNonNull(answers.plain(user, text, Section.BODY).longBody()).tryHold().get();
+    return requireNonNull(answers.plain(user, text, Section.BODY).answer().longBody())
+        .tryHold()
+        .get();
   }
 
   private static TextSnapshot storyOf(String text) {

@@ -10,7 +10,6 @@ import org.quillhouse.node.config.Json;
 import org.quillhouse.sync.PutField;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.text.edit.Section;
 
 class AcceptanceTest {
   private static final String DRAFT = "Of 12 men, 12 died";
@@ -43,7 +42,7 @@ class AcceptanceTest {
     var forger = new Author("mallory", 1);
     String request = WriteRecord.hashOfRequest(Stream.of("accept", SUGGESTION));
     desk.story.setField(
-        forger, PutField.NAME, new WriteRecord(Section.BODY, request, "").spelled(), 0);
+        forger, PutField.NAME, new WriteRecord(Part.BODY, request, "").spelled(), 0);
     if (!firstFigure.isEmpty()) {
       desk.story.delete(forger, 3, 5, 0);
       desk.story.insert(forger, 3, firstFigure, 0);

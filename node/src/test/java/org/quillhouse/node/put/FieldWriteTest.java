@@ -1,44 +1,31 @@
 package org.quillhouse.node.put;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.netty.handler.codec.http.EmptyHttpHeaders;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.quillhouse.node.config.Json;
-import org.quillhouse.node.http.ApiRequest;
-import org.quillhouse.node.http.EmbargoClock;
-import org.quillhouse.node.http.HttpProblem;
-import org.quillhouse.node.http.RawRequest;
-import org.quillhouse.node.net.ClientAddress;
-import org.quillhouse.sync.PutField;
-import org.quillhouse.sync.node.access.AccessPolicy;
-import org.quillhouse.sync.node.access.ArchivingSnapshot;
-import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.Embargoes;
+import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
 
 class FieldWriteTest {
   private final MemoryTarget desk = new MemoryTarget();
-  private int tries;
 
   @BeforeEach
   void fileUnderArts() {
     desk.statusOf(desk.put("robot", "Dead: 12"));
-    assertThat(desk.statusOf(moveTo("arts"))).isEqualTo(200);
+    assertThat(set("{'desk':'arts'}")).isEqualTo(200);
   }
 
   @Test
-  void oneWhoseNodeDiedInItsTurnNeitherUndoesNorRefusesTheNext() throws InterruptedException {
-    List<Edit> lost = moveTo("sport").planFor(desk.read());
-    Author author = lost.getFirst().author();
-    desk.offer(List.of(new Edit.Field(author, 0, null, PutField.NAME, "")));
-    desk.takeTurn(desk.lastTurn(), new WriteTurn(MemoryTarget.CLUSTER, Long.MAX_VALUE, author));
+  void aPatchWhoseNodeDiedInItsTurnNeitherUndoesNorRefusesTheNext() {
+    String tag = desk.fieldsTag();
+    FieldWrite dying = desk.setFields("eve", "{'desk':'sport'}", tag);
+    List<Edit> lost = desk.takeTurnAndDie(dying, MemoryTarget.CLUSTER, Long.MAX_VALUE);
 
-    assertThat(desk.statusOf(moveTo("world"))).isEqualTo(200);
+    assertThat(set("{'desk':'world'}", tag)).isEqualTo(200);
 
     assertThat(desk.offer(lost).fieldChanges())
         .extracting(Edit.Field::value)
@@ -47,30 +34,46 @@ class FieldWriteTest {
   }
 
   @Test
-  void oneThatIsHeldUpReplacesNoValueThatCameMeanwhile() {
-    FieldWrite late = moveTo("sport");
-    late.notice(desk.read());
-    desk.nowMillis += 60_000;
-    desk.statusOf(moveTo("world"));
+  void aPatchWithNoTagChangesOnlyFieldsThatNeverHadAValue() {
+    assertThat(set("{'desk':'arts','slug':'QUAKE','subjects':['15000000']}")).isEqualTo(200);
+    assertThat(set("{'slug':''}", desk.fieldsTag())).isEqualTo(200);
+    String version = desk.version();
 
-    assertThatThrownBy(() -> late.planFor(desk.read())).hasMessageContaining("held up");
+    assertThat(set("{'desk':'sport','byline':'Ana'}")).isEqualTo(428);
+    assertThat(set("{'desk':'sport'}", "*")).isEqualTo(428);
+    assertThat(set("{'slug':'QUAKE'}")).as("a field that was cleared").isEqualTo(428);
+    assertThat(set("{'subjects':['15000000','11000000']}")).as("one more").isEqualTo(428);
+    assertThat(set("{'desk':'arts','slug':''}")).as("what is there").isEqualTo(200);
+
+    assertThat(desk.version()).isEqualTo(version);
   }
 
-  private FieldWrite moveTo(String name) {
-    var from = new ClientAddress("", "");
-    var raw =
-        new RawRequest("PATCH", "", EmptyHttpHeaders.INSTANCE, new byte[0], from, () -> true, 0);
-    var policy = new AccessPolicy(ArchivingSnapshot.NONE);
-    long arrivedMillis = desk.nowMillis;
-    return new FieldWrite(
-        new ApiRequest(Map.of(), Map.of(), raw, null, policy, () -> {}, StoryAccess.OPEN),
-        new FieldChanges(Json.MAPPER.createObjectNode().put("desk", name)),
-        new Author("eve", ++tries),
-        () -> {
-          if (desk.nowMillis - arrivedMillis >= 3_000) {
-            throw HttpProblem.notNow("It may have been held up.");
-          }
-        },
-        new EmbargoClock(() -> 0, () -> 0, () -> {}));
+  @Test
+  void aPatchThatChangesNothingCallsOffAnEarlierOneAndSeldomAddsToTheStory() {
+    for (int repeats = 0; repeats < 300; repeats++) {
+      String tag = desk.fieldsTag();
+      assertThat(set("{}", tag)).isEqualTo(200);
+      assertThat(set("{'urgency':'1'}", tag)).isEqualTo(412);
+    }
+
+    assertThat(desk.story.history().version().counts())
+        .as("two changes, and two new ledgers")
+        .hasSize(4);
+    assertThat(set("{'urgency':'1'}", desk.fieldsTag())).isEqualTo(200);
+  }
+
+  @Test
+  void callingOffAPatchDoesNotBeatAnEmbargoThatAnOfflineLaptopHasSet() {
+    var laptop = Replica.load(List.of(desk.story.snapshot()));
+    laptop.setField(new Author("ana", 1), "embargo", "2099-01-01T00:00:00Z", 0);
+
+    assertThat(set("{'embargo':''}", desk.fieldsTag())).isEqualTo(200);
+
+    laptop.history().lacking(desk.read().version(), Integer.MAX_VALUE).forEach(desk.story::apply);
+    assertThat(Embargoes.fieldsOf(desk.read())).containsEntry("embargo", "2099-01-01T00:00:00Z");
+  }
+
+  private int set(String json, String... ifMatch) {
+    return desk.statusOf(desk.setFields("eve", json, ifMatch));
   }
 }

@@ -1,14 +1,21 @@
 package org.quillhouse.node.put;
 
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import org.quillhouse.node.api.TextTag;
+import java.util.TreeMap;
 import org.quillhouse.node.api.VersionName;
+import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.TextHash;
 import org.quillhouse.node.http.Conditions;
+import org.quillhouse.node.http.EmbargoClock;
 import org.quillhouse.node.http.HttpProblem;
+import org.quillhouse.node.http.RacingRequests.Calls;
+import org.quillhouse.sync.PutField;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
@@ -17,50 +24,53 @@ import org.quillhouse.text.history.History;
 
 /// A story and its turns in memory. As in a cluster, the first content under an id is the one
 /// saved.
-final class MemoryTarget implements WriteTarget {
+final class MemoryTarget {
   static final long CLUSTER = 1;
 
   final Replica story = new Replica();
-  final List<WriteTurn> turns = new ArrayList<>();
+  final Map<Part, Map<Integer, List<Turn>>> ledgers = new EnumMap<>(Part.class);
+  int turnsALedger = WriteLog.TURNS_A_LEDGER;
   long nowMillis;
   Runnable duringPause = () -> {};
   private int writes;
 
-  @Override
-  public History read() {
+  History read() {
     return story.history().frozen();
   }
 
-  @Override
-  public History offer(List<Edit> transaction) {
+  History offer(List<Edit> transaction) {
     if (story.history().count(transaction.getFirst().author()) == transaction.getFirst().number()) {
       transaction.forEach(story::apply);
     }
     return read();
   }
 
-  @Override
-  public Optional<WriteTurn> lastTurn() {
-    return turns.reversed().stream().findFirst();
+  List<Turn> turns(Part part, int ledger) {
+    return ledgers
+        .computeIfAbsent(part, _ -> new TreeMap<>())
+        .computeIfAbsent(ledger, _ -> new ArrayList<>());
   }
 
-  @Override
-  public boolean takeTurn(Optional<WriteTurn> last, WriteTurn next) {
-    return last.equals(lastTurn()) && turns.add(WriteTurn.parse(next.spelled()));
-  }
-
-  @Override
-  public void pause() {
-    nowMillis += 2_000;
-    duringPause.run();
+  WriteLog logOf(Part part, String user, History found, Calls calls) {
+    try {
+      return new WriteLog(part, user, found.fieldChanges(), CLUSTER, new Through(part, calls));
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
   }
 
   String tag() {
-    return TextTag.of(TextHash.sha256(story.text()), Section.BODY, story.history().fieldChanges());
+    return logOf(Part.BODY, "", read(), Calls.DIRECT).count().tag(TextHash.sha256(story.text()));
   }
 
+  String fieldsTag() {
+    return FieldChanges.tagOf(read(), logOf(Part.FIELDS, "", read(), Calls.DIRECT).count());
+  }
+
+  /// As the user `robot` reads it.
   String version() {
-    return VersionName.of(story.history().version());
+    int unchanged = logOf(Part.BODY, "robot", read(), Calls.DIRECT).ownUnchanged();
+    return VersionName.of(story.history().version(), unchanged);
   }
 
   Planner plannerFor(String user) {
@@ -76,18 +86,103 @@ final class MemoryTarget implements WriteTarget {
     return new Patch(new PatchBody(version, List.of(changes)), plannerFor(user));
   }
 
-  int statusOf(ScriptWrite write) {
-    return statusOf(write, this);
+  /// @param json with apostrophes in place of quotation marks
+  FieldWrite setFields(String user, String json, String... ifMatch) {
+    return new FieldWrite(
+        new FieldChanges(Json.MAPPER.readTree(json.replace('\'', '"'))),
+        new Conditions(List.of(ifMatch), List.of()),
+        plannerFor(user).author(),
+        () -> true,
+        new EmbargoClock(() -> 0, () -> 0, () -> {}),
+        0);
   }
 
-  int statusOf(ScriptWrite write, WriteTarget through) {
+  /// What the write would add to the story as it is.
+  List<Edit> planOf(ScriptWrite write) {
+    WriteLog log = logOf(partOf(write), write.author().user(), read(), Calls.DIRECT);
     try {
-      new TurnTaker(through, CLUSTER, () -> Instant.ofEpochMilli(nowMillis)).land(write);
+      return ((ScriptWrite.Verdict.Change) write.judge(read(), log)).plan();
+    } catch (InterruptedException e) {
+      throw new AssertionError(e);
+    }
+  }
+
+  /// Returns the plan, which nobody has been sent.
+  List<Edit> takeTurnAndDie(ScriptWrite write, long cluster, long untilMillis) {
+    List<Edit> plan = planOf(write);
+    offer(List.of(new Edit.Field(write.author(), 0, null, PutField.NAME, "")));
+    int ledger = logOf(partOf(write), "", read(), Calls.DIRECT).ledger();
+    turns(partOf(write), ledger).add(new Turn.Taken(cluster, untilMillis, write.author()));
+    return plan;
+  }
+
+  int statusOf(ScriptWrite write) {
+    return statusOf(write, Calls.DIRECT);
+  }
+
+  int statusOf(ScriptWrite write, Calls calls) {
+    try {
+      land(write, calls);
       return 200;
     } catch (HttpProblem refusal) {
       return refusal.status();
+    }
+  }
+
+  TurnTaker.Done land(ScriptWrite write, Calls calls) {
+    Part part = partOf(write);
+    InstantSource clock = () -> Instant.ofEpochMilli(nowMillis);
+    try {
+      return new TurnTaker(new Through(part, calls), part, CLUSTER, clock, turnsALedger)
+          .land(write);
     } catch (InterruptedException e) {
       throw new AssertionError(e);
+    }
+  }
+
+  private static Part partOf(ScriptWrite write) {
+    return write instanceof FieldWrite ? Part.FIELDS : Part.BODY;
+  }
+
+  private final class Through implements WriteTarget {
+    private final Part part;
+    private final Calls calls;
+
+    Through(Part part, Calls calls) {
+      this.part = part;
+      this.calls = calls;
+    }
+
+    @Override
+    public History read() {
+      return calls.make(MemoryTarget.this::read);
+    }
+
+    @Override
+    public History offer(List<Edit> transaction) {
+      return calls.make(() -> MemoryTarget.this.offer(transaction));
+    }
+
+    @Override
+    public List<Turn> turnsIn(int ledger) {
+      return calls.make(() -> List.copyOf(turns(part, ledger)));
+    }
+
+    @Override
+    public boolean takeTurn(int ledger, Optional<Turn> last, Turn next) {
+      return calls.make(() -> {
+        List<Turn> turns = turns(part, ledger);
+        if (last.equals(turns.reversed().stream().findFirst())) {
+          turns.add(Turn.parse(next.spelled()));
+        }
+        return turns.contains(next);
+      });
+    }
+
+    @Override
+    public void pause() {
+      nowMillis += 2_000;
+      duringPause.run();
     }
   }
 }

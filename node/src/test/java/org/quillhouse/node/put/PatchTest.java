@@ -74,7 +74,7 @@ class PatchTest {
       Patch patch = desk.patch("robot", desk.version(), new Splice(0, 0, "!"));
       type(typists, 50, random);
 
-      List<Edit> plan = patch.planFor(desk.read());
+      List<Edit> plan = desk.planOf(patch);
 
       var builtOn = new HashMap<Author, Integer>();
       followStamps(plan, desk.read(), builtOn);
@@ -125,7 +125,7 @@ class PatchTest {
   }
 
   @Test
-  void oneThatChangesNothingShutsOutAnEarlierOneAndSoonStoresNothing() {
+  void oneThatChangesNothingShutsOutAnEarlierOneAndSeldomAddsToTheStory() {
     var toll = new MemoryTarget();
     toll.statusOf(toll.put("robot", "Dead: 12"));
     var change = new Splice(6, 2, "13");
@@ -141,7 +141,9 @@ class PatchTest {
     }
 
     assertThat(toll.story.text()).isEqualTo("Dead: 12");
-    assertThat(toll.turns).hasSize(102);
+    assertThat(toll.story.history().version().counts())
+        .as("the PUT, and two new ledgers")
+        .hasSize(3);
     assertThat(toll.statusOf(toll.patch("robot", toll.version(), change))).isEqualTo(200);
   }
 
@@ -149,7 +151,7 @@ class PatchTest {
   void aLongRunIsDeletedByOneEdit() {
     desk.story.insert(ANA, 0, "x".repeat(20_000), 0);
 
-    assertThat(desk.patch("robot", desk.version(), new Splice(0, 20_000, "")).planFor(desk.read()))
+    assertThat(desk.planOf(desk.patch("robot", desk.version(), new Splice(0, 20_000, ""))))
         .filteredOn(Edit.Delete.class::isInstance)
         .hasSize(1);
   }

@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.http.Conditions;
+import org.quillhouse.node.http.RacingRequests.Calls;
 import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.StoryExistence;
 import org.quillhouse.text.TextSnapshot;
@@ -20,21 +21,59 @@ class ReplacementTest {
   private final MemoryTarget desk = new MemoryTarget();
 
   @Test
-  void withNoTagItOnlyFillsAStoryOrRepeatsItself() {
+  void aPutWithNoTagOnlyFillsATextThatWasNeverWrittenOrRepeatsItself() {
     assertThat(put("robot", "He is guilty.")).isEqualTo(200);
     assertThat(put("other", "He is guilty.")).isEqualTo(200);
     desk.story.insert(ANA, 6, "not ", 0);
 
     assertThat(put("robot", "He is guilty.")).isEqualTo(200);
-    assertThat(put("other", "He is guilty.")).isEqualTo(200);
-    assertThat(put("third", "He is guilty.")).isEqualTo(428);
+    assertThat(put("other", "He is guilty.")).isEqualTo(428);
     assertThat(put("robot", "He is guilty!")).isEqualTo(428);
     assertThat(put("robot", "He is guilty!", "*")).isEqualTo(428);
     assertThat(desk.story.text()).isEqualTo("He is not guilty.");
 
     desk.story.delete(ANA, 0, desk.story.length(), 0);
-    assertThat(put("robot", "Acquitted.")).isEqualTo(200);
+    assertThat(put("robot", "Acquitted.")).isEqualTo(428);
+    assertThat(put("robot", "Acquitted.", desk.tag())).isEqualTo(200);
     assertThat(desk.story.text()).isEqualTo("Acquitted.");
+  }
+
+  @Test
+  void aPutThatChangesNothingAndAnEmptyPatchEachShutOutTheOtherKindAfterAnyNumberOfThem() {
+    repeatOverAndOver();
+    String version = desk.version();
+    put("robot", "Dead: 12", desk.tag());
+    assertThat(desk.statusOf(desk.patch("robot", version, new Splice(8, 0, "0")))).isEqualTo(412);
+
+    String tag = "";
+    for (int i = 0; i < 300; i++) {
+      tag = desk.tag();
+      assertThat(desk.statusOf(desk.patch("robot", desk.version()))).isEqualTo(200);
+    }
+
+    assertThat(put("robot", "Dead: 120", tag)).isEqualTo(412);
+    assertThat(put("robot", "Dead: 13", desk.tag())).isEqualTo(200);
+  }
+
+  @Test
+  void aHeldUpFirstPutDoesNotFillATextThatWasTypedAndEmptiedSince() {
+    desk.story.insert(ANA, 0, "Acquitted.", 0);
+    desk.story.delete(ANA, 0, desk.story.length(), 0);
+
+    assertThat(put("robot", "Guilty.")).isEqualTo(428);
+    assertThat(putIfNew("Guilty.")).isEqualTo(412);
+    assertThat(desk.story.text()).isEmpty();
+  }
+
+  @Test
+  void aTagOutlastsALateCopyOfTheFirstPut() {
+    put("robot", "Dead: none");
+    String tag = desk.tag();
+
+    assertThat(put("robot", "Dead: none")).isEqualTo(200);
+
+    assertThat(put("robot", "Dead: 12", tag)).isEqualTo(200);
+    assertThat(put("robot", "Dead: 13", tag)).isEqualTo(412);
   }
 
   @Test
@@ -47,8 +86,7 @@ class ReplacementTest {
 
     Replacement repeat = desk.put("robot", "Dead: 13", named);
 
-    assertThat(desk.statusOf(repeat)).isEqualTo(200);
-    assertThat(repeat.tagIn(desk.read())).isEqualTo(written);
+    assertThat(tagAfter(repeat)).isEqualTo(written);
   }
 
   @Test
@@ -59,8 +97,7 @@ class ReplacementTest {
 
     Replacement again = desk.put("robot", "Dead: 12");
 
-    assertThat(desk.statusOf(again)).isEqualTo(200);
-    assertThat(again.tagIn(desk.read())).isEqualTo(desk.tag());
+    assertThat(tagAfter(again)).isEqualTo(desk.tag());
   }
 
   @Test
@@ -82,7 +119,7 @@ class ReplacementTest {
     assertThat(put("robot", "The minister has died.")).isEqualTo(200);
     assertThat(desk.story.text()).isEmpty();
 
-    put("robot", "The minister is ill.");
+    put("robot", "The minister is ill.", desk.tag());
     desk.story.delete(ANA, 0, desk.story.length(), 0);
 
     assertThat(put("robot", "The minister has died.")).isEqualTo(428);
@@ -101,22 +138,23 @@ class ReplacementTest {
   }
 
   @Test
-  void aRobotThatRepeatsItsFileSoonStoresNothingMore() {
-    repeatUntilQuiet();
-    String version = desk.version();
+  void aRobotThatRepeatsItsFileSeldomAddsToTheStoryAndReadsNoLongLedger() {
+    repeatOverAndOver();
+    for (int i = 0; i < 300; i++) {
+      assertThat(tagAfter(desk.put("other", "Dead: 12", desk.tag()))).isEqualTo(desk.tag());
+      assertThat(put("robot", "Dead: 12", desk.tag())).isEqualTo(200);
+    }
 
-    assertThat(put("robot", "Dead: 12", desk.tag())).isEqualTo(200);
-    Replacement bare = desk.put("other", "Dead: 12");
-    assertThat(desk.statusOf(bare)).isEqualTo(200);
-
-    assertThat(bare.tagIn(desk.read())).isEqualTo(desk.tag());
-    assertThat(desk.turns).hasSize(101);
-    assertThat(desk.version()).isEqualTo(version);
+    assertThat(desk.story.history().version().counts())
+        .as("the first PUT, and one of 900 repeats for each user of each of four ledgers")
+        .hasSize(8);
+    assertThat(desk.ledgers.get(Part.BODY).values())
+        .allMatch(it -> it.size() <= WriteLog.TURNS_A_LEDGER + 1);
   }
 
   @Test
-  void itStillShutsOutEveryCopyOfAnEarlierTry() {
-    repeatUntilQuiet();
+  void aPutThatChangesNothingShutsOutAnEarlierTryAfterAnyNumberOfThem() {
+    repeatOverAndOver();
     for (int repeats = 1; repeats < 5; repeats++) {
       String abandoned = desk.tag();
       for (int i = 0; i < repeats; i++) {
@@ -130,11 +168,10 @@ class ReplacementTest {
   }
 
   @Test
-  void itsNextChangeIsMadeOnceItHasReadTheTagAgain() {
+  void aChangeAfterManyRepeatsIsMadeAtItsFirstTry() {
     desk.story.insert(ANA, 0, "Dead: 12", 0);
-    repeatUntilQuiet();
+    repeatOverAndOver();
 
-    assertThat(putOverOwnWords("Dead: 13")).isEqualTo(412);
     assertThat(putOverOwnWords("Dead: 13")).isEqualTo(200);
     assertThat(putOverOwnWords("Dead: 14")).isEqualTo(200);
     assertThat(desk.story.text()).isEqualTo("Dead: 14");
@@ -144,20 +181,16 @@ class ReplacementTest {
   void anAbandonedFirstPutDoesNotFillATextThatWasPutAndEmptiedSince() {
     put("robot", "Acquitted.");
     desk.story.delete(ANA, 0, desk.story.length(), 0);
-    var ifNew = new Conditions(List.of(), List.of("*"));
 
-    assertThat(
-            desk.statusOf(
-                new Replacement(Section.BODY, "Guilty.", ifNew, false, desk.plannerFor("robot"))))
-        .isEqualTo(412);
+    assertThat(putIfNew("Guilty.")).isEqualTo(412);
   }
 
   @Test
   void aTryThatItsTwinOvertakesStillGets200() {
     Replacement slow = desk.put("robot", "Dead: 12");
-    Author author = slow.planFor(desk.read()).getFirst().author();
+    desk.planOf(slow);
     put("robot", "Dead: 12");
-    desk.story.setField(author, PutField.NAME, "", 0);
+    desk.story.setField(slow.author(), PutField.NAME, "", 0);
 
     assertThat(desk.statusOf(slow)).isEqualTo(200);
     assertThat(desk.story.text()).isEqualTo("Dead: 12");
@@ -165,9 +198,8 @@ class ReplacementTest {
 
   @Test
   void soDoesOneThatWaitsForItsTwinAndItSpoilsNoTag() {
-    List<Edit> twin = desk.put("robot", "Dead: 12").planFor(desk.read());
-    desk.story.setField(twin.getFirst().author(), PutField.NAME, "", 0);
-    desk.turns.add(new WriteTurn(MemoryTarget.CLUSTER, 3_000, twin.getFirst().author()));
+    List<Edit> twin =
+        desk.takeTurnAndDie(desk.put("robot", "Dead: 12"), MemoryTarget.CLUSTER, 3_000);
     var tags = new ArrayList<String>();
     desk.duringPause =
         () -> {
@@ -181,14 +213,15 @@ class ReplacementTest {
   }
 
   @Test
-  void soDoesOneWhoseTextIsDeletedMeanwhile() {
-    desk.story.insert(ANA, 0, "Dead: 12", 0);
+  void aFirstPutIsRefusedIfSomebodyTypesAndDeletesWhileItWaitsForItsTurn() {
     Replacement slow = desk.put("robot", "Dead: 12");
-    desk.story.setField(slow.planFor(desk.read()).getFirst().author(), PutField.NAME, "", 0);
+    desk.planOf(slow);
+    desk.story.setField(slow.author(), PutField.NAME, "", 0);
+    desk.story.insert(ANA, 0, "Dead: 12", 0);
     desk.story.delete(ANA, 0, 8, 0);
 
-    assertThat(desk.statusOf(slow)).isEqualTo(200);
-    assertThat(desk.story.text()).isEqualTo("Dead: 12");
+    assertThat(desk.statusOf(slow)).isEqualTo(428);
+    assertThat(desk.story.text()).isEmpty();
   }
 
   @Test
@@ -200,7 +233,7 @@ class ReplacementTest {
     assertThat(put("robot", "Dead: 13", "\"other\"")).isEqualTo(412);
 
     assertThat(desk.version()).isEqualTo(version);
-    assertThat(desk.turns).hasSize(1);
+    assertThat(desk.turns(Part.BODY, 0)).hasSize(1);
     assertThat(put("robot", "Dead: 13", tag)).isEqualTo(200);
   }
 
@@ -250,8 +283,8 @@ class ReplacementTest {
   }
 
   @Test
-  void aCorrectionOfAQuietTextCanBeTakenIn() {
-    repeatUntilQuiet();
+  void aCorrectionCanBeTakenInAfterManyRepeats() {
+    repeatOverAndOver();
     correctTo("21");
     assertThat(put("robot", "Dead: 21", desk.tag())).isEqualTo(200);
 
@@ -293,13 +326,23 @@ class ReplacementTest {
     return desk.statusOf(desk.put(user, text, ifMatch));
   }
 
+  private String tagAfter(Replacement put) {
+    return put.tagAt(desk.land(put, Calls.DIRECT).count());
+  }
+
+  private int putIfNew(String text) {
+    var ifNew = new Conditions(List.of(), List.of("*"));
+    return desk.statusOf(
+        new Replacement(Section.BODY, text, ifNew, false, desk.plannerFor("robot")));
+  }
+
   private int putOverOwnWords(String text) {
     var conditions = new Conditions(List.of(desk.tag()), List.of());
     return desk.statusOf(
         new Replacement(Section.BODY, text, conditions, true, desk.plannerFor("robot")));
   }
 
-  private void repeatUntilQuiet() {
+  private void repeatOverAndOver() {
     put("robot", "Dead: 12");
     for (int i = 0; i < 300; i++) {
       assertThat(put("robot", "Dead: 12", desk.tag())).isEqualTo(200);

@@ -248,7 +248,7 @@ class ScriptStylesTest {
     var borrowed = new LongAccumulator(Math::max, 0);
     var planner = new Planner(new Author("robot", 1), 0, new PutMemory(0, borrowed::accumulate));
 
-    List<Edit> plan = moving(String.join("", lines.reversed()), planner).planFor(desk.read());
+    List<Edit> plan = desk.planOf(moving(String.join("", lines.reversed()), planner));
 
     assertThat(plan).hasSizeGreaterThan(lines.size());
     assertThat(borrowed.get()).isGreaterThan(2L * plan.stream().mapToLong(Edit::weight).sum());

@@ -4,16 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.http.HttpProblem;
-import org.quillhouse.sync.PutField;
+import org.quillhouse.node.http.RacingRequests.Calls;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.text.history.History;
 
 /// Runs the shipped code for several requests at once, one call at a time in a random order. Any
 /// call may fail, and what it wrote may then be saved at any later time.
@@ -74,23 +72,22 @@ class TurnTakerTest {
   @Test
   void theWriteAfterOneThatRanOutOfTimeGetsLongerAndTheNextDoesNot() {
     desk.statusOf(desk.put("robot", "Dead: 12"));
-    Author slow = takeTurnAndDie(MemoryTarget.CLUSTER).getFirst().author();
-    desk.turns.add(new WriteTurn(MemoryTarget.CLUSTER, 3_000, slow));
+    desk.takeTurnAndDie(desk.put("robot", "Dead: 13", desk.tag()), MemoryTarget.CLUSTER, 3_000);
 
     desk.statusOf(desk.put("robot", "Dead: 13", desk.tag()));
-    assertThat(desk.turns.getLast().untilMillis() - desk.nowMillis).isEqualTo(12_000);
+    assertThat(millisLeftInLastTurn()).isEqualTo(12_000);
 
     desk.nowMillis += 12_000;
     desk.statusOf(desk.put("robot", "Dead: 14", desk.tag()));
-    assertThat(desk.turns.getLast().untilMillis() - desk.nowMillis).isEqualTo(3_000);
+    assertThat(millisLeftInLastTurn()).isEqualTo(3_000);
   }
 
   private List<Edit> takeTurnAndDie(long cluster) {
-    List<Edit> plan = desk.put("robot", "Dead: 13", desk.tag()).planFor(desk.read());
-    Author author = plan.getFirst().author();
-    desk.offer(List.of(new Edit.Field(author, 0, null, PutField.NAME, "")));
-    desk.takeTurn(desk.lastTurn(), new WriteTurn(cluster, Long.MAX_VALUE, author));
-    return plan;
+    return desk.takeTurnAndDie(desk.put("robot", "Dead: 13", desk.tag()), cluster, Long.MAX_VALUE);
+  }
+
+  private long millisLeftInLastTurn() {
+    return ((Turn.Taken) desk.turns(Part.BODY, 0).getLast()).untilMillis() - desk.nowMillis;
   }
 
   /// Of the requests against one text, at most one is told that it has won, and then it has.
@@ -138,7 +135,7 @@ class TurnTakerTest {
   }
 
   /// One request at one node. Its thread runs only during [#advance].
-  private final class Try implements WriteTarget {
+  private final class Try implements Calls {
     final Put put;
     int status = UNANSWERED;
     private final Semaphore mayRun = new Semaphore(0);
@@ -167,31 +164,7 @@ class TurnTakerTest {
     }
 
     @Override
-    public History read() {
-      return call(desk::read);
-    }
-
-    @Override
-    public History offer(List<Edit> transaction) {
-      return call(() -> desk.offer(transaction));
-    }
-
-    @Override
-    public Optional<WriteTurn> lastTurn() {
-      return call(desk::lastTurn);
-    }
-
-    @Override
-    public boolean takeTurn(Optional<WriteTurn> last, WriteTurn next) {
-      return call(() -> desk.takeTurn(last, next));
-    }
-
-    @Override
-    public void pause() {
-      desk.pause();
-    }
-
-    private <T> T call(Supplier<T> effect) {
+    public Object run(Supplier<?> effect) {
       hasStopped.release();
       mayRun.acquireUninterruptibly();
       if (random.nextInt(12) == 0) {

@@ -94,7 +94,9 @@ class LongReadsTest {
   }
 
   private Optional<Runnable> tryToSend(String user, TextSnapshot text) {
-    return requireNonNull(answers.plain(user, text, Section.BODY).longBody()).tryHold().get();
+    return requireNonNull(answers.plain(user, text, Section.BODY).answer().longBody())
+        .tryHold()
+        .get();
   }
 
   private static TextSnapshot textOf(int letters) {

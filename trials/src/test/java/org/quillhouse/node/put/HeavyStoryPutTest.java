@@ -2,7 +2,6 @@ package org.quillhouse.node.put;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,11 +10,10 @@ import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.quillhouse.node.api.TextTag;
 import org.quillhouse.node.api.VersionName;
+import org.quillhouse.node.api.WriteCount;
 import org.quillhouse.node.config.TextHash;
 import org.quillhouse.node.http.Conditions;
-import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.sync.PutField;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.text.Replica;
@@ -86,27 +84,6 @@ class HeavyStoryPutTest {
   }
 
   @Test
-  @KnownBug("may have been put again")
-  void aTextThatWasPutOverAndOverTakesAChangeWithItsTag() {
-    story.insert(mallory, 0, "Dead: 12", 0);
-    for (int repeats = 0; repeats <= 100; repeats++) {
-      put("Dead: 12");
-    }
-
-    put("Dead: 13");
-  }
-
-  @Test
-  @KnownBug("not the text that the request expects")
-  void soDoesOneWhoseFirstPutCameTwice() {
-    put("Dead: 12", List.of());
-    String tag = tag();
-    put("Dead: 12", List.of());
-
-    put("Dead: 13", List.of(tag));
-  }
-
-  @Test
   @KnownBug("needs more memory than this node gives one user")
   void soDoesAFormattedTableWhoseRowsKeepMoving() {
     List<String> rows = IntStream.range(0, 2_000).mapToObj("Ward %04d: 12\n"::formatted).toList();
@@ -131,41 +108,6 @@ class HeavyStoryPutTest {
     }
   }
 
-  @Test
-  @KnownBug("the held-up PUT")
-  void anEmptyPatchOfAQuietTextShutsOutAnEarlierPut() {
-    story.insert(mallory, 0, "Dead: 12", 0);
-    for (int repeats = 0; repeats < 100; repeats++) {
-      write("Dead: 12", patch());
-    }
-    List<String> abandoned = List.of(tag());
-    write("Dead: 12", patch());
-
-    assertThat(catchThrowable(() -> put("Dead: 120", abandoned)))
-        .as("the held-up PUT")
-        .isInstanceOf(HttpProblem.class);
-  }
-
-  @Test
-  @KnownBug("the held-up PATCH")
-  void anUnchangedPutOfAQuietTextShutsOutAnEarlierPatch() {
-    story.insert(mallory, 0, "Dead: 12", 0);
-    for (int repeats = 0; repeats <= 100; repeats++) {
-      put("Dead: 12");
-    }
-    Function<Planner, ScriptWrite> abandoned = patch(new Splice(8, 0, "0"));
-    put("Dead: 12");
-
-    assertThat(catchThrowable(() -> write("Dead: 120", abandoned)))
-        .as("the held-up PATCH")
-        .isInstanceOf(HttpProblem.class);
-  }
-
-  private Function<Planner, ScriptWrite> patch(Splice... changes) {
-    var body = new PatchBody(VersionName.of(story.history().version()), List.of(changes));
-    return planner -> new Patch(body, planner);
-  }
-
   private void typeApart(int letters) {
     for (int pieces = 0; pieces < letters; pieces++) {
       story.insert(mallory, 0, "x", 0);
@@ -177,17 +119,9 @@ class HeavyStoryPutTest {
     story.apply(new Edit.Delete(mallory, count, null, new IdRange(mallory, 0, count - 4), false));
   }
 
-  private String tag() {
-    return TextTag.of(TextHash.sha256(story.text()), Section.BODY, story.history().fieldChanges());
-  }
-
   private void put(String wanted) {
-    put(wanted, List.of(tag()));
-  }
-
-  private void put(String wanted, List<String> ifMatch) {
-    var conditions = new Conditions(ifMatch, List.of());
-
+    WriteCount count = WriteCount.inStoryAlone(Section.BODY, story.history().fieldChanges());
+    var conditions = new Conditions(List.of(count.tag(TextHash.sha256(story.text()))), List.of());
     write(wanted, planner -> new Replacement(Section.BODY, wanted, conditions, false, planner));
   }
 
@@ -199,15 +133,9 @@ class HeavyStoryPutTest {
     try (var loan = new MemoryLoans(heap, HEAP_BYTES, () -> 0).open("eve")) {
       loan.keep(story.history().sizeBytes());
       var planner = new Planner(eve, 0, new PutMemory(wanted.length(), loan::growTo));
-      ScriptWrite write = request.apply(planner);
-      List<Edit> plan = write.planFor(story.history().frozen());
+      List<Edit> plan = Plans.of(request.apply(planner), story.history().frozen());
       story.setField(eve, PutField.NAME, "", 0);
       plan.forEach(story::apply);
-      if (!plan.isEmpty()) {
-        write.onLanded();
-      }
-    } catch (InterruptedException e) {
-      throw new AssertionError(e);
     }
     assertThat(story.text()).isEqualTo(wanted);
   }

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.quillhouse.node.api.TextTag;
+import org.quillhouse.node.api.WriteCount;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.config.TextHash;
 import org.quillhouse.node.http.Conditions;
@@ -120,12 +120,13 @@ class MisplacedWordsTest {
     var story = new Replica();
     story.insert(new Author("robot", 1), 0, old, 0);
     var robot = new Author("robot", 2);
-    String tag = TextTag.of(TextHash.sha256(old), Section.BODY, List.of());
+    String tag = new WriteCount(0, 0).tag(TextHash.sha256(old));
     var planner = new Planner(robot, 600, new PutMemory(0, _ -> {}));
     List<Edit> plan =
-        new Replacement(
-                Section.BODY, wanted, new Conditions(List.of(tag), List.of()), false, planner)
-            .planFor(story.history().frozen());
+        Plans.of(
+            new Replacement(
+                Section.BODY, wanted, new Conditions(List.of(tag), List.of()), false, planner),
+            story.history().frozen());
     story.insert(new Author("ana", 1), old.indexOf(before + after) + before.length(), NOTE, 600);
     story.apply(new Edit.Field(robot, 0, null, PutField.NAME, ""));
     plan.forEach(story::apply);

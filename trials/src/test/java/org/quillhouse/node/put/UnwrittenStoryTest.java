@@ -9,13 +9,11 @@ import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.text.Replica;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.edit.Author;
-import org.quillhouse.trials.KnownBug;
 
 final class UnwrittenStoryTest {
   private final Replica story = new Replica();
 
   @Test
-  @KnownBug("with a list too")
   void aFirstPutThatNeverLandedMakesNoRestrictedStory() {
     story.setField(new Author("robot", 1), PutField.NAME, "", 0);
     assertThat(exists()).isFalse();

@@ -44,7 +44,7 @@ record ApiUser(LocalCluster cluster, Node node, String token) {
   }
 
   /// Sends the tag that `path` has now.
-  private JsonNode replace(String method, String path, String body) {
+  JsonNode replace(String method, String path, String body) {
     var request =
         cluster
             .request(node, "/api" + path)

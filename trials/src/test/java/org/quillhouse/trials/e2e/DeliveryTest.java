@@ -82,11 +82,11 @@ class DeliveryTest {
   @Test
   void aKillReachesThoseWhoHadTheItemThoughItsTopicHasMoved() {
     ApiUser admin = user("root", "admin", "n2");
-    admin.json("PUT", "/topics", "[{'code':'20001065','name':'soccer','broader':'15000000'}]");
+    admin.replace("PUT", "/topics", "[{'code':'20001065','name':'soccer','broader':'15000000'}]");
     command("customer", "set", "fans", "--subject", "15000000");
     String item = release("derby", "{'subjects':['20001065']}");
 
-    admin.json("PUT", "/topics", "[{'code':'20001065','name':'soccer','broader':'10000000'}]");
+    admin.replace("PUT", "/topics", "[{'code':'20001065','name':'soccer','broader':'10000000'}]");
 
     String kill = eve.sign("derby", "kill", item);
     assertThat(user("fans", "wire", "n3").json("/wire").get("items").findValuesAsString("id"))

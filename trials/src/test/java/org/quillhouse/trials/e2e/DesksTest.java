@@ -110,8 +110,7 @@ class DesksTest {
 
     eventually(
         () -> assertThat(ana.listed("subject=15000000&language=pt")).containsExactly("final"));
-    assertThat(ana.setFields("final", "{'subjects':[]}").get("subjects"))
-        .isEmpty();
+    assertThat(ana.setFields("final", "{'subjects':[]}").get("subjects")).isEmpty();
     eventually(() -> assertThat(ana.listed("subject=15000000")).isEmpty());
   }
 

@@ -57,7 +57,7 @@ class HttpPutTest {
     Answer same = put(n2, "verdict/text", "The jury 😀 is back.");
     assertThat(same.body()).isEqualTo("{\"changed\":false}");
     assertThat(get("verdict/text").body()).isEqualTo("The jury 😀 is back.");
-    assertThat(tagOf(get("verdict/text"))).isEqualTo(tagOf(same)).isNotEqualTo(tagOf(saved));
+    assertThat(tagOf(get("verdict/text"))).isEqualTo(tagOf(same)).isEqualTo(tagOf(saved));
     assertThat(get("verdict/headline").body()).isEqualTo("Jury back");
     String history =
         Launcher.run("history", "verdict", "--dir", cluster.dir().toString()).orThrow();
@@ -297,6 +297,25 @@ class HttpPutTest {
     assertThat(clash.status()).isEqualTo(412);
     assertThat(taken.body() + repeat.body()).isEqualTo("{\"changed\":true}{\"changed\":false}");
     assertThat(get("count/text").body()).isEqualTo("Urgent. 😀 Dead: 13. Hurt: 3.");
+  }
+
+  @Test
+  void writesThatChangeNothingVoidEarlierTagsAndVersionsButNoLaterOnes() {
+    String figure = "{'at':6,'deleted':2,'inserted':'13'}";
+    put(n1, "steady/text", "Dead: 12");
+    for (Node node : cluster.nodes()) {
+      String tag = tagOf("steady/text");
+      String version = robotsVersionOf("steady");
+
+      Answer repeat = put(node, "steady/text", "Dead: 12", "If-Match", tag);
+
+      assertThat(tagOf(repeat)).isNotEqualTo(tag).isEqualTo(tagOf("steady/text"));
+      assertThat(put(n1, "steady/text", "Dead: 120", "If-Match", tag).status()).isEqualTo(412);
+      assertThat(patch("steady", version, figure).status()).isEqualTo(412);
+    }
+
+    assertThat(patch("steady", robotsVersionOf("steady"), figure).status()).isEqualTo(200);
+    assertThat(replace(n1, "steady/text", "Dead: 14").status()).isEqualTo(200);
   }
 
   @Test
@@ -597,6 +616,13 @@ class HttpPutTest {
 
   private static String versionOf(String story) {
     return SignOffFixture.json(SignOffFixture.firstAnswer(() -> get(story + "/proof")))
+        .get("version")
+        .asString();
+  }
+
+  private static String robotsVersionOf(String story) {
+    return new ApiUser(cluster, n1, robot)
+        .json("/stories/" + story + "/proof")
         .get("version")
         .asString();
   }

@@ -80,13 +80,18 @@ class OpenApiTest {
     new ApiUser(cluster, node, token).share("verdict", "");
     call("delete /api/stories/{story}/access", "", 200);
     call("patch /api/stories/{story}/fields", Map.of("desk", "courts"), 200);
-    call("put /api/topics", "[]", 200);
+    call("put /api/topics", "[{\"code\":\"15000000\",\"name\":\"sport\",\"broader\":\"\"}]", 200);
+    call("put /api/topics", "[]", 428);
     var bought = Map.of("desks", List.of(), "languages", List.of(), "subjects", List.of());
     call(
         "post /api/customers",
         Map.of("name", "times", "purchase", bought, "push", "", "format", "ninjs"),
         200);
     call("post /api/provider", Map.of("name", "The Agency"), 200);
+    call("post /api/provider", Map.of("name", "A name that a proxy held up"), 428);
+    ApiUser.command(cluster, "provider", "The New Agency");
+    assertThat(call("get /api/provider", "", 200).get("name").asString())
+        .isEqualTo("The New Agency");
     call("post /api/delivery/progress", Map.of("groups", List.of()), 200);
     call("post /api/delivery/turn", Map.of("deliverer", 1, "ticket", 0, "lagSeconds", 0), 200);
     call(

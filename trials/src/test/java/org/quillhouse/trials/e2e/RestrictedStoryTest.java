@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -25,7 +27,6 @@ import org.quillhouse.laptop.Story;
 import org.quillhouse.node.http.OpenApi;
 import org.quillhouse.sync.PrivateIds;
 import org.quillhouse.sync.laptop.store.FolderIndex;
-import org.quillhouse.trials.KnownBug;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.LocalCluster;
 import tools.jackson.databind.json.JsonMapper;
@@ -348,7 +349,7 @@ class RestrictedStoryTest {
     String path = "/stories/relayed/access";
     String grant = "{\"users\":{\"ana\":\"manage\",\"mallory\":\"read\"}}";
     ana.json("PUT", path, grant);
-    ana.json("PUT", path, ANA_ALONE);
+    ana.share("relayed", ANA_ALONE);
 
     assertThat(ana.send("PUT", path, grant).status()).isEqualTo(428);
 
@@ -356,26 +357,24 @@ class RestrictedStoryTest {
   }
 
   @Test
-  @KnownBug("after the removal that a proxy had held")
   void aRemovalWithNoTagThatAProxyHeldUpDoesNotUndoALaterGrant() {
     String path = "/stories/regranted/access";
     ana.json("PUT", path, ANA_ALONE);
     ana.share("regranted", "{'users':{'ana':'manage','mallory':'read'}}");
 
-    ana.send("PUT", path, ANA_ALONE);
+    assertThat(ana.send("PUT", path, ANA_ALONE).status()).isEqualTo(428);
 
     assertThat(mallory.status(path)).as("after the removal that a proxy had held").isEqualTo(200);
   }
 
   @Test
-  @KnownBug("after the PATCH that a proxy had held")
-  void norDoesSuchAPatchUndoALaterDesk() {
+  void aPatchWithNoTagThatAProxyHeldUpDoesNotUndoALaterDesk() {
     String path = "/stories/moved/fields";
     ana.json("PUT", "/stories/moved/text", "Two nil.");
     ana.json("PATCH", path, "{'desk':'politics'}");
-    ana.json("PATCH", path, "{'desk':'sport'}");
+    ana.setFields("moved", "{'desk':'sport'}");
 
-    ana.send("PATCH", path, "{\"desk\":\"politics\"}");
+    assertThat(ana.send("PATCH", path, "{\"desk\":\"politics\"}").status()).isEqualTo(428);
 
     assertThat(ana.json(path).toString())
         .as("after the PATCH that a proxy had held")
@@ -396,7 +395,6 @@ class RestrictedStoryTest {
   }
 
   @Test
-  @KnownBug("the PATCH that was called off")
   void aPatchCanBeCalledOffWithNoEmbargoInForce() {
     String path = "/stories/called-off/fields";
     ana.json("PUT", "/stories/called-off/text", "Two nil.");
@@ -408,10 +406,47 @@ class RestrictedStoryTest {
         .isEqualTo(412);
   }
 
+  @Test
+  void ofTwoChangesOfOneListThroughTwoNodesExactlyOneIsMade() {
+    String path = "/stories/contested/access";
+    ana.json("PUT", path, ANA_ALONE);
+    String tag = ana.send("GET", path, "").headers().firstValue("ETag").orElseThrow();
+
+    var answers = new TreeMap<String, CompletableFuture<Integer>>();
+    for (Node through : List.of(node, mallory.node())) {
+      String guest = "guest-of-" + through.name();
+      String list = "{\"users\":{\"ana\":\"manage\",\"" + guest + "\":\"read\"}}";
+      answers.put(
+          guest,
+          CompletableFuture.supplyAsync(
+              () -> statusIfMatch(through, tag, "PUT", path, list), Thread::startVirtualThread));
+    }
+
+    answers.values().removeIf(it -> it.join() == 412);
+    assertThat(answers.values()).map(CompletableFuture::join).containsExactly(200);
+    assertThat(ana.json(path).get("users").propertyNames())
+        .containsExactlyInAnyOrder("ana", answers.firstKey());
+  }
+
+  @Test
+  void openingAnOpenStoryWithItsTagStopsARestrictionThatIsStillOnItsWay() {
+    String path = "/stories/unfenced/access";
+    String tag = ana.send("GET", path, "").headers().firstValue("ETag").orElseThrow();
+
+    assertThat(statusIfMatch(tag, "DELETE", path, "")).isEqualTo(200);
+
+    assertThat(statusIfMatch(tag, "PUT", path, ANA_ALONE)).isEqualTo(412);
+    assertThat(ana.send("PUT", path, ANA_ALONE).status()).isEqualTo(428);
+  }
+
   private int statusIfMatch(String tag, String method, String path, String body) {
+    return statusIfMatch(node, tag, method, path, body);
+  }
+
+  private int statusIfMatch(Node through, String tag, String method, String path, String body) {
     var request =
         cluster
-            .request(node, "/api" + path)
+            .request(through, "/api" + path)
             .method(method, BodyPublishers.ofString(body))
             .header("If-Match", tag);
     return SignOffFixture.firstAnswer(() -> cluster.send(request.copy(), ana.token()).join())

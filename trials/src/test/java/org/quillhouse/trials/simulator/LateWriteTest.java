@@ -122,7 +122,7 @@ class LateWriteTest {
 
   private static List<Edit> planIn(OpenStory read) {
     Id last = read.replica().idAt(6);
-    String record = PutField.recordPrefix(Section.BODY) + "request text";
+    String record = PutField.recordPrefix(Section.BODY.fieldName()) + "request text";
     return List.of(
         new Edit.Field(WRITE, 1, new CausalStamp(0, List.of(last), 2), PutField.NAME, record),
         new Edit.Insert(WRITE, 2, null, last, Side.RIGHT, "3"));

@@ -18,6 +18,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.api.StoryRoutes;
 import org.quillhouse.node.api.TextRenderer;
+import org.quillhouse.node.api.WriteCount;
 import org.quillhouse.node.http.ApiRequest;
 import org.quillhouse.node.http.HttpProblem;
 import org.quillhouse.node.http.LongBody;
@@ -153,7 +154,8 @@ class QueuedReadsTest {
       cluster.millisUntil(() -> story.unsaved() == 0);
     }
     Route route =
-        new StoryRoutes(core, node, renderer)
+        new StoryRoutes(
+                core, node, renderer, (_, section, it) -> WriteCount.inStoryAlone(section, it))
             .routes().stream().filter(it -> it.pattern().endsWith("/headline")).findAny().get();
     var from = new ClientAddress("", "");
     var raw =

@@ -19,6 +19,7 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.node.config.Json;
 import org.quillhouse.node.http.ApiRequest;
+import org.quillhouse.node.http.Conditions;
 import org.quillhouse.node.ledger.CachedLedger;
 import org.quillhouse.node.ledger.Ledgers;
 import org.quillhouse.node.ledger.SettingEntries;
@@ -54,9 +55,13 @@ public final class Customers {
   private record Records(
       SortedMap<String, Customer> byName,
       Map<String, String> tags,
-      String provider,
+      List<String> providers,
       boolean isEmpty,
       boolean wereLost) {
+    String provider() {
+      return providers.isEmpty() ? "" : providers.getLast();
+    }
+
     Tagged tagged(String name) {
       return new Tagged(
           Objects.requireNonNull(byName.get(name)), Objects.requireNonNull(tags.get(name)));
@@ -194,7 +199,7 @@ public final class Customers {
       // Or a later file of topics could keep a kill from those who had the item.
       fields.put(SignOffRecord.BROADER_SUBJECTS, String.join(" ", broader));
     }
-    String provider = ledger.get().provider;
+    String provider = ledger.get().provider();
     if (!provider.isEmpty()) {
       fields.put(SignOffRecord.PROVIDER, provider);
     }
@@ -261,15 +266,20 @@ public final class Customers {
         .customer;
   }
 
-  public void setProvider(String name, Runnable check)
+  /// Every name that the agency has had, with the present one last.
+  public List<String> providers() throws InterruptedException, CoreBusyException {
+    return ledger.readFrom(statements).providers;
+  }
+
+  public void setProvider(String name, Conditions conditions)
       throws InterruptedException, CoreBusyException {
     noteIfLost();
     ledger.change(it -> {
-      if (it.provider.equals(name)) {
+      if (it.provider().equals(name)) {
         return Optional.empty();
-      } else if (!it.provider.isEmpty()) {
-        check.run();
       }
+      conditions.checkMayReplace(
+          "the provider", SettingEntries.tagOf(it.providers), !it.providers.isEmpty());
       return Optional.of(Json.MAPPER.writeValueAsString(new Entry(null, name)));
     });
   }
@@ -291,13 +301,13 @@ public final class Customers {
 
   private static Records recordsIn(List<String> entries) {
     var byName = new TreeMap<String, Customer>();
-    String provider = "";
+    var providers = new ArrayList<String>();
     boolean wereLost = false;
     var tags = new HashMap<String, String>();
     for (int place = 0; place < entries.size(); place++) {
       Entry entry = Json.MAPPER.readValue(entries.get(place), Entry.class);
       wereLost |= entry.customer == null && entry.provider == null;
-      provider = Objects.requireNonNullElse(entry.provider, provider);
+      Optional.ofNullable(entry.provider).ifPresent(providers::add);
       if (entry.customer != null) {
         Customer next = entry.customer;
         Customer was = byName.put(next.terms().name(), next);
@@ -310,6 +320,6 @@ public final class Customers {
         }
       }
     }
-    return new Records(byName, tags, provider, entries.isEmpty(), wereLost);
+    return new Records(byName, tags, providers, entries.isEmpty(), wereLost);
   }
 }

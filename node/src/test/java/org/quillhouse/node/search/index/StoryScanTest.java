@@ -13,7 +13,6 @@ import org.quillhouse.text.Replica;
 import org.quillhouse.text.codec.Batch;
 import org.quillhouse.text.edit.Author;
 import org.quillhouse.text.edit.Edit;
-import org.quillhouse.text.edit.Section;
 
 final class StoryScanTest {
   @Test
@@ -45,12 +44,11 @@ final class StoryScanTest {
             replica.setField(
                 new Author("winner", 1),
                 PutField.NAME,
-                PutField.recordPrefix(Section.BODY) + "abc def",
+                PutField.recordPrefix("body") + "abc def",
                 100),
             replica.setField(loser, PutField.NAME, "", 200),
             PutField.cancellationOf(loser),
-            replica.setField(
-                waker, PutField.NAME, PutField.recordPrefix(Section.BODY) + "woken ", 300));
+            replica.setField(waker, PutField.NAME, PutField.recordPrefix("body") + "woken ", 300));
     var entries = IntStream.range(0, edits.size()).mapToObj(i -> entry(i, edits.get(i)));
 
     IndexInput story = new StoryScan(entries.iterator(), Long.MAX_VALUE).build("count");

@@ -1,0 +1,171 @@
+package org.quillhouse.node.put;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.quillhouse.node.api.WriteCount;
+import org.quillhouse.sync.PutField;
+import org.quillhouse.text.edit.Author;
+import org.quillhouse.text.edit.CausalStamp;
+import org.quillhouse.text.edit.Edit;
+import org.quillhouse.text.edit.Id;
+
+/// The writes that scripts have made to one [Part], as one user finds them. **Every write counts in
+/// the tag, even one that changes nothing**, so no earlier request can land after it.
+///
+/// A write that changes something has its [WriteRecord] in the story. A robot may send its
+/// unchanged file all day, which would fill the story, so most such writes are only a
+/// [Turn.Unchanged] in the ledger. One is recorded in the story in two cases:
+///
+/// - The ledger is full, or is the part's first. The write then begins a new one. So no request
+///   reads a long ledger for them, and a GET reads none until a write has changed nothing.
+/// - Its user has no record since this ledger began. So the story shows which ledger can have a
+///   user's latest write.
+///
+/// Immutable, and made in O(field changes). See journal/decisions/every-write-counts.md.
+final class WriteLog {
+  /// Each write reads its ledger five times, and each new ledger costs one of the user's writes.
+  static final int TURNS_A_LEDGER = 256;
+
+  /// @param count what the write left
+  record Made(WriteRecord record, WriteCount count) {}
+
+  private final Part part;
+  private final String user;
+  private final long cluster;
+  private final List<Edit.Field> records = new ArrayList<>();
+  private final List<Edit.Field> ownRecords = new ArrayList<>();
+  private final int ledger;
+
+  /// The ledger that was in use at the user's last record.
+  private final int ownLedger;
+
+  private final List<Turn> turns;
+
+  /// The user's, since their last record.
+  private final List<Made> ownUnchanged = new ArrayList<>();
+
+  /// @param fieldChanges of a story that was read before this call
+  WriteLog(Part part, String user, List<Edit.Field> fieldChanges, long cluster, TurnLedgers ledgers)
+      throws InterruptedException {
+    this.part = part;
+    this.user = user;
+    this.cluster = cluster;
+    String newLedger = PutField.newLedger(part.spelled());
+    String prefix = PutField.recordPrefix(part.spelled());
+    int begun = 0;
+    int begunAtOwn = 0;
+    for (Edit.Field change : fieldChanges) {
+      if (!change.name().equals(PutField.NAME)) {
+        continue;
+      } else if (change.value().equals(newLedger)) {
+        begun++;
+      } else if (change.value().startsWith(prefix)) {
+        records.add(change);
+        if (change.author().user().equals(user)) {
+          ownRecords.add(change);
+          begunAtOwn = begun;
+        }
+      }
+    }
+    ledger = begun;
+    ownLedger = begunAtOwn;
+    turns = ledgers.turnsIn(ledger);
+    if (ownLedger > 0) {
+      findOwnUnchanged(ownLedger == ledger ? turns : ledgers.turnsIn(ownLedger));
+    }
+  }
+
+  int ledger() {
+    return ledger;
+  }
+
+  Optional<Turn> lastTurn() {
+    return turns.reversed().stream().findFirst();
+  }
+
+  WriteCount count() {
+    long unchanged =
+        unchangedIn(turns).stream().filter(it -> it.records() == records.size()).count();
+    return new WriteCount(records.size(), (int) unchanged);
+  }
+
+  /// The user's latest write.
+  Optional<Made> latest() {
+    if (!ownUnchanged.isEmpty()) {
+      return Optional.of(ownUnchanged.getLast());
+    }
+    return ownRecords.reversed().stream()
+        .findFirst()
+        .map(it ->
+            new Made(
+                WriteRecord.parse(part, it.value()), new WriteCount(records.indexOf(it) + 1, 0)));
+  }
+
+  /// The user's latest write, if this very request made it.
+  Optional<Made> retriedBy(WriteRecord request) {
+    return latest().filter(it -> it.record().equals(request));
+  }
+
+  List<Edit.Field> ownRecords() {
+    return List.copyOf(ownRecords);
+  }
+
+  /// How many writes the user has made since their last record. No version of the story shows them.
+  int ownUnchanged() {
+    return ownUnchanged.size();
+  }
+
+  /// The turn that makes a write which changes nothing, unless that must be recorded in the story.
+  Optional<Turn> unchangedTurn(WriteRecord write, int turnsALedger) {
+    return needsNewLedger(turnsALedger) || ownLedger != ledger
+        ? Optional.empty()
+        : Optional.of(
+            new Turn.Unchanged(
+                cluster, records.size(), ownRecords.size(), write.request(), write.text(), user));
+  }
+
+  /// The transaction that records it otherwise.
+  List<Edit> unchangedPlan(WriteRecord write, int turnsALedger, Author author, long epochSeconds) {
+    int first = PutField.DECIDING_STEP;
+    if (!needsNewLedger(turnsALedger)) {
+      return List.of(
+          new Edit.Field(author, first, nextStamp(epochSeconds), PutField.NAME, write.spelled()));
+    }
+    CausalStamp both = nextStamp(epochSeconds).covering(2);
+    return List.of(
+        new Edit.Field(author, first, both, PutField.NAME, PutField.newLedger(part.spelled())),
+        new Edit.Field(author, first + 1, null, PutField.NAME, write.spelled()));
+  }
+
+  /// Puts a step after all of the part's records.
+  CausalStamp nextStamp(long epochSeconds) {
+    return new CausalStamp(
+        epochSeconds,
+        records.reversed().stream().limit(1).map(it -> new Id(it.author(), it.number())).toList());
+  }
+
+  private boolean needsNewLedger(int turnsALedger) {
+    return ledger == 0 || turns.size() >= turnsALedger;
+  }
+
+  private void findOwnUnchanged(List<Turn> entries) {
+    var count = new WriteCount(0, 0);
+    for (Turn.Unchanged turn : unchangedIn(entries)) {
+      count =
+          (turn.records() == count.recorded() ? count : new WriteCount(turn.records(), 0))
+              .afterUnchanged();
+      if (turn.user().equals(user) && turn.ownRecords() == ownRecords.size()) {
+        ownUnchanged.add(new Made(new WriteRecord(part, turn.request(), turn.text()), count));
+      }
+    }
+  }
+
+  /// A backup's ledger can be ahead of its story, and would count writes that are yet to be made.
+  private List<Turn.Unchanged> unchangedIn(List<Turn> entries) {
+    return entries.stream()
+        .filter(it -> it instanceof Turn.Unchanged && it.cluster() == cluster)
+        .map(Turn.Unchanged.class::cast)
+        .toList();
+  }
+}
