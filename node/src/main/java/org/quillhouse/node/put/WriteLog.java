@@ -56,11 +56,9 @@ final class WriteLog {
     int begun = 0;
     int begunAtOwn = 0;
     for (Edit.Field change : fieldChanges) {
-      if (!change.name().equals(PutField.NAME)) {
-        continue;
-      } else if (change.value().equals(newLedger)) {
+      if (change.name().equals(PutField.NAME) && change.value().equals(newLedger)) {
         begun++;
-      } else if (change.value().startsWith(prefix)) {
+      } else if (change.name().equals(PutField.NAME) && change.value().startsWith(prefix)) {
         records.add(change);
         if (change.author().user().equals(user)) {
           ownRecords.add(change);
