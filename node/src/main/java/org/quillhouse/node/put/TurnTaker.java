@@ -82,9 +82,13 @@ final class TurnTaker {
     WriteLog log = found.log();
     if (verdict instanceof Verdict.Done(WriteCount count)) {
       return Optional.of(new Done(false, found.story(), count));
-    } else if (verdict instanceof Verdict.Unchanged(WriteRecord record)
-        && log.unchangedTurn(record, turnsALedger).orElse(null) instanceof Turn whole) {
-      return target.takeTurn(log.ledger(), log.lastTurn(), whole)
+    }
+    Optional<Turn> whole =
+        verdict instanceof Verdict.Unchanged(WriteRecord record)
+            ? log.unchangedTurn(record, turnsALedger)
+            : Optional.empty();
+    if (whole.isPresent()) {
+      return target.takeTurn(log.ledger(), log.lastTurn(), whole.get())
           ? Optional.of(new Done(false, found.story(), log.count().afterUnchanged()))
           : Optional.empty();
     }
