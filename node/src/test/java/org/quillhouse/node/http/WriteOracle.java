@@ -209,13 +209,10 @@ public final class WriteOracle {
       int index = history.indexOf(it);
       if ((done >> index & 1) == 0 && it.began < firstEnd) {
         Outcome outcome = apply(index, state);
-        if (it.answer.status() == 503
-            ? outcome.state().now().equals(state.now())
-            : !fits(it, outcome)) {
-          continue;
-        } else if (canBeOrdered(done | 1L << index, outcome.state())) {
+        boolean fits = fits(it, state, outcome);
+        if (fits && canBeOrdered(done | 1L << index, outcome.state())) {
           return true;
-        } else if (outcome.status() != 200) {
+        } else if (fits && outcome.status() != 200) {
           // A refusal that fits here could do no more anywhere else.
           return false;
         }
@@ -224,7 +221,10 @@ public final class WriteOracle {
     return false;
   }
 
-  private static boolean fits(Operation it, Outcome outcome) {
+  private static boolean fits(Operation it, State before, Outcome outcome) {
+    if (it.answer.status() == 503) {
+      return !outcome.state().now().equals(before.now());
+    }
     return it.answer.status() == outcome.status()
         && (it.request.verb() != Verb.GET
             || it.answer.value().equals(outcome.state().now().value()));
