@@ -144,7 +144,10 @@ final class LiveHeapTest {
     return resource;
   }
 
+  /// The count cannot be read in the very instant of the histogram, and one of the indexer's loans
+  /// can begin and end between two readings. So the first reading gets what was lent after it.
   private void assertThatAllIsCounted() {
+    long lentBefore = meter("heap_lent_bytes_total");
     long before = meter("heap_counted_bytes");
     var jcmd =
         new ProcessBuilder(
@@ -152,7 +155,8 @@ final class LiveHeapTest {
             String.valueOf(cluster.process(node).pid()),
             "GC.class_histogram");
     String histogram = Launcher.run(jcmd).orThrow();
-    long counted = Math.max(before, meter("heap_counted_bytes"));
+    long after = meter("heap_counted_bytes");
+    long counted = Math.max(before + meter("heap_lent_bytes_total") - lentBefore, after);
     Matcher total = TOTAL.matcher(histogram);
     assertThat(total.find()).isTrue();
     long live = Long.parseLong(total.group(1));

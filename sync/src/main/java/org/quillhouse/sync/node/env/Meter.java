@@ -25,6 +25,7 @@ public enum Meter {
   QUEUEING_DELAY_MILLIS("How long a laptop's message waits for its turn"),
   BATCH_DELAY_MILLIS("How long the node batches what it sends to readers: 0 unless busy"),
   OFFER_GAP_MILLIS("How long laptops are told to wait between offers: 0 unless overloaded"),
+  HEAP_LENT_BYTES_TOTAL("What the heap budget has lent to jobs, such as building a text"),
   OFFERS_TOTAL("Offers from laptops, each of one key or more"),
   EDITS_SAVED_TOTAL("Edits that became saved in this node's replicas"),
   PLEDGE_ROUNDS_TOTAL("Times that this node asked for pledges, because a third vote was late"),

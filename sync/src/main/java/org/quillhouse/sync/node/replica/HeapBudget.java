@@ -35,6 +35,7 @@ public final class HeapBudget {
   private final HistoryReaders readers = new HistoryReaders(this);
   private long storiesBytes;
   private long lentBytes;
+  private long everLentBytes;
   private long transitBytes;
   private long ordersBytes;
 
@@ -52,6 +53,11 @@ public final class HeapBudget {
     return BASE_BYTES + totalBytes();
   }
 
+  /// The sum of all loans so far. It shows one that came and went between two looks at the count.
+  public synchronized long everLentBytes() {
+    return everLentBytes;
+  }
+
   /// What the quotas that take memory draw on together. It shrinks as the rest of the heap fills.
   public Quota buffers() {
     return buffers;
@@ -64,7 +70,9 @@ public final class HeapBudget {
   /// Lends room for a job, such as building a text.
   public synchronized boolean tryBorrow(long bytes) {
     boolean fits = leavesAQuarter(bytes) && fitsTotal(bytes, bytes);
-    lentBytes += fits ? bytes : 0;
+    if (fits) {
+      borrowRegardless(bytes);
+    }
     return fits;
   }
 
@@ -192,6 +200,7 @@ public final class HeapBudget {
   /// For memory that is in use already.
   synchronized void borrowRegardless(long bytes) {
     lentBytes += bytes;
+    everLentBytes += bytes;
   }
 
   /// A heap that would load a story of this size, with some room for it to grow.
