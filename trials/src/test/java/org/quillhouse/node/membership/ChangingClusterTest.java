@@ -15,6 +15,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -39,6 +40,9 @@ import org.quillhouse.trials.cluster.PortBlock;
 /// each, every shard has three fit homes and every word is on all of them.
 ///
 /// It begins as n1 and n4 in rack r1, n2 in r2 and n3 in r3, with ZooKeeper in n1, n2 and n3.
+///
+/// It needs idle cores, since a node that stalls for seconds is rightly replaced.
+@Tag("timed")
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @SuppressWarnings("NullAway.Init")
 class ChangingClusterTest {

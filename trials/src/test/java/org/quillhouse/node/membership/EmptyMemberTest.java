@@ -11,10 +11,12 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.quillhouse.node.config.Json;
 import org.quillhouse.node.disk.FileTrees;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
 import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
+import tools.jackson.databind.JsonNode;
 
 /// One host of ZooKeeper dies before another's emptied member has caught up. ZooKeeper runs in n1,
 /// n2 and n3, and n4 shares n1's rack.
@@ -26,7 +28,7 @@ final class EmptyMemberTest {
   Path dir;
 
   @Test
-  @Tag("timed")
+  @Tag("alone")
   void aDeadHostIsReplacedThoughAnotherMemberIsStillEmpty() throws IOException {
     try (var cluster =
         LocalCluster.brief(4)
@@ -50,13 +52,24 @@ final class EmptyMemberTest {
           "n1 to be replaced with no operator",
           () -> {
             assertThat(Duration.ofNanos(System.nanoTime() - readyNanos)).isLessThan(REPLACEMENT);
-            return operate("status").stdout().contains("All 16 shards have three copies");
+            return hasThreeCopiesOfEveryShard(cluster);
           });
 
-      assertThat(operate("status").stdout()).contains("n1 hosts ZooKeeper, and does not answer");
+      assertThat(operate("status").stdout())
+          .contains("All 16 shards have three copies", "n1 hosts ZooKeeper, and does not answer");
       operate("cluster", "retire", "n1").orThrow();
       ProcessWaits.until("status to pass again", () -> operate("status").status() == 0);
     }
+  }
+
+  /// Asks what `status` asks, without starting a JVM for each look while the clock runs.
+  private static boolean hasThreeCopiesOfEveryShard(LocalCluster cluster) {
+    var answer = cluster.get(cluster.node("n3"), "/api/cluster").join();
+    if (answer.status() != 200) {
+      return false;
+    }
+    JsonNode status = Json.MAPPER.readTree(answer.body());
+    return status.required("shards").asInt() == 16 && status.required("shortShards").isEmpty();
   }
 
   private Launcher.Result operate(String... command) {

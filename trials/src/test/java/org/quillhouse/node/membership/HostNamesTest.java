@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,6 +19,9 @@ import org.quillhouse.trials.cluster.LocalCluster;
 /// A cluster as the operations guide sets it up, with host names and TLS. Each JVM has a hosts file
 /// of its own, so this test's JVM cannot reach the nodes, and sees only what an operator's commands
 /// print. n1 and n4 share a rack, and ZooKeeper runs in n1, n2 and n3.
+///
+/// It needs idle cores, since a node that stalls for seconds is rightly replaced.
+@Tag("timed")
 @SuppressWarnings("NullAway.Init")
 final class HostNamesTest {
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)

@@ -6,6 +6,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -18,6 +19,9 @@ import org.quillhouse.trials.cluster.LocalCluster;
 
 /// Two `cluster retire` commands each reach three of five nodes, and have only n3 in common. The
 /// two sides run one after the other, which to each of them looks like a cut.
+///
+/// It needs idle cores, since a command rightly refuses if a node answers it too late.
+@Tag("timed")
 final class LostReservationTest {
   @Test
   @KnownBug("the racks that keep a node")

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
@@ -15,6 +16,9 @@ import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
 
 /// `cluster recover` on real processes, with n1 and n4 in rack r1, n2 in r2 and n3 in r3.
+///
+/// It needs idle cores, since a node that stalls for seconds is rightly replaced.
+@Tag("timed")
 class SilentFormerHomeTest {
   @Test
   void aShardIsNotRebuiltWithoutItsFormerHomeUntilTheOperatorGivesThatUp(

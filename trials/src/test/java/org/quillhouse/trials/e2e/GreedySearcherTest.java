@@ -1,6 +1,7 @@
 package org.quillhouse.trials.e2e;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.quillhouse.trials.e2e.Eventually.eventually;
 
 import java.util.ArrayList;
 import java.util.concurrent.Executors;
@@ -40,14 +41,22 @@ class GreedySearcherTest {
           }
         });
       }
-      long endNanos = System.nanoTime() + 9_000_000_000L;
-      while (System.nanoTime() - endNanos < 0) {
-        answers.add(cluster.send(cluster.request(node, ready), ana.token()).join().body());
+      Runnable ask =
+          () -> answers.add(cluster.send(cluster.request(node, ready), ana.token()).join().body());
+      try {
+        eventually(() -> {
+          ask.run();
+          assertThat(refusals).hasPositiveValue();
+        });
+        long endNanos = System.nanoTime() + 9_000_000_000L;
+        while (System.nanoTime() - endNanos < 0) {
+          ask.run();
+        }
+      } finally {
+        isOver.set(true);
       }
-      isOver.set(true);
     }
 
-    assertThat(refusals).hasPositiveValue();
     assertThat(answers).noneMatch(it -> it.contains(REFUSAL));
   }
 }
