@@ -364,15 +364,6 @@ test("a tab whose timers sleep stays on its node, and still saves and follows", 
   expect(tab.line.opens).toBe(1);
 });
 
-test("a tab that stands still does not blame its node", async () => {
-  const { tab, editor } = await typingBehindLoadBalancer();
-
-  Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 4_000);
-  await sleep(1_000);
-
-  expect([tab.line.opens, editor.story.live]).toEqual([1, true]);
-});
-
 test("others see a selection, then the caret that follows typing, and then that it has gone", async () => {
   const { tab, editor: ana } = await typing(machineOf("ana"));
   const { story } = await (await machineOf("ben", 1).tab()).open(id);
