@@ -55,7 +55,7 @@
             <id>default-test</id>
             <configuration>
               <excludedGroups>timed,alone</excludedGroups>
-              <!-- So the model and the simulator, which fill every core, come after the real processes. -->
+              <!-- The same order on every machine. It also starts the long membership tests early. -->
               <runOrder>alphabetical</runOrder>
               <forkCount>${trials.forks}</forkCount>
             </configuration>

@@ -11,7 +11,9 @@ import type { SharedCluster } from "./shared-cluster";
 
 /** Runs `quillhouse up` once for each worker of the browser tests. */
 export default async function start(project: TestProject): Promise<() => Promise<void>> {
-  execFileSync(LAUNCHER, ["build"], { stdio: "inherit" });
+  // `./quillhouse test` has built already, with or without the nodes' cache.
+  if (!process.env.QUILLHOUSE_BUILD_UNDER_TEST)
+    execFileSync(LAUNCHER, ["build"], { stdio: "inherit" });
   const running = await Promise.all(Array.from({ length: project.config.maxWorkers }, startOne));
   project.provide(
     "clusters",

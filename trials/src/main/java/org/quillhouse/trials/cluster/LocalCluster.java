@@ -268,8 +268,38 @@ public final class LocalCluster extends ClusterDirectory {
     processes.values().forEach(process -> process.onExit().join());
     ports.forEach(PortBlock::close);
     if (options.dir == null) {
+      keepLogs();
       Folders.delete(dir());
     }
+  }
+
+  /// A test that has failed has also closed its cluster, so the suite names a folder for the logs.
+  private void keepLogs() {
+    String folder = System.getenv("QUILLHOUSE_TEST_LOGS");
+    if (folder == null) {
+      return;
+    }
+    try {
+      Path kept =
+          Files.createTempDirectory(Files.createDirectories(Path.of(folder)), caller() + "-");
+      for (String name : processes.keySet()) {
+        Path log = dir().resolve(name + ".log");
+        if (Files.exists(log)) {
+          Files.copy(log, kept.resolve(log.getFileName()));
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /// The test that is closing this cluster, as in `CrashTest.aNodeThatIsKilled`.
+  private static String caller() {
+    return StackWalker.getInstance()
+        .walk(frames ->
+            frames.filter(it -> it.getClassName().endsWith("Test")).reduce((_, outer) -> outer))
+        .map(it -> it.getClassName().replaceAll(".*\\.", "") + "." + it.getMethodName())
+        .orElse("cluster");
   }
 
   private String endOfLog(Node node) {

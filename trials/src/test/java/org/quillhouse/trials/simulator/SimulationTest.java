@@ -15,10 +15,10 @@ import org.junit.jupiter.api.Test;
 import org.quillhouse.trials.Trials;
 import org.quillhouse.trials.simulator.world.FaultKind;
 
-/// Runs 2,000 to 5,000 seeds, depending on the cores, and checks that a seed replays exactly.
+/// Runs the same 5,000 seeds on every machine, and checks that a seed replays exactly.
 class SimulationTest {
   private static final int CORES = Runtime.getRuntime().availableProcessors();
-  private static final int SEEDS = Math.clamp(250L * CORES, 2_000, 5_000);
+  private static final int SEEDS = 5_000;
 
   @BeforeAll
   static void silenceLogs() {
