@@ -1,9 +1,48 @@
-# News that is newer than the request: built, and removed
+# Every offer waits for news that is newer than it
 
-A node still takes an edit on news that is up to 2 s old, so one whose clocks both stood still can take a revoked user's edit for 2 s.
-The cure works, but costs every key a round trip between nodes, for a case that already breaks promise 22's condition on clocks.
+A node takes a laptop's edit only after another rack has answered a ping that was sent after the edit came. That costs every save a round trip between nodes,
+and closes the last way in which a revoked user's edit was saved: through a machine that had been suspended with all its clocks.
 
-Its code is the commit "Take an edit only after news that is newer than it", which the next commit reverts. The rest describes that commit.
+We built this once and removed it for its cost, as the later sections tell. Restricted stories then got a slower form of it. It is now the one rule for all stories,
+because a wrong answer comes before speed.
+
+## What was built this time
+
+`WaitingOffers` holds each offer with the next millisecond as its time. `NewsRequests` pings two nodes of other racks once that millisecond has come, for all offers at once,
+and wakes the waiting sessions when an answer arrives. The form for restricted stories had polled every 2 ms or more.
+The answer brings the peer's clock too, which the access lease needs (R20). A session lets one offer go in each turn of the loop.
+Waiting offers count as `kept_bytes`, since a full hold-back would otherwise refuse the edit that empties it.
+
+We did not bring back the tickets in the edge's queue. They saved up to a millisecond and kept `FairQueue`'s slices exact, but touched 22 files of a path that is about to be redesigned.
+
+## What it costs
+
+A save takes about 1.5 ms longer, and allocates 8 kB more. `./quillhouse bench hot --nodes 6 --runs 1 --where scattered` ran three times on each commit, in turn,
+on one idle machine with 32 AMD EPYC cores. Each cell has the three runs in order.
+
+| Figure | Without (56b5d324) | With (f431d249) |
+| --- | --- | --- |
+| Key to saved, median, ms | 2.2, 2.6, 2.6 | 4.0, 4.1, 3.9 |
+| The same, p99 | 6.7, 8.6, 7.8 | 9.5, 10.1, 9.3 |
+| The same, worst | 15.1, 15.8, 18.6 | 19.0, 21.6, 20.9 |
+| Key to seen, p99, ms | 12.2, 14.2, 13.0 | 14.8, 15.0, 14.7 |
+| All nodes' processor time for each key, ms | 2.6, 2.9, 3.0 | 3.0, 3.1, 3.0 |
+| Allocated for each key, kB | 49, 49, 49 | 57, 58, 57 |
+
+We did not measure it at capacity, or between sites, where it adds a whole round trip to the nearer rack.
+About a millisecond of it is probably the wait for the next millisecond, which tickets would remove. The rest can be won back by sending the edit with the ping,
+and logging it when the answer comes. Neither was tried.
+
+## What failed this time
+
+- **Tying the wait to the setting for the access lease.** Scripted scenes give a cut-off node an edit in order to stage a dispute. With the wait, the node took nothing. Three such tests failed,
+  and others would have passed without staging anything. A real node can still be left alone with an edit, by a cut just after the answer. So scripted scenes go without the wait, as they did before.
+  A quarter of the random runs now do so too, since the wait made that case rare.
+- **Two expected failures of `LateWriteTest` passed,** only because their cut came too early. They now stage the cut as coming just after the answer, and fail as before.
+
+## The first attempt
+
+Its code is the commit "Take an edit only after news that is newer than it", which the next commit reverts. The rest of this entry is from that time.
 Its cost on real processes was not measured. By count it adds two hops to a save, and four packets to a key on a node that is not batching.
 
 ## A second look: searches are cured, and edits cannot be for nothing
