@@ -3,6 +3,8 @@
 What an edit leaves of a cell stays in its row and its column, and apart from every other cell. One function applies that to each edit, whichever key,
 paste, drop or replacement made it, and whether it is typed or suggested.
 
+[The grid](table-grid.md) has since replaced most of this.
+
 ## The problem
 
 A table is lines with tabs, so any edit can join two figures or put one under another heading. Three testers in a row found such edits. Each had been

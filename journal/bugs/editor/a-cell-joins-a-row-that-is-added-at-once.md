@@ -20,4 +20,7 @@
 **No order can fix all of it.** Let Ana type 130, Enter and West in one run, and let Ben, who has seen the 0 but not her line break, add his cell. Promise 10 forbids anything of his
 between those two characters, so his cell must follow West. Only the card can tell them.
 
-**Test.** `chosen-places.test.ts`, "a cell that is added offline", which is expected to fail.
+**With the grid** no key adds a cell, but a digit that is typed at the end of a last cell ties with a new row in the same way, and one at any cell's end with a new column.
+One line break is the only boundary between two rows, so a new row must share a gap with the words on one side of it. We left that as it is.
+
+**Test.** `chosen-places.test.ts`, "a digit that is added offline", which is expected to fail.

@@ -1,11 +1,11 @@
-# A pasted cell can run into a figure (open)
+# A pasted cell could run into a figure
 
-**Found by** an independent tester of the fix that keeps a pasted cell out of "10k".
+**Found by** an independent tester of the fix that kept a pasted cell out of "10k".
 
-**How it showed.** A spreadsheet's single cell, pasted at the end of a middle cell, gave `210North`, `10 %20 %` and `210 €7 €`. It should have been refused.
+**How it showed.** A spreadsheet's single cell, pasted at the end of a middle cell, gave `210North`, `10 %20 %` and `210 €7 €`.
 
-**Cause.** `runTogether` in `table-rule.ts` lets a letter follow a digit, for the sake of £7m. It also lets a figure follow a space and a sign, for the sake of "2024 £7".
+**Cause.** The rule guessed from the letters on both sides whether two pieces would read as one. It let a letter follow a digit, for the sake of £7m.
 
-**Fix.** None was tried. Two more special cases would refuse some good pastes too. The words stay where the caret was, and no cell changes its column.
+**Fix.** The guess is deleted. A pasted cell takes the place of the selected words, or with none of the caret's whole cell, [as in a spreadsheet](../../decisions/table-grid.md).
 
-**Tests.** Two expected failures in `cell-after-figure.test.ts`.
+**Test.** `table-rule.test.ts`, "a spreadsheet's single cell". It replaces two expected failures, which demanded a refusal.

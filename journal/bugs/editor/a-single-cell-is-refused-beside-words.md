@@ -11,3 +11,5 @@ The first fix took a letter for enough to part two figures, and a tester showed 
 With a bare caret at a row's edge it still becomes a row of its own, except after a currency sign, an opening bracket or a space. The table's oracle is unchanged.
 
 **Test.** `pasted-cell.test.ts`, and `tables.test.ts`, "goes after a pound sign".
+
+**Since then** that guess has been deleted, with those tests: see [a pasted cell could run into a figure](a-pasted-cell-runs-into-a-figure.md).

@@ -1,11 +1,13 @@
-# Cells that are cut across two rows cannot be pasted back
+# Cells that were cut across two rows could not be pasted back
 
-**How it showed.** A row's last cell and the next row's first were cut together. Pasting them in the same place was refused, with a notice. Undo brings them back, and nothing is lost.
+**How it showed.** A row's last cell and the next row's first were cut together. Pasting them in the same place was refused.
 
 **Found by.** An independent tester, in Chromium against three real nodes.
 
-**Cause.** The cut spares the line break and the tabs. The rule for tables fits only one row's cells into empty ones, and takes several lines for whole rows.
+**Cause.** Several lines were taken for whole rows. The text alone cannot tell such a cut, whose second line starts in the first column, from a spreadsheet's column.
 
-**Fix.** None. Filling the empty cells of several rows would be new behaviour. It would also have to tell such a cut, whose second line starts in the first column, from a spreadsheet's block, whose lines all start in one column. A wrong guess puts a figure under the wrong head.
+**Fix.** Our own copy says which of its rows have their first cell. It is pasted in reading order, and only in the column that it came from.
+A selection that leaves its cell takes whole cells, so no cut holds half of one.
 
-**Test.** `pasted-cell.test.ts`, "cut across two rows", which is expected to fail.
+**Tests.** `table-rule.test.ts`, "any cells that were cut", and `tables.test.ts`, "from the middle of one row". The random test found at once that a cut from a row's
+first cell to the middle of the next was still taken for whole rows.

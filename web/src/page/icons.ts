@@ -22,6 +22,7 @@ const OUTLINES = {
   bullet: "M8 5h9M8 10h9M8 15h9M3.5 5H4M3.5 10H4M3.5 15H4",
   number: "M9 5h8M9 10h8M9 15h8M3 4.5l1.5-1V8M3 12.7a1.3 1.3 0 0 1 2.6.2c0 1.2-2.6 2-2.6 3.6h2.8",
   row: "M3 4h14v12H3zM3 8h14M3 12h14M9 4v12",
+  columns: "M10 16H3V4h14v5M3 8h14M3 12h7M9 4v12M15 12v6M12 15h6",
   suggest: "m13 3.5 3.5 3.5L8 15.5l-4.5 1 1-4.5zM11 5.5 14.5 9",
   passage: "M10 13V3M6.5 6.5 10 3l3.5 3.5M6 9.5H4V17h12V9.5h-2",
   laptop: "M4.5 5h11v8h-11zM2.5 15.5h15",

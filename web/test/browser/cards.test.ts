@@ -317,7 +317,7 @@ test("a passage that both moved has a card that underlines both copies", async (
   for (const tab of [ana, ben]) await tab.cards(["A", LEAD, LEAD], 1);
 });
 
-test("an undo over a colleague's rewrite has a card, however much later", async () => {
+test("an undo over a colleague's rewrite leaves it, however much later", async () => {
   const [ana, ben] = await twoWithTheDraft();
   await asOneUndoStep(ana, () => replace(ana, "gilty", "guilty"));
   await ben.shows(DRAFT.replace("gilty", "guilty"));
@@ -328,17 +328,13 @@ test("an undo over a colleague's rewrite has a card, however much later", async 
 
   await ana.press("ControlOrMeta+z");
 
-  for (const tab of [ana, ben])
-    await tab.cards([expect.stringMatching(/giltyinnocent|innocentgilty/)]);
-  await ben.press("F8");
-  await ben.page.getByText("ana undid an edit after ben had changed these words").waitFor();
-  await ben.button("Keep ben’s wording").click();
-  await ana.shows(DRAFT.replace("gilty", "innocent"));
+  await ana.page.getByText("built on “innocent”").waitFor();
+  expect(await ana.text()).toBe(DRAFT.replace("gilty", "innocent"));
 });
 
 const VERDICT = "Smith was found not guilty of murder but guilty of fraud.";
 
-test("an undo that puts a word back where a colleague has since cut others has a card", async () => {
+test("an undo that puts a word back where a colleague has since cut others is not made", async () => {
   const [ana, ben] = await twoWith(VERDICT);
   await replace(ana, "not ", "");
   await ben.shows("Smith was found guilty of murder but guilty of fraud.");
@@ -349,10 +345,11 @@ test("an undo that puts a word back where a colleague has since cut others has a
 
   await ana.press("ControlOrMeta+z");
 
-  for (const tab of [ana, ben]) await tab.cards(["Smith was found not guilty of fraud."]);
+  await ana.page.getByText("That edit was not undone.").waitFor();
+  expect(await ana.text()).toBe("Smith was found guilty of fraud.");
 });
 
-test("so has one that takes a word away from one that a colleague has since changed", async () => {
+test("an undo that takes a word away from one that a colleague has since changed has a card", async () => {
   const [ana, ben] = await twoWith("Twelve people died.");
   await ana.caretAfter("people");
   await ana.paste(" never");

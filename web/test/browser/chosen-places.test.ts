@@ -55,13 +55,13 @@ test("a spreadsheet's cells that are pasted over a row's leave it whole", async 
   await ana.select("12000");
   await ana.paste(copied("125", "\r\n"));
   await ana.select("310");
-  await ana.press("Shift+ArrowRight", 4);
+  await ana.press("Shift+ArrowRight");
   await ana.paste(copied("311|321", "\r\n"));
+  await hasRows("North|110|125|130\nSouth|210||230\n|311|321|330");
   await ana.select("210");
   await ana.paste(copied("1|2\n3|4", "\r\n"));
 
-  await ana.page.getByText("Those rows would split this one.").waitFor();
-  await hasRows("North|110|125|130\nSouth|210||230\n|311|321|330");
+  await hasRows("North|110|125|130\nSouth|1|2|230\n|3|4|330");
 });
 
 test("Backspace, Delete and Enter neither join two cells nor split a row", async () => {
@@ -69,7 +69,7 @@ test("Backspace, Delete and Enter neither join two cells nor split a row", async
   await ana.caretAfter("110");
   for (const key of ["Delete", "Backspace", "Enter", "X"]) await ana.press(key);
 
-  await hasRows(ROWS.replace("\n", "\nX\n"));
+  await hasRows(ROWS.replace("110", "11").replace("\n", "\nX|||\n"));
 });
 
 test("on a phone, a figure in a wide table stays on one line", async () => {
@@ -208,7 +208,7 @@ test("a caret at a row's start stays in that row when a colleague adds one above
   await hasRows(ROWS.replace("South", "West|1|2|3\nFar South"));
 });
 
-test("a key opens a card if the caret's row has been moved away, however long before", async () => {
+test("a key is refused if the caret's row has been moved away, however long before", async () => {
   const [ana, ben] = await twoWithTable();
   await ben.caretAfter("12000");
   for (const key of [
@@ -226,11 +226,12 @@ test("a key opens a card if the caret's row has been moved away, however long be
 
   await ben.type("5");
 
-  for (const tab of [ana, ben]) await expect.poll(() => tab.cardCount()).toBe(1);
+  await ben.page.getByText("deleted or moved the row").waitFor();
+  await hasRows("South|210||230\nNorth|110|12000|130\n|310|320|330", ben);
 });
 
 knownBug(
-  "a cell that is added offline stays in its row when a colleague adds the next row",
+  "a digit that is added offline to a last cell stays in its row when a colleague adds the next row",
   /in another row/,
   async () => {
     const [ana, ben] = await twoWithTable();
@@ -241,7 +242,7 @@ knownBug(
       [ben, "230", "130"],
     ] as const) {
       await tab.caretAfter(cellAfter);
-      for (const key of ["Tab", "7"]) await tab.press(key);
+      await tab.type("7");
       await tab.caretAfter(rowAfter);
       await tab.type("\nWest");
     }
@@ -249,7 +250,7 @@ knownBug(
     await expect.poll(savedText).toMatch(/West.*West/s);
     await expect.poll(() => ana.cardCount()).toBeGreaterThan(0);
 
-    expect(await savedText(), "in another row").not.toContain("West\t7");
+    expect(await savedText(), "in another row").not.toMatch(/West.*7/);
   },
 );
 
@@ -323,11 +324,10 @@ test("no paste or key at a row's end, or over a cell, joins two figures or split
   await ana.press("Delete");
   await ana.select("230");
   await ana.paste(copied("231\n331", "\r\n"));
-  await ana.page.getByText("Those rows would split this one.").waitFor();
   await ana.select("210");
   await ana.type("\nX");
 
-  await hasRows("North|110|12000|130\n2023|1|2|3\nSouth|210||230\nX\n|310|320|330");
+  await hasRows("North|110|12000|130\n2023|1|2|3\nSouth|210||231\nX|||\n|310|320|331");
 });
 
 test("Replace raises no figure in place of an ordinal's letters", async () => {
@@ -341,13 +341,20 @@ test("Replace raises no figure in place of an ordinal's letters", async () => {
   await styled(ana, "sup").toEqual(["th"]);
 });
 
-test("a whole paragraph that is pasted at either end of a row joins none of its cells", async () => {
+test("a whole paragraph that is pasted at either end of a table is refused, and Enter makes room above it", async () => {
   const ana = await withTable();
-  await ana.paste("2 to come\n");
-  await ana.press("ControlOrMeta+Home");
-  await ana.paste("Out of 650\n");
+  for (const end of ["End", "Home"]) {
+    await ana.press(`ControlOrMeta+${end}`);
+    await ana.paste({ "text/plain": "2 to come\n", "text/html": "<p>2 to come</p>" });
+    await ana.page.getByText("A cell cannot hold paragraphs.").waitFor();
+    await ana.button("Dismiss").click();
+    await ana.editor.focus();
+  }
+  for (const key of ["ControlOrMeta+Home", "Enter"]) await ana.press(key);
+  await ana.type("Out of 650");
 
-  await hasRows(`Out of 650\n${ROWS}\n2 to come`);
+  await hasRows(`Out of 650\n${ROWS}`);
+  expect(await ana.editor.locator(".style-row").count()).toBe(3);
 });
 
 test("a row with no closing break stays apart from the row that it is pasted before", async () => {
@@ -369,6 +376,7 @@ test("deleting a word takes the spaces at a cell's edge, and the cell stays apar
     "ArrowLeft",
     "Control+Delete",
     "Tab",
+    "ArrowLeft",
     "Space",
     "Control+Backspace",
     "7",

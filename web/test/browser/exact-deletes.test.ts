@@ -680,6 +680,9 @@ describe("find and replace", () => {
     await ben.type("5");
 
     await agreeOn("Dead: 14. Hurt: 125", ana, ben);
+    expect(await ana.page.locator(".notice strong").allTextContents()).toEqual([
+      "Some matches were left.",
+    ]);
   });
 
   test("Replace leaves a selected match that a colleague has typed in", async () => {
@@ -695,7 +698,7 @@ describe("find and replace", () => {
   });
 });
 
-test("a redone delete leaves what a colleague has typed among its words", async () => {
+test("a delete is not redone once a colleague has typed among its words", async () => {
   const [ana, ben] = await twoWith(DRAFT);
   await ana.select("him guilty ");
   await ana.press("Delete");
@@ -707,7 +710,8 @@ test("a redone delete leaves what a colleague has typed among its words", async 
 
   await ana.button("Redo").click();
 
-  await agreeOn(DRAFT.replace("him guilty ", "not "), ana, ben);
+  await ana.page.getByText("That edit was not redone.").waitFor();
+  await agreeOn(ACQUITTED, ana, ben);
 });
 
 test("an undo does not leave a colleague's word selected for the next key", async () => {

@@ -94,6 +94,30 @@ test("a restored paragraph returns beside those that a colleague has written in 
   await dev.shows("One.\nThe mayor spoke.\nNine died.\nPolice agree.\nEnd.");
 });
 
+test("a paragraph that two people restore, one after the other, is there once", async () => {
+  const [ana, dev] = await Promise.all([arrive("ana"), arrive("dev", 1)]);
+  await dev.paste("One.\nThe mayor spoke.\nEnd.");
+  await ana.shows("One.\nThe mayor spoke.\nEnd.");
+  await ana.select("The mayor spoke.");
+  await ana.press("Delete");
+  await dev.shows("One.\n\nEnd.");
+  for (const tab of [ana, dev]) {
+    await tab.button("History").click();
+    await tab.press("Home");
+    await tab.page.getByRole("textbox", { name: "The story as it was" }).focus();
+    for (const key of ["ControlOrMeta+Home", "ArrowDown", "Shift+End"]) await tab.press(key);
+  }
+  await ana.button("Restore selection").click();
+  await ana.caretAfter("spoke");
+  await ana.type(" today");
+  await dev.shows("One.\nThe mayor spoke today.\nEnd.");
+
+  await dev.button("Restore selection").click();
+
+  await dev.page.getByText("Those words have already been brought back.").waitFor();
+  expect(await dev.text()).toBe("One.\nThe mayor spoke today.\nEnd.");
+});
+
 test("a restore asks before it removes what may be a new sentence", async () => {
   const [ana, dev] = await Promise.all([arrive("ana"), arrive("dev", 1)]);
   await ana.paste("Nine left the U.S. Ends.");
@@ -198,8 +222,9 @@ test.each([
     await ana.button("Restore selection").click();
 
     await dev.shows("One.\nThe mayor spoke.\nFormer President Ray left.");
-    expect(await dev.editor.locator(".style-bullet").allTextContents()).toEqual([
-      "Former President Ray left.",
-    ]);
+    // A card may redraw the line between finding it and reading it, which empties the one that was found.
+    await expect
+      .poll(() => dev.editor.locator(".style-bullet").allTextContents())
+      .toEqual(["Former President Ray left."]);
   },
 );

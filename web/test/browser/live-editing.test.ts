@@ -83,15 +83,18 @@ test("undo and redo touch only my own edits", async () => {
   const [ana, ben] = await Promise.all([arrive("ana"), arrive("ben", 1)]);
   await ana.paste("The vote passed");
   await ben.shows("The vote passed");
+  await ana.paste(" on Monday");
   await ben.caretAfter("vote");
   await ben.type(" narrowly");
-  await ana.shows("The vote narrowly passed");
+  await ana.shows("The vote narrowly passed on Monday");
 
   await ana.press("ControlOrMeta+z");
-  await ben.shows(" narrowly");
+  await ben.shows("The vote narrowly passed");
+  await ana.press("ControlOrMeta+z");
+  await ana.page.getByText("That edit was not undone.").waitFor();
 
   await ana.button("Redo").click();
-  await ben.shows("The vote narrowly passed");
+  await ben.shows("The vote narrowly passed on Monday");
 });
 
 test("my caret and my place on the page stay put while others type", async () => {

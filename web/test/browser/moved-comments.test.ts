@@ -52,8 +52,12 @@ test.each([
   ["one", "110"],
   ["both", "110\t120"],
 ])("a comment on %s of two cells follows them from the middle of a row", async (_, words) => {
-  const ana = await commented(copied("North|110|120|130\nSouth|||230"), "110", words.length - 3);
-  await ana.press("Shift+ArrowRight", 4);
+  const ana = await commented(
+    copied("North|110|120|130\nSouth|||230"),
+    "110",
+    Math.sign(words.length - 3),
+  );
+  await ana.press("Shift+ArrowRight");
   await ana.press("Control+x");
 
   await ana.caretAfter("South");

@@ -2,7 +2,7 @@ import fc from "fast-check";
 import { afterEach, expect, test } from "vitest";
 import { CLIPBOARDS, expectCellsKept, freshLetters } from "../page/support/table-oracle";
 import { arrive, forgive, savedText } from "./support/fixtures";
-import { copied, hasRows } from "./support/spreadsheet";
+import { clickCell, copied, hasRows, twoWithRows } from "./support/spreadsheet";
 import type { Tab } from "./support/tab";
 
 // Chromium reports the styles in pasted HTML, though that is only parsed.
@@ -26,46 +26,104 @@ test.each([
     await ana.editor.getByText("110").click({ clickCount: 3 });
     await write(ana);
     await ana.select("2024");
-    await ana.press("Shift+ArrowRight", 4);
+    await ana.press("Shift+ArrowRight");
     await write(ana);
 
-    await hasRows("5\n5||230");
+    await hasRows("5||\n5||230");
   },
 );
 
-test("Backspace twice at a row's start joins it neither to a row nor to a paragraph", async () => {
+test("an input method writes in an empty first cell, and the other cells stay in their columns meanwhile", async () => {
+  const ana = await withTable("|110|130\n2024|210|230");
+  await clickCell(ana, 0, 0);
+  await ana.compose("g", "go");
+  const [own, below] = await Promise.all(
+    ["110", "210"].map((cell) => ana.editor.getByText(cell).boundingBox()),
+  );
+  await ana.page.keyboard.insertText("5");
+
+  expect(own?.x).toBe(below?.x);
+  await hasRows("5|110|130\n2024|210|230");
+});
+
+test("Backspace at a cell's or a row's start neither joins it to another nor leaves it", async () => {
   const ana = await arrive("ana");
   await ana.paste("Out of 650\n");
   await ana.paste(copied(ROWS));
-  for (const year of ["2024", "2023"]) {
-    await ana.caretAfter(year);
-    await ana.press("Home");
-    await ana.press("Backspace", 2);
+  for (const cell of ["2024", "2023", "230"]) {
+    await ana.caretAfter(cell);
+    await ana.press("Backspace", 6);
+    await ana.press("Control+Backspace");
+    await ana.type("7");
   }
 
-  await hasRows("Out of 65\n2023|110|13\n2024|210|230");
+  await hasRows("Out of 650\n7|110|130\n7|210|7");
   expect(await ana.editor.locator(".style-row").count()).toBe(2);
 });
 
-test("two cells are refused in place of one, and one in place of two leaves an empty cell", async () => {
+test("a pasted block or column fills cells, adds the rows that it needs, and is refused past the last column", async () => {
   const ana = await withTable();
-  await ana.select("110");
-  await ana.paste(copied("1|2", "\r\n"));
-  await ana.select("2024");
-  await ana.press("Shift+ArrowRight", 4);
-  await ana.paste(copied("7", "\r\n"));
+  await ana.caretAfter("110");
+  await ana.paste(copied("1|2\n3|4\n5|6", "\r\n"));
+  await hasRows("2023|1|2\n2024|3|4\n|5|6");
+  await clickCell(ana, 1, 0);
+  await ana.paste("a\r\nb\r\n");
+  await ana.caretAfter("6");
+  await ana.paste(copied("8|9", "\r\n"));
 
-  await hasRows("2023|110|130\n7||230");
-  await ana.page.getByText("Select as many whole cells first.").waitFor();
+  await ana.page.getByText("Those cells reach past the last column.").waitFor();
+  await hasRows("2023|1|2\na|3|4\nb|5|6");
+  expect(await ana.editor.locator(".style-row").count()).toBe(3);
 });
 
-test.each([
-  ["without", 4],
-  ["with", 5],
-])("cells that were cut %s their last tab can be pasted back", async (_, more) => {
+test("a pasted block replaces no figure that a colleague has only just changed", async () => {
+  const [ana, ben] = await twoWithRows(ROWS);
+  await ana.caretAfter("110");
+  await ben.caretAfter("210");
+  await ana.editor.evaluate((editor) =>
+    new MutationObserver((_, observer) => {
+      if (!editor.textContent.includes("2105")) return;
+      observer.disconnect();
+      const clipboardData = new DataTransfer();
+      clipboardData.setData("text/plain", "1\n2\n");
+      editor.dispatchEvent(new ClipboardEvent("paste", { clipboardData, cancelable: true }));
+    }).observe(editor, { subtree: true, childList: true, characterData: true }),
+  );
+
+  await ben.type("5");
+
+  await ana.page.getByText("A colleague has just changed those words.").waitFor();
+  await hasRows("2023|110|130\n2024|2105|230");
+});
+
+test("cells that were cut from the middle of one row to the middle of another can be pasted back", async () => {
   const ana = await withTable();
-  await ana.select("2023");
-  await ana.press("Shift+ArrowRight", more);
+  await ana.select("130");
+  await ana.press("Shift+ArrowRight");
+  await ana.press("ControlOrMeta+x");
+  await hasRows("2023|110|\n|210|230");
+
+  await ana.press("ControlOrMeta+v");
+
+  await hasRows(ROWS);
+});
+
+test("a row that is cut and pasted at another's start goes above it", async () => {
+  const ana = await withTable(`${ROWS}\n2025|310|330`);
+  await ana.editor.getByText("110").click({ clickCount: 3 });
+  await ana.press("ControlOrMeta+x");
+  await ana.select("2025");
+  await ana.press("ArrowLeft");
+  await ana.press("ControlOrMeta+v");
+
+  await hasRows("2024|210|230\n2023|110|130\n2025|310|330");
+});
+
+test("a selection that leaves its cell takes whole cells, which can be cut and pasted back", async () => {
+  const ana = await withTable();
+  await ana.caretAfter("202");
+  await ana.press("Shift+ArrowRight", 3);
+  await ana.press("Shift+ArrowLeft");
   await ana.press("ControlOrMeta+x");
   await hasRows("||130\n2024|210|230");
 
@@ -74,14 +132,14 @@ test.each([
   await hasRows(ROWS);
 });
 
-test("a spreadsheet's cell goes after a pound sign, or in place of a figure among words", async () => {
-  const ana = await withTable("North|£|130\nSouth|210 seats|230");
-  await ana.caretAfter("£");
+test("a spreadsheet's cell takes the place of the caret's cell, or of a figure among words", async () => {
+  const ana = await withTable("North|95|130\nSouth|210 seats|230");
+  await ana.caretAfter("95");
   await ana.paste(copied("7", "\r\n"));
   await ana.select("210");
   await ana.paste(copied("8", "\r\n"));
 
-  await hasRows("North|£7|130\nSouth|8 seats|230");
+  await hasRows("North|7|130\nSouth|8 seats|230");
 });
 
 test("a spreadsheet's cell leaves a line of plain tabs whole", async () => {
@@ -109,78 +167,6 @@ test("a row that is dragged to another's end becomes the row below it", async ()
 
   await hasRows("2024|210|230\n2023|110|130");
   expect(await ana.editor.locator(".style-row").count()).toBe(2);
-});
-
-test.each([
-  ["pasted row", (tab: Tab) => tab.paste(copied("West||320")), "West", "\nWest|7|320", "\n|7"],
-  ["new cell", (tab: Tab) => tab.press("Tab"), "230", "|7", "|7"],
-])(
-  "undoing a %s leaves a colleague's figure in its own cell",
-  async (_, add, left, made, undone) => {
-    const ben = await arrive("ben");
-    await ben.paste(copied(ROWS));
-    await hasRows(ROWS);
-    const ana = await arrive("ana");
-    await ana.caretAfter("230");
-    await add(ana);
-    await ben.shows(await ana.text());
-    await ben.caretAfter(left);
-    for (const key of ["Tab", "7"]) await ben.press(key);
-    await ana.shows(await ben.text());
-
-    for (const [key, rows] of [
-      ["z", undone],
-      ["y", made],
-      ["z", undone],
-      ["y", made],
-    ]) {
-      await ana.press(`Control+${key}`);
-      await ana.shows((ROWS + rows).replaceAll("|", "\t"));
-      await hasRows(ROWS + rows);
-      expect(await ana.editor.locator(".cm-line:not(.style-row)").count()).toBe(0);
-    }
-  },
-);
-
-/** Ana has pasted a row at one edge of the last, Ben has filled its empty cell, and she has undone it. */
-async function withUndoneRow(edge: "Home" | "End") {
-  const ben = await arrive("ben");
-  await ben.paste(copied(ROWS));
-  await hasRows(ROWS);
-  const ana = await arrive("ana");
-  await ana.caretAfter("210");
-  await ana.press(edge);
-  await ana.paste(copied("West||320", "\r\n"));
-  await ben.shows(await ana.text());
-  await ben.caretAfter("West");
-  for (const key of ["Tab", "7"]) await ben.press(key);
-  await ana.shows(await ben.text());
-  await ana.press("Control+z");
-  await ben.shows(await ana.text());
-  return [ana, ben] as const;
-}
-
-test("so does undoing a row that was pasted above another", async () => {
-  const [ana] = await withUndoneRow("Home");
-  await hasRows("2023|110|130\n|7\n2024|210|230");
-
-  await ana.press("Control+y");
-
-  await hasRows("2023|110|130\nWest|7|320\n2024|210|230");
-});
-
-test("a redo joins nothing that a colleague has typed in the row that was left", async () => {
-  const [ana, ben] = await withUndoneRow("End");
-  await ben.caretAfter("7");
-  for (const key of ["Home", "9"]) await ben.press(key);
-  await ana.shows(await ben.text());
-
-  await ana.press("Control+y");
-
-  const rows = (await ana.text()).split("\n").map((row) => row.trimEnd().replaceAll("\t", "|"));
-  expect(rows.slice(0, 2).join("\n")).toBe(ROWS);
-  const cells = (column: number) => rows.slice(2).flatMap((row) => row.split("|")[column] || []);
-  expect([cells(0).sort(), cells(1), cells(2)]).toEqual([["9", "West"], ["7"], ["320"]]);
 });
 
 const MOVES = ["ArrowLeft", "ArrowRight", "ArrowUp", "ArrowDown", "Home", "End", "Tab"];

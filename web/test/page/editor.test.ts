@@ -4,8 +4,9 @@ import fc from "fast-check";
 import { expect, onTestFinished, test, vi } from "vitest";
 import type { Story } from "../../src/laptop";
 import { composed, StoryBinding } from "../../src/page/editor/story-binding";
-import { dividerIfDue, myHistory, redoMine, undoMine } from "../../src/page/editor/undo";
+import { dividerIfDue, myHistory } from "../../src/page/editor/undo";
 import { wordCount } from "../../src/page/editor/word-count";
+import { redoMine, undoMine } from "./support/whole-undo";
 
 const prose = fc.string({
   unit: fc.constantFrom("a", "b", " ", "\n", "\r", "津", "。"),

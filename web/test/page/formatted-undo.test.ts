@@ -11,7 +11,7 @@ import { expect, test } from "vitest";
 import type { LocalStory } from "../../src/laptop/local-story";
 import { Story } from "../../src/laptop/story";
 import { StoryBinding } from "../../src/page/editor/story-binding";
-import { myHistory, redoMine, undoMine } from "../../src/page/editor/undo";
+import { myHistory } from "../../src/page/editor/undo";
 import { setLook, toggle } from "../../src/page/formatting/commands";
 import { keptFormatting } from "../../src/page/formatting/kept-formatting";
 import { restoredFormatting } from "../../src/page/history/restore-formatting";
@@ -28,6 +28,7 @@ import {
   spansBetween,
 } from "../../src/text";
 import { lacking } from "../text/support/random-writers";
+import { redoMine, undoMine } from "./support/whole-undo";
 
 const [ANA, BEN] = ["ana", "ben"].map((user) => Author.of(user, "0".repeat(16))) as [
   Author,

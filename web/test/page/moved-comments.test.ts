@@ -11,12 +11,13 @@ import {
 } from "../../src/page/comments/clipboard-token";
 import { copyNotes } from "../../src/page/comments/copy-notes";
 import { findPassage, passageAt } from "../../src/page/comments/passages";
-import { myHistory, redoMine, undoMine } from "../../src/page/editor/undo";
+import { myHistory } from "../../src/page/editor/undo";
 import { keptFormatting } from "../../src/page/formatting/kept-formatting";
 import { restoration } from "../../src/page/history/restore-passage";
 import { Timeline } from "../../src/page/history/timeline";
 import { originsIn, typedAgain } from "../../src/page/origins";
 import { Screen } from "./support/screen";
+import { redoMine, undoMine } from "./support/whole-undo";
 
 const RUNS = Number(process.env.RUNS ?? 600);
 

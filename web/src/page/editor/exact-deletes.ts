@@ -2,6 +2,7 @@ import {
   Annotation,
   EditorState,
   type Extension,
+  Facet,
   Prec,
   Text,
   Transaction,
@@ -33,7 +34,23 @@ export const chosenBefore = Annotation.define<(step: Step) => boolean>();
 /** On an edit whose maker has itself made sure that the user chose all that it deletes. */
 export const alreadyChosen = Annotation.define<true>();
 
-const CHANGED = "A colleague has just changed those words. Look at them, and try again.";
+export const CHANGED = "A colleague has just changed those words. Look at them, and try again.";
+
+const WORDS_KEPT = [
+  "Some words were kept.",
+  "They were too new to be part of your selection. Read the passage again.",
+] as const;
+const MATCHES_KEPT = [
+  "Some matches were left.",
+  "A colleague had just changed them. The rest were replaced.",
+] as const;
+
+const unreadChanges = Facet.define<(range: Range) => boolean>();
+
+/** For a command that deletes what is not selected: whether the user may not have read those characters. */
+export function hasUnreadChange(state: EditorState, range: Range): boolean {
+  return range.from < range.to && state.facet(unreadChanges).some((isIn) => isIn(range));
+}
 
 /**
  * An action deletes only characters that its user had seen and chosen (promise 8). CodeMirror
@@ -57,8 +74,9 @@ const CHANGED = "A colleague has just changed those words. Look at them, and try
 export function exactDeletes(
   story: Story,
   onRefused: (reason: string) => void,
-  onSpared: () => void,
+  onSpared: (what: string, why: string) => void,
 ): Extension {
+  const onWordsKept = () => onSpared(...WORDS_KEPT);
   const recent = new RecentArrivals(story);
   /** The user has read what had arrived by then. */
   let readMillis = -Infinity;
@@ -131,7 +149,7 @@ export function exactDeletes(
             transaction.annotation(Transaction.userEvent),
             only,
             firstUnchosen,
-            onSpared,
+            onWordsKept,
           )
         : transaction;
     if (sinceSelected && selected.empty && only && only.from < only.to) {
@@ -158,7 +176,7 @@ export function exactDeletes(
     const safe = changes.filter(isSafe);
     if (safe.length === changes.length) return transaction;
     if (safe.length === 0 || !transaction.isUserEvent("input.replace.all")) return refuse(CHANGED);
-    onRefused("The matches that a colleague had just changed were left. The rest were replaced.");
+    onSpared(...MATCHES_KEPT);
     return { changes: safe, userEvent: "input.replace.all" };
   };
 
@@ -181,6 +199,7 @@ export function exactDeletes(
 
   return [
     EditorState.transactionFilter.of(filter),
+    unreadChanges.of((range) => hasChanged(story, range, firstTooRecent)),
     beforeEdit.of(({ startState, changes }) => {
       const { from: start, to: caret } = startState.selection.main;
       let from = start;
@@ -225,7 +244,7 @@ export function exactDeletes(
         clipboardData.setData("text/plain", text);
         // The same steps count as unseen for both, even if a word's second ends just now.
         const change = { from, to, insert: Text.empty };
-        view.dispatch(sparing(story, "delete.cut", change, firstUnchosen, onSpared), {
+        view.dispatch(sparing(story, "delete.cut", change, firstUnchosen, onWordsKept), {
           annotations: alreadyChosen.of(true),
         });
         return true;

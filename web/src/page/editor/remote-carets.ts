@@ -42,6 +42,12 @@ export function remoteCarets(story: Story): Extension {
 
   return [
     watcher,
+    // A table scrolls sideways by itself, which the editor does not see.
+    ViewPlugin.define((view) => {
+      const onScroll = () => redraw(view, { effects: refreshed.of(null) });
+      view.contentDOM.addEventListener("scroll", onScroll, true);
+      return { destroy: () => view.contentDOM.removeEventListener("scroll", onScroll, true) };
+    }),
     layer({
       above: true,
       class: "remote-carets",

@@ -26,6 +26,10 @@ function isRightToLeft(line: Line, doc: Text): boolean {
   const { text } = /\S/.test(line.text)
     ? line
     : doc.lineAt(start + doc.sliceString(start, line.from).trimEnd().length);
+  return startsRightToLeft(text);
+}
+
+export function startsRightToLeft(text: string): boolean {
   const [first = ""] = LETTER_OR_MARK.exec(text.slice(0, MAX_SCANNED).replace(ISOLATED, "")) ?? [];
   return first === "\u200f" || RIGHT_TO_LEFT.test(first);
 }

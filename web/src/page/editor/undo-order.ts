@@ -1,32 +1,31 @@
 import { invertedEffects } from "@codemirror/commands";
-import { type Extension, Facet, StateEffect, type Transaction } from "@codemirror/state";
-import { type EditorView, keymap, runScopeHandlers } from "@codemirror/view";
-import type { Story } from "../../laptop";
+import { type Extension, Prec, StateEffect } from "@codemirror/state";
+import { EditorView, keymap, runScopeHandlers } from "@codemirror/view";
+import type { Section, Story } from "../../laptop";
+import { listed, quoted } from "../format";
+import type { Notices } from "../notices";
+import { shortened } from "../review/tracked-passage";
 import type { SectionViews } from "./editor";
-import { isEdit, redoMine, undoMine } from "./undo";
+import { moments } from "./moments";
+import { PartialUndo, type Skipped } from "./partial-undo";
+import { type Direction, isEdit, nextReversal } from "./undo";
 
-export type Direction = "undo" | "redo";
+export type { Direction };
 
 /** What one text or field would do at an undo or a redo. */
 export interface UndoStep {
   /** The action that it reverses. A later one has a higher number. */
   action: number;
-  take(): void;
+  /** Says what it has left as it was, since a colleague has changed that. */
+  // biome-ignore lint/suspicious/noConfusingVoidType: most steps can skip nothing
+  take(): Skipped | void;
   /** Puts the focus where it was taken. */
   show(): void;
   isSuggestion?: true;
-  /** It makes more than one edit. */
-  hasSequel?: boolean;
 }
 
-/** It is given the number of the undo or redo that it follows. */
-type Sequel = (view: EditorView, action: number) => void;
-
-/** Each is shown a coming undo or redo with the action that it reverses, and may give an edit to follow it. */
-export const afterReversal =
-  Facet.define<(reversal: Transaction, action: number) => Sequel | undefined>();
-
-const COMMANDS = { undo: undoMine, redo: redoMine };
+const MAX_QUOTED = 3;
+const QUOTE_LENGTH = 40;
 const DIRECTIONS: Record<string, Direction> = { historyUndo: "undo", historyRedo: "redo" };
 const partOf = StateEffect.define<number>();
 
@@ -36,26 +35,44 @@ const partOf = StateEffect.define<number>();
  * An action is all that one event's handler changes, and an undo is an action too.
  */
 export class UndoOrder {
-  /** For each of the story's editors. */
-  readonly extension: Extension = [
-    invertedEffects.of((transaction) => (isEdit(transaction) ? [partOf.of(this.action)] : [])),
-    keymap.of([
-      { key: "Mod-z", run: () => this.reverse("undo"), scope: "editor page" },
-      { key: "Mod-Shift-z", run: () => this.reverse("redo"), scope: "editor page" },
-      { key: "Ctrl-y", run: () => this.reverse("redo"), scope: "editor page" },
-    ]),
-  ];
   readonly #story: Story;
   readonly #views: () => SectionViews;
+  readonly #notices: Pick<Notices, "tell" | "set">;
+  readonly #rule: PartialUndo;
   readonly #otherSteps: ((direction: Direction) => UndoStep[])[] = [];
   #action = 0;
   /** Is asked before a step that would change the story itself. If it refuses, it tells the user why. */
   refusesChange = () => false;
 
   /** @param views is not called before the editors are mounted */
-  constructor(story: Story, views: () => SectionViews) {
+  constructor(story: Story, views: () => SectionViews, notices: Pick<Notices, "tell" | "set">) {
     this.#story = story;
     this.#views = views;
+    this.#notices = notices;
+    this.#rule = new PartialUndo(story);
+  }
+
+  /** For each of the story's editors. */
+  extensionFor(text: Story): Extension {
+    return [
+      invertedEffects.of((transaction) => (isEdit(transaction) ? [partOf.of(this.action)] : [])),
+      moments(text),
+      this.#rule.extensionFor(text),
+      keymap.of([
+        { key: "Mod-z", run: () => this.reverse("undo"), scope: "editor page" },
+        { key: "Mod-Shift-z", run: () => this.reverse("redo"), scope: "editor page" },
+        { key: "Ctrl-y", run: () => this.reverse("redo"), scope: "editor page" },
+      ]),
+      // CodeMirror would answer the browser's menu by itself, with the whole step.
+      Prec.high(
+        EditorView.domEventHandlers({
+          beforeinput: ({ inputType }, view) => {
+            const direction = DIRECTIONS[inputType];
+            return !!direction && (!view.hasFocus || this.reverse(direction));
+          },
+        }),
+      ),
+    ];
   }
 
   /** The number of the action that is under way. */
@@ -95,41 +112,60 @@ export class UndoOrder {
 
   reverse(direction: Direction): true {
     const steps = [
-      ...Object.values(this.#views()).flatMap((view) => nextStep(view, direction, this) ?? []),
+      ...Object.entries(this.#views()).flatMap(
+        ([section, view]) => this.#nextStep(section as Section, view, direction) ?? [],
+      ),
       ...this.#otherSteps.flatMap((nextSteps) => nextSteps(direction)),
     ];
     const last = Math.max(...steps.map(({ action }) => action));
     const parts = steps.filter(({ action }) => action === last);
     if (parts.some(({ isSuggestion }) => !isSuggestion) && this.refusesChange()) return true;
+    const skipped: Skipped[] = [];
     const takeAll = () => {
-      for (const part of parts) part.take();
+      for (const part of parts) skipped.push(...[part.take() ?? []].flat());
     };
-    if (parts.length > 1 || parts[0]?.hasSequel) this.#story.transact(takeAll);
+    if (parts.length > 1) this.#story.transact(takeAll);
     else takeAll();
     parts[0]?.show();
+    this.#report(direction, skipped, skipped.filter(({ isAll }) => isAll).length === parts.length);
     return true;
   }
-}
 
-/** CodeMirror does not show its history, so the command is first run with nothing dispatched. */
-function nextStep(view: EditorView, direction: Direction, order: UndoOrder): UndoStep | undefined {
-  const trial: Transaction[] = [];
-  COMMANDS[direction]({ state: view.state, dispatch: (each) => trial.push(each) });
-  const { effects = [] } = trial.at(-1) ?? {};
-  const actions = effects.flatMap((effect) => (effect.is(partOf) ? [effect.value] : []));
-  if (actions.length === 0) return undefined;
-  const action = Math.max(...actions);
-  const sequels = view.state
-    .facet(afterReversal)
-    .flatMap((ask) => ask(trial.at(-1) as Transaction, action) ?? []);
-  return {
-    action,
-    hasSequel: sequels.length > 0,
-    take() {
-      const { doc } = view.state;
-      COMMANDS[direction](view);
-      if (view.state.doc !== doc) for (const sequel of sequels) sequel(view, order.action);
-    },
-    show: () => view.hasFocus || view.focus(),
-  };
+  /** CodeMirror does not show its history, so the command is first run with nothing dispatched. */
+  #nextStep(section: Section, view: EditorView, direction: Direction): UndoStep | undefined {
+    const { effects = [] } = nextReversal(view.state, direction).at(-1) ?? {};
+    const actions = effects.flatMap((effect) => (effect.is(partOf) ? [effect.value] : []));
+    if (actions.length === 0) return undefined;
+    return {
+      action: Math.max(...actions),
+      take: () => {
+        for (const divider of nextReversal(view.state, direction).slice(0, -1))
+          view.dispatch(divider);
+        const whole = nextReversal(view.state, direction).at(-1);
+        if (!whole) return undefined;
+        const { transaction, skipped } = this.#rule.fitted(this.#story.section(section), whole);
+        view.dispatch(transaction);
+        return skipped;
+      },
+      show: () => view.hasFocus || view.focus(),
+    };
+  }
+
+  #report(direction: Direction, skipped: readonly Skipped[], isAll: boolean): void {
+    this.#notices.set("undo", undefined);
+    if (skipped.length === 0) return;
+    const done = direction === "undo" ? "undone" : "redone";
+    const places = [...new Set(skipped.flatMap(({ places }) => places).filter(Boolean))];
+    const quotes = places
+      .slice(0, MAX_QUOTED)
+      .map((words) => quoted(shortened(words.replace(/\s+/g, " "), QUOTE_LENGTH)));
+    const what = listed(quotes.concat(places.length > MAX_QUOTED ? "more" : []));
+    this.#notices.tell(
+      "undo",
+      isAll ? `That edit was not ${done}.` : `Only a part was ${done}.`,
+      places.length > 0
+        ? `A colleague has since changed, deleted or built on ${what}.`
+        : "A colleague has since changed or deleted what it touched.",
+    );
+  }
 }

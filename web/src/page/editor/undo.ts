@@ -10,7 +10,6 @@ import {
 import {
   type EditorState,
   type Extension,
-  type StateCommand,
   StateEffect,
   StateField,
   Transaction,
@@ -54,25 +53,22 @@ export function isEdit({ docChanged, effects }: Transaction): boolean {
   return docChanged || effects.some((effect) => effect.is(patch));
 }
 
-/** Repeats a command until it has made an edit, or has nothing left to do. */
-function pastDividers(command: StateCommand): StateCommand {
-  return ({ state, dispatch }) => {
-    let current = state;
-    let hasEdited = false;
-    const follow = (transaction: Transaction) => {
-      hasEdited = isEdit(transaction);
-      current = transaction.state;
-      dispatch(transaction);
-    };
-    while (!hasEdited) {
-      if (!command({ state: current, dispatch: follow })) break;
-    }
-    return true;
-  };
-}
+export type Direction = "undo" | "redo";
 
-export const undoMine = pastDividers(undo);
-export const redoMine = pastDividers(redo);
+/**
+ * The transactions that take the next step in a direction: any dividers, and then the step's own, which
+ * colleagues may have left nothing to do. There are none if there is no step.
+ */
+export function nextReversal(state: EditorState, direction: Direction): Transaction[] {
+  const transactions: Transaction[] = [];
+  const command = direction === "undo" ? undo : redo;
+  const dispatch = (transaction: Transaction) => transactions.push(transaction);
+  while (command({ state: transactions.at(-1)?.state ?? state, dispatch })) {
+    const { effects } = transactions.at(-1) as Transaction;
+    if (!effects.some((effect) => effect.is(divider))) return transactions;
+  }
+  return [];
+}
 
 /** Undo and redo of the user's own edits only. Their positions are mapped over others' changes. */
 export const myHistory: Extension = [

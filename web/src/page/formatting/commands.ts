@@ -2,9 +2,11 @@ import { isolateHistory } from "@codemirror/commands";
 import type { EditorState, Line } from "@codemirror/state";
 import type { EditorView, KeyBinding } from "@codemirror/view";
 import { type Layer, layerOf, ON, type Story, type Style } from "../../laptop";
+import { alreadyChosen } from "../editor/exact-deletes";
 import { wantedText } from "../editor/joint-edit";
 import type { Range } from "../review/sentences";
 import { type Looks, looksAt } from "./edit-plan";
+import { gathering } from "./gathered-paragraphs";
 import { choose, pendingLooks } from "./kept-formatting";
 import { type Look, patch, patchesGiving } from "./patches";
 
@@ -51,10 +53,11 @@ export function setLook(
     view.dispatch({ effects: choose.of({ [layer]: look }) });
   else
     view.dispatch({
+      changes: layer === "paragraph" ? gathering(doc, story.formatting, range, look) : [],
       effects: patchesGiving(story.formatting, doc, range, layer, look).map((each) =>
         patch.of(each),
       ),
-      annotations: isolateHistory.of("full"),
+      annotations: [isolateHistory.of("full"), alreadyChosen.of(true)],
     });
   return true;
 }

@@ -1,4 +1,4 @@
-import { StateEffect, type Text, type Transaction } from "@codemirror/state";
+import { Annotation, StateEffect, type Text, type Transaction } from "@codemirror/state";
 import { type FormattedText, type Id, type Span, type Story, spansBetween } from "../../laptop";
 import { type Origin, originsBetween, originsIn } from "../origins";
 import type { Range } from "../review/sentences";
@@ -25,6 +25,9 @@ export interface Deletion {
 
 /** On an undo or a redo, for each edit of its step, the latest first. It has no position, since the history maps those wrongly when it joins edits. */
 export const returns = StateEffect.define<Deletion>();
+
+/** On an undo or a redo that skips some of its step: each of the whole step's insertions, in order. */
+export const partOfReversal = Annotation.define<readonly { length: number; isMade: boolean }[]>();
 
 /** The formatting of what an undo or a redo brings back, by positions in its result. */
 export interface Returned {
@@ -73,13 +76,11 @@ function cutOf(story: Story, doc: Text, { from, to }: Range): Cut {
  * An undo inserts all that its step deleted and had not itself typed, in the order of the story. So the
  * two are matched by counting characters, wherever later edits have left the tombstones.
  */
-export function returnedBy(
-  story: Story,
-  { changes, effects, newDoc }: Transaction,
-): Returned | undefined {
+export function returnedBy(story: Story, reversal: Transaction): Returned | undefined {
+  const { changes, effects, newDoc } = reversal;
   const deletions = effects.flatMap((effect) => (effect.is(returns) ? effect.value : []));
   if (deletions.length === 0) return undefined;
-  const parts = partsOf(story, deletions).reverse();
+  const parts = unskipped(partsOf(story, deletions), reversal).reverse();
   const returned: Returned = { spans: new Map(), paragraphs: new Map(), origins: [] };
   const hasIds = deletions.every((each) => each.rebaseCount === story.rebaseCount);
   let matches = true;
@@ -103,6 +104,21 @@ export function returnedBy(
     if (start < end) returned.spans.set(start, spans.flat());
   });
   return matches ? returned : undefined;
+}
+
+function unskipped(parts: Part[], reversal: Transaction): Part[] {
+  const insertions = reversal.annotation(partOfReversal);
+  if (!insertions) return parts;
+  const [rest, made] = [parts.toReversed(), [] as Part[]];
+  for (const { length, isMade } of insertions)
+    for (let left = length; left > 0 && rest.length > 0; ) {
+      const part = rest.pop() as Part;
+      const to = Math.min(part.to, part.from + left);
+      if (to < part.to) rest.push({ ...part, from: to });
+      if (isMade) made.push({ ...part, to });
+      left -= to - part.from;
+    }
+  return made;
 }
 
 /** A paragraph's earliest cut knows its style, since by a later one it may have joined another. */

@@ -2,14 +2,19 @@ import type { Extension } from "@codemirror/state";
 import { EditorView, keymap } from "@codemirror/view";
 import { layerOf, type Story, type Style } from "../../laptop";
 import { redraw } from "../editor/unreported-selection";
-import { element, say } from "../element";
+import { element, fill, say } from "../element";
 import { iconButton } from "../icons";
 import { paragraphKeys, selectedLooks, toggle } from "./commands";
 import { copyOf, formattedCopy } from "./formatted-copy";
 import { keptFormatting, pendingLooks } from "./kept-formatting";
 import { askForLink, selectedLink } from "./link-dialog";
 import { type StyleSource, styledText } from "./styled-text";
+import { isRow } from "./table";
 import { tableInput } from "./table-input";
+import { TableMenu } from "./table-menu";
+import { tableSelection } from "./table-selection";
+
+const ONLY_BODY = "Only the body has formatting. Put the caret there first.";
 
 const MARKS_BEFORE_SHOWING = 300;
 /** These take about 5 ms. */
@@ -31,6 +36,7 @@ const TOOLS: { style: Style; label: string; key: string }[] = [
 export class FormatBar {
   readonly extension: Extension;
   readonly #buttons = new Map<Style, HTMLElement>();
+  readonly #tableMenu: TableMenu | undefined;
   readonly #address = element("a", {
     class: "remark",
     target: "_blank",
@@ -48,8 +54,10 @@ export class FormatBar {
   ) {
     const apply = (style: Style) =>
       style === "link" ? askForLink(story, editor()) : toggle(story, editor(), style);
+    this.#tableMenu = readOnly ? undefined : new TableMenu(story, editor, onRefused);
     for (const { style, label, key } of readOnly ? [] : TOOLS) {
       const tool = iconButton(style, label, () => {
+        if (tool.ariaDisabled === "true") return onRefused(ONLY_BODY);
         editor().focus();
         apply(style);
       });
@@ -60,7 +68,17 @@ export class FormatBar {
       tool.ariaPressed = "false";
       this.#buttons.set(style, tool);
     }
-    bar.append(...this.#buttons.values(), this.#address);
+    const { opener, menu } = this.#tableMenu ?? {};
+    fill(bar, ...this.#buttons.values(), opener, menu, this.#address);
+    // The buttons act on the body, so they are off from when another text or a field takes the caret.
+    addEventListener("focusin", (event) => {
+      const [target] = event.composedPath() as HTMLElement[];
+      const takesKeys = target?.isContentEditable || target?.matches(".field :is(input, select)");
+      if (!takesKeys) return;
+      const isElsewhere = !editor().contentDOM.contains(target as Node);
+      for (const tool of [...this.#buttons.values(), opener ?? []].flat())
+        tool.ariaDisabled = isElsewhere ? "true" : null;
+    });
     // The selection stays in sight, and a phone keeps its keyboard up.
     bar.addEventListener("mousedown", (event) => event.preventDefault());
 
@@ -80,9 +98,11 @@ export class FormatBar {
       keptFormatting(story),
       formattedCopy((doc, range) => copyOf(story.formatting, doc, range)),
       tableInput(story, onRefused),
+      tableSelection(story),
       styledText(styles, (state) => state.field(pendingLooks).paragraph),
       keymap.of([
         ...TOOLS.map(({ style, key }) => ({ key, run: () => apply(style) })),
+        { key: "Alt-Enter", run: () => this.#tableMenu?.open() ?? false },
         ...paragraphKeys(story),
       ]),
       EditorView.updateListener.of(({ view, transactions }) => {
@@ -100,6 +120,10 @@ export class FormatBar {
       const pressed = String(layer === "paragraph" ? looks.paragraph === style : !!looks[layer]);
       if (tool.ariaPressed !== pressed) tool.ariaPressed = pressed;
     }
+    const { doc, selection } = view.state;
+    const isInTable =
+      looks.paragraph === "row" && isRow(story.formatting, doc.lineAt(selection.main.from));
+    this.#tableMenu?.opener.toggleAttribute("hidden", !isInTable);
     const address = selectedLink(story, view)?.value ?? "";
     if (address === this.#address.textContent) return;
     say(this.#address, address);

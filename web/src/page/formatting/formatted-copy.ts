@@ -10,6 +10,7 @@ import {
   takes,
 } from "../../laptop";
 import type { Range } from "../review/sentences";
+import { FROM_FIRST_CELL } from "./pasted-cells";
 import { type Styles, spansIn } from "./patches";
 import type { Edit } from "./table-rule";
 
@@ -57,7 +58,7 @@ export function ownCopyIn(data: DataTransfer): FormattedText | undefined {
       0 <= from &&
       to <= text.length &&
       STYLES.includes(style) &&
-      takes(style, value) &&
+      (takes(style, value) || (style === "row" && value === FROM_FIRST_CELL)) &&
       (value + text.slice(from, to)).isWellFormed();
     const isSame = text.replaceAll("\r", "") === data.getData("text/plain").replaceAll("\r", "");
     return isSame && spans.every(isSound) ? { text, spans } : undefined;
@@ -75,7 +76,13 @@ export function copyOf(formatting: Styles, doc: Text, { from, to }: Range): Form
       span.to - span.from <= text.length ||
       text.includes("\n"),
   );
-  return { text, spans: spansBetween(spans, from, to, 0).sort((a, b) => a.from - b.from) };
+  const hasLines = text.includes("\n");
+  const told = spans.map((span) =>
+    span.style === "row" && hasLines && span.from >= from
+      ? { ...span, value: FROM_FIRST_CELL }
+      : span,
+  );
+  return { text, spans: spansBetween(told, from, to, 0).sort((a, b) => a.from - b.from) };
 }
 
 /** Gives the words that a drag inserts the formatting of those that it deletes. */

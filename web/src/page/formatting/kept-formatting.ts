@@ -21,6 +21,7 @@ import {
 } from "./edit-plan";
 import {
   differences,
+  type Look,
   type Patch,
   patch,
   patchesGiving,
@@ -52,9 +53,23 @@ export const pendingLooks: StateField<Looks> = StateField.define<Looks>({
     if (newSelection.eq(startState.selection)) return looks;
     const { empty, head } = newSelection.main;
     const entered = empty && startState.field(emptyItems).findLast(({ at }) => at === head);
-    return entered ? { paragraph: entered.style } : {};
+    if (entered) return { paragraph: entered.style };
+    const around = empty && listAround(startState, head);
+    return around ? { paragraph: around } : {};
   },
 });
+
+/** An empty paragraph stores no style. Between two items of a list it is an item, whoever made it. */
+function listAround(state: EditorState, at: number): Look {
+  const { doc } = state;
+  const { length, number } = doc.lineAt(at);
+  if (length > 0 || number === 1 || number === doc.lines) return undefined;
+  const { formatting } = state.facet(boundStory);
+  const [above, below] = [doc.line(number - 1), doc.line(number + 1)].map(({ from, to }) =>
+    formatting.paragraphStyle(from, to),
+  );
+  return above === below && (above === "bullet" || above === "number") ? above : undefined;
+}
 
 /** Items that the user has made and left empty. Each gets its style when the caret comes back to it. */
 const emptyItems = StateField.define<readonly EmptyParagraph[]>({

@@ -1,5 +1,13 @@
-import type { EditorState, Extension, Line, Range, Text } from "@codemirror/state";
 import {
+  type EditorState,
+  type Extension,
+  type Line,
+  type Range,
+  type Text,
+  Transaction,
+} from "@codemirror/state";
+import {
+  BlockWrapper,
   Decoration,
   type DecorationSet,
   EditorView,
@@ -9,7 +17,7 @@ import {
 import type { Span } from "../../laptop";
 import type { Look, Styles } from "./patches";
 import { TAGS } from "./styled-words";
-import { tableCells } from "./table-cells";
+import { type DrawnWords, gridOf, showCurrentCell } from "./table-grid";
 
 export interface StyleSource extends Styles {
   /** How many items of a numbered list came before the text that is shown. */
@@ -27,15 +35,25 @@ export function styledText(
 ): Extension {
   return ViewPlugin.define((view) => new StyledText(view, source, pendingStyle), {
     decorations: ({ styles }) => styles,
-    // Any other highlight would cut a cell in two.
-    provide: (plugin) =>
-      EditorView.outerDecorations.of((view) => view.plugin(plugin)?.cells ?? Decoration.none),
+    provide: (plugin) => [
+      // Any other highlight would cut a cell in two.
+      EditorView.outerDecorations.of(
+        (view) => view.plugin(plugin)?.grids(view).boxes ?? NO_GRIDS.boxes,
+      ),
+      EditorView.blockWrappers.of(
+        (view) => view.plugin(plugin)?.grids(view).frames ?? NO_GRIDS.frames,
+      ),
+    ],
   });
 }
 
+const NO_GRIDS = { boxes: Decoration.none, frames: BlockWrapper.set([]) };
+
 class StyledText {
   styles: DecorationSet = Decoration.none;
-  cells: DecorationSet = Decoration.none;
+  #tables: Line[][] = [];
+  /** They are made when they are asked for, since their widths depend on other plugins' widgets. */
+  #grids: typeof NO_GRIDS | undefined;
   readonly #source: () => StyleSource;
   readonly #pendingStyle: (state: EditorState) => Look;
   #marks = 0;
@@ -52,7 +70,16 @@ class StyledText {
     this.#draw(view);
   }
 
-  update({ view, changes, docChanged, viewportChanged, startState, state }: ViewUpdate): void {
+  update({
+    view,
+    changes,
+    docChanged,
+    viewportChanged,
+    startState,
+    state,
+    transactions,
+  }: ViewUpdate): void {
+    this.#grids = undefined;
     const [above, hasNewMarks] = [this.#above, this.#source().count !== this.#marks];
     this.#above =
       above && !hasNewMarks && !changes.touchesRange(above.from, above.to)
@@ -65,6 +92,8 @@ class StyledText {
       this.#pendingStyle(state) !== this.#pendingStyle(startState)
     )
       this.#draw(view);
+    const isMoved = transactions.some((it) => it.selection && !it.annotation(Transaction.remote));
+    if (isMoved && this.#tables.length > 0) showCurrentCell(view);
   }
 
   #draw({ state, viewport, visibleRanges }: EditorView): void {
@@ -88,7 +117,23 @@ class StyledText {
       at = line.to + 1;
     }
     this.styles = Decoration.set(styles, true);
-    this.cells = Decoration.set(tables.flatMap(tableCells));
+    this.#tables = tables;
+  }
+
+  grids(view: EditorView): typeof NO_GRIDS {
+    if (this.#tables.length === 0) return NO_GRIDS;
+    if (!this.#grids) {
+      const words = drawnWords(view);
+      const grids = this.#tables.map((rows) => gridOf(view, rows, words));
+      this.#grids = {
+        boxes: Decoration.set(
+          grids.flatMap(({ rows, cells }) => rows.concat(cells)),
+          true,
+        ),
+        frames: BlockWrapper.set(grids.map(({ frame }) => frame)),
+      };
+    }
+    return this.#grids;
   }
 
   #itemsAbove(doc: Text, first: Line): number {
@@ -103,6 +148,19 @@ class StyledText {
     }
     return this.#above.items;
   }
+}
+
+/** A widget whose spec has `words` takes their room in its cell. */
+function drawnWords(view: EditorView): DrawnWords {
+  const byPlace: { at: number; words: string }[] = [];
+  for (const each of view.state.facet(EditorView.decorations))
+    (typeof each === "function" ? each(view) : each).between(
+      view.viewport.from,
+      view.viewport.to,
+      (at, _, { spec: { words } }) => void (words && byPlace.push({ at, words })),
+    );
+  return (from, to) =>
+    byPlace.reduce((all, { at, words }) => (from <= at && at <= to ? all + words : all), "");
 }
 
 function drawn({ from, to, style, value }: Span): Range<Decoration> {

@@ -1,73 +1,67 @@
 import {
-  EditorSelection,
   EditorState,
   type Extension,
   Prec,
   Transaction,
   type TransactionSpec,
 } from "@codemirror/state";
-import { EditorView, keymap } from "@codemirror/view";
+import { EditorView, keymap, ViewPlugin } from "@codemirror/view";
 import { type Story, spansBetween } from "../../laptop";
-import { alreadyChosen, chosenBefore } from "../editor/exact-deletes";
+import { alreadyChosen, CHANGED, chosenBefore, hasUnreadChange } from "../editor/exact-deletes";
+import { refusalOfKeys } from "../editor/lost-caret";
+import { vetoOn } from "../editor/story-binding";
+import { cellSelection, selectingCell } from "./cell-caret";
+import { columnTraces } from "./column-traces";
 import { selectedLooks } from "./commands";
 import { formattedAs } from "./edit-plan";
 import { asMoved } from "./formatted-copy";
+import { cellAt, isRow, tableAround, tabs, widthOf } from "./table";
 import { tableKeys } from "./table-keys";
 import { type Edit, keepingCells } from "./table-rule";
-import { tableUndo } from "./table-undo";
 
-/** Keeps keys in the cell that the user pointed at, and each figure in its own cell and row. */
+const INPUT_METHOD_KEY = 229;
+const NO_PARAGRAPHS =
+  "A cell cannot hold paragraphs. Paste them outside the table, or copy only their words.";
+
+/** Holds each of the user's edits to the rule for tables. */
 export function tableInput(story: Story, onRefused: (reason: string) => void): Extension {
   const keys = tableKeys(
-    ({ state }) => {
-      const { from, to } = state.selection.main;
-      return selectedLooks(story, state).paragraph === "row"
-        ? { doc: state.doc, from, to }
-        : undefined;
-    },
-    (view, { at, insert = "" }) =>
-      view.dispatch({
-        changes: { from: at, insert },
-        selection: { anchor: at + insert.length },
-        scrollIntoView: true,
-        userEvent: insert ? "input" : "select",
-      }),
+    ({ state }) =>
+      selectedLooks(story, state).paragraph === "row"
+        ? { ...cellSelection(state), doc: state.doc, styles: story.formatting }
+        : undefined,
+    (view, { insert, ...cell }) =>
+      view.dispatch(
+        insert
+          ? {
+              changes: { from: cell.to, insert },
+              selection: { anchor: cell.to + insert.length },
+              scrollIntoView: true,
+              userEvent: "input",
+            }
+          : selectingCell(cell),
+      ),
   );
 
-  /** CodeMirror takes the far half of an empty cell for the start of the next. */
-  const moveVertically = (isDown: boolean) => (view: EditorView) => {
-    const { main } = view.state.selection;
-    if (!main.empty || story.formatting.count === 0) return false;
-    const { head, goalColumn = 0 } = view.moveVertically(main, isDown);
-    const x = view.contentDOM.getBoundingClientRect().left + goalColumn;
-    for (const gap of view.contentDOM.querySelectorAll(".cell-gap")) {
-      const { left, right } = gap.getBoundingClientRect();
-      if (x < left + 1 || x > right - 1 || view.posAtDOM(gap) !== head - 1) continue;
-      const caret = EditorSelection.cursor(head - 1, 1, undefined, goalColumn);
-      view.dispatch({
-        selection: EditorSelection.create([caret]),
-        scrollIntoView: true,
-        userEvent: "select",
-      });
-      return true;
-    }
-    return false;
-  };
-
   const keepCells = (transaction: Transaction): TransactionSpec | TransactionSpec[] => {
-    const { doc, selection } = transaction.startState;
+    const { startState: state } = transaction;
     const userEvent = transaction.annotation(Transaction.userEvent);
     // Keep, the restores and a sign-off's clean-up make just the change that the user has been shown.
     const isExact = transaction.annotation(alreadyChosen) && !transaction.isUserEvent("delete.cut");
     if (!transaction.docChanged || !userEvent || isExact) return transaction;
-    const kept = keepingCells(doc, story.formatting, editsOf(story, transaction), selection.main);
+    const asked = editsOf(story, transaction);
+    const kept = keepingCells(state.doc, story.formatting, asked, cellSelection(state));
     if (!kept) return transaction;
-    if (typeof kept === "string") {
-      onRefused(kept);
+    // A Mac's Ctrl+T would swap a tab with the letter beside it.
+    if (transaction.isUserEvent("move.character")) return [];
+    const isUnchosen = (edit: Edit) =>
+      !asked.some(({ from, to }) => from <= edit.from && edit.to <= to) &&
+      hasUnreadChange(state, edit);
+    if (typeof kept === "string" || kept.edits.some(isUnchosen)) {
+      onRefused(typeof kept === "string" ? kept : CHANGED);
       return [];
     }
-    const styled = kept.edits.find(({ text }) => text !== "");
-    const start = kept.caret - (styled?.text.length ?? 0);
+    if (kept.edits.length === 0 && state.selection.main.empty) return [];
     const isUnseen = transaction.annotation(chosenBefore);
     return {
       changes: kept.edits.map(({ from, to, text }) => ({ from, to, insert: text })),
@@ -76,54 +70,97 @@ export function tableInput(story: Story, onRefused: (reason: string) => void): E
       // A move's formatting would be taken from its first delete, which may now be only a part.
       userEvent: userEvent.replace(/^move/, "input"),
       annotations: [
-        styled?.spans && formattedAs.of({ spans: spansBetween(styled.spans, 0, Infinity, start) }),
-        isUnseen && chosenBefore.of(isUnseen),
-      ].filter((each) => each !== undefined),
+        ...(kept.edits.some(({ spans }) => spans) ? [formattingOf(kept.edits)] : []),
+        ...(isUnseen ? [chosenBefore.of(isUnseen)] : []),
+      ],
     };
   };
 
+  /** An input method writes in the DOM, and would lose its place if tabs came back. So the cells are emptied first. */
+  const emptyCells = ({ state, dispatch }: EditorView) => {
+    const { from, to } = state.selection.main;
+    const typed = [{ from, to, text: "x" }];
+    if (state.readOnly || !keepingCells(state.doc, story.formatting, typed, undefined)) return;
+    dispatch({
+      changes: { from, to: to - Number(state.doc.lineAt(to).from === to) },
+      selection: { anchor: from },
+      userEvent: "delete.selection",
+    });
+  };
+
+  /** For the same reason, a cell that the row lacks is made first. Returns whether one was. */
+  const makeCell = ({ state, dispatch }: EditorView): boolean => {
+    const { to, column } = cellSelection(state);
+    if (column === undefined || state.readOnly || vetoOn(state) || refusalOfKeys(state))
+      return false;
+    const row = state.doc.lineAt(to);
+    const own = widthOf([row]);
+    dispatch({
+      changes: {
+        from: to,
+        insert: tabs(widthOf(tableAround(state.doc, story.formatting, row)) - own),
+      },
+      selection: { anchor: to + column + 1 - own },
+      userEvent: "input.type",
+      annotations: alreadyChosen.of(true),
+    });
+    return true;
+  };
+
+  /** Paragraphs would pass for a column of cells, and replace figures. Bare text says nothing of its source, and may be one. */
+  const refusesParagraphs = ({ clipboardData: data }: ClipboardEvent, { state }: EditorView) => {
+    const isOwn = data?.types.some((type) => type.startsWith("application/x-quillhouse"));
+    const [html = "", plain = ""] = ["text/html", "text/plain"].map((type) => data?.getData(type));
+    const isProse =
+      (html !== "" || isOwn) &&
+      !/<table/i.test(html) &&
+      plain.includes("\n") &&
+      !plain.includes("\t");
+    const { from, to } = state.selection.main;
+    const isInTable =
+      isRow(story.formatting, state.doc.lineAt(from)) && to - from < state.doc.length;
+    if (!isProse || !isInTable || state.readOnly) return false;
+    onRefused(NO_PARAGRAPHS);
+    return true;
+  };
+
   return [
+    Prec.high(EditorView.domEventHandlers({ paste: refusesParagraphs })),
     // It runs last, on what is really to change. An edit that has become a suggestion has met the rule there.
     Prec.highest(EditorState.transactionFilter.of(keepCells)),
-    tableUndo(story),
+    ViewPlugin.define((view) => {
+      // CodeMirror shows no handler an input method's keys.
+      const onKey = ({ keyCode, key }: KeyboardEvent) =>
+        (keyCode === INPUT_METHOD_KEY || key === "Dead") && makeCell(view);
+      view.dom.addEventListener("keydown", onKey, true);
+      return { destroy: () => view.dom.removeEventListener("keydown", onKey, true) };
+    }),
     EditorView.domEventObservers({
-      // An input method replaces the selection in the DOM, and would lose its place if tabs came back.
       compositionstart(_, view) {
-        const { state } = view;
-        const { from, to } = state.selection.main;
-        const typed = [{ from, to, text: "x" }];
-        if (!state.readOnly && keepingCells(state.doc, story.formatting, typed, undefined))
-          view.dispatch({
-            changes: { from, to: to - Number(state.doc.lineAt(to).from === to) },
-            selection: { anchor: from },
-            userEvent: "delete.selection",
-          });
+        emptyCells(view);
+        if (!makeCell(view)) return;
+        // With no key before it, Chromium has already noted where to put its caret back.
+        const { head } = view.state.selection.main;
+        const pin = story.caretAt(head);
+        setTimeout(() => {
+          const at = story.positionOf(pin) ?? 0;
+          view.dispatch({ selection: { anchor: cellAt(view.state.doc.lineAt(at), at).to } });
+        });
       },
     }),
-    keymap.of([
-      ...keys,
-      { key: "ArrowDown", run: moveVertically(true) },
-      { key: "ArrowUp", run: moveVertically(false) },
-    ]),
-    // A press on the tab after a cell is a press at that cell's end, and a double click does not select it.
-    EditorView.mouseSelectionStyle.of((view, press) => {
-      const gapAt = ({ clientX, clientY }: MouseEvent) =>
-        view.root.elementFromPoint(clientX, clientY)?.closest(".cell-gap");
-      const pressed = press.button === 0 && press.detail < 3 && !press.shiftKey && gapAt(press);
-      if (!pressed) return null;
-      let anchor = view.posAtDOM(pressed);
-      return {
-        update({ changes }) {
-          anchor = changes.mapPos(anchor);
-        },
-        get(event) {
-          const gap = gapAt(event);
-          const head = gap ? view.posAtDOM(gap) : view.posAtCoords(event, false);
-          return EditorSelection.single(anchor, head);
-        },
-      };
-    }),
+    keymap.of(keys),
+    columnTraces(story),
   ];
+}
+
+function formattingOf(edits: readonly Edit[]) {
+  let grown = 0;
+  const spans = edits.flatMap(({ from, to, text, spans = [] }) => {
+    const start = from + grown;
+    grown += text.length - (to - from);
+    return spansBetween(spans, 0, Infinity, start);
+  });
+  return formattedAs.of({ spans });
 }
 
 function editsOf({ formatting }: Story, transaction: Transaction): Edit[] {

@@ -1,19 +1,26 @@
-import type { Line, Text } from "@codemirror/state";
+import type { Text } from "@codemirror/state";
 import type { EditorView, KeyBinding } from "@codemirror/view";
-import type { Range } from "../anchored-range";
-import { endOf } from "./table-rule";
+import {
+  type CellSelection,
+  columnAt,
+  endOf,
+  type ParagraphStyles,
+  rowBeside,
+  selectionOf,
+  tableAround,
+  widthOf,
+} from "./table";
 
-/** The caret goes `at` this position, and then types any `insert`. */
-export interface RowMove {
-  readonly at: number;
+/** This is selected, and then any `insert` is typed there. */
+export interface RowMove extends CellSelection {
   readonly insert?: string;
 }
 
-type Selection = Range & { doc: Text };
-type Rule = (row: Line, selection: Selection) => RowMove | undefined;
+type Selection = CellSelection & { doc: Text; styles: ParagraphStyles };
 
 /**
- * The keys that go from cell to cell, whether those are typed or suggested.
+ * Tab and Shift+Tab select the next and the previous cell, whether those are typed or suggested.
+ * After the last cell Tab adds a row, or a column while the table has only its headings.
  *
  * @param selectionInRow gives the user's text and selection, if that is in a table
  */
@@ -21,21 +28,22 @@ export function tableKeys(
   selectionInRow: (view: EditorView) => Selection | undefined,
   move: (view: EditorView, move: RowMove) => void,
 ): KeyBinding[] {
-  const by = (rule: Rule) => (view: EditorView) => {
+  const by = (way: -1 | 1) => (view: EditorView) => {
     const selection = view.state.readOnly ? undefined : selectionInRow(view);
-    const wanted = selection && rule(selection.doc.lineAt(selection.to), selection);
-    if (wanted) move(view, wanted);
-    return !!wanted;
+    if (selection) move(view, cellBeside(selection, way));
+    return !!selection;
   };
-  return [{ key: "Tab", run: by(nextCell), shift: by(previousCell) }];
+  return [{ key: "Tab", run: by(1), shift: by(-1) }];
 }
 
-const nextCell: Rule = (row, { to }) => {
-  const tab = row.text.indexOf("\t", to - row.from);
-  return tab >= 0 ? { at: row.from + tab + 1 } : { at: endOf(row), insert: "\t" };
-};
-
-/** With no tab before the caret, this is the end of the row above. */
-const previousCell: Rule = (row, { from }) => ({
-  at: Math.max(0, row.from + row.text.substring(0, from - row.from).lastIndexOf("\t")),
-});
+function cellBeside({ doc, styles, from, column }: Selection, way: -1 | 1): RowMove {
+  const row = doc.lineAt(from);
+  const table = tableAround(doc, styles, row);
+  const width = widthOf(table);
+  const next = (column ?? columnAt(row, from)) + way;
+  if (0 <= next && next < width) return selectionOf(row, next);
+  const other = rowBeside(doc, styles, row, way);
+  if (other) return selectionOf(other, way > 0 ? 0 : width - 1);
+  if (way < 0) return selectionOf(row, 0);
+  return { from: endOf(row), to: endOf(row), insert: table.length > 1 ? "\n" : "\t" };
+}

@@ -1,44 +1,42 @@
 /**
- * The rule for every key, cut, paste, drop and replacement in a table, typed or suggested: **what an edit
- * leaves of a cell stays in its row and its column, and apart from every other cell.**
+ * The rule for every key, cut, paste, drop and replacement in a table, typed or suggested: **an edit changes
+ * the words in cells, or adds or removes whole rows.** So nothing that it leaves changes its row or its column.
  *
- * So an edit spares the tabs and the line break that those cells need. Text that has tabs or line breaks
- * of its own is whole cells. If they do not fit, they become a row beside this one, or are refused.
- * A spreadsheet's single cell may also go among a cell's words, if it runs into no word or figure there.
- * `table-rule.test.ts` checks random edits against an oracle.
+ * `table-rule.test.ts` checks random edits against a grid that knows nothing of tabs.
  */
 import type { Line, Text } from "@codemirror/state";
-import { type Span, spansBetween } from "../../laptop";
+import type { Span } from "../../laptop";
 import type { Range } from "../anchored-range";
-import type { Styles } from "./patches";
+import { atFullWidth, pastedCells } from "./pasted-cells";
+import {
+  type CellSelection,
+  cellAt,
+  cellsOf,
+  endOf,
+  isBlank,
+  isRow,
+  type ParagraphStyles,
+  rowBeside,
+  tableAround,
+  tabs,
+  widthOf,
+} from "./table";
 
-const SPLITS = "Those rows would split this one. Paste one row at a time, or between two rows.";
-const SHIFTS = "Those cells would shift or join this row’s. Select as many whole cells first.";
+const NOT_IN_ONE_TABLE = "Cells go into one table. Select only cells of it, or paste outside it.";
+const ONLY_ROWS_MOVE =
+  "Only words, or whole rows, can be dragged. Cut those cells, and paste them.";
 
 /** Text in place of a range. */
 export interface Edit extends Range {
   readonly text: string;
   /** From the start of `text`, if it brings its own formatting. */
   readonly spans?: readonly Span[] | undefined;
-}
-
-type ParagraphStyles = Pick<Styles, "paragraphStyle">;
-
-export function endOf(line: Line): number {
-  return line.to - Number(line.text.endsWith("\r"));
-}
-
-/** @param brought the formatting of what is put in it. To a table's cells, any line with tabs is a row. */
-export function isRow(styles: ParagraphStyles, line: Line, brought: readonly Span[] = []): boolean {
-  return (
-    (line.from < endOf(line) && styles.paragraphStyle(line.from, line.to) === "row") ||
-    (brought.some(({ style }) => style === "row") && line.text.includes("\t"))
-  );
+  /** How far into `text` the caret is left. */
+  readonly caret?: number;
 }
 
 /**
  * What to do in place of one action's edits, or why it is refused. Undefined if they keep the rule.
- * A caret passes what it may not delete.
  *
  * @param edits in order, by positions in `doc`
  */
@@ -46,107 +44,130 @@ export function keepingCells(
   doc: Text,
   styles: ParagraphStyles,
   edits: readonly Edit[],
-  selection: Range | undefined,
+  selection: CellSelection | undefined,
 ): { edits: Edit[]; caret: number } | string | undefined {
-  const fitted = edits.flatMap<Edit | string>((edit) => fittedEdit(doc, styles, edit));
+  const caret = edits.length === 1 && selection?.from === selection?.to ? selection : undefined;
+  const fitted = edits.flatMap<Edit | string>((edit) => fittedEdit(doc, styles, edit, caret));
   if (!fitted.every((each) => typeof each !== "string"))
     return fitted.find((each) => typeof each === "string");
-  const isSame = ({ from, to, text }: Edit, index: number) =>
-    from === edits[index]?.from && to === edits[index].to && text === edits[index].text;
-  if (fitted.length === edits.length && fitted.every(isSame)) return undefined;
+  if (fitted.length === edits.length && fitted.every((each, index) => each === edits[index]))
+    return undefined;
+  const made = fitted.filter(({ from, to, text }) => from < to || text !== "");
+  if (made.some(({ from }, index) => from < (made[index - 1]?.to ?? 0))) return ONLY_ROWS_MOVE;
 
-  const { from, to } = edits[0] as Edit;
-  const old = selection && selection.from === selection.to ? selection.to : undefined;
-  if (fitted.length === 0) return { edits: [], caret: old === from ? to : from };
-  const at = fitted.find(({ text }) => text !== "")?.to ?? old ?? from;
+  const last =
+    fitted.find((each) => each.caret !== undefined) ??
+    fitted.find(({ text }) => text !== "") ??
+    (fitted[0] as Edit);
   const grown = fitted
-    .filter((each) => each.to <= at)
+    .slice(0, fitted.indexOf(last))
     .reduce((sum, each) => sum + each.text.length - (each.to - each.from), 0);
-  return { edits: fitted, caret: at + grown };
+  return { edits: made, caret: last.from + grown + (last.caret ?? last.text.length) };
 }
 
-function fittedEdit(doc: Text, styles: ParagraphStyles, edit: Edit): Edit[] | string {
-  const { from, to, spans } = edit;
+/** An empty row below another, with the caret in its first cell. */
+export function rowBelow(row: Line, width: number): Edit {
+  return { from: endOf(row), to: endOf(row), text: `\n${tabs(width - 1)}`, caret: 1 };
+}
+
+/** Gives at least one edit, which may be empty. One that keeps the rule is given back itself. */
+function fittedEdit(
+  doc: Text,
+  styles: ParagraphStyles,
+  edit: Edit,
+  caret: CellSelection | undefined,
+): Edit[] | string {
+  const { from, to, text } = edit;
   const [first, last] = [doc.lineAt(from), doc.lineAt(to)];
-  const [isOneLine, isCells] = [first.from === last.from, /[\t\n]/.test(edit.text)];
-  if (isOneLine && !isCells && !doc.sliceString(from, to).includes("\t")) return [edit];
-  const [startsInRow, endsInRow] = [isRow(styles, first, spans), isRow(styles, last, spans)];
-  if (!startsInRow && !endsInRow) return [edit];
+  const isAtCaret = caret !== undefined && (caret.to === from || caret.to === to);
+  const column = isAtCaret ? caret.column : undefined;
+  const isWords = !/[\t\n]/.test(text);
+  const isInOneCell = first.from === last.from && !doc.sliceString(from, to).includes("\t");
+  if (isWords && isInOneCell && column === undefined) return [edit];
+  const isEverything = to - from === doc.length && !isAtCaret && !isInOneCell;
+  if (isEverything || !(isRow(styles, first) || isRow(styles, last))) return [atFullWidth(edit)];
 
-  const [head, tail] = [doc.sliceString(first.from, from), doc.sliceString(to, endOf(last))];
-  if (edit.text === "\n" && isOneLine)
-    return to === last.from || head + tail === ""
-      ? [edit]
-      : [{ from: endOf(last), to: endOf(last), text: "\n" }];
-
-  // A spreadsheet ends even a single cell with a line break.
-  const words = edit.text.replace(/\n$/, "");
-  const hasLines = words.includes("\n");
-  const refusal = hasLines ? SPLITS : SHIFTS;
-  let [before, after] = ["", ""];
-
-  // At a row's edge a single cell is a row of its own, unless it replaces words or follows a sign such as £.
-  const isAtEdge = from === to && (head === "" || (tail === "" && !/[\p{Sc}\p{Ps} ]$/u.test(head)));
-  const isWords =
-    isOneLine &&
-    !isAtEdge &&
-    !/[\t\n]/.test(words) &&
-    !runTogether(head, words) &&
-    !runTogether(words, tail);
-  const staysApart = isCells && !isWords;
-
-  const followsCell = /[^\t]$/.test(head);
-  const joinsHead = hasLines ? head !== "" : staysApart && followsCell && /^[^\t]/.test(words);
-  if (startsInRow && joinsHead && !words.startsWith("\n")) {
-    if (from < endOf(first) || !followsCell) return refusal;
-    before = "\n";
+  if (isAtCaret && text === "") return [deletedAtCaret(doc, styles, edit, caret)];
+  if (!isRow(styles, first)) return replacedWords(doc, styles, atFullWidth(edit));
+  const table = tableAround(doc, styles, first);
+  const width = widthOf(table);
+  if (text === "\n") return [entered(doc, table, first, edit)];
+  if (text === "\t" && table.length === 1 && from === endOf(first) && from === to) return [edit];
+  if (!isWords) {
+    const end = to === last.from && first.from === from && from < to ? doc.lineAt(to - 1) : last;
+    return areRows(doc, styles, first, end)
+      ? pastedCells(doc, styles, { ...edit, to: Math.min(to, endOf(end)) }, column, width)
+      : NOT_IN_ONE_TABLE;
   }
-
-  let spared: Range[] = endsInRow && tail !== "" ? tabsIn(last, edit) : [];
-  if (!isOneLine) {
-    const needsBreak = words !== edit.text || (tail !== "" && /[^\n]$/.test(head + words));
-    if (needsBreak) spared.unshift({ from: endOf(doc.line(last.number - 1)), to: last.from });
-  } else if (tail !== "") {
-    const brought = words.split("\t").length - 1;
-    // The tabs of the empty cells that follow are room too. The last is needed by the next cell.
-    const room = (words.endsWith("\t") ? /^\t*/ : /^\t*(?=\t|$)/).exec(tail)?.[0].length ?? 0;
-    const lacking = brought - spared.length;
-    if (!hasLines && lacking > 0 && lacking <= room)
-      return fittedEdit(doc, styles, { ...edit, to: to + lacking });
-    const joinsTail = staysApart && !words.endsWith("\t") && !tail.startsWith("\t");
-    if (hasLines || brought + Number(joinsTail) > spared.length) {
-      if (to > last.from) return refusal;
-      after = "\n";
-    }
-    spared = spared.slice(brought);
-  }
-
-  const inserted = {
-    text: before + words + after,
-    spans: spans && spansBetween(spans, 0, words.length, before.length),
-  };
-  return [...spared, { from: to }]
-    .map((next, index) => ({
-      from: spared[index - 1]?.to ?? from,
-      to: next.from,
-      ...(index === 0 ? inserted : { text: "" }),
-    }))
-    .filter((each) => each.from < each.to || each.text !== "");
+  if (column === undefined) return replacedWords(doc, styles, edit);
+  const before = tabs(column + 1 - cellsOf(first).length);
+  const padding = (words: string) => ({ from: endOf(first), to: endOf(first), text: words });
+  return [padding(before), { ...edit, ...padding(text), caret: text.length }].concat(
+    padding(tabs(width - column - 1)),
+  );
 }
 
-/** Whether they would read as one word, or as one figure: 210 and 7 do in "210-7" and "210 7", but not in "210 (7". */
-function runTogether(left: string, right: string): boolean {
-  if (/[\p{L}\p{M}]$/u.test(left) && /^[\p{L}\p{N}]/u.test(right)) return true;
-  if (/\p{N}[^\p{N}\s]*$/u.test(left) && /^\S*\p{N}/u.test(right)) return true;
-  const [end, start] = [
-    /\p{N}([^\p{N}\p{L}\t]*)$/u.exec(left),
-    /^([^\p{N}\p{L}\t]*)\p{N}/u.exec(right),
-  ];
-  return !!end && !!start && /^\s*$/.test(`${end[1]}${start[1]}`);
+/** A delete key stays in its cell, or in its paragraph beside a table. It may take an empty paragraph. */
+function deletedAtCaret(
+  doc: Text,
+  styles: ParagraphStyles,
+  edit: Edit,
+  caret: CellSelection,
+): Edit {
+  const at = caret.to;
+  const own = doc.lineAt(at);
+  const nothing = { from: at, to: at, text: "" };
+  if (caret.column !== undefined) return nothing;
+  const isEmpty = (line: Line) => line.from === endOf(line);
+  const other = doc.lineAt(at === edit.from ? edit.to : edit.from);
+  if (isEmpty(own)) {
+    // The caret must not end up in a cell, where the next key would join a figure.
+    const next = own.number < doc.lines && doc.line(own.number + 1);
+    const mayGo = next && (!isRow(styles, next) || at === edit.from);
+    return mayGo ? { from: own.from, to: next.from, text: "" } : nothing;
+  }
+  if (isEmpty(other) && Math.abs(other.number - own.number) === 1 && isRow(styles, own)) {
+    if (at === own.from || at === endOf(own)) return edit;
+  }
+  const room = isRow(styles, own) ? cellAt(own, at) : { from: own.from, to: endOf(own) };
+  return { from: Math.max(room.from, edit.from), to: Math.min(room.to, edit.to), text: "" };
 }
 
-function tabsIn(line: Line, { from, to }: Range): Range[] {
-  return [...line.text.matchAll(/\t/g)]
-    .map(({ index }) => ({ from: line.from + index, to: line.from + index + 1 }))
-    .filter((tab) => from <= tab.from && tab.to <= to);
+/** Enter adds a row. It leaves the table at its very start, and from a last row that is empty. */
+function entered(doc: Text, table: readonly Line[], row: Line, { from, to }: Range): Edit {
+  if (to === table[0]?.from && !isBlank(row)) return { from, to, text: "\n", spans: [], caret: 0 };
+  if (table.length > 1 && row === table.at(-1) && isBlank(row))
+    return { from: endOf(doc.line(row.number - 1)), to: endOf(row), text: "\n", spans: [] };
+  return rowBelow(row, widthOf(table));
+}
+
+/** Removes the rows that are selected with their line breaks, and otherwise empties cells. */
+function replacedWords(doc: Text, styles: ParagraphStyles, edit: Edit): Edit[] {
+  const { from, to, text } = edit;
+  const [first, last] = [doc.lineAt(from), doc.lineAt(to)];
+  if (text === "" && from === first.from && to === last.from) return [edit];
+  const wordsIn = (row: Line) =>
+    cellsOf(row)
+      .map((cell) => ({ from: Math.max(from, cell.from), to: Math.min(to, cell.to) }))
+      .filter((part) => part.from <= part.to);
+  const parts: Range[] = [];
+  if (areRows(doc, styles, first, last)) {
+    for (let number = first.number; number <= last.number; number++)
+      parts.push(...wordsIn(doc.line(number)));
+  } else {
+    const keepsFirst = isRow(styles, first) && (from > first.from || text !== "");
+    const keepsLast = isRow(styles, last) && to < endOf(last);
+    const start = keepsFirst ? first.to + 1 : from;
+    const end = keepsLast ? endOf(doc.line(last.number - 1)) : to;
+    if (keepsFirst) parts.push(...wordsIn(first));
+    parts.push({ from: start, to: end });
+    if (keepsLast) parts.push(...wordsIn(last));
+  }
+  return parts.map((part, index) => (index === 0 ? { ...edit, ...part } : { ...part, text: "" }));
+}
+
+function areRows(doc: Text, styles: ParagraphStyles, first: Line, last: Line): boolean {
+  let row = isRow(styles, first) ? first : undefined;
+  while (row && row.number < last.number) row = rowBeside(doc, styles, row, 1);
+  return row !== undefined;
 }

@@ -8,6 +8,7 @@ import {
   doubtfulSentences,
   type Replacement,
 } from "./new-sentences";
+import { breaksRows, endOfCell, STRUCK_OUT, type Versions, withWholeRows } from "./restored-rows";
 import type { Run } from "./timeline";
 
 /** Changes to the story as it is now, in order, and where the passage lies before they are made. */
@@ -23,6 +24,10 @@ export interface Restoration {
    * new words ("15" and "12" make "1512") or delete them.
    */
   readonly splitsRewrite?: boolean;
+  /** Whether the changes would join, split or shift a table's cells. */
+  readonly breaksTable?: boolean;
+  /** What is restored, by positions in the version. It has the rest of any deleted row that was selected in part. */
+  readonly passage?: Range;
   /** Words that the changes remove but that may be new sentences, and the changes that keep them. */
   readonly doubt?: { sentences: string[]; changes: Restoration["changes"] } | undefined;
 }
@@ -32,6 +37,8 @@ export interface RestoredPart extends Range {
   /** Where they stand before the changes, unless those type them again. */
   readonly keptAt: number | undefined;
 }
+
+const NOTHING: Restoration = { changes: [], parts: [], origins: [], from: 0, to: 0 };
 
 type Source = Pick<Story, "length" | "stretches" | "positionOf" | "text">;
 type Character = Pick<Deed, "author" | "step"> & { text: string };
@@ -60,16 +67,43 @@ export function restoration(
   start = 0,
   end = Infinity,
 ): Restoration {
+  if (end === Infinity) {
+    const whole = changesBetween(story, listed, 0, story.length, passageBetween(runs, 0, end));
+    const changes = whole.changes.map((change) =>
+      isTypedBeside(story, listed, change) ? { ...change, insert: "" } : change,
+    );
+    return { ...whole, changes, from: 0, to: story.length };
+  }
+  const versions: Versions = {
+    old: runs
+      .map(({ text, change }) => (change === "cut" ? STRUCK_OUT.repeat(text.length) : text))
+      .join(""),
+    present: story.text(),
+    placeOf(at) {
+      const { from, to } = placeOf(story, characterAt(runs, at));
+      return from < to ? from : undefined;
+    },
+  };
+  const passage = withWholeRows(versions, { from: start, to: end });
+  if (!passage) return { ...NOTHING, breaksTable: true };
+  const restored = passageRestoration(story, listed, runs, passage.from, passage.to);
+  const breaksTable = [restored.changes, restored.doubt?.changes ?? []].some((changes) =>
+    breaksRows(versions, passage, changes),
+  );
+  return { ...restored, passage, breaksTable };
+}
+
+function passageRestoration(
+  story: Source,
+  listed: StoryVersion,
+  runs: readonly Run[],
+  start: number,
+  end: number,
+): Restoration {
   const passage = passageBetween(runs, start, end);
   const { before, wanted, after } = passage;
   const [first, last] = [wanted[0], wanted.at(-1)];
-  if (end === Infinity)
-    return {
-      ...changesBetween(story, listed, 0, story.length, passage),
-      from: 0,
-      to: story.length,
-    };
-  if (!first || !last) return { changes: [], parts: [], origins: [], from: 0, to: 0 };
+  if (!first || !last) return NOTHING;
 
   // Words typed in place of the passage's first or last ones stand just outside it. They must be
   // deleted, or a "12" that became "14" would come back as "1412". But if the neighbouring
@@ -82,6 +116,14 @@ export function restoration(
   if (reaches(last, after)) to = after ? placeOf(story, after).from : story.length;
   const text = story.text();
   const { changes: exact, parts, origins } = changesBetween(story, listed, from, to, passage);
+  // A row or a column that was added after a cell stands before that cell's deleted words, and stays.
+  const isInCell = before?.text === "\t" && wanted.every(({ text }) => !/[\t\n]/.test(text));
+  if (isInCell) {
+    to = Math.min(to, endOfCell(text, placeOf(story, before).to));
+    from = Math.min(from, to);
+    for (const change of exact)
+      Object.assign(change, { from: Math.min(change.from, to), to: Math.min(change.to, to) });
+  }
   const tail = exact.at(-1);
   if (tail?.to === to && tail.insert !== "") {
     Object.assign(
@@ -119,6 +161,34 @@ export function restoration(
     doubt,
     splitsRewrite: joinsWords || (wentWithNeighbour && deletes),
   };
+}
+
+/** Whether what a change would put back has been typed right there since History was opened, as by another restore. */
+function isTypedBeside(
+  story: Source,
+  listed: StoryVersion,
+  { from, to, insert }: Replacement,
+): boolean {
+  const isCopy = (start: number) => {
+    const end = start + insert.length;
+    if (insert === "" || start < 0 || end > story.length) return false;
+    const standing = story
+      .stretches(start, end, () => true)
+      .filter(({ at, length }) => Math.max(at, start) < Math.min(at + length, end));
+    const words = standing.map(({ at, text }) => text.slice(Math.max(0, start - at), end - at));
+    return words.join("") === insert && standing.every(({ typedLast }) => !listed.has(typedLast));
+  };
+  return isCopy(from - insert.length) || isCopy(to);
+}
+
+function characterAt(runs: readonly Run[], position: number): Character {
+  let at = position;
+  for (const { first, text } of runs) {
+    if (at < text.length)
+      return { ...first, step: first.step + [...text.slice(0, at)].length, text: text.charAt(at) };
+    at -= text.length;
+  }
+  throw new RangeError("past the version's end");
 }
 
 /** Whether a range of the story has no character of the version that `runs` show. */

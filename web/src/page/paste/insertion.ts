@@ -2,7 +2,7 @@ import type { EditorState, TransactionSpec } from "@codemirror/state";
 import { EditorView } from "@codemirror/view";
 import { type FormattedText, layerOf, type Story, spansBetween } from "../../laptop";
 import { formattedAs } from "../formatting/edit-plan";
-import { isRow } from "../formatting/table-rule";
+import { isRow } from "../formatting/table";
 import type { Range } from "../review/sentences";
 
 /** A filter must see these together: a CRLF, the halves of a character, and a control with its neighbours. */
@@ -49,7 +49,7 @@ export function insertion(
     .map((span) => span.from);
   const [firstEnd, lastStart] = [text.indexOf("\n"), text.lastIndexOf("\n")];
   const apart = (at: number, edge: "from" | "to") =>
-    at === doc.lineAt(at)[edge] || isRow(formatting, doc.lineAt(at), spans) ? "" : "\n";
+    at === doc.lineAt(at)[edge] || isRow(formatting, doc.lineAt(at)) ? "" : "\n";
   const before = starts.some((at) => at < firstEnd) ? apart(from, "from") : "";
   const after = lastStart >= 0 && starts.some((at) => at > lastStart) ? apart(to, "to") : "";
   const insert = before + text + after;

@@ -3,7 +3,7 @@ import { EditorView } from "@codemirror/view";
 import type { FormattedText, Story } from "../../laptop";
 import { drawId } from "../../laptop/store/logs";
 import { ownCopyIn } from "../formatting/formatted-copy";
-import { isRow } from "../formatting/table-rule";
+import { isRow } from "../formatting/table";
 import { filtered, insertion } from "./insertion";
 import { spellOut } from "./spell-out";
 import { readTextFiles } from "./text-files";

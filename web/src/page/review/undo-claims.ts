@@ -1,6 +1,6 @@
-import { invertedEffects } from "@codemirror/commands";
-import { type Extension, StateEffect, type Text, type Transaction } from "@codemirror/state";
+import type { Extension, Text, Transaction } from "@codemirror/state";
 import type { Author, Deed, IdRange, Section, SectionRange, Story, Version } from "../../laptop";
+import { versionBefore } from "../editor/moments";
 import { beforeEdit } from "../editor/story-binding";
 import { REACHES } from "./clashes";
 import { claimUnseen, type ReviewAnnotations } from "./review-annotations";
@@ -8,18 +8,6 @@ import { hasFirmEnd, type Range, sentencesOf } from "./sentences";
 import { joined, stepsOn } from "./steps";
 import { stepsOf } from "./unseen-edits";
 import { changedSentences, hull, overlap } from "./weave";
-
-/** Keys that come closer together than this make one undo step, so they can share a version. */
-const UNDO_STEP_MILLIS = 500;
-
-/** What the replica had just before an edit. It is filled in when the edit reaches the story. */
-interface Moment {
-  order: number;
-  version: Version;
-}
-
-/** Stored with each edit in the undo history. */
-const madeAt = StateEffect.define<Moment>();
 
 /**
  * An undo or a redo is made blind, so it claims as unseen what has happened since the edit that it
@@ -35,9 +23,6 @@ export class UndoClaims {
   readonly #story: Story;
   readonly #annotations: ReviewAnnotations;
   readonly #docOf: (section: Section) => Text;
-  readonly #moments = new WeakMap<Transaction, Moment>();
-  #last: Moment = { order: 0, version: new Map() };
-  #typedMillis = -Infinity;
   #claimedInARow: IdRange[] = [];
 
   constructor(
@@ -53,36 +38,15 @@ export class UndoClaims {
   }
 
   extensionFor(section: Section): Extension {
-    return [
-      invertedEffects.of((edit) => (edit.docChanged ? [madeAt.of(this.#momentOf(edit))] : [])),
-      beforeEdit.of((edit) => {
-        this.#note(edit);
-        this.#claim(section, edit);
-      }),
-    ];
-  }
-
-  #momentOf(edit: Transaction): Moment {
-    const moment = this.#moments.get(edit) ?? { ...this.#last };
-    this.#moments.set(edit, moment);
-    return moment;
-  }
-
-  #note(edit: Transaction): void {
-    const isKey = edit.isUserEvent("input.type");
-    if (!isKey || performance.now() - this.#typedMillis >= UNDO_STEP_MILLIS)
-      this.#last = { order: this.#last.order + 1, version: this.#story.counts() };
-    this.#typedMillis = isKey ? performance.now() : -Infinity;
-    Object.assign(this.#momentOf(edit), this.#last);
+    return beforeEdit.of((edit) => this.#claim(section, edit));
   }
 
   #claim(section: Section, edit: Transaction): void {
-    const moments = edit.effects.flatMap((effect) => (effect.is(madeAt) ? effect.value : []));
-    if (moments.length === 0) {
+    const since = versionBefore(edit);
+    if (!since) {
       this.#claimedInARow = [];
       return;
     }
-    const since = moments.reduce((a, b) => (b.order < a.order ? b : a)).version;
     const checked = this.#annotations.checkedSince(since);
     const inPlace: IdRange[][] = [];
     const claims: IdRange[][] = [];

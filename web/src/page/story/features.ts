@@ -4,6 +4,7 @@ import { closeIfDenied } from "../access/denied-story";
 import { warnOfLimitedReach } from "../access/limited-reach";
 import { CommentsPane } from "../comments/comments-pane";
 import { authorship, colourByAuthor, colouredByAuthor } from "../editor/authorship";
+import { onEditAttempt } from "../editor/edit-attempts";
 import { remoteCarets } from "../editor/remote-carets";
 import { element } from "../element";
 import { Find } from "../find/find";
@@ -56,7 +57,7 @@ const deskAndAccess: Feature = ({ laptop, story, member, notices, places, onRefu
     onMounted(views) {
       warnOfLimitedReach(member.user, story, notices);
       for (const { contentDOM } of member.mayWrite ? [] : Object.values(views))
-        contentDOM.addEventListener("beforeinput", () => onRefused(whyNot));
+        onEditAttempt(contentDOM, () => onRefused(whyNot));
     },
   };
 };
@@ -130,7 +131,7 @@ const findAndReplace: Feature = ({ story, member, views }) => {
 };
 
 const undo: Feature = ({ member, undoOrder, places }) => ({
-  extensionFor: () => undoOrder.extension,
+  extensionFor: (text) => undoOrder.extensionFor(text),
   onMounted() {
     undoOrder.listenOnPage(places.header);
     if (!member.mayWrite) return undefined;

@@ -1,4 +1,5 @@
 import type { FieldName, Section, Story } from "../../laptop";
+import type { Skipped } from "../editor/partial-undo";
 import type { Direction, UndoOrder, UndoStep } from "../editor/undo-order";
 
 type Name = Exclude<FieldName, Section>;
@@ -50,14 +51,15 @@ export class FieldUndo {
     }));
   }
 
-  #take(step: FieldStep, direction: Direction): void {
+  #take(step: FieldStep, direction: Direction): Skipped | undefined {
     const { name, from, to } = step;
     const reverse = { name, from: to, to: from, action: this.#order.action };
     this.#steps[direction] = this.#steps[direction].filter((each) => each !== step);
     this.#growing = undefined;
     // A colleague's later value is not the user's to undo, so the step is spent with no change.
-    if (this.#story.field(name) !== to) return;
+    if (this.#story.field(name) !== to) return { places: [to], isAll: true };
     this.#steps[direction === "undo" ? "redo" : "undo"].push(reverse);
     this.#story.setField(name, from);
+    return undefined;
   }
 }

@@ -28,7 +28,7 @@ export async function showStory(laptop: Laptop, story: Story): Promise<SectionVi
   const listener = editNotices(notices);
   const { onRefused } = listener;
   spellOutPastesInBoxes(listener.onDoubt);
-  const undoOrder = new UndoOrder(story, () => views);
+  const undoOrder = new UndoOrder(story, () => views, notices);
   const { setField } = new FieldUndo(story, undoOrder);
   const setIfAllowed: SetField = (name, value) => {
     notices.set("refused embargo", undefined);
@@ -92,12 +92,7 @@ function editNotices(notices: Notices): Omit<EditorOptions, "readOnly" | "extens
   return {
     onRefused: (why) => notices.tell("edit", "That edit was not made.", why, alarm),
     onDoubt: (why) => notices.tell("edit", "Check what you pasted against its source.", why, alarm),
-    onSpared: () =>
-      notices.tell(
-        "edit",
-        "Some words were kept.",
-        "They were too new to be part of your selection. Read the passage again.",
-      ),
+    onSpared: (what, why) => notices.tell("edit", what, why),
   };
 }
 

@@ -7,11 +7,12 @@ import {
 import { type EditorState, type Extension, Prec, type Transaction } from "@codemirror/state";
 import { type Command, EditorView, keymap } from "@codemirror/view";
 import type { Range } from "../anchored-range";
+import { cellSelection, missingCellEffects } from "../formatting/cell-caret";
 import { comesOffByKey } from "../formatting/commands";
 import { copyOf, putOnClipboard } from "../formatting/formatted-copy";
 import { tableKeys } from "../formatting/table-keys";
 import type { Proposal } from "./proposal";
-import { type ProposalIn, selecting, wantedSelection } from "./proposal-view";
+import { type ProposalIn, selectingAcross, wantedSelection } from "./proposal-view";
 
 /**
  * Lets the editing keys and the clipboard reach the user's own suggested words, which the editor
@@ -76,11 +77,14 @@ export function proposalInput(
       if (!here) return undefined;
       const { doc } = here.proposal;
       const { from, to } = doc.lineAt(here.to);
-      return here.proposal.paragraphStyle(from, to) === "row" ? { ...here, doc } : undefined;
+      return here.proposal.paragraphStyle(from, to) === "row"
+        ? { ...here, doc, styles: here.proposal, column: cellSelection(view.state).column }
+        : undefined;
     },
-    (view, { at, insert }) => {
-      if (insert) replace({ from: at, to: at }, insert, "input");
-      else view.dispatch(selecting(proposalIn(view.state) as Proposal, at));
+    (view, { insert, ...cell }) => {
+      if (insert) return replace(cell, insert, "input");
+      const spec = selectingAcross(proposalIn(view.state) as Proposal, cell.from, cell.to);
+      view.dispatch({ ...spec, effects: [spec.effects ?? [], missingCellEffects(cell)].flat() });
     },
   );
 

@@ -9,7 +9,7 @@ import {
 } from "@codemirror/state";
 import { Direction, type EditorView, type KeyBinding, keymap } from "@codemirror/view";
 import { paragraphEdge } from "../editor/paragraph-edges";
-import { endOf } from "../formatting/table-rule";
+import { endOf } from "../formatting/table";
 import { draft } from "./draft";
 import type { Proposal } from "./proposal";
 import {

@@ -17,6 +17,7 @@ import { isEdit } from "../editor/undo";
 import type { Direction, UndoOrder, UndoStep } from "../editor/undo-order";
 import { readFinalSelection } from "../editor/unreported-selection";
 import { button, element } from "../element";
+import { cellSelection } from "../formatting/cell-caret";
 import { formattedAs } from "../formatting/edit-plan";
 import { asMoved } from "../formatting/formatted-copy";
 import { pendingLooks } from "../formatting/kept-formatting";
@@ -253,7 +254,8 @@ export class Suggesting {
     const wasSelectionEnded = this.#isSelectionEnded;
     this.#isSelectionEnded = false;
     if (wasSelectionEnded && userEvent.startsWith("delete")) return this.#refuse(SELECTION_ENDED);
-    const kept = keepingCells(old.doc, old, asked, wantedRange(old, state));
+    const [selected, { column }] = [wantedRange(old, state), cellSelection(state)];
+    const kept = keepingCells(old.doc, old, asked, selected && { ...selected, column });
     if (typeof kept === "string") return this.#refuse(kept);
     if (kept?.edits.length === 0) return [selecting(old, kept.caret)];
     const edits = kept?.edits ?? asked;

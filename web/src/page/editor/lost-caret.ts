@@ -1,0 +1,96 @@
+import { EditorState, type Extension, Prec, StateField, Transaction } from "@codemirror/state";
+import { EditorView } from "@codemirror/view";
+import type { Range } from "../anchored-range";
+import { cellSelection } from "../formatting/cell-caret";
+import { cellAt, endOf } from "../formatting/table";
+import { alreadyChosen } from "./exact-deletes";
+
+const AGAIN = "Click or use an arrow key to place it again.";
+const reasonAbout = (what: string) =>
+  `A colleague has deleted or moved the ${what} that your caret was in. ${AGAIN}`;
+const NEW_COLUMNS = `A colleague has changed the columns beside your caret. ${AGAIN}`;
+
+/** Why the caret is no longer where the user put it, if it is not. */
+const whyLost = StateField.define<string | undefined>({
+  create: () => undefined,
+  update(why, transaction) {
+    if (transaction.annotation(Transaction.remote)) return why ?? lossBy(transaction);
+    return transaction.selection ? undefined : why;
+  },
+});
+
+export function refusalOfKeys(state: EditorState): string | undefined {
+  return state.field(whyLost, false);
+}
+
+/**
+ * A caret whose paragraph, row or cell a colleague has taken away takes no key until it is placed again.
+ * It has fallen among words that its user never chose.
+ */
+export function lostCaret(onRefused: (reason: string) => void): Extension {
+  const refuses = (state: EditorState) => {
+    const why = state.readOnly ? undefined : refusalOfKeys(state);
+    if (why !== undefined) onRefused(why);
+    return why !== undefined;
+  };
+  /** These may leave the caret where it has fallen, and still choose that place. */
+  const place = (view: EditorView) => {
+    const { selection } = view.state;
+    if (refusalOfKeys(view.state)) view.dispatch({ selection, userEvent: "select" });
+  };
+  return [
+    whyLost,
+    // The filter of the lowest precedence runs first.
+    Prec.lowest(
+      EditorState.transactionFilter.of((transaction) =>
+        isAtCaret(transaction) && refuses(transaction.startState) ? [] : transaction,
+      ),
+    ),
+    Prec.highest(
+      EditorView.domEventHandlers({
+        // Tab would select a cell of the wrong row, for the next key to replace.
+        keydown: ({ key }, { state }) =>
+          key === "Tab" &&
+          state.doc.lineAt(state.selection.main.head).text.includes("\t") &&
+          refuses(state),
+      }),
+    ),
+    EditorView.domEventObservers({
+      click: (_, view) => place(view),
+      keydown: ({ key }, view) => void (/^(Arrow|Home|End)/.test(key) && place(view)),
+    }),
+  ];
+}
+
+function isAtCaret(transaction: Transaction): boolean {
+  const is = (event: string) => transaction.isUserEvent(event);
+  if (!transaction.docChanged || transaction.annotation(alreadyChosen)) return false;
+  return is("delete") || (is("input") && !is("input.drop") && !is("input.replace"));
+}
+
+function lossBy({ changes, startState, newDoc, newSelection }: Transaction): string | undefined {
+  const { doc } = startState;
+  const { from, to, column } = cellSelection(startState);
+  const [first, last] = [doc.lineAt(from), doc.lineAt(to)];
+  const own = { from: first.from, to: from < to && to === last.from ? to - 1 : endOf(last) };
+  if (!changes.touchesRange(own.from, own.to)) return undefined;
+  const cell = first.from === last.from && first.text.includes("\t") && cellAt(first, from);
+  let why: string | undefined;
+  changes.iterChanges((start, end, _from, newEnd, inserted) => {
+    const covers = (range: Range) => start <= range.from && range.to <= end;
+    const [gone, come] = [() => doc.sliceString(start, end), () => inserted.toString()];
+    if (covers(own) && end - start > own.to - own.from) {
+      const isStillEmpty =
+        own.from === own.to && newDoc.lineAt(newSelection.main.head).length === 0;
+      if (!isStillEmpty) why = reasonAbout(cell ? "row" : "paragraph");
+    } else if (cell && start <= own.to && own.from <= end) {
+      // An empty cell is known only by its tabs, so the loss of either counts.
+      if (covers(cell) && gone().includes("\t")) why ??= reasonAbout("cell");
+      const staysInRow = come().endsWith("\n") && newSelection.main.head === newEnd;
+      const isPassed = to === first.from && start === to && come().includes("\t") && !staysInRow;
+      if (isPassed || (column !== undefined && /\t/.test(gone() + come().split("\n")[0])))
+        why ??= NEW_COLUMNS;
+    }
+  });
+  return why;
+}

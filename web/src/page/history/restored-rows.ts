@@ -1,0 +1,115 @@
+/**
+ * The rule for restoring a passage in a table: words return to their own cells, and a row returns whole
+ * and in line with the others. A restore that cannot do that is refused.
+ */
+import type { Range } from "../review/sentences";
+
+/** A column's command changes every row, so this many on each side of a passage show whether there was one. */
+const ROWS_COMPARED = 20;
+/** Stands for each character that a version shows struck out. */
+export const STRUCK_OUT = "\0";
+
+type Change = Range & { insert: string };
+
+/** An earlier text of the story, beside the present one. */
+export interface Versions {
+  readonly old: string;
+  readonly present: string;
+  /** Where an old character stands now. Undefined if it is deleted. */
+  placeOf(at: number): number | undefined;
+}
+
+/**
+ * A selection of the old text, with the rest of any deleted row that it starts or ends in. Undefined if it
+ * starts or ends in a cell whose column is gone.
+ */
+export function withWholeRows({ old, placeOf }: Versions, selected: Range): Range | undefined {
+  const isGone = (at: number) => placeOf(at) === undefined;
+  let { from, to } = selected;
+  let hasRows = false;
+  for (const at of [from, to - 1]) {
+    const row = lineAt(old, at);
+    const tabs = tabsIn(old, row);
+    if (tabs.length > 0 && tabs.every(isGone)) {
+      [from, to, hasRows] = [Math.min(from, row.from), Math.max(to, row.to), true];
+      continue;
+    }
+    const edges = [tabs.findLast((tab) => tab < from), tabs.find((tab) => tab >= to)];
+    if (edges.some((tab) => tab !== undefined && isGone(tab))) return undefined;
+  }
+  if (!hasRows || old[to - 1] === "\n" || old[from] === "\n") return { from, to };
+  if (old[to] === "\n" && isGone(to)) return { from, to: to + 1 };
+  return { from: from - Number(old[from - 1] === "\n" && isGone(from - 1)), to };
+}
+
+/**
+ * Whether the changes that restore a passage would join, split or shift cells. A row whose tabs or line
+ * breaks they change must be left as it was. If the columns have changed since, so must its whole table.
+ */
+export function breaksRows(
+  versions: Versions,
+  passage: Range,
+  changes: readonly Change[],
+): boolean {
+  const { present } = versions;
+  let [result, done] = ["", 0];
+  const reshaped: Range[] = [];
+  for (const { from, to, insert } of changes) {
+    result += present.slice(done, from);
+    if (/[\t\n]/.test(present.slice(from, to) + insert))
+      reshaped.push({ from: result.length, to: result.length + insert.length });
+    result += insert;
+    done = to;
+  }
+  result += present.slice(done);
+  if (reshaped.length === 0) return false;
+  const oldLines = new Set(versions.old.replaceAll(STRUCK_OUT, "").split("\n"));
+  const hasNewColumns = [passage.from, passage.to - 1]
+    .flatMap((at) => rowsAround(versions.old, at, ROWS_COMPARED))
+    .some((row) => hasOtherTabs(versions, row));
+  const presentLines = new Set(hasNewColumns ? [] : present.split("\n"));
+  const isSound = ({ from, to }: Range) => {
+    const line = result.slice(from, to);
+    return oldLines.has(line) || presentLines.has(line);
+  };
+  const reach = hasNewColumns ? ROWS_COMPARED : 0;
+  return reshaped.some(({ from, to }) =>
+    [from, to].some((at) => !rowsAround(result, at, reach).every(isSound)),
+  );
+}
+
+export function endOfCell(text: string, at: number): number {
+  return at + text.slice(at, lineAt(text, at).to).search(/\t|\r?$/);
+}
+
+/** Whether an old row is still there, but has lost or gained a tab. */
+function hasOtherTabs({ old, present, placeOf }: Versions, row: Range): boolean {
+  const places = tabsIn(old, row).map(placeOf);
+  const standing = places.find((at) => at !== undefined);
+  return standing !== undefined && `${tabsIn(present, lineAt(present, standing))}` !== `${places}`;
+}
+
+/** The line at a position if it has tabs, and up to `reach` such lines on each side of it. */
+function rowsAround(text: string, at: number, reach: number): Range[] {
+  const isRow = (line: Range) => text.slice(line.from, line.to).includes("\t");
+  const own = lineAt(text, at);
+  const rows = isRow(own) ? [own] : [];
+  for (const way of [-1, 1])
+    for (let [line, count] = [own, 0]; count < reach; count++) {
+      const next = way < 0 ? line.from - 1 : line.to + 1;
+      if (next < 0 || next > text.length) break;
+      line = lineAt(text, next);
+      if (!isRow(line)) break;
+      rows.push(line);
+    }
+  return rows;
+}
+
+function tabsIn(text: string, { from, to }: Range): number[] {
+  return [...text.slice(from, to).matchAll(/\t/g)].map(({ index }) => from + index);
+}
+
+function lineAt(text: string, at: number): Range {
+  const end = text.indexOf("\n", at);
+  return { from: at > 0 ? text.lastIndexOf("\n", at - 1) + 1 : 0, to: end < 0 ? text.length : end };
+}
