@@ -47,3 +47,5 @@ Two of the five were narrower than the bugs that they were offered for.
 | Words at a row's edge join a colleague's new row. | The proof has one run across the line break. The listed test has none: its table was pasted first, so either order keeps every run whole. | **Holds only for a run across the break.** `line-ends.test.ts` shows that case in Chromium, with its card. For the rest, a row that sorts after all else in its gap would do, or a deleted character at each row's end. That is costly, and not impossible. |
 | A script's unanswered write lands beside later keys. | The proof's premise is that an answered write must merge with a key that was saved while it was on its way. We looked for who demands that. | **Holds for a PATCH**, by promise 21, and for any write beside keys that are not yet saved. **Fails for a PUT after a saved key.** 412 is a right answer there, and a store with one ordered log would give it. [The decision](../decisions/script-writes.md#why-the-thirty-seconds-stay-open) itself has an exact rule, which was left out for its cost. |
 | Staff can tell that a restricted id is taken. | A decoy story for writers gives one id two texts. For readers, we tried refusing both ids, and opening both empty. | Holds. For writers it is logic. For readers it rests on the published interface, in which a story that does not exist opens empty, and the entry says so. `TakenIdTest` also compares eight routes for two restricted stories, and for a used and an unused private id. They gave the same bytes. |
+| Founders that are installed again within a week found a second cluster. | A mark that `init` writes into the data folder, and that the first start uses up, fails for a copy of the unused folder. It also breaks the published rule that a node needs nothing from there. A mark elsewhere breaks the rule that a node writes nowhere else. | Holds, for founders whose own clocks are within the week. Any length of time leaves the same limit. `RetiredFoundersTest` states it. |
+| A lost change that no laptop has proved | Closing every story until `confirm` would hide the older words of one whose first list is lost. But only once-restricted stories may wait, and `confirm` would have to open it all the same. Staff could read those words when the backup was made. | Holds. It does not cover what a returning disk or the cluster's folder knows, nor words that were written under the lost list. `UnprovedChangeTest` states it, and demands the last. |

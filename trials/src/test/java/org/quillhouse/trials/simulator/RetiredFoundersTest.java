@@ -68,6 +68,20 @@ class RetiredFoundersTest {
     assertThat(founders).allMatch(it -> scene.awaitInSync(it, 10_000));
   }
 
+  /// This states a limit of docs/limits.md: they have a first start's very files and messages.
+  @Test
+  void foundersThatAreAllInstalledAgainWithinTheWeekFoundANewCluster() {
+    List<SimServer> founders = scene.world.cluster.servers();
+    founders.forEach(server -> server.crash(true));
+
+    for (SimServer founder : founders) {
+      founder.host.clockErrorMillis = Duration.ofDays(6).toMillis();
+      scene.restartWith(founder, new DurableState());
+    }
+
+    assertThat(founders).allMatch(it -> scene.awaitInSync(it, 10_000));
+  }
+
   @Test
   void aFounderThatLosesItsDiskAfterAWeekIsRefilledWithNoOperator() {
     Author author = scene.offer(scene.a, "guilty");
