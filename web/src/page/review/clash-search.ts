@@ -9,12 +9,15 @@ import {
 } from "../../laptop";
 import type { CardIndex } from "./card-index";
 import type { Card } from "./card-set";
-import { judge, type Neighbours, neighboursOf } from "./clashes";
+import { judge, type Neighbours, neighboursOf, REACHES } from "./clashes";
 import { EditRun } from "./edit-run";
 import type { FairTurns, Work } from "./fair-turns";
 import type { ReviewAnnotations } from "./review-annotations";
 import { ShiftedLines } from "./shifted-lines";
 import { had, StepSet, stepOf } from "./steps";
+
+/** Judging so many steps, wherever they are, costs about as much as reading a long sentence to find them. */
+const FEW_STEPS = 64;
 
 /** New steps, and the last burst that they have to look at. */
 interface Look extends IdRange {
@@ -39,7 +42,7 @@ interface Round {
  * - itself, and the unaware edits around it;
  * - an edit further off, whose author had not seen the sentence end between them. Whatever made that
  *   end has clashed with it already, so its card reaches the new edit's surroundings;
- * - if the unaware edits around it go on beyond its reach, all that their authors did unaware of it.
+ * - if its sentence goes on beyond what was read, any unaware edit in the rest of that.
  */
 export class ClashSearch {
   readonly #replica: ReadonlyReplica;
@@ -127,28 +130,62 @@ export class ClashSearch {
     }
   }
 
-  #affectedBy(run: EditRun, neighbours: Neighbours, { version, isFirst, asked }: Round): IdRange[] {
+  #affectedBy(run: EditRun, neighbours: Neighbours, round: Round): IdRange[] {
+    const { isFirst, asked } = round;
     const { own, unaware, isCut } = neighbours;
     const isShifted = this.#shifted.over(run.last, run.character).length > 0;
     const affected = unaware.length > 0 || run.ownReason || isShifted ? own.concat(unaware) : [];
     const already = asked.get(run.author) ?? new Set();
-    const isNew = (subject: Card | Author) => !already.has(subject) && already.add(subject);
+    const isNew = (card: Card) => !already.has(card) && already.add(card);
     asked.set(run.author, already);
     // In the first round, all that has been judged was judged with every edit present.
     for (const card of isFirst ? [] : this.#index.overlapping(neighbours)) {
       for (const clash of isNew(card) ? card.clashes : [])
         if (!had(this.#replica, run.last, clash.edit)) affected.push(clash.own[0] as IdRange);
     }
-    for (const { author, from } of isCut ? unaware.filter(({ author }) => isNew(author)) : []) {
-      const isUnseen = (step: number) =>
-        !had(this.#replica, run.last, stepOf(this.#replica, author, step));
-      affected.push({
-        author,
-        from: firstPassing(0, from, isUnseen),
-        to: version.get(author) ?? 0,
-      });
+    return isCut && unaware.length > 0
+      ? affected.concat(this.#unseenFurtherOff(run, unaware, round, already))
+      : affected;
+  }
+
+  /**
+   * All that the run's author had not seen, by whoever may have written in the rest of its sentence. That is
+   * anybody who is `near`, or has only a few such steps. For the others it reads as far as a place can reach.
+   */
+  #unseenFurtherOff(
+    run: EditRun,
+    near: readonly IdRange[],
+    { version, judged, due }: Round,
+    already: Set<Card | Author>,
+  ): IdRange[] {
+    const replica = this.#replica;
+    const firstNear = new Map(near.toReversed().map(({ author, from }) => [author, from]));
+    let farAuthors: Set<Author> | undefined;
+    const isFar = (author: Author) => {
+      farAuthors ??= new Set(neighboursOf(run, REACHES[1]).unaware.map((it) => it.author));
+      return farAuthors.has(author);
+    };
+    const ranges: IdRange[] = [];
+    for (const [author, to] of version) {
+      if (author === run.author || already.has(author) || to === 0) continue;
+      const isUnseen = (step: number) => !had(replica, run.last, stepOf(replica, author, step));
+      // A later burst will look at this one.
+      const needsNothing = (from: number) =>
+        judged.has({ author, from, to }) ||
+        due.has({ author, from, to }) ||
+        stepOf(replica, author, from).burst > run.lastBurst;
+      const nearest = firstNear.get(author);
+      if (nearest === undefined && (needsNothing(0) || !isUnseen(to - 1))) continue;
+      const from = firstPassing(0, nearest ?? to, isUnseen);
+      if (
+        nearest === undefined &&
+        (needsNothing(from) || (to - from > FEW_STEPS && !isFar(author)))
+      )
+        continue;
+      already.add(author);
+      ranges.push({ author, from, to });
     }
-    return affected;
+    return ranges;
   }
 
   *#judge(range: IdRange, { judged }: Round): Work {

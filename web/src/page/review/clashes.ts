@@ -87,8 +87,12 @@ export interface Neighbours {
   readonly last: Id;
 }
 
-/** Much quicker than `judge`, which finds no clash where this finds nothing unaware. */
-export function neighboursOf(run: EditRun): Neighbours {
+/**
+ * Much quicker than `judge`, which finds no clash where this finds nothing unaware.
+ *
+ * @param nearReach is enough if it already finds something unaware
+ */
+export function neighboursOf(run: EditRun, nearReach: number = REACHES[0]): Neighbours {
   const { character } = run;
   if (run.ownReason === "crowded")
     return { own: crowded(run).own, unaware: [], isCut: false, first: character, last: character };
@@ -98,8 +102,9 @@ export function neighboursOf(run: EditRun): Neighbours {
     const { fragments } = run.weave({ ...reading, stretches: unsteady });
     return { ...reading, fragments, unaware: stepsIn(fragments, isUnaware) };
   };
-  let reading = read(REACHES[0]);
-  if (reading.isCut && reading.unaware.length === 0) reading = read(REACHES[1]);
+  let reading = read(nearReach);
+  if (reading.isCut && reading.unaware.length === 0 && nearReach < REACHES[1])
+    reading = read(REACHES[1]);
   const { stretches, fragments, unaware, isCut } = reading;
   let own: readonly IdRange[] = [stepsOf(run)];
   // Between two firm sentence ends, all the parts of a transaction have the same neighbours.
