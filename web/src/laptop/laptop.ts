@@ -224,7 +224,9 @@ export class Laptop {
       this.#onStorageFailure(WHOLE_STORAGE, describeFailure(cause));
       return [];
     });
-    return headers.map((header) => ({ ...header, id: storyOf(header.id) }));
+    return headers
+      .filter(({ isEmptied }) => !isEmptied)
+      .map((header) => ({ ...header, id: storyOf(header.id) }));
   }
 
   /** Resolves once the stored replica, if any, is loaded. Opening it again gives the same story. */

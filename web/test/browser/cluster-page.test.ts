@@ -60,3 +60,19 @@ test("an admin sees that one node is left, and then that none answers", async ()
     await cluster.ready();
   }
 });
+
+test("the cluster's page asks other nodes if the one whose address it has is dead", async () => {
+  const [token] = cluster.tokens(["root"], "--role", "admin");
+  const machine = await Machine.start();
+  const tab = await machine.open(token);
+  await tab.says("Nothing written");
+  await tab.readyForOffline();
+  const dead = Number(new URL(cluster.node(0).url).port);
+  machine.proxy.route = (port) => (port === dead ? undefined : port);
+  machine.proxy.cut();
+  machine.proxy.mend();
+
+  await tab.page.goto(`${cluster.node(0).url}/cluster`);
+
+  await tab.page.getByText("3 of 3").waitFor();
+});

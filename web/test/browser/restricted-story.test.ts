@@ -154,10 +154,9 @@ test("the desk erases a stored story that its user has lost", async () => {
   await ben.page.getByText("A lead.").waitFor();
 
   await restrict(ana, "All staff");
-  await ben.page.reload();
+  await Promise.all([ben.page.waitForResponse(`**/${story}/access`), ben.page.reload()]);
 
-  await ben.page.locator(`.stories a[href*="${story}"]`).waitFor();
-  await ben.page.getByText("A lead.").waitFor({ state: "detached" });
+  await ben.page.locator(`.stories a[href*="${story}"]`).waitFor({ state: "detached" });
   expectRefusal(404);
 });
 

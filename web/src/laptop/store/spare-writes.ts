@@ -200,6 +200,14 @@ function revisionFor({ header, batches }: SpareWrite, present: LogHeader | undef
   return {
     removeBelow: 0,
     entries: [{ number, batches }],
-    header: { ...base, ...summary, tallies, userSteps, unsaved, next: number + 1 },
+    header: {
+      ...base,
+      ...summary,
+      tallies,
+      userSteps,
+      unsaved,
+      next: number + 1,
+      isEmptied: false,
+    },
   };
 }

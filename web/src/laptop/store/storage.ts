@@ -42,6 +42,8 @@ export interface LogHeader extends StorySummary {
   leftOut?: LeftOut;
   /** A tab that finds this raised has edits that were given up or redone, and must not store them. */
   timesSetAside?: number;
+  /** Set from when the copy is given up until it is written again. The header stays for `timesSetAside`. */
+  isEmptied?: boolean;
   /** From this value on it was raised only by rebases, whose records the log has. */
   rebasedSince?: number;
 }

@@ -1,3 +1,5 @@
+import { IndexedDbStorage } from "../../laptop";
+import { claimsOf } from "../../laptop/token";
 import { askCluster, findNodesWith } from "../api";
 import { type Child, element, fill, say } from "../element";
 import { count, figure, moment, names } from "../format";
@@ -30,7 +32,8 @@ export async function showCluster(token: string): Promise<void> {
   document.body.replaceChildren(...page);
 
   let seen: { atMillis: number; status: Status }[] = [];
-  findNodesWith(() => seen.at(-1)?.status.nodes.map(({ url }) => url) ?? []);
+  const remembered = await rememberedMembers(claimsOf(token).user);
+  findNodesWith(() => (seen.at(-1)?.status.nodes ?? remembered).map(({ url }) => url));
   for (;;) {
     const answer = await ask(token);
     if (answer === 401 || answer === 403) {
@@ -61,6 +64,14 @@ export async function showCluster(token: string): Promise<void> {
     }
     await new Promise((resolve) => setTimeout(() => requestAnimationFrame(resolve), POLL_MILLIS));
   }
+}
+
+/** The page may have come from the browser's cache, and the node at its address may be dead. */
+async function rememberedMembers(user: string): Promise<{ url: string }[]> {
+  const storage = new IndexedDbStorage(user);
+  const members = await storage.members().catch(() => []);
+  storage.close();
+  return members;
 }
 
 /** The cluster's status, or the HTTP status code of a refusal, or 0 if no node answered. */

@@ -2,6 +2,7 @@ import { askCluster } from "../api";
 import { element, say } from "../element";
 import { count, quoted } from "../format";
 import { retryMillis, type StoryCard, untilNextPoll } from "./list-poller";
+import { inWaitingPlace } from "./waiting-places";
 
 /** As `GET /api/ready` gives it. */
 interface Queue {
@@ -12,8 +13,10 @@ interface Queue {
   digest: number;
 }
 
-/** A hidden tab does not wait at a node, since a browser has only six connections to each. */
+/** A hidden tab leaves the places for waiting at a node to those on screen. */
 const HIDDEN_POLL_MILLIS = 5_000;
+/** For a list on screen that finds no place. */
+const POLL_MILLIS = 1_000;
 /** A node answers within 15 s. */
 const TIMEOUT_MILLIS = 20_000;
 
@@ -68,7 +71,7 @@ export class ReadyQueue {
     let unlike: number | undefined;
     let failures = 0;
     while (!ended.aborted) {
-      const queue = await ask(desk, unlike, ended).catch(() => "unreachable" as const);
+      const queue = await nextAnswer(desk, unlike, ended).catch(() => "unreachable" as const);
       if (ended.aborted) return;
       this.#show(queue);
       failures = queue === "unreachable" || queue.partial ? failures + 1 : 0;
@@ -104,6 +107,19 @@ export class ReadyQueue {
     const more = others > 0 ? `, and ${count(others, "other")}` : "";
     say(this.news, name ? `Just handed in: ${quoted(name)}${more}` : "");
   }
+}
+
+async function nextAnswer(
+  desk: string,
+  unlike: number | undefined,
+  ended: AbortSignal,
+): Promise<Queue> {
+  if (unlike !== undefined) {
+    const news = await inWaitingPlace(() => ask(desk, unlike, ended));
+    if (news) return news;
+    await new Promise((wake) => setTimeout(wake, untilNextPoll(desk, POLL_MILLIS)));
+  }
+  return ask(desk, undefined, ended);
 }
 
 async function ask(desk: string, unlike: number | undefined, ended: AbortSignal): Promise<Queue> {
