@@ -51,7 +51,10 @@ class LinearizableListsTest {
     assertThatThrownBy(() -> story.answer(story.handOverTo("carol"), Calls.DIRECT))
         .hasMessageContaining("changed meanwhile");
     story.answer(story.handOverTo("carol"), Calls.DIRECT);
-    stranded.forEach(Supplier::get);
+    assertThat(stranded)
+        .as("once its node is back")
+        .map(it -> (Object) it.get())
+        .containsExactly(true);
 
     assertThat(story.answer(GET, Calls.DIRECT).value()).isEqualTo("carol");
   }

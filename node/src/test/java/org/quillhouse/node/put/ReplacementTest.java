@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.node.http.Conditions;
 import org.quillhouse.node.http.RacingRequests.Calls;
@@ -148,7 +149,8 @@ class ReplacementTest {
     assertThat(desk.story.history().version().counts())
         .as("the first PUT, and one of 900 repeats for each user of each of four ledgers")
         .hasSize(8);
-    assertThat(desk.ledgers.get(Part.BODY).values())
+    assertThat(desk.ledgers.values())
+        .flatMap(Map::values)
         .allMatch(it -> it.size() <= WriteLog.TURNS_A_LEDGER + 1);
   }
 
