@@ -69,7 +69,8 @@ the write that finds one full is recorded in the story, and begins the next.
 | Let the next record replace the slow one unseen | The slow one may be saved and read in between. A stale tag would then undo a removal that somebody had seen. |
 | **Choose the whole record in a ledger. Whoever comes next finishes it.** | Chosen. |
 
-So a change whose node died just after the choice lands when the next one is tried, and that one gets 412.
+At first a change whose node died just after its offer landed only when the next one was tried. So a grant that somebody had given up on could take effect days later.
+Now the homes finish it after 3 s (`AbandonedLists`), which costs each of them two small reads for each change.
 
 ## Wrong guesses
 

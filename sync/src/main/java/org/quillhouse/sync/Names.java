@@ -44,7 +44,7 @@ public final class Names {
   }
 
   /// The story whose id decides the shard of this one: itself, unless it is [#attachedTo] another.
-  static String placedWith(String story) {
+  public static String placedWith(String story) {
     return story.startsWith(INTERNAL) ? story.substring(story.indexOf(ATTACHED) + 1) : story;
   }
 }

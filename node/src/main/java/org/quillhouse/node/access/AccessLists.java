@@ -4,7 +4,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.quillhouse.node.api.TextRenderer;
 import org.quillhouse.node.archive.ArchivedStories;
 import org.quillhouse.node.disk.RocksDisk;
@@ -41,6 +43,13 @@ public final class AccessLists {
   private final Ledgers ledgers;
   private final RocksDisk disk;
   private final Set<AccessRecord> beingCopied = ConcurrentHashMap.newKeySet();
+  private final AbandonedLists abandoned =
+      new AbandonedLists(
+          CompletableFuture.delayedExecutor(
+              AbandonedLists.PATIENCE.toMillis(),
+              TimeUnit.MILLISECONDS,
+              Thread::startVirtualThread),
+          this::finish);
 
   public AccessLists(CoreLoop core, StoryReads reads, StatementLog log, RocksDisk disk) {
     this.core = core;
@@ -51,8 +60,10 @@ public final class AccessLists {
     ledgers = new Ledgers(statements);
   }
 
-  /// Copies the records that no request made: a successor's, and those that laptops return.
+  /// Copies the records that no request made: a successor's, and those that laptops return. It also
+  /// watches for a change that its request leaves unfinished.
   public void onSaved(String story, List<Edit> edits) {
+    abandoned.onSaved(story);
     if (AccessRecord.isOne(edits.getFirst()) && !story.startsWith(Names.INTERNAL)) {
       AccessRecord record = AccessRecord.in(edits.getFirst());
       if (beingCopied.add(record)) {
@@ -137,6 +148,15 @@ public final class AccessLists {
     return ListChanges.make(change, new ChangesOf(story, user));
   }
 
+  /// It loads the story only if the copies lack the last change.
+  private void finish(String story) throws InterruptedException, CoreBusyException {
+    Optional<String> last =
+        ledgers.finish(AbandonedLists.ledgerOf(story, lastLossOf(story))).last();
+    if (last.isPresent() && copied(story).lacks(AccessRecord.parse(last.get()).id())) {
+      add(story, AccessRecord.parse(last.get()));
+    }
+  }
+
   /// Returns once it is saved. If it throws, it still may be.
   ///
   /// @param record has been chosen, or is in the story or its copy already
@@ -187,9 +207,7 @@ public final class AccessLists {
       this.user = user;
       this.story = story;
       loss = lastLossOf(story);
-      // Nothing that was chosen before a loss is finished after it (R21).
-      ledger =
-          Names.attachedTo(story, "access-changes.%x.%x".formatted(loss.restore(), loss.rebuild()));
+      ledger = AbandonedLists.ledgerOf(story, loss);
     }
 
     @Override

@@ -56,6 +56,11 @@ public final class Ledgers {
     return ledger.entries().reversed().stream().anyMatch(it -> entry.contentEquals(it.view()));
   }
 
+  /// Adds the entry that an earlier caller has left undecided, if there is one.
+  public Ledger finish(String story) throws InterruptedException, CoreBusyException {
+    return append(story, Ledger::undecided);
+  }
+
   /// Runs `work`, which may append, while no other request on this node appends to the story.
   public <T> T inTurn(String story, ConcurrencyLimit.Work<T> work)
       throws InterruptedException, CoreBusyException {

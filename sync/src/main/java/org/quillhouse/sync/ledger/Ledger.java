@@ -91,6 +91,11 @@ public final class Ledger {
     return entries.isEmpty() ? Optional.empty() : Optional.of(entries.getLast().value());
   }
 
+  /// A value that has been offered as the next entry, and that the next append would add first.
+  public Optional<String> undecided() {
+    return highestOffer().map(Offer::value);
+  }
+
   /// The same for two reads just if they show the same entries.
   public long fingerprint() {
     return openSlot.base();
