@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -31,10 +33,10 @@ import org.quillhouse.sync.node.replica.HeapBudget;
 
 /// Records who has opened and read each story, in an internal story beside it.
 ///
-/// A restricted story's entry is saved before its text is served. An open story's waits in memory,
-/// and only a few stories' are written each second, so that a rack's laptops can reconnect at no
-/// cost to anybody's keys. A user who has no more room there waits for the save too, so no entry is
-/// dropped. Any thread may call it.
+/// A restricted story's entry is saved before its text is served. An open story's need only be on
+/// this node's disk by then. Few stories' entries are saved each second, so that a rack's laptops
+/// can reconnect at no cost to anybody's keys. A user who has no more room there, or finds the disk
+/// slow, waits for the save too, so no entry is dropped. Any thread may call it.
 public final class AuditLog implements OpenRecorder {
   /// The same user doing the same again within this time makes no new entry.
   private static final Duration REPEAT_TIME = Duration.ofMinutes(10);
@@ -42,6 +44,10 @@ public final class AuditLog implements OpenRecorder {
   private static final int STORIES_A_ROUND = 150;
   private static final int LAST_WRITERS = 16;
   private static final Duration WRITE_GAP = Duration.ofMillis(200);
+
+  /// An entry that this node's disk has not taken by then is saved on the story's homes instead.
+  private static final int DISK_PATIENCE_MILLIS = 200;
+
   private static final int MAX_ENTRIES = 20_000;
   private static final int ENTRY_BYTES = 256;
   private static final int ENTRIES_A_STATEMENT = 200;
@@ -49,11 +55,14 @@ public final class AuditLog implements OpenRecorder {
   private record Deed(
       String story, String user, String action, String detail, boolean isRestricted) {}
 
+  /// @param isKept whether the entry is saved, or durable on this node
+  private record Recorded(Instant at, CompletableFuture<Boolean> isKept) {}
+
   private final CoreLoop core;
   private final StatementStore statements;
   private final InstantSource clock;
   private final HeapBudget heapBudget;
-  private final SequencedMap<Deed, Instant> recent = new LinkedHashMap<>();
+  private final SequencedMap<Deed, Recorded> recent = new LinkedHashMap<>();
   private final WriteQuota quota;
   private final UnsavedAudit unsaved;
   private long countedBytes;
@@ -71,18 +80,18 @@ public final class AuditLog implements OpenRecorder {
     this.clock = clock;
     this.quota = quota;
     statements = new CoreStatementStore(core, log);
-    unsaved = new UnsavedAudit(data.resolve("audit.json"), MAX_ENTRIES);
-    unsaved.load();
+    Executor writer =
+        Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("audit-write").daemon().factory());
+    unsaved = new UnsavedAudit(new AuditFile(data), writer, MAX_ENTRIES);
   }
 
   public void start() {
     Thread.ofVirtual().name("audit").start(this::writeForEver);
   }
 
-  /// Keeps the waiting entries for the next start. There may be none, so it also tries to save
-  /// them, for up to `patience`.
+  /// There may be no next start, so it tries to save the waiting entries, for up to `patience`.
   public void stop(Duration patience) {
-    unsaved.close();
     var stories = new ConcurrentLinkedQueue<>(unsaved.stories());
     ExecutorService writers = Executors.newVirtualThreadPerTaskExecutor();
     for (int i = 0; i < LAST_WRITERS; i++) {
@@ -96,11 +105,12 @@ public final class AuditLog implements OpenRecorder {
   @Override
   public void record(String user, String story, boolean isRestricted, Consumer<Boolean> mayGoOn) {
     var deed = new Deed(story, user, "open", "", isRestricted);
-    if (tryToKeep(deed)) {
+    CompletableFuture<Boolean> isKept = tryToKeep(deed);
+    if (isKept.getNow(false)) {
       mayGoOn.accept(true);
     } else {
       Thread.startVirtualThread(() -> {
-        boolean isSaved = succeeds(() -> save(deed));
+        boolean isSaved = isKept.join() || succeeds(() -> save(deed));
         core.execute(() -> mayGoOn.accept(isSaved));
       });
     }
@@ -110,7 +120,7 @@ public final class AuditLog implements OpenRecorder {
   public void recordRead(String user, String story, String what, boolean isRestricted)
       throws InterruptedException, CoreBusyException {
     var deed = new Deed(story, user, "read", what, isRestricted);
-    if (!tryToKeep(deed)) {
+    if (!tryToKeep(deed).join()) {
       save(deed);
     }
   }
@@ -133,7 +143,7 @@ public final class AuditLog implements OpenRecorder {
       throw HttpProblem.notNow("Not now, because " + refusal.get() + ".");
     }
     write(deed.story, List.of(entryFor(deed)));
-    remember(deed);
+    remember(deed, CompletableFuture.completedFuture(true));
     return true;
   }
 
@@ -148,13 +158,12 @@ public final class AuditLog implements OpenRecorder {
     return true;
   }
 
-  private synchronized boolean isRecent(Deed deed) {
-    Instant last = recent.get(deed);
-    return last != null && Duration.between(last, clock.instant()).abs().compareTo(REPEAT_TIME) < 0;
+  private boolean isRecent(Recorded last) {
+    return Duration.between(last.at, clock.instant()).abs().compareTo(REPEAT_TIME) < 0;
   }
 
-  private synchronized void remember(Deed deed) {
-    recent.putLast(deed, clock.instant());
+  private synchronized void remember(Deed deed, CompletableFuture<Boolean> isKept) {
+    recent.putLast(deed, new Recorded(clock.instant(), isKept));
     if (recent.size() > MAX_ENTRIES) {
       recent.pollFirstEntry();
     }
@@ -167,15 +176,20 @@ public final class AuditLog implements OpenRecorder {
     countedBytes = bytes;
   }
 
-  /// Says whether the story may be served with no more ado.
-  private synchronized boolean tryToKeep(Deed deed) {
-    if (isRecent(deed)) {
-      return true;
-    } else if (deed.isRestricted || !unsaved.tryAdd(deed.story, entryFor(deed))) {
-      return false;
+  /// Gives whether the story may be served with no more ado.
+  private synchronized CompletableFuture<Boolean> tryToKeep(Deed deed) {
+    Recorded last = recent.get(deed);
+    if (last != null && isRecent(last)) {
+      return last.isKept;
     }
-    remember(deed);
-    return true;
+    Optional<CompletableFuture<Boolean>> isKept =
+        (deed.isRestricted
+                ? Optional.<CompletableFuture<Boolean>>empty()
+                : unsaved.tryAdd(deed.story, entryFor(deed)))
+            .map(it ->
+                it.copy().completeOnTimeout(false, DISK_PATIENCE_MILLIS, TimeUnit.MILLISECONDS));
+    isKept.ifPresent(it -> remember(deed, it));
+    return isKept.orElse(CompletableFuture.completedFuture(false));
   }
 
   private AuditEntry entryFor(Deed deed) {

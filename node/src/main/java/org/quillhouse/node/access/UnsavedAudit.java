@@ -1,49 +1,62 @@
 package org.quillhouse.node.access;
 
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import org.quillhouse.node.config.DurableFiles;
-import org.quillhouse.node.config.Json;
-import org.quillhouse.node.config.SetupException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.quota.Quota;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /// The entries of open stories' audits that this node has yet to save. Users share the room as a
-/// [Quota]. A file keeps them from an orderly stop to the next start. Any thread may call it.
+/// [Quota]. Each entry goes to the [AuditFile] at once, and those that come during one fsync share
+/// the next. Any thread may call it, and none waits for the disk.
 final class UnsavedAudit {
   private static final Logger LOG = LoggerFactory.getLogger(UnsavedAudit.class);
 
-  private record Stored(Map<String, List<AuditEntry>> stories) {}
+  /// The file is written afresh once it has this many more lines than are still needed.
+  private static final int MAX_SAVED_LINES = 1_000;
 
-  private final Path file;
+  private final AuditFile file;
+  private final Executor writer;
   private final Quota room;
   private final Map<String, List<AuditEntry>> byStory = new LinkedHashMap<>();
+  private final List<AuditFile.Line> unwritten = new ArrayList<>();
 
-  /// The stories for which the file is still needed.
-  private final Set<String> inFile = new HashSet<>();
+  /// The write that has yet to begin, if one is due.
+  private @Nullable CompletableFuture<Boolean> nextWrite;
 
-  private boolean isClosed;
+  private long linesInFile;
 
-  UnsavedAudit(Path file, int maxEntries) {
+  /// False at a start and after a failure, when the file may end in half a line.
+  private boolean mayAppend;
+
+  /// Takes up what the file has.
+  ///
+  /// @param writer runs one task at a time
+  UnsavedAudit(AuditFile file, Executor writer, int maxEntries) {
     this.file = file;
+    this.writer = writer;
     room = new Quota(maxEntries);
+    file.read().stream().distinct().forEach(it -> add(it.story(), it.entry()));
+    linesInFile = count();
   }
 
-  /// Says whether there was room. If not, the caller must save the entry itself.
-  synchronized boolean tryAdd(String story, AuditEntry entry) {
-    boolean hasRoom = !isClosed && room.hasRoom(entry.user(), 1);
-    if (hasRoom) {
-      add(story, entry);
+  /// Empty if there is no room. Otherwise it gives whether the entry is durable on this node's
+  /// disk.
+  synchronized Optional<CompletableFuture<Boolean>> tryAdd(String story, AuditEntry entry) {
+    if (!room.hasRoom(entry.user(), 1)) {
+      return Optional.empty();
     }
-    return hasRoom;
+    add(story, entry);
+    unwritten.add(new AuditFile.Line(story, entry));
+    return Optional.of(writeSoon());
   }
 
   synchronized List<AuditEntry> of(String story) {
@@ -65,59 +78,14 @@ final class UnsavedAudit {
         .toList();
   }
 
-  void onSaved(String story, List<AuditEntry> saved) {
-    if (forget(story, Set.copyOf(saved))) {
-      try {
-        synchronized (file) {
-          if (!isClosed()) {
-            Files.deleteIfExists(file);
-          }
-        }
-      } catch (IOException e) {
-        LOG.warn("Could not delete {}: {}", file, e.toString());
-      }
+  synchronized void onSaved(String story, List<AuditEntry> entries) {
+    Set<AuditEntry> saved = Set.copyOf(entries);
+    of(story).stream().filter(saved::contains).forEach(it -> room.giveBack(it.user(), 1));
+    byStory.computeIfPresent(story, (_, all) -> all.removeAll(saved) && all.isEmpty() ? null : all);
+    if (linesInFile > count() + (byStory.isEmpty() ? 0 : MAX_SAVED_LINES)) {
+      mayAppend = false;
+      var _ = writeSoon();
     }
-  }
-
-  /// Takes up what the last stop has left.
-  void load() {
-    try {
-      if (Files.exists(file)) {
-        Json.read(file, Stored.class).stories().forEach(this::takeUp);
-      }
-    } catch (SetupException e) {
-      LOG.error("The audit has lost the reads from just before the last stop: {}", e.getMessage());
-    }
-  }
-
-  /// Takes no more entries, and puts those that it has on disk.
-  void close() {
-    Stored left = stopTaking();
-    try {
-      synchronized (file) {
-        if (!left.stories().isEmpty()) {
-          DurableFiles.write(file, Json.MAPPER.writeValueAsString(left));
-        }
-      }
-    } catch (IOException e) {
-      LOG.error("Could not keep the audit's latest reads in {}: {}", file, e.toString());
-    }
-  }
-
-  private synchronized boolean isClosed() {
-    return isClosed;
-  }
-
-  private synchronized Stored stopTaking() {
-    isClosed = true;
-    var copy = new LinkedHashMap<>(byStory);
-    copy.replaceAll((_, entries) -> List.copyOf(entries));
-    return new Stored(copy);
-  }
-
-  private synchronized void takeUp(String story, List<AuditEntry> entries) {
-    inFile.add(story);
-    entries.forEach(it -> add(story, it));
   }
 
   private void add(String story, AuditEntry entry) {
@@ -125,10 +93,45 @@ final class UnsavedAudit {
     byStory.computeIfAbsent(story, _ -> new ArrayList<>(1)).add(entry);
   }
 
-  /// Says whether these were the last of the file's.
-  private synchronized boolean forget(String story, Set<AuditEntry> saved) {
-    of(story).stream().filter(saved::contains).forEach(it -> room.giveBack(it.user(), 1));
-    byStory.computeIfPresent(story, (_, all) -> all.removeAll(saved) && all.isEmpty() ? null : all);
-    return inFile.remove(story) && inFile.isEmpty();
+  private CompletableFuture<Boolean> writeSoon() {
+    CompletableFuture<Boolean> write = nextWrite;
+    if (write == null) {
+      var isDurable = new CompletableFuture<Boolean>();
+      nextWrite = write = isDurable;
+      writer.execute(() -> isDurable.complete(write()));
+    }
+    return write;
+  }
+
+  private boolean write() {
+    boolean appends;
+    var lines = new ArrayList<AuditFile.Line>();
+    synchronized (this) {
+      appends = mayAppend;
+      if (appends) {
+        lines.addAll(unwritten);
+      } else {
+        byStory.forEach(
+            (story, all) -> all.forEach(it -> lines.add(new AuditFile.Line(story, it))));
+      }
+      linesInFile = lines.size() + (appends ? linesInFile : 0);
+      unwritten.clear();
+      nextWrite = null;
+      mayAppend = true;
+    }
+    try {
+      if (appends) {
+        file.append(lines);
+      } else {
+        file.replace(lines);
+      }
+      return true;
+    } catch (IOException e) {
+      LOG.warn("Could not write the audit's latest reads to this disk: {}", e.toString());
+      synchronized (this) {
+        mayAppend = false;
+      }
+      return false;
+    }
   }
 }

@@ -68,6 +68,22 @@ class AuditTest {
     eventually(() -> assertThat(auditOf("rates")).anyMatch(it -> it.startsWith("leaker read")));
   }
 
+  @Test
+  void aReadAndAnOpenOutlastACrashOfEveryNode() throws IOException {
+    user("ana", "editor").json("PUT", "/stories/bribes/text", "He took them.");
+    try (var _ = RawSocket.reading(node, cluster.token("looker", "reader"), "bribes")) {
+      assertThat(user("leaker", "reader").status("/stories/bribes/text")).isEqualTo(200);
+      cluster.kill(cluster.nodes());
+    }
+    cluster.nodes().forEach(cluster::start);
+    cluster.awaitReady();
+
+    eventually(() ->
+        assertThat(auditOf("bribes"))
+            .anyMatch(it -> it.startsWith("leaker read"))
+            .anyMatch(it -> it.startsWith("looker open")));
+  }
+
   private static void annotate(String user, String body) throws IOException {
     try (var laptop = RawSocket.reading(node, cluster.token(user, "reporter"), "probe")) {
       var edit = new Edit.Annotation(new Author(user, 1), 0, null, false, body);

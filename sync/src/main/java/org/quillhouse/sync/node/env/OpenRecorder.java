@@ -8,7 +8,7 @@ import java.util.function.Consumer;
 public interface OpenRecorder {
   OpenRecorder NONE = (_, _, _, mayGoOn) -> mayGoOn.accept(true);
 
-  /// @param mayGoOn is answered on the node's thread. For an open story that is at once, and for a
-  ///   restricted one it says whether the record is saved.
+  /// @param mayGoOn is answered on the node's thread. It says whether the record is saved, or for
+  ///   an open story at least durable on this node.
   void record(String user, String story, boolean isRestricted, Consumer<Boolean> mayGoOn);
 }
