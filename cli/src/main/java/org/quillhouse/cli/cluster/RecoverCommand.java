@@ -65,6 +65,17 @@ final class RecoverCommand implements Callable<Integer> {
               + " still held is lost.")
   List<String> givenUp = List.of();
 
+  /// Spares all staff a new sign-in after a rebuild of every shard; there is no gain to measure. It
+  /// is off because a revocation that only the lost disks had would be undone. Use it only if
+  /// nobody was revoked while a surviving node was down or cut off. See
+  /// journal/bugs/access/a-rebuild-forgot-a-revocation.md.
+  @Option(
+      names = "--keep-tokens",
+      description =
+          "Gives your word that nobody was revoked while a surviving node was away, so that a rebuild"
+              + " of every shard need not void all staff's tokens.")
+  boolean keepsTokens;
+
   /// For each stranded shard, the other nodes that its homes must copy. It is settled at the start,
   /// so that one which falls silent later is waited for.
   private final Map<Integer, List<String>> formerHomes = new HashMap<>();
@@ -114,6 +125,12 @@ final class RecoverCommand implements Callable<Integer> {
       // A node that is only switched off still has its disk, so nothing is decided without it.
       List<Placement> lost =
           stranded.stream().filter(it -> silentSources(first, List.of(it)).isEmpty()).toList();
+      // A revocation is on two homes of every shard, so any shard with two good homes knows of it.
+      if (!keepsTokens && !lost.isEmpty() && stranded.size() == first.placements().size()) {
+        nodes.voidStaffTokens();
+        progress.say(
+            "Every shard has lost two disks, and revocations may be lost with them. So all staff's tokens are now void: issue new ones, or have people sign in again. Repeat any recent revocation of a customer.");
+      }
       rebuildUnlessStopped(lost, nodes, progress);
       if (!lost.isEmpty()) {
         spec.commandLine().getOut().println("Rebuilt " + Plurals.shards(lost.size()) + ".");

@@ -199,13 +199,21 @@ public final class Tokens implements Authenticator {
       return new TurnedDown("the token expired at " + expiresAt);
     }
     Date issue = claims.getIssueTime();
-    if (revocations != null
-        && revocations.voids(user, issue == null ? 0 : issue.toInstant().getEpochSecond())) {
+    long issuedAtSeconds = issue == null ? 0 : issue.toInstant().getEpochSecond();
+    UserRole userRole = UserRole.valueOf(role.toUpperCase(Locale.ROOT));
+    if (revocations != null && revocations.voids(user, issuedAtSeconds)) {
       return new TurnedDown("the token has been revoked");
+    }
+    // A customer must go on hearing of kills. Whoever made a token for one request has the secret.
+    if (revocations != null
+        && userRole != UserRole.WIRE
+        && audience.isEmpty()
+        && revocations.voidsAllStaff(issuedAtSeconds)) {
+      return new TurnedDown("the token is from before the desk was rebuilt, so sign in again");
     }
     return new Pass(
         user,
-        UserRole.valueOf(role.toUpperCase(Locale.ROOT)),
+        userRole,
         expiresAt.toEpochMilli(),
         Objects.requireNonNullElse(claims.getStringListClaim("groups"), List.of()));
   }

@@ -226,7 +226,7 @@ class ChangingClusterTest {
     lost.forEach(cluster::awaitReady);
     assertThat(cluster.text(cluster.node("n5"), "archived-0").status()).isEqualTo(503);
 
-    assertThat(run("recover").orThrow()).contains("Rebuilt 1024 shards");
+    assertThat(run("recover", "--keep-tokens").orThrow()).contains("Rebuilt 1024 shards");
     awaitJoined("n3", "n4", "n5");
   }
 

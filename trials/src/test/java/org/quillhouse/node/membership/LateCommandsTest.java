@@ -36,7 +36,7 @@ final class LateCommandsTest {
       lost.forEach(cluster::wipe);
       lost.forEach(cluster::start);
       lost.forEach(cluster::awaitReady);
-      giveUp(proxy, "recover");
+      giveUp(proxy, "recover", "--keep-tokens");
 
       List<Integer> statuses = proxy.deliver();
 

@@ -60,6 +60,7 @@ final class StoppedRecoveryTest {
 
   private static ProcessBuilder recover(Path folder) {
     return Launcher.quillhouse(
-        List.of(Launcher.QUICK_START), List.of("cluster", "recover", "--dir=" + folder));
+        List.of(Launcher.QUICK_START),
+        List.of("cluster", "recover", "--keep-tokens", "--dir=" + folder));
   }
 }

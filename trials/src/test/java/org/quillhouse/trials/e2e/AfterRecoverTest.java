@@ -130,7 +130,7 @@ final class AfterRecoverTest {
       List<Node> down = spared.subList(0, 2);
       cluster.kill(down);
       eventually(() -> {
-        Launcher.run("cluster", "recover", "--dir", cluster.dir().toString());
+        Launcher.run("cluster", "recover", "--keep-tokens", "--dir", cluster.dir().toString());
         assertThat(cluster.text(home, story).status()).isEqualTo(404);
       });
 
@@ -251,7 +251,10 @@ final class AfterRecoverTest {
     loseTwoDisks(cluster, triple);
     // The command skips the shards of a node that is too slow to answer it.
     eventually(() ->
-        assertThat(Launcher.run("cluster", "recover", "--dir", cluster.dir().toString()).status())
+        assertThat(
+                Launcher.run(
+                        "cluster", "recover", "--keep-tokens", "--dir", cluster.dir().toString())
+                    .status())
             .isZero());
   }
 

@@ -134,7 +134,7 @@ class ClosedStoriesTest {
       lost.forEach(cluster::wipe);
       cluster.nodes().forEach(cluster::start);
       cluster.nodes().forEach(cluster::awaitReady);
-      ApiUser.command(cluster, "cluster", "recover");
+      ApiUser.command(cluster, "cluster", "recover", "--keep-tokens");
 
       for (Node node : cluster.nodes()) {
         assertWaits(

@@ -81,7 +81,7 @@ final class CopiedFolderTest {
       start(cluster, wiped, cluster.node("n1"));
       assertNotNow(cluster, restored);
 
-      assertThat(operate(cluster, "recover")).isEqualTo("Rebuilt 1024 shards.\n");
+      assertThat(operate(cluster, "recover", "--keep-tokens")).isEqualTo("Rebuilt 1024 shards.\n");
       assertThat(LaptopUsers.savedText(cluster, restored, STORY))
           .isEqualTo("Guilty. Correction: not guilty.");
     }

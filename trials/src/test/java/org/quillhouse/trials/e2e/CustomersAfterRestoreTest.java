@@ -166,7 +166,7 @@ final class CustomersAfterRestoreTest {
       homes.subList(0, 2).forEach(cluster::wipe);
       homes.forEach(cluster::start);
       homes.forEach(cluster::awaitReady);
-      ApiUser.command(cluster, "cluster", "recover");
+      ApiUser.command(cluster, "cluster", "recover", "--keep-tokens");
 
       eve.json("PUT", "/stories/toll/text", "Forty dead.");
       eve.sign("toll", "release", null);
@@ -222,7 +222,7 @@ final class CustomersAfterRestoreTest {
     lost.forEach(cluster::wipe);
     cluster.nodes().forEach(cluster::start);
     cluster.nodes().forEach(cluster::awaitReady);
-    ApiUser.command(cluster, "cluster", "recover");
+    ApiUser.command(cluster, "cluster", "recover", "--keep-tokens");
     return result;
   }
 

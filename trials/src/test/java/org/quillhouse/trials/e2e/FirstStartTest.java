@@ -64,7 +64,8 @@ final class FirstStartTest {
               .allMatch(it -> it.contains("quillhouse cluster recover")));
       assertThat(cluster.text(first, "verdict").status()).isEqualTo(503);
 
-      var recovery = Launcher.run("cluster", "recover", "--dir", cluster.dir().toString());
+      var recovery =
+          Launcher.run("cluster", "recover", "--keep-tokens", "--dir", cluster.dir().toString());
 
       assertThat(recovery.status()).as(recovery.stderr()).isZero();
       eventually(

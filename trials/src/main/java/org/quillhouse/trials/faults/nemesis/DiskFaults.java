@@ -147,7 +147,8 @@ final class DiskFaults {
             Guarantee.FRESH_READS, home.name() + " said " + status + " with two disks lost");
       }
     }
-    machines.operate("recover");
+    // The third home had heard of every revocation.
+    machines.operate("recover", "--keep-tokens");
     context.letRun(1);
   }
 
