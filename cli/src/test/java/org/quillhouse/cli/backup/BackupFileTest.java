@@ -49,7 +49,7 @@ final class BackupFileTest {
       assertThat(new String(in.readAllBytes(), ISO_8859_1))
           .as("a change to a released format needs a new number: see docs/formats.md")
           .isEqualTo(
-              "quillhouse backup 5\n"
+              "quillhouse backup 6\n"
                   + "\0\0\0\0"
                   + "\1\0\5story\0\0\0\1\0\0\0\5batch\0\0\0\0\0\0\0\0\0\0"
                   + "\1\0\5dated\0\0\0\0\1\0\0\0\0\0\0\0\5\0\0\0\0\0\0\0\6\0\0\0\0\0\0\0\4\1"
