@@ -58,6 +58,7 @@ public final class SearchService implements Feature {
       ArchivedStories archived) {
     Path folder = config.data().resolve(FOLDER);
     changes = watched.changes();
+    changes.learnWhatIsUnsavedFrom(new UnsavedInCore(core, reads));
     changes.dateBy(node.clusterTime()::latest);
     indexer =
         new Indexer(

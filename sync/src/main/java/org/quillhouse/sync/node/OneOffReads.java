@@ -19,6 +19,7 @@ import org.quillhouse.sync.node.feature.StoryReads;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapLoan;
 import org.quillhouse.sync.node.replica.LastChangeTimes;
+import org.quillhouse.sync.node.replica.UnsavedSteps;
 import org.quillhouse.sync.node.storage.DigestCheck;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.sync.node.story.HostedStory;
@@ -101,6 +102,12 @@ final class OneOffReads implements StoryReads {
         .map(HostedStory::access)
         .filter(AppliedAccess::hasBeenCurrent)
         .map(AppliedAccess::applied);
+  }
+
+  @Override
+  public Optional<UnsavedSteps> unsavedSteps(String story) {
+    return Optional.ofNullable(context.isReady() ? stories.find(story) : null)
+        .map(HostedStory::unsavedSteps);
   }
 
   @Override

@@ -1,22 +1,24 @@
 package org.quillhouse.node.search.index;
 
 import java.io.IOException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.UnaryOperator;
 import org.quillhouse.node.disk.RocksDisk;
 import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.DeskFields;
 import org.quillhouse.sync.StoryState;
 import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.replica.HeapBudget;
 import org.quillhouse.sync.node.replica.HeapLoan;
 import org.quillhouse.text.TextSnapshot;
 
-/// A story as the story list reads it off this node's disk: with all that is durable there, which
-/// for a moment may be more than is saved.
+/// A story as the story list reads it off this node's disk.
 ///
 /// @param datedMillis when it last changed, by its stored [ChangeTime]. If it has none, that is
 ///   when its latest burst began, by its author's clock.
@@ -74,9 +76,10 @@ record IndexInput(
       HeapBudget heapBudget,
       long maxBuildBytes,
       SavedTexts savedTexts,
+      UnaryOperator<Iterator<Disk.Entry>> filter,
       User user)
       throws IOException, InterruptedException {
-    StoryScan scan = disk.readStoryNow(id, all -> new StoryScan(all, maxBuildBytes));
+    StoryScan scan = disk.readStoryNow(id, all -> new StoryScan(filter.apply(all), maxBuildBytes));
     for (int tries = 0; scan.isCut() && tries < TRIES_FOR_A_COPY; tries++) {
       TextSnapshot copy = savedTexts.of(id).filter(scan::isCoveredBy).orElse(null);
       if (copy != null) {
@@ -101,8 +104,13 @@ record IndexInput(
 
   /// Never waits. Empty if the story is too large or not on the disk, or if `tryBorrow` refuses the
   /// memory to index it.
-  static Optional<IndexInput> readIfSmall(String id, RocksDisk disk, LongPredicate tryBorrow) {
-    return disk.readStoryNow(id, all -> StoryScan.ifAtMost(all, MAX_SMALL_BUILD_BYTES))
+  static Optional<IndexInput> readIfSmall(
+      String id,
+      RocksDisk disk,
+      UnaryOperator<Iterator<Disk.Entry>> filter,
+      LongPredicate tryBorrow) {
+    return disk.readStoryNow(
+            id, all -> StoryScan.ifAtMost(filter.apply(all), MAX_SMALL_BUILD_BYTES))
         .filter(
             scan -> scan.bytesToBuild() > 0 && tryBorrow.test(bytesToIndex(scan.bytesToBuild())))
         .map(scan -> scan.build(id));

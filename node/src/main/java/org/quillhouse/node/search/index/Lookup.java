@@ -82,6 +82,9 @@ public final class Lookup implements AutoCloseable {
   /// The stories that have been written again, but are in the node's index as they are.
   private final Set<String> indexed = new HashSet<>();
 
+  /// The last `caughtUpAt`.
+  private Map<Integer, Long> needed = Map.of();
+
   private @Nullable StoryIndex own;
   private long borrowedBytes;
   private long keptBytes;
@@ -281,6 +284,7 @@ public final class Lookup implements AutoCloseable {
 
   /// The changes that the answer needs, and that neither index has.
   private Map<String, Change> unread(Map<Integer, Long> caughtUpAt) {
+    needed = caughtUpAt;
     var unread = new HashMap<String, Change>();
     for (Change change : changes.all()) {
       Long millis = caughtUpAt.get(shards.of(change.story()));
@@ -316,11 +320,16 @@ public final class Lookup implements AutoCloseable {
     return change.affectsList() || query.dependsOnEveryEdit();
   }
 
-  /// Null if the story is too large, there is no memory for it, or it has left this disk. A damaged
-  /// story is left to the indexer, which reports it.
+  /// Null if the story is too large, there is no memory for it, it has left this disk, or steps
+  /// that the answer may need are not known to be saved. A damaged story is left to the indexer,
+  /// which reports it.
   private @Nullable IndexInput read(String id) {
     try {
-      return IndexInput.readIfSmall(id, disk, this::tryBorrow).orElse(null);
+      SavedOnly saved = changes.savedOnly(id);
+      return IndexInput.readIfSmall(id, disk, saved, this::tryBorrow)
+          .filter(
+              _ -> saved.lacksSinceMillis() > needed.getOrDefault(shards.of(id), Long.MIN_VALUE))
+          .orElse(null);
     } catch (RuntimeException _) {
       return null;
     }

@@ -2,6 +2,7 @@ package org.quillhouse.node.search.index;
 
 import java.util.Collection;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -14,6 +15,7 @@ import org.quillhouse.sync.ChangeTime;
 import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Shards;
+import org.quillhouse.sync.node.replica.UnsavedSteps;
 
 /// Where the index may differ from the disk: the stories that have changed lately, and the shards
 /// that are *in doubt* and have to be compared story by story.
@@ -107,6 +109,15 @@ public final class PendingChanges {
     }
   }
 
+  /// Tells which steps of a story's log are not known to be saved.
+  public interface Unsaved {
+    /// Empty if that may be any of them.
+    ///
+    /// @param isAwaited whether it is worth a moment's wait to learn that they are saved
+    Optional<UnsavedSteps> in(String story, boolean isAwaited);
+  }
+
+  private volatile Unsaved unsaved = (_, _) -> Optional.of(UnsavedSteps.NONE);
   private final Shards shards;
   private final Clock clock;
   private volatile LongSupplier latestEpochMillis;
@@ -135,6 +146,23 @@ public final class PendingChanges {
   /// Has changes dated by another time of day than this machine's.
   public void dateBy(LongSupplier epochMillis) {
     latestEpochMillis = epochMillis;
+  }
+
+  /// Until this is called, all that is on the disk counts as saved.
+  public void learnWhatIsUnsavedFrom(Unsaved source) {
+    unsaved = source;
+  }
+
+  /// For one reading of the story.
+  SavedOnly savedOnly(String story) {
+    Change change = stories.get(story);
+    return new SavedOnly(() -> unsaved.in(story, change != null && change.affectsList()));
+  }
+
+  /// A story that has not changed lately cannot be indexed yet, since its log may not be saved.
+  void onUnsettled(String story, long digest, ChangeTime time) {
+    stories.putIfAbsent(
+        story, new Change(story, digest, 0, clock.nowMillis(), time, Long.MIN_VALUE, null));
   }
 
   /// For a change that is on the disk by now, and of which no more is known.
@@ -202,6 +230,11 @@ public final class PendingChanges {
   }
 
   void onRead(String story, Reading reading) {
+    onRead(story, reading, reading.atMillis());
+  }
+
+  /// @param unreadSinceMillis the reading has all that was written before then
+  void onRead(String story, Reading reading, long unreadSinceMillis) {
     Change before = stories.get(story);
     stories.computeIfPresent(
         story,
@@ -212,7 +245,7 @@ public final class PendingChanges {
                 was.stateChanges(),
                 was.atMillis(),
                 was.time(),
-                reading.atMillis(),
+                unreadSinceMillis,
                 reading));
     if (before != null && before.hasUnreadState()) {
       statesRead.incrementAndGet();

@@ -8,12 +8,14 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.lucene.index.DirectoryReader;
@@ -21,6 +23,8 @@ import org.apache.lucene.store.FSDirectory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.quillhouse.node.TestConfigs;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.disk.DataFolder;
@@ -30,6 +34,7 @@ import org.quillhouse.sync.Clock;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
 import org.quillhouse.sync.node.replica.HeapBudget;
+import org.quillhouse.sync.node.replica.UnsavedSteps;
 import org.quillhouse.sync.node.storage.DiskLayout;
 import org.quillhouse.text.Checksum;
 import org.quillhouse.text.Replica;
@@ -92,6 +97,66 @@ final class IndexerTest {
         write(config, watched, 1, "Earthquake. ");
 
         awaitFound(indexer, "earthquake");
+      } finally {
+        stop(thread);
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(60)
+  void wordsOnThisDiskAreFoundOnlyOnceTheyAreSaved(boolean isAfterRestart, @TempDir Path dir)
+      throws IOException, InterruptedException {
+    NodeConfig config = TestConfigs.found(dir, false).getFirst();
+    try (DataFolder folder = DataFolder.claim(config);
+        var disk = new RocksDisk(folder, Runnable::run, _ -> {}, _ -> {})) {
+      var watched = new WatchedDisk(Shards.DEFAULT, disk, clock);
+      var secondAuthor = new UnsavedSteps(Map.of(new Author("ana", 2), 0), clock.nowMillis());
+      var unsaved = new AtomicReference<>(Optional.of(secondAuthor).filter(_ -> !isAfterRestart));
+      var asked = new Semaphore(0);
+      watched
+          .changes()
+          .learnWhatIsUnsavedFrom((story, _) -> {
+            asked.release();
+            return story.equals("story")
+                ? Objects.requireNonNull(unsaved.get())
+                : Optional.of(UnsavedSteps.NONE);
+          });
+      Disk writer = isAfterRestart ? disk : watched;
+      var durable = new Semaphore(0);
+      write(config, writer, "story", 0, "Verdict. ", durable::release);
+      write(config, writer, "story", 1, "Guilty. ", durable::release);
+      durable.acquire(2);
+      var heap = new HeapBudget(1 << 30);
+      var indexer =
+          new Indexer(
+              dir.resolve("index"),
+              Shards.DEFAULT,
+              0,
+              disk,
+              watched.changes(),
+              heap,
+              clock,
+              NO_TEXTS,
+              _ -> {});
+      Thread thread = indexer.start(0);
+      try {
+        indexer.attend();
+        // A story with unsaved steps is read again and again, though nothing more is written.
+        asked.acquire(2);
+        write(config, watched, "other", 0, "Budget. ", () -> {});
+        awaitFound(indexer, "budget");
+        assertThat(StoryIndexTest.find(indexer.attend().orElseThrow(), "guilty")).isEmpty();
+        assertThat(
+                Objects.requireNonNull(watched.changes().of("story"))
+                    .isNeededFor(clock.nowMillis()))
+            .as("whether an answer that must have those steps would be partial")
+            .isTrue();
+
+        unsaved.set(Optional.of(UnsavedSteps.NONE));
+
+        awaitFound(indexer, "guilty");
       } finally {
         stop(thread);
       }

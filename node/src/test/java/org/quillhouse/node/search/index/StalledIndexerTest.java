@@ -18,6 +18,7 @@ import java.util.concurrent.Semaphore;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.apache.lucene.util.IOSupplier;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
@@ -166,6 +167,7 @@ final class StalledIndexerTest implements Clock {
         heap,
         HEAP_BYTES,
         _ -> Optional.empty(),
+        UnaryOperator.identity(),
         it -> dates.add(it.datedMillis()));
 
     assertThat(dates).containsExactly(7_200_000L);
@@ -223,6 +225,7 @@ final class StalledIndexerTest implements Clock {
         heap,
         HEAP_BYTES,
         _ -> Optional.empty(),
+        UnaryOperator.identity(),
         it -> index.put(it, it.summary(0), 1));
     index.refresh();
 
@@ -386,7 +389,13 @@ final class StalledIndexerTest implements Clock {
       throws IOException, InterruptedException {
     long digest = Objects.requireNonNull(changes.of("verdict")).digest();
     IndexInput.read(
-        "verdict", disk, heap, maxBuildBytes, texts, it -> index.put(it, it.summary(0), digest));
+        "verdict",
+        disk,
+        heap,
+        maxBuildBytes,
+        texts,
+        UnaryOperator.identity(),
+        it -> index.put(it, it.summary(0), digest));
     index.refresh();
     changes.onRead("verdict", new PendingChanges.Reading(digest, 0, 0, 0, null, Set.of()));
   }

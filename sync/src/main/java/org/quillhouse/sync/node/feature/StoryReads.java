@@ -5,6 +5,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.sync.node.env.LossStamp;
+import org.quillhouse.sync.node.replica.UnsavedSteps;
 import org.quillhouse.text.TextSnapshot;
 import org.quillhouse.text.history.History;
 
@@ -34,6 +35,9 @@ public interface StoryReads {
 
   /// Who may use the story, if it is in memory. That is no older than any of its saved edits (R20).
   Optional<StoryAccess> accessInMemory(String story);
+
+  /// Empty unless the story is in memory. It asks no other node.
+  Optional<UnsavedSteps> unsavedSteps(String story);
 
   /// Any thread may ask. A node hears of a rebuild before it can read what was rebuilt, so ask
   /// after reading a story's access records.
