@@ -1,6 +1,7 @@
 package org.quillhouse.sync.node;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.quillhouse.sync.node.access.LostList;
 import org.quillhouse.sync.node.feature.ReadResult;
@@ -13,26 +14,34 @@ record LostListNotes(StatementLog log) implements LostList.Recorder {
   private static final int MAX_CLAIMS = 8;
 
   @Override
-  public void record(String story, LostList note, Consumer<Boolean> isSaved) {
+  public void record(
+      String story, LostList note, BooleanSupplier mayWrite, Consumer<Boolean> isSaved) {
     log.read(
         LostList.notesOf(story),
         read -> {
           switch (read) {
             case ReadResult.Found<List<Edit.SignOff>>(var statements) ->
-                add(story, note, LostList.allIn(statements), isSaved);
+                add(story, note, LostList.allIn(statements), mayWrite, isSaved);
             case ReadResult.NoSuchStory<List<Edit.SignOff>> _ ->
-                add(story, note, List.of(), isSaved);
+                add(story, note, List.of(), mayWrite, isSaved);
             case ReadResult.NotNow<List<Edit.SignOff>> _ -> isSaved.accept(false);
           }
         });
   }
 
-  private void add(String story, LostList note, List<LostList> saved, Consumer<Boolean> isSaved) {
+  private void add(
+      String story,
+      LostList note,
+      List<LostList> saved,
+      BooleanSupplier mayWrite,
+      Consumer<Boolean> isSaved) {
     List<LostList> theirs = saved.stream().filter(it -> it.by().equals(note.by())).toList();
     String statement = note.statement();
     if (theirs.stream().anyMatch(it -> isRepeat(note, it))) {
       isSaved.accept(true);
-    } else if (isOverLimit(note, theirs) || !Edit.SignOff.isValid(statement)) {
+    } else if (isOverLimit(note, theirs)
+        || !Edit.SignOff.isValid(statement)
+        || !mayWrite.getAsBoolean()) {
       isSaved.accept(false);
     } else {
       log.append(LostList.notesOf(story), statement, isSaved);

@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -30,7 +28,6 @@ class RestoredRestrictionTest {
         var desk = new SignOffFixture(old, dir)) {
       ApiUser ana = editor(old, "ana");
       ana.json("PUT", "/stories/source/text", "A source says so.");
-      ana.json("PUT", "/stories/kept/access", "{'users':{'ana':'manage'}}");
       ana.json("PUT", "/stories/rates/text", "Rates.");
       ana.json("PATCH", "/stories/rates/fields", "{'embargo':'2999-01-01T00:00:00Z'}");
       ApiUser.command(old, "backup", backup.toString());
@@ -52,6 +49,7 @@ class RestoredRestrictionTest {
           .orThrow();
       restored.nodes().forEach(restored::start);
       restored.awaitReady();
+      assertThat(restored.confirm()).contains(successor + ": ana (manage)");
       ApiUser ana = editor(restored, "ana");
       ApiUser mallory = editor(restored, "mallory");
       String path = "/stories/" + successor;
@@ -60,35 +58,29 @@ class RestoredRestrictionTest {
       assertThat(mallory.status(path + "/sign-offs/" + embargoed + "/text")).isEqualTo(404);
       assertThat(mallory.status(path + "/sign-offs")).isEqualTo(404);
       assertThat(ana.json(path + "/access").get("restricted").asBoolean()).isTrue();
-      List<String> tags =
-          Stream.of("GET", "PUT", "PUT")
-              .map(it ->
-                  ana.send(
-                      it,
-                      "/stories/kept/access",
-                      it.equals("GET") ? "" : "{\"users\":{\"ana\":\"manage\"}}"))
-              .map(it -> it.headers().firstValue("ETag").orElseThrow())
-              .toList();
-      assertThat(tags.get(1))
-          .as("a repeated removal is recorded, once")
-          .isNotEqualTo(tags.get(0))
-          .isEqualTo(tags.get(2));
 
       try (var desk = new SignOffFixture(restored, dir)) {
-        desk.write("source", " Truly.", Map.of());
+        desk.laptop.open("source").join().insert(0, "Truly: ");
+        Eventually.eventually(() -> assertThat(restored.confirm()).contains("source: ana ("));
+        Eventually.eventually(() ->
+            assertThat(ana.send("GET", "/stories/source/text", "").body())
+                .isEqualTo("Truly: A source says so. It is Vera."));
       }
+      assertThat(mallory.status("/stories/source/text")).isEqualTo(404);
       assertThat(
               ApiUser.command(restored, "audit", "--story", "source")
                   .lines()
                   .map(JsonMapper.shared()::readTree)
                   .map(it -> it.get("user").asString() + " " + it.get("action").asString()))
-          .contains(hasKeys ? "ana share" : "eve lost-list")
-          .doesNotContain("eve share", hasKeys ? "eve lost-list" : "ana share");
+          .contains("eve lost-list", "operator share")
+          .doesNotContain("eve share")
+          .filteredOn("ana share"::equals)
+          .hasSize(hasKeys ? 1 : 0);
     }
   }
 
   @Test
-  void oneWhoWasAddedSinceReturnsHerListAndHerWordsButOnlyAgainstReceipts(@TempDir Path dir)
+  void oneWhoWasAddedSinceReturnsHisWordsOnlyAgainstReceiptsAndStaysOut(@TempDir Path dir)
       throws IOException {
     Path backup = dir.resolve("backup");
     try (var old = small().in(dir.resolve("old")).start();
@@ -112,7 +104,12 @@ class RestoredRestrictionTest {
         Story story = desk.laptopOf("ben", "reporter").open("source").join();
 
         Eventually.eventually(() -> assertThat(story.whyClosed()).isPresent());
+        assertThat(story.whyClosed().orElseThrow()).contains("quillhouse confirm");
+        assertThat(restored.confirm())
+            .contains(
+                "source: ana (manage)\n", "source: ben (write)\n", "cannot prove", "source: ben\n");
         assertThat(editor(restored, "ben").status("/stories/source/text")).isEqualTo(404);
+        assertThat(textForAdmin(restored)).isEqualTo("A source says so.");
       }
     }
 
@@ -123,9 +120,10 @@ class RestoredRestrictionTest {
       try (var desk = new SignOffFixture(restored, dir)) {
         desk.laptopOf("ben", "reporter");
 
-        Eventually.eventually(() ->
-            assertThat(editor(restored, "ben").send("GET", "/stories/source/text", "").body())
-                .isEqualTo("A source says so. It is Vera."));
+        Eventually.eventually(
+            () -> assertThat(textForAdmin(restored)).isEqualTo("A source says so. It is Vera."));
+        assertThat(restored.confirm()).contains("source: ana (manage)\n", "source: ben (write)\n");
+        assertThat(editor(restored, "ben").status("/stories/source/text")).isEqualTo(404);
       }
     }
   }
@@ -151,13 +149,17 @@ class RestoredRestrictionTest {
       restored.awaitReady();
       try (var desk = new SignOffFixture(restored, dir)) {
         desk.laptopOf("ben", "reporter");
-        Eventually.eventually(() ->
-            assertThat(editor(restored, "ana").send("GET", "/stories/source/text", "").body())
-                .isEqualTo("Who? A source says so."));
-
+        Eventually.eventually(
+            () -> assertThat(textForAdmin(restored)).isEqualTo("Who? A source says so."));
+        restored.confirm();
+        assertThat(editor(restored, "ana").status("/stories/source/text")).isEqualTo(200);
         assertThat(editor(restored, "otto").status("/stories/source/text")).isEqualTo(404);
       }
     }
+  }
+
+  private static String textForAdmin(LocalCluster cluster) {
+    return LaptopUsers.savedText(cluster, cluster.node("n1"), "source");
   }
 
   private static LocalCluster.Options small() {

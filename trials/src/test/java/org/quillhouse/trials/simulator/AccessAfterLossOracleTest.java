@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.quillhouse.sync.laptop.LaptopException;
 import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.access.AccessLevel;
+import org.quillhouse.sync.node.access.AccessList;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.StoryAccess;
 import org.quillhouse.text.Replica;
@@ -33,6 +34,7 @@ import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 ///   named since. So `confirm` gives nobody anything.
 /// - While a story whose backup had a list has had none set since the loss, nobody is sent
 ///   anything, and no copy is erased.
+/// - Until a person sets a list, nobody has more than the backup's gave them.
 /// - The last lost list that any laptop has brought binds everybody.
 /// - A made-up list changes nobody's access by itself.
 /// - No character that outlived a loss is lost, and each is saved again once all are let in.
@@ -55,6 +57,9 @@ class AccessAfterLossOracleTest {
 
   /// What outlived the last loss on a laptop or in the backup.
   private Set<Integer> survivors = Set.of();
+
+  /// The backup's lists, from a loss until a person sets one.
+  private List<AccessList> ceilings = List.of();
 
   private boolean awaitsAdmin;
   private boolean hasEveryKey = true;
@@ -122,7 +127,10 @@ class AccessAfterLossOracleTest {
     for (int losses = 0, all = random.nextInt(1, 3); losses < all; losses++) {
       Map<String, List<byte[]>> backup = scene.backup();
       boolean hadAList = scene.access().isRestricted();
+      List<AccessList> inBackup =
+          scene.access().standing().stream().flatMap(it -> it.lists().stream()).toList();
       steps(10, this::ordinaryStep);
+      ceilings = inBackup;
       lose(backup, hadAList, losses == 0);
     }
     letEverybodyIn();
@@ -217,6 +225,7 @@ class AccessAfterLossOracleTest {
 
   private void share(Map<String, AccessLevel> users) {
     note("share " + users);
+    ceilings = List.of();
     mayRead.values().forEach(it -> it.addAll(users.isEmpty() ? USERS : users.keySet()));
     awaitsAdmin = false;
     lists.put(scene.share(users), users);
@@ -279,6 +288,12 @@ class AccessAfterLossOracleTest {
   private void judge() {
     scene.settle();
     members.values().forEach(this::judgeCopyOf);
+    for (AccessList ceiling : ceilings) {
+      assertThat(USERS)
+          .as("who has no more than in the backup after %s", story)
+          .allMatch(
+              it -> ceiling.users().getOrDefault(it, AccessLevel.NONE).includes(scene.levelOf(it)));
+    }
     List<Member> erased = members.values().stream().filter(Member::isErased).toList();
     for (Member member : erased) {
       assertThat(awaitsAdmin && !member.seen.isEmpty())

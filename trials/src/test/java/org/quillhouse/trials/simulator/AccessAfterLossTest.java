@@ -7,6 +7,7 @@ import static org.quillhouse.sync.node.access.AccessLevel.READ;
 import static org.quillhouse.sync.node.access.AccessLevel.WRITE;
 import static org.quillhouse.trials.simulator.RestrictedScene.listsOf;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -22,7 +23,9 @@ import org.quillhouse.sync.laptop.OpenStory;
 import org.quillhouse.sync.node.access.AccessLevel;
 import org.quillhouse.sync.node.access.AccessRecord;
 import org.quillhouse.sync.node.access.StoryAccess;
+import org.quillhouse.sync.quota.Limit;
 import org.quillhouse.text.Replica;
+import org.quillhouse.text.edit.Edit;
 import org.quillhouse.trials.simulator.RestrictedScene.Loss;
 import org.quillhouse.trials.simulator.UncheckedCluster.Laptop;
 
@@ -348,6 +351,33 @@ class AccessAfterLossTest {
 
     assertThat(scene.text()).isEqualTo("§Sources say");
     assertThat(hers.text()).isEqualTo("Sources say");
+  }
+
+  @Test
+  void aClaimThatWaitsForAnHourUsesUpNoneOfItsUsersWrites() {
+    Map<String, List<byte[]>> backup = backupWith(Map.of("ana", MANAGE));
+    scene.share(Map.of("ana", WRITE));
+    Laptop ana = scene.laptopThatWrote("ana", "§");
+    scene.cluster.limits = Map.of(Limit.WRITTEN_BYTES_PER_DAY, 20_000L);
+    scene.lose(Loss.RESTORE_WITHOUT_KEYS, backup, ana);
+    scene.connect(ana);
+
+    scene.cluster.pass(3_600_000);
+    scene.confirm();
+
+    assertThat(scene.text()).isEqualTo("§Sources say");
+  }
+
+  @Test
+  void aClosedStoryThatIsLoadedHasItsRecordsCopiedAgainSoThatConfirmFindsIt() {
+    scene.lose(Loss.REBUILD, backupWith(Map.of("ana", MANAGE)));
+    var copied = new ArrayList<Edit>();
+    scene.cluster.servers.forEach(
+        it -> it.node.savedChanges().listen((_, edits) -> copied.addAll(edits)));
+
+    StoryAccess access = scene.access();
+
+    assertThat(copied).contains(access.standing().getFirst().asEdit());
   }
 
   @Test

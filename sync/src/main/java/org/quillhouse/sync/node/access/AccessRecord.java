@@ -44,15 +44,11 @@ public record AccessRecord(
       new AccessRecord(
           1, Names.ACCESS_USER, 0, List.of(), 0, List.of(AccessList.EMPTY), LossStamp.NONE);
 
-  /// Tries at one request make records whose ids differ only in these last bits.
+  /// Before release 0.4.0, tries at one request made records whose ids differ only in these last
+  /// bits.
   private static final long TRY_BITS = 0xffff;
 
   private static final String PREFIX = "access ";
-
-  /// @param request the same for each try, and not to be guessed
-  public static long idOf(long request, long random) {
-    return requestOf(request) | (random & TRY_BITS);
-  }
 
   /// What the ids of all tries at one request share. To replace one of them is to replace all.
   public static long requestOf(long id) {

@@ -2,6 +2,7 @@ package org.quillhouse.sync.node.access;
 
 import java.util.Base64;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.quillhouse.sync.Names;
@@ -42,8 +43,9 @@ public sealed interface LostList {
 
   /// Saves notes. For the node's thread.
   interface Recorder {
+    /// @param mayWrite is asked only if the note is new
     /// @param isSaved is answered once. A note that is there already counts as saved.
-    void record(String story, LostList note, Consumer<Boolean> isSaved);
+    void record(String story, LostList note, BooleanSupplier mayWrite, Consumer<Boolean> isSaved);
   }
 
   /// The internal story that has a story's notes.

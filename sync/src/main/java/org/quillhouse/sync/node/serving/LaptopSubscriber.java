@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.quillhouse.sync.Names;
 import org.quillhouse.sync.node.access.AccessPolicy;
@@ -80,7 +81,8 @@ public final class LaptopSubscriber extends Subscriber implements LaptopSender, 
 
     boolean mayReturnEdits(LaptopSubscriber subscriber);
 
-    LostList.Recorder lostLists();
+    /// Saves the note, and counts a new one among what the caller has written.
+    void record(String story, LostList note, Consumer<Boolean> isSaved);
 
     /// Whether this much more may wait for the caller to read it.
     boolean hasRoomFor(long bytes);

@@ -258,19 +258,16 @@ final class SubscriptionAccess {
   }
 
   private void note(LostList note, Runnable then) {
-    laptop.chargeWritten(note.statement().length());
-    session
-        .lostLists()
-        .record(
-            laptop.storyId(),
-            note,
-            isSaved -> {
-              if (!isSaved) {
-                laptop.decline(LaptopSubscriber.LIST_IS_OWED);
-              } else if (laptop.isOpen()) {
-                session.guard(then);
-              }
-            });
+    session.record(
+        laptop.storyId(),
+        note,
+        isSaved -> {
+          if (!isSaved) {
+            laptop.decline(LaptopSubscriber.LIST_IS_OWED);
+          } else if (laptop.isOpen()) {
+            session.guard(then);
+          }
+        });
   }
 
   private long now() {

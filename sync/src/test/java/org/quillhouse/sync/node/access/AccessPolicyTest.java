@@ -55,8 +55,8 @@ final class AccessPolicyTest {
   void aLateTryAtAListIsReplacedWithTheTryThatWasAnswered() {
     var hers = List.of(new AccessList(Map.of("ana", AccessLevel.MANAGE), Map.of()));
     var his = List.of(new AccessList(Map.of("ben", AccessLevel.MANAGE), Map.of()));
-    AccessRecord late = StoryAccess.OPEN.next(AccessRecord.idOf(1L << 40, 1), "ana", 1, hers);
-    AccessRecord answered = StoryAccess.OPEN.next(AccessRecord.idOf(1L << 40, 2), "ana", 2, hers);
+    AccessRecord late = StoryAccess.OPEN.next((1L << 40) + 1, "ana", 1, hers);
+    AccessRecord answered = StoryAccess.OPEN.next((1L << 40) + 2, "ana", 2, hers);
     AccessRecord handOver =
         StoryAccess.of("s", List.of(answered), LossStamp.NONE).next(2L << 40, "ana", 3, his);
 
