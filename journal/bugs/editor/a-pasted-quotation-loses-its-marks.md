@@ -1,4 +1,4 @@
-# A pasted quotation loses its marks (open)
+# A pasted quotation lost its marks
 
 **Found by** an independent tester, with Chromium's real clipboard.
 
@@ -6,6 +6,7 @@
 
 **Cause.** A style sheet draws those marks, so Chromium's plain text lacks them. `spell-out.ts` has no rule for `q`.
 
-**Fix.** None was tried. A page may turn the marks off or write its own, and a copy may end inside the quotation. There was no time to make sure that a rule invents no marks.
+**Fix.** A `q` is a quotation whether or not its page drew marks, so adding them invents nothing. They are left out only if both of its edges have marks already, inside or outside.
+Our first version gave a needless notice for Firefox's copies, whose plain text has the marks, so that its words no longer matched those of the HTML.
 
-**Test.** An expected failure in `pasted-pages.test.ts`, "a quotation keeps the marks".
+**Test.** `pasted-pages.test.ts`, "a pasted quotation has its marks once".

@@ -10,4 +10,6 @@
 The first fix did not compare their sizes, and a second tester showed that it turned a level 1250 into 12⁵⁰. Such a paste now only gets a notice.
 What a missing style sheet said cannot be known, so 106 is still pasted. The page asks for a check if a figure with a class and no styles touches another.
 
+Since then, [one rule](../../decisions/figures-that-touch-in-a-paste.md) has replaced these cases, and keeps such figures apart.
+
 **Test.** `paste.test.ts`, "raised cents" and "a missing style sheet".

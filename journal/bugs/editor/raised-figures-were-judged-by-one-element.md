@@ -1,4 +1,4 @@
-# Pasted figures are raised or joined by what holds them (open)
+# Pasted figures were raised or joined by what held them
 
 **Found by** an independent tester, with Chromium's real clipboard.
 
@@ -11,4 +11,6 @@ Level figures were split if both parts had been nudged alike: 1250 became 12âµâ
 The next tester found that it traded these faults for others. Cents joined their dollars if both were aligned at the top. A nudged 45 under a heading that ended in 2024 came out raised.
 The clipboard has no layout, so each such rule is a guess.
 
-**Test.** An expected failure in `pasted-pages.test.ts`, "a figure is raised just if it stood above the one before it".
+**Fix.** [A third outcome](../../decisions/figures-that-touch-in-a-paste.md) for the cases that cannot be known.
+
+**Test.** `pasted-pages.test.ts`, "a pasted figure is raised only if it stood above its neighbour".

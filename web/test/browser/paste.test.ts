@@ -1,5 +1,4 @@
 import { afterEach, expect, test } from "vitest";
-import { knownBug } from "../known-bug";
 import { arrive, forgive, savedText } from "./support/fixtures";
 import type { Tab } from "./support/tab";
 
@@ -139,17 +138,16 @@ test("raised cents and a fraction stay apart from the figure before them", async
   ]);
 });
 
-test("figures that only a missing style sheet kept apart are questioned", async () => {
-  const ana = await expectPastes([["10<span class=up>6</span>", "106", "106"]]);
+test("figures whose style sheet was not copied are kept apart, unless their classes are the same", async () => {
+  const ana = await expectPastes([
+    ["10<span class=up>6</span>", "106", "10[?]6"],
+    ['<a class=old style="color:red">40</a>25', "4025", "40[?]25"],
+    ["<span class=digit>1</span><span class=digit>2</span>", "12", "12"],
+    ["<b>12</b>50", "1250", "1250"],
+    ["He said <q>no</q>.", 'He said "no".', 'He said "no".'],
+  ]);
 
-  await ana.page.getByText("Two figures may have run together").waitFor();
-});
-
-knownBug("such figures are not joined", /joined/, async () => {
-  const ana = await arrive("ana");
-  await ana.paste({ "text/html": "10<span class=up>6</span>", "text/plain": "106" });
-
-  expect(await ana.text(), "joined").not.toBe("106");
+  await ana.page.getByText("may not be one number").waitFor();
 });
 
 test("a paste keeps the lines and columns of what was copied, and has no stray controls", async () => {

@@ -1,5 +1,4 @@
 import { afterEach, expect, test } from "vitest";
-import { knownBug } from "../known-bug";
 import { arrive, forgive } from "./support/fixtures";
 
 // Chromium reports the styles in pasted HTML, though that is only parsed.
@@ -54,7 +53,7 @@ test("one that runs into a cell's figure has the page ask for a check", async ()
   await expect.poll(() => ana.page.locator(".notices").innerText()).toMatch(/check/i);
 });
 
-knownBug("a figure is raised just if it stood above the one before it", /the figures/, async () => {
+test("a pasted figure is raised only if it stood above its neighbour", async () => {
   const moved = 'style="position:relative;top:-.5em;font-size:70%"';
   const atTop = 'style="vertical-align:top;font-size:60%"';
   const [lifted, nudged] = ['style="vertical-align:1px"', 'style="position:relative;top:1pt"'];
@@ -68,6 +67,11 @@ knownBug("a figure is raised just if it stood above the one before it", /the fig
     [`<b><span ${lifted}>12</span></b><span ${lifted}>50</span>`, "1250"],
     [`<span ${nudged}>Toll 1</span><span ${nudged}>25</span>`, "Toll 125"],
     [`Page <b ${nudged}>2</b>`, "Page 2"],
+    [`<span style="vertical-align:top">$19</span><span ${atTop}>99</span>`, "$19⁹⁹"],
+    ["<b>In 2024</b>", "In 2024"],
+    [`<span ${nudged}>45</span> hurt`, "45 hurt"],
+    [`<span ${moved}>14</span>C and <span ${moved}>1</span>4,200`, "¹⁴C and ¹4,200"],
+    ['<span class="hit">20</span>24', "2024"],
   ];
 
   expect(await pasted(lines.map(([html]) => `<div>${html}</div>`).join("")), "the figures").toEqual(
@@ -75,8 +79,37 @@ knownBug("a figure is raised just if it stood above the one before it", /the fig
   );
 });
 
-knownBug("a quotation keeps the marks that the browser drew", /the quotation/, async () => {
-  const [line] = await pasted("<div>He called it <q>a fraud</q> today.</div>");
+test("digits that touch but were drawn differently are kept apart, and the page says why", async () => {
+  const ana = await pasteIntoStory(`<div>$19<small>99</small></div>
+    <div>10<span style="display:inline-block;transform:translateY(-6px)">6</span></div>
+    <div>Toll 1<span style="position:relative;top:1px">25</span></div>`);
 
-  expect(line, "the quotation").toMatch(/["“]a fraud["”]/);
+  expect((await ana.text()).split(/\n+/).slice(1, -1)).toEqual([
+    "$19[?]99",
+    "10[?]6",
+    "Toll 1[?]25",
+  ]);
+  await ana.page.getByText("may not be one number").waitFor();
+});
+
+test("a pasted picture is said to be left out, and its caption is marked as one", async () => {
+  const ana = await pasteIntoStory(
+    `<figure>${picture("")}<figcaption>The mayor in 2019</figcaption></figure>`,
+  );
+
+  expect(await ana.text()).toContain("[Picture caption: The mayor in 2019]");
+  await ana.page.getByText("A picture was left out").waitFor();
+});
+
+test("a pasted quotation has its marks once, whether the browser or the page drew them", async () => {
+  const lines = await pasted(`<style>.own { quotes: none }</style>
+    <div>He called it <q>a fraud</q> today.</div>
+    <div><q>She said <q>no</q> twice</q></div>
+    <div>It was «<q class="own">faux</q>», or <q class="own">"fake"</q>.</div>`);
+
+  expect(lines).toEqual([
+    "He called it “a fraud” today.",
+    "“She said ‘no’ twice”",
+    'It was «faux», or "fake".',
+  ]);
 });

@@ -14,11 +14,23 @@ export interface Letters {
   to: number;
 }
 
+/** The letters of one text node. */
+export interface Run {
+  element: Element;
+  text: string;
+  letters: Letters;
+  /** What comes just before its first letter. */
+  follows: "letter" | "space" | "break";
+}
+
 /** The HTML on a clipboard: its text, and which letters of that each element holds. */
 export class CopiedPage {
   readonly text: string;
   /** The elements that are shown, each before those inside it. */
   readonly elements = new Map<Element, Letters>();
+  readonly runs: Run[] = [];
+  /** Whether it shows a picture that is no icon within a line, for which its description stands in. */
+  hasPicture = false;
   /** The description of each picture that the plain text joins to the word after it, and that word. */
   readonly icons: [string, string][] = [];
   readonly #plain: string;
@@ -26,7 +38,10 @@ export class CopiedPage {
   readonly #described: Set<string>;
   readonly #sheetStyles = new Map<Element, string>();
   readonly #parts: string[] = [];
+  readonly #blocks = new Set<Element>();
+  readonly #hasInlinedStyles: boolean;
   #letters = 0;
+  #last: Run["follows"] = "break";
 
   constructor(html: string, plain = "") {
     this.#plain = plain;
@@ -34,6 +49,8 @@ export class CopiedPage {
     const page = new DOMParser().parseFromString(html, "text/html");
     for (const { textContent } of page.querySelectorAll("style"))
       this.#readSheet(textContent, page);
+    // Blink and WebKit put every rule into the copy, even such defaults. Firefox leaves the sheets behind.
+    this.#hasInlinedStyles = !!page.querySelector("[style*='-webkit-text-stroke-width']");
     const words = page.body.textContent;
     this.#described = new Set(
       [...new Set([...page.querySelectorAll("img")].map(({ alt }) => alt))].filter(
@@ -54,13 +71,18 @@ export class CopiedPage {
       .join("\n");
   }
 
-  isStyled(element: Element): boolean {
-    return element.hasAttribute("style") || this.#sheetStyles.has(element);
+  /** Whether the copy says what the element's classes do. */
+  hasStylesOf(element: Element): boolean {
+    return this.#hasInlinedStyles || this.#sheetStyles.has(element);
+  }
+
+  isBlock(element: Element): boolean {
+    return this.#blocks.has(element);
   }
 
   /** What the element itself declares. The content security policy leaves `element.style` empty. */
   style(element: Element | null, property: string): string {
-    if (!element || !this.isStyled(element)) return "";
+    if (!element || !(element.hasAttribute("style") || this.#sheetStyles.has(element))) return "";
     const all = `;${this.#sheetStyles.get(element) ?? ""};${element.getAttribute("style") ?? ""}`;
     const declarations = all
       .toLowerCase()
@@ -85,23 +107,38 @@ export class CopiedPage {
     return /\d$/.test(this.#parts.at(-1) ?? "") && /^\d/.test(alt);
   }
 
-  #read(node: Node, keepsSpaces: boolean): void {
-    if (node instanceof Text) {
-      const text = node.data.replaceAll(TAB, " ");
-      this.#parts.push(keepsSpaces ? text.replaceAll("\n", BREAK).replaceAll("\t", TAB) : text);
-      this.#letters += lettersOf(text).length;
-    }
-    if (!(node instanceof Element)) return;
+  #readText(data: string, element: Element, keepsSpaces: boolean): void {
+    const text = data.replaceAll(TAB, " ");
+    this.#parts.push(keepsSpaces ? text.replaceAll("\n", BREAK).replaceAll("\t", TAB) : text);
+    const letters = { from: this.#letters, to: this.#letters + lettersOf(text).length };
+    if (/^\s/.test(text) && this.#last === "letter") this.#last = "space";
+    if (letters.from === letters.to) return;
+    this.runs.push({ element, text, letters, follows: this.#last });
+    this.#letters = letters.to;
+    this.#last = /\s$/.test(text) ? "space" : "letter";
+  }
+
+  #readPicture(picture: HTMLImageElement): void {
+    const { alt } = picture;
+    const [word] = /^\S+/.exec(picture.nextSibling?.textContent ?? "") ?? [];
+    if (alt !== "" && word && this.#plain.includes(alt + word)) {
+      this.icons.push([alt, word]);
+      this.#readText(`${alt} `, picture, false);
+    } else if (this.#described.has(alt) && !this.#wouldJoinFigures(alt))
+      this.#readText(alt, picture, false);
+    else this.hasPicture = true;
+    if (picture.closest("figure")) this.hasPicture = true;
+  }
+
+  #breakLine(): void {
+    this.#parts.push(BREAK);
+    this.#last = "break";
+  }
+
+  #read(node: Element, keepsSpaces: boolean): void {
     const display = this.style(node, "display");
     if (node.matches(UNSHOWN) || display === "none") return;
-    if (node instanceof HTMLImageElement && node.alt !== "") {
-      const [word] = /^\S+/.exec(node.nextSibling?.textContent ?? "") ?? [];
-      if (word && this.#plain.includes(node.alt + word)) {
-        this.icons.push([node.alt, word]);
-        this.#read(new Text(`${node.alt} `), false);
-      } else if (this.#described.has(node.alt) && !this.#wouldJoinFigures(node.alt))
-        this.#read(new Text(node.alt), false);
-    }
+    if (node instanceof HTMLImageElement) this.#readPicture(node);
     const isBlock =
       !node.matches(INLINE) ||
       /^(block|flex|grid|list-item|table)/.test(display) ||
@@ -110,9 +147,15 @@ export class CopiedPage {
       node.matches("pre") || /^(pre|break)/.test(this.style(node, "white-space(?:-collapse)?"));
     const letters = { from: this.#letters, to: this.#letters };
     this.elements.set(node, letters);
-    if (isBlock) this.#parts.push(BREAK);
-    for (const child of node.childNodes) this.#read(child, keepsSpaces || isPreformatted);
-    if (isBlock) this.#parts.push(BREAK);
+    if (isBlock) {
+      this.#blocks.add(node);
+      this.#breakLine();
+    }
+    for (const child of node.childNodes) {
+      if (child instanceof Text) this.#readText(child.data, node, keepsSpaces || isPreformatted);
+      else if (child instanceof Element) this.#read(child, keepsSpaces || isPreformatted);
+    }
+    if (isBlock) this.#breakLine();
     letters.to = this.#letters;
   }
 }

@@ -7,6 +7,7 @@ import { type FormattedText, ON, type Span } from "../../laptop";
 import { AlignedText } from "./aligned-text";
 import { CopiedPage, type Letters } from "./copied-page";
 import { listNumbers } from "./list-numbers";
+import { movedFigures, type Shift } from "./moved-figures";
 import { styleLists } from "./pasted-lists";
 import { linkOf, stylesOf } from "./pasted-styles";
 import { type CellStart, cellStarts, hasShortFirstRow, unquoted } from "./table-columns";
@@ -24,8 +25,11 @@ const CUT_SHORT = "If you began to copy in the middle of a table’s row, its co
 const UNNUMBERED =
   "A list’s numbers may be missing. To keep them, copy the list with the words around it.";
 
-/** Firefox copies a page's classes without its style sheets. */
-const RUN_TOGETHER = "Two figures may have run together, if one was raised or struck out.";
+/** Goes between two digits that may not be one number. */
+const APART = "[?]";
+const KEPT_APART = `Two figures touch in what you copied, but may not be one number. Check each ${APART}, and take it out.`;
+const NO_PICTURE = "A picture was left out, since a story cannot hold one.";
+const QUOTATION_MARK = /\p{Quotation_Mark}/u;
 
 type Spelling = (text: AlignedText, letters: Letters) => void;
 
@@ -59,25 +63,30 @@ export function spellOut(plain: string, html: string, into: Destination): Spelle
     (style: Span["style"]): Spelling =>
     (_, letters) =>
       spans.push({ ...letters, style, value: ON });
+  const spellAt = (letters: Letters, spelling: Spelling) => {
+    const found = text.find(letters);
+    if (found) spelling(text, found);
+    else doubt = NOT_FOUND;
+  };
+  const shifts = { super: offTheLine(RAISED, styled("superscript")), sub: offTheLine(LOWERED) };
+  const moved = movedFigures(
+    page,
+    (it) => it.matches("math") || !!markedShiftOf(it, page) || beginsStrike(it, page),
+  );
+  for (const { letters, shift } of moved.shifted) spellAt(letters, shifts[shift]);
   // Inner elements first, so that an outer one's brackets go around theirs.
   for (const [element, letters] of [...page.elements].reverse()) {
     if (letters.from === letters.to) continue;
-    const spell = (spelling: Spelling, to = letters.to) => {
-      const found = text.find({ from: letters.from, to });
-      if (found) spelling(text, found);
-      else doubt = NOT_FOUND;
-    };
-    const is = (selector: string, alignment: string) =>
-      element.matches(selector) ||
-      page.style(element, "vertical-align") === alignment ||
-      shiftOf(element, page) === alignment;
+    const spell = (spelling: Spelling, to = letters.to) =>
+      spellAt({ from: letters.from, to }, spelling);
     const [address, number, cell] = [addressOf(element), numbers.get(element), cells.get(element)];
-    if (is("sup, msup > :nth-child(2)", "super")) spell(offTheLine(RAISED, styled("superscript")));
-    if (is("sub, msub > :nth-child(2)", "sub")) spell(offTheLine(LOWERED));
+    const shift = markedShiftOf(element, page);
+    if (shift) spell(shifts[shift]);
     if (element.matches("mfrac > *")) spell(inFraction(element));
-    const mayBeLevel =
-      element.matches("span") && !!liftOf(element, page) && !shiftOf(element, page);
-    if (mayBeLevel || isUnstyledFigure(element, page)) doubt ??= RUN_TOGETHER;
+    // Firefox puts the marks into the plain text itself.
+    if (element.matches("q") && !plain.includes(`"${element.textContent}"`)) spell(quoted(element));
+    if (element.matches("figure:has(img, picture, video) > figcaption"))
+      spell(between("[Picture caption: ", "]"));
     if (address && (into === "body" ? !linkOf(element) : into === "lines"))
       spell(between("", ` (${address})`));
     if (beginsStrike(element, page)) spell(between("[struck out: ", "]"));
@@ -85,6 +94,14 @@ export function spellOut(plain: string, html: string, into: Destination): Spelle
     if (cell) spell(inColumn(cell));
     if (cell) spell(styled("row"));
   }
+  for (const { from } of moved.doubtful)
+    spellAt({ from, to: from + 1 }, (_, first) =>
+      text.changeGaps(first, (gap) => {
+        if (gap === "") doubt = KEPT_APART;
+        return gap || APART;
+      }),
+    );
+  if (page.hasPicture) doubt ??= NO_PICTURE;
   const locate = text.locator();
   return {
     text: text.toString(),
@@ -93,53 +110,25 @@ export function spellOut(plain: string, html: string, into: Destination): Spelle
   };
 }
 
-/** Word and some sites raise a figure by moving it. Longer words are moved only for the layout's sake. */
-function shiftOf(element: Element, page: CopiedPage): "super" | "sub" | undefined {
-  if (!element.matches("span, small") || !/^[-−+]?\d+$/.test(element.textContent.trim()))
-    return undefined;
-  const offset = (side: string) => Number.parseFloat(page.style(element, side));
-  const moved =
-    page.style(element, "position") === "relative" ? offset("top") || -offset("bottom") : 0;
-  const isLevel =
-    page.style(element, "vertical-align").endsWith("top") && !isSmaller(element, page);
-  const down = moved || (isLevel ? 0 : -liftOf(element, page));
-  return down < 0 ? "super" : down > 0 ? "sub" : undefined;
+/** By an element or a style that says just that. */
+function markedShiftOf(element: Element, page: CopiedPage): Shift | undefined {
+  const is = (shift: Shift, selector: string) =>
+    element.matches(selector) ||
+    page.style(element, "vertical-align") === shift ||
+    page.style(element, "font-variant-position") === shift;
+  if (is("super", "sup, msup > :nth-child(2)")) return "super";
+  return is("sub", "sub, msub > :nth-child(2)") ? "sub" : undefined;
 }
 
-/** Positive if it is aligned above a figure that it touches, as cents are on a price, and negative if below. */
-function liftOf(element: Element, page: CopiedPage): number {
-  const [before, alignment] = [element.previousSibling, page.style(element, "vertical-align")];
-  const isLevel = before instanceof Element && page.style(before, "vertical-align") === alignment;
-  if (isLevel || !figuresTouch(before, element)) return 0;
-  return /^(text-)?top$/.test(alignment) ? 1 : Number.parseFloat(alignment);
-}
-
-/** Whether its font is smaller than that of the letter before it. Aligning one of the same size at the top raises nothing. */
-function isSmaller(element: Element, page: CopiedPage): boolean {
-  let before: Node | null = element.previousSibling;
-  while (before?.lastChild) before = before.lastChild;
-  return !!before && fontPixels(element, page) < fontPixels(before.parentElement, page);
-}
-
-/** NaN if it is given in another way than these. */
-function fontPixels(element: Element | null, page: CopiedPage): number {
-  const size = page.style(element, "font-size") || (element?.matches("small") ? "80%" : "1em");
-  if (!element || size === "medium") return 16;
-  const [, figure, unit = ""] = /^([\d.]+)(.*)$/.exec(size) ?? [];
-  const outer = fontPixels(element.parentElement, page);
-  return Number(figure) * ({ px: 1, pt: 4 / 3, rem: 16, em: outer, "%": outer / 100 }[unit] ?? NaN);
-}
-
-function isUnstyledFigure(element: Element, page: CopiedPage): boolean {
-  return (
-    element.matches("span[class]") &&
-    !page.isStyled(element) &&
-    (figuresTouch(element.previousSibling, element) || figuresTouch(element, element.nextSibling))
-  );
-}
-
-function figuresTouch(left: Node | null, right: Node | null): boolean {
-  return /\d$/.test(left?.textContent ?? "") && /^[-−+]?\d/.test(right?.textContent ?? "");
+/** A browser draws its marks, and Chromium copies none. A page that turns them off writes its own. */
+function quoted(quotation: Element): Spelling {
+  const [open, close] = quotation.parentElement?.closest("q") ? ["‘", "’"] : ["“", "”"];
+  return (text, letters) => {
+    const hasMark = (at: number) => QUOTATION_MARK.test(text.read({ from: at, to: at + 1 }));
+    const { from, to } = letters;
+    const isMarked = (hasMark(from - 1) && hasMark(to)) || (hasMark(from) && hasMark(to - 1));
+    if (!isMarked) text.wrap(letters, open, close);
+  };
 }
 
 function inFraction(part: Element): Spelling {
