@@ -14,4 +14,6 @@
 
 A store with no stories takes any secret, so a node that was once started empty with a wrong one is not locked out. Its peers refuse it anyway.
 
+The next tester found that a wrong key in the *operator's* folder had `status` call every running node down. It now names the nodes that turned it away.
+
 **Test.** `WrongSecretTest`: with the file, without it, and with a damaged one.

@@ -7,13 +7,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.quillhouse.cli.common.AdminClient;
 import org.quillhouse.cli.common.FolderOption;
 import org.quillhouse.node.api.ClusterStatus;
 import org.quillhouse.node.api.NodeStatus;
 import org.quillhouse.node.backup.FollowRoutes;
 import org.quillhouse.node.config.Json;
+import org.quillhouse.node.config.SetupException;
+import org.quillhouse.node.http.HttpAnswer;
 import org.quillhouse.sync.Member;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -36,19 +41,29 @@ final class StatusCommand implements Callable<Integer> {
     var members = new LinkedHashMap<String, Member>();
     folder.clusterFile().nodes().forEach(node -> members.put(node.name(), node.member()));
     var views = new HashMap<String, NodeStatus>();
+    var refusing = new TreeSet<String>();
     OptionalLong lagMillis;
     try (var admin = new AdminClient(folder)) {
-      ask(admin, members.values(), views);
+      ask(admin, members.values(), views, refusing);
       // This copy of cluster.json may not know of nodes that were added from another.
       List<Member> others =
           views.values().stream()
               .flatMap(view -> view.members().stream())
               .filter(member -> members.putIfAbsent(member.name(), member) == null)
               .toList();
-      ask(admin, others, views);
+      ask(admin, others, views, refusing);
       lagMillis =
           backupLag(
               admin, members.values().stream().filter(it -> views.containsKey(it.name())).toList());
+    }
+    if (!refusing.isEmpty()) {
+      String trouble =
+          "these nodes run, but have another cluster.key than %s, or a wrong clock: %s"
+              .formatted(folder.path(), String.join(", ", refusing));
+      if (views.isEmpty()) {
+        throw new SetupException(trouble);
+      }
+      System.err.println("Shown as down, since " + trouble);
     }
     ClusterStatus status = ClusterStatus.of(members.values(), views);
     if (json) {
@@ -77,9 +92,22 @@ final class StatusCommand implements Callable<Integer> {
         .min();
   }
 
+  /// @param refusing gets the nodes that do not take this folder's token
   private static void ask(
-      AdminClient admin, Collection<Member> whom, Map<String, NodeStatus> views) {
-    var answers = whom.stream().map(member -> admin.view(member.url())).toList();
-    answers.forEach(answer -> answer.join().ifPresent(view -> views.put(view.node(), view)));
+      AdminClient admin,
+      Collection<Member> whom,
+      Map<String, NodeStatus> views,
+      Set<String> refusing) {
+    var answers = new LinkedHashMap<String, CompletableFuture<HttpAnswer>>();
+    for (Member member : whom) {
+      answers.put(member.name(), admin.send(admin.request(member.url() + "/api/status").build()));
+    }
+    answers.forEach((name, pending) -> {
+      HttpAnswer answer = pending.join();
+      answer.as(NodeStatus.class).ifPresent(view -> views.put(view.node(), view));
+      if (answer.status() == 401) {
+        refusing.add(name);
+      }
+    });
   }
 }

@@ -16,10 +16,13 @@ import java.util.zip.GZIPInputStream;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.sync.Formats;
+import org.quillhouse.sync.Names;
 
 /// Reads what a [BackupWriter] of this or an earlier release has written.
 final class BackupReader {
   /// Older formats lack the optional parts.
+  ///
+  /// @param stories as [BackupWriter#stories] counts them
   record Summary(
       long stories,
       OptionalLong firstClusterId,
@@ -49,8 +52,9 @@ final class BackupReader {
       readArchived(in, format, archived);
       long stories = 0;
       for (int kind; (kind = in.readByte()) != BackupWriter.END; ) {
-        stories += kind == BackupWriter.STORY ? 1 : 0;
-        each.accept(BackupEntry.read(in, format));
+        BackupEntry entry = BackupEntry.read(in, format);
+        stories += kind == BackupWriter.STORY && !Names.isInternal(entry.story()) ? 1 : 0;
+        each.accept(entry);
       }
       if (format > BackupEntry.UNDATED) {
         readArchived(in, format, archived);

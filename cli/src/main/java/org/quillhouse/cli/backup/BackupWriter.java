@@ -10,6 +10,7 @@ import java.util.zip.GZIPOutputStream;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.sync.Formats;
+import org.quillhouse.sync.Names;
 
 /// Writes a backup as a stream, which [BackupReader] reads. Inside gzip, whose checksum covers it
 /// all, are:
@@ -45,6 +46,7 @@ final class BackupWriter implements AutoCloseable {
 
   private final ChecksumOnly zip;
   private final DataOutputStream out;
+  private boolean isEmpty = true;
   private long stories;
 
   BackupWriter(OutputStream target) throws IOException {
@@ -57,7 +59,8 @@ final class BackupWriter implements AutoCloseable {
   synchronized void add(BackupEntry entry) throws IOException {
     out.writeByte(STORY);
     entry.write(out, Formats.BACKUP.newest());
-    stories++;
+    isEmpty = false;
+    stories += Names.isInternal(entry.story()) ? 0 : 1;
   }
 
   /// Adds a story that it may have already.
@@ -66,6 +69,11 @@ final class BackupWriter implements AutoCloseable {
     entry.write(out, Formats.BACKUP.newest());
   }
 
+  synchronized boolean isEmpty() {
+    return isEmpty;
+  }
+
+  /// Those of users, without the ledgers and logs that nodes keep as internal stories.
   synchronized long stories() {
     return stories;
   }

@@ -80,7 +80,7 @@ final class FollowerRounds implements AutoCloseable {
     arrears.onRound(round.began(), outcome.gaps().keySet(), lateStories);
     lack = lackAfter(outcome);
     Instant completeAt = arrears.completeAt();
-    boolean staysEven = writer.stories() == 0 && !held.moment().isUneven();
+    boolean staysEven = writer.isEmpty() && !held.moment().isUneven();
     // A restore must not open a successor without its text, so its line waits for a later round.
     Set<String> lateLines =
         outcome.archived().stream()

@@ -12,6 +12,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.quillhouse.node.archive.ArchivedStories.Succession;
 import org.quillhouse.node.backup.BackupEntry;
+import org.quillhouse.sync.Names;
 
 /// Reads [BackupParts] as one whole backup. It holds the later parts in memory, and streams the
 /// first.
@@ -64,7 +65,7 @@ final class MergedParts {
     added.forEach(story -> each.accept(withLaterEdits(new BackupEntry(story, List.of()))));
     laterArchived.forEach(archived);
     return new BackupReader.Summary(
-        first.stories() + added.size(),
+        first.stories() + added.stream().filter(it -> !Names.isInternal(it)).count(),
         first.firstClusterId(),
         first.origin(),
         laterMoment.or(first::moment));

@@ -15,6 +15,7 @@ import java.util.function.Predicate;
 import org.quillhouse.node.backup.BackupEntry;
 import org.quillhouse.node.config.NodeConfig;
 import org.quillhouse.node.disk.BulkLoader;
+import org.quillhouse.sync.Names;
 import org.quillhouse.sync.Placement;
 import org.quillhouse.sync.Shards;
 import org.quillhouse.sync.node.env.Disk;
@@ -130,7 +131,7 @@ final class RestoredDisks {
         Objects.requireNonNull(disks.get(home)).add(entries);
       }
     }
-    written.addAndGet(task.stories().size());
+    written.addAndGet(task.stories().stream().filter(it -> !Names.isInternal(it.story())).count());
   }
 
   /// Empty if the story is damaged, which must cost no other.

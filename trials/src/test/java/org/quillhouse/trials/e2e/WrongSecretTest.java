@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.quillhouse.trials.cluster.ClusterDirectory.Node;
+import org.quillhouse.trials.cluster.Launcher;
 import org.quillhouse.trials.cluster.LocalCluster;
 
 final class WrongSecretTest {
@@ -49,6 +50,12 @@ final class WrongSecretTest {
             () -> assertThat(cluster.localText(node, "verdict").body()).isEqualTo("Not guilty"));
         assertThat(cluster.log(node)).content().doesNotContain("DAMAGED");
       }
+
+      Files.writeString(cluster.dir().resolve("cluster.key"), "5".repeat(64));
+      Launcher.Result status = Launcher.run("status", "--dir", cluster.dir().toString());
+      assertThat(status.status()).isEqualTo(1);
+      assertThat(status.stderr()).contains("another cluster.key", "n1, n2, n3");
+      assertThat(status.stdout()).doesNotContain("DOWN");
     }
   }
 
