@@ -175,11 +175,12 @@ export class SignOffPane implements Pane {
     const context = this.#context;
     const action = (label: string, act: () => void) => button({ class: "button" }, act, label);
     const kill = action("Kill", () => askToWithdraw(context.history, "kill", item));
+    const correct = action("Correct", () => askToSignOff(context, "correction", item));
     if (item.state === "held")
-      return [action("Release", () => askToSignOff(context, "release", item)), kill];
+      return [action("Release", () => askToSignOff(context, "release", item)), correct, kill];
     return [
       action("Update", () => askToSignOff(context, "update", item)),
-      action("Correct", () => askToSignOff(context, "correction", item)),
+      correct,
       action("Hold", () => askToWithdraw(context.history, "hold", item)),
       kill,
     ];

@@ -124,6 +124,16 @@ export class TextToApprove {
     this.#showWords();
   }
 
+  /** The fields as they are shown. */
+  get fields(): Record<string, string> {
+    return this.#versionedText.fields;
+  }
+
+  /** The label of the words that are chosen. */
+  get chosen(): string | undefined {
+    return this.#choice?.label;
+  }
+
   /** The embargo field as it is shown. */
   get embargo(): string {
     return this.#versionedText.fields.embargo ?? "";

@@ -62,7 +62,10 @@ function showRouting(story: Story, readOnly: boolean): void {
         return button({ class: "button", "aria-label": `Remove ${name}` }, remove, `${name} ×`);
       }),
     );
-  const add = () => choice.value && story.setField(`subject:${choice.value}`, "yes");
+  const add = () => {
+    if (choice.value) story.setField(`subject:${choice.value}`, "yes");
+    choice.value = "";
+  };
   const controls = element(
     "fieldset",
     { class: "routing-fields" },
@@ -73,16 +76,17 @@ function showRouting(story: Story, readOnly: boolean): void {
   );
   controls.disabled = readOnly;
   const stop = story.onFields(showSubjects);
-  openDialog("brief", "Desk and subjects", element("form", {}, controls)).addEventListener(
-    "close",
-    () => {
-      stop();
-      for (const { store, problem } of lines) {
-        store();
-        if (!problem.hidden) void ask("The language is unchanged", [problem.textContent], "Close");
-      }
-    },
-  );
+  const done = button({ class: "button primary" }, () => dialog.close(), "Done");
+  const form = element("form", {}, controls, element("div", { class: "dialog-actions" }, done));
+  const dialog = openDialog("brief", "Desk and subjects", form);
+  dialog.addEventListener("close", () => {
+    stop();
+    add();
+    for (const { store, problem } of lines) {
+      store();
+      if (!problem.hidden) void ask("The language is unchanged", [problem.textContent], "Close");
+    }
+  });
   showSubjects();
   void fetchTopics().then((fetched) => {
     topics = fetched;

@@ -62,6 +62,7 @@ export class SaveIndicator {
       allAcknowledged: this.#story.isAcknowledged,
       connected: node !== undefined || now - this.#startedAt < FIRST_CONNECT_MILLIS,
       signedOut: rejection !== undefined,
+      isDenied: this.#story.denial !== undefined,
       storageFailed: storageFailure !== undefined,
       isUnread: this.#story.isUnread,
       hasSpareKeys: this.#laptop.spareKeys.some(({ story }) => story === this.#story.id),

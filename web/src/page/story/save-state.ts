@@ -8,6 +8,7 @@ export interface SaveFacts {
   allAcknowledged: boolean;
   connected: boolean;
   signedOut: boolean;
+  isDenied: boolean;
   storageFailed: boolean;
   /** Storage cannot be read, so it may hold unsaved edits that are not counted here. */
   isUnread: boolean;
@@ -34,6 +35,7 @@ export interface SaveState {
 export function saveState(facts: SaveFacts): SaveState {
   const waiting = facts.unsaved > 0 ? `, ${describeUnsaved(facts)}` : "";
   if (facts.signedOut) return { kind: "failed", words: `Signed out${waiting}` };
+  if (facts.isDenied) return { kind: "failed", words: `No access${waiting}` };
   if (waiting && facts.refusal?.retryable === false) {
     return { kind: "failed", words: `Not saved: ${facts.refusal.reason}` };
   }
